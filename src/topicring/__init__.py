@@ -1,0 +1,1 @@
+"""A peer-to-peer index that finds data sources by topic."""

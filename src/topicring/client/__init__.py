@@ -1,0 +1,1 @@
+"""Synchronous and asynchronous HTTP clients, file import and sync."""

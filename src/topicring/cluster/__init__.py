@@ -1,0 +1,1 @@
+"""A launcher for an exchange of local processes."""

@@ -1,0 +1,1 @@
+"""Raft with read leases and restart recovery. Pure: events in, effects out."""

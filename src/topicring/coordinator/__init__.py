@@ -1,0 +1,1 @@
+"""Query planning with the coverage proof, write routing and admission control."""

@@ -1,0 +1,1 @@
+"""Hilbert keys, key intervals and interval-to-box geometry. Pure."""

@@ -1,0 +1,1 @@
+"""The in-memory descriptor table and its exact search kernels."""

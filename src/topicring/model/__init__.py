@@ -1,0 +1,1 @@
+"""Descriptors, the manifest, range records and errors. Pure."""

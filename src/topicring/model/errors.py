@@ -1,0 +1,88 @@
+"""Every refusal, with the stable code that crosses the peer protocol and the HTTP API."""
+
+from typing import ClassVar
+
+
+class TopicringError(Exception):
+    """The root of all topicring exceptions."""
+
+    code: ClassVar[str] = "internal"
+    http_status: ClassVar[int] = 500
+
+
+class InvalidRequestError(TopicringError):
+    """The input breaks a data rule. Nothing was written."""
+
+    code = "invalid_request"
+    http_status = 400
+
+
+class RequestExpiredError(TopicringError):
+    """The idempotency key is older than the deduplication records. Nothing was written."""
+
+    code = "request_expired"
+    http_status = 400
+
+
+class ClockSkewError(TopicringError):
+    """The idempotency key is far ahead of the leader's wall clock. Nothing was written."""
+
+    code = "clock_skew"
+    http_status = 400
+
+
+class UnauthenticatedError(TopicringError):
+    """The token is absent, expired, revoked or forged. Nothing was written."""
+
+    code = "unauthenticated"
+    http_status = 401
+
+
+class ForbiddenError(TopicringError):
+    """The token does not permit this operation. Nothing was written."""
+
+    code = "forbidden"
+    http_status = 403
+
+
+class NotFoundError(TopicringError):
+    """No descriptor has this id."""
+
+    code = "not_found"
+    http_status = 404
+
+
+class TooLargeError(TopicringError):
+    """The input is past a stated limit. Nothing was written."""
+
+    code = "too_large"
+    http_status = 413
+
+
+class OverloadedError(TopicringError):
+    """A peer has no capacity for the request now. Nothing was written."""
+
+    code = "overloaded"
+    http_status = 429
+
+
+class UnavailableError(TopicringError):
+    """The replicas that the request needs are unreachable. Nothing was written."""
+
+    code = "unavailable"
+    http_status = 503
+
+
+class OutcomeUnknownError(TopicringError):
+    """The write may or may not take effect. Retry it with the same idempotency key."""
+
+    code = "outcome_unknown"
+    http_status = 504
+
+
+_ERROR_TYPES = {error_type.code: error_type for error_type in TopicringError.__subclasses__()}
+
+
+def build_error(code: str, message: str) -> TopicringError:
+    """Return the exception for a received `code`; the root type if the code is unknown."""
+    return _ERROR_TYPES.get(code, TopicringError)(message)

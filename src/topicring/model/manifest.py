@@ -1,0 +1,53 @@
+"""The exchange manifest: the settings that `init` fixes and every peer must share."""
+
+import hashlib
+import math
+from typing import Literal
+
+import msgspec
+
+from topicring.model.errors import InvalidRequestError
+
+Metric = Literal["l2", "cosine"]
+
+MIN_DIMENSIONS = 2
+MAX_DIMENSIONS = 32
+MIN_GROUP_SIZE = 5
+MAX_GROUP_SIZE = 20
+
+
+class Manifest(msgspec.Struct, frozen=True, kw_only=True):
+    exchange_id: str
+    dimensions: int = 16
+    metric: Metric = "l2"
+    # The default keeps the coordinates 0 and 1 off every seam of the curve.
+    bounds: tuple[float, float] = (-1.0, 2.0)
+    group_size: int | Literal["auto"] = "auto"
+    topic_space: str = "default"
+    axis_labels: tuple[str, ...] | None = None
+
+    def __post_init__(self) -> None:
+        if not MIN_DIMENSIONS <= self.dimensions <= MAX_DIMENSIONS:
+            raise InvalidRequestError(
+                f"dimensions must be in {MIN_DIMENSIONS}..{MAX_DIMENSIONS}, got {self.dimensions}"
+            )
+        low, high = self.bounds
+        if not (math.isfinite(high - low) and low < high):
+            raise InvalidRequestError(f"bounds must be finite with low < high, got {low}, {high}")
+        # Integer bounds would encode differently, and so change the digest.
+        msgspec.structs.force_setattr(self, "bounds", (float(low), float(high)))
+        if self.group_size != "auto" and not MIN_GROUP_SIZE <= self.group_size <= MAX_GROUP_SIZE:
+            raise InvalidRequestError(
+                f"group_size must be 'auto' or in {MIN_GROUP_SIZE}..{MAX_GROUP_SIZE}, "
+                f"got {self.group_size}"
+            )
+        labels = self.axis_labels
+        if labels is not None and not (
+            len(labels) == len({label.casefold() for label in labels if label}) == self.dimensions
+        ):
+            raise InvalidRequestError(
+                f"axis_labels must be {self.dimensions} distinct names, got {list(labels)}"
+            )
+
+    def compute_digest(self) -> bytes:
+        return hashlib.blake2b(msgspec.json.encode(self), digest_size=16).digest()

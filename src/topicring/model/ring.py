@@ -1,0 +1,73 @@
+"""Peers, group members and the range records that describe who holds which keys."""
+
+import random
+from typing import Literal
+
+import msgspec
+
+from topicring.curve.interval import Interval
+
+# A majority of VOTER_COUNT is COPY_COUNT, so any 2 failures leave the data and a quorum.
+VOTER_COUNT = 5
+COPY_COUNT = 3
+# The fault model's bound on the rate error of any monotonic clock.
+MAX_CLOCK_DRIFT = 0.01
+
+RingId = int
+GroupId = int
+# New for each admission to a group, so a peer with an empty disk is never an old member.
+MemberId = int
+
+
+def generate_id(rng: random.Random) -> int:
+    """Return a random ring, group or member id: positive, and within a signed 64-bit integer."""
+    return rng.randrange(1, 1 << 63)
+
+
+class PeerInfo(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    name: str  # As in the peer's certificate.
+    address: str  # The advertised host:port of the peer protocol.
+    host: str  # Peers with equal values share a failure domain and a monotonic clock.
+    region: str
+
+
+class Member(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    id: MemberId
+    peer: PeerInfo
+    is_voter: bool
+
+
+class HandoffSummary(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    role: Literal["source", "target"]
+    partner_id: GroupId
+    interval: Interval
+
+
+class RangeLoad(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What the leader last measured. Rates are per second, over the whole group."""
+
+    descriptor_count: int = 0
+    outside_bounds_count: int = 0
+    query_rate: float = 0.0
+    write_rate: float = 0.0  # Write requests, whatever their row count.
+    unreachable_ids: tuple[MemberId, ...] = ()  # Members that the leader does not hear from.
+    lagging_ids: tuple[MemberId, ...] = ()  # Reachable members that cannot answer reads yet.
+    handoff: HandoffSummary | None = None
+
+
+class RangeRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A group's applied state, as a routing hint. For each key, the highest `version` wins."""
+
+    group_id: GroupId
+    interval: Interval
+    generation: int  # Rises with each change of `interval`, and with each change of a key's owner.
+    configuration_index: int
+    members: tuple[Member, ...]
+    term: int
+    sequence: int  # Counts the leader's publications in `term`; 0 in a follower's record.
+    leader_id: MemberId | None
+    load: RangeLoad
+
+    @property
+    def version(self) -> tuple[int, int, int, int]:
+        return self.generation, self.configuration_index, self.term, self.sequence

@@ -1,0 +1,29 @@
+"""What a peer reports about itself."""
+
+from typing import Literal
+
+import msgspec
+
+from topicring.curve.interval import Interval
+from topicring.model.ring import GroupId, PeerInfo, RingId
+
+Role = Literal["joining", "recovering", "learner", "voter", "leader", "failed"]
+
+
+class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):
+    peer: PeerInfo
+    role: Role
+    # None if the peer is ready: it holds a read lease and knows an owner for every key.
+    unready_reason: str | None
+    ring_id: RingId | None = None
+    group_id: GroupId | None = None
+    interval: Interval | None = None
+    generation: int = 0
+    descriptor_count: int = 0
+    term: int = 0
+    applied_index: int = 0
+    leader_name: str | None = None
+    # Totals since the process started.
+    search_count: int = 0
+    handoff_count: int = 0
+    handoff_row_count: int = 0

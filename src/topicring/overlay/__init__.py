@@ -1,0 +1,1 @@
+"""The range map, gossip, group membership and balancing."""

@@ -1,0 +1,1 @@
+"""One group's state machine: reads, writes, request deduplication and the handoff."""

@@ -1,0 +1,93 @@
+"""The calls that a coordinator makes to a replica.
+
+A request names keys, never a group: whichever replica the peer holds answers for the keys that it
+owns, and states which those are. `timeout` is the number of seconds that the replica may wait.
+"""
+
+import enum
+
+import msgspec
+
+from topicring.curve.interval import Interval
+from topicring.model.ring import PeerInfo, RangeRecord
+from topicring.transport.method import Method
+
+
+class Redirect(msgspec.Struct, array_like=True, tag=0, gc=False):
+    """This peer cannot serve the request, and wrote nothing."""
+
+    records: tuple[RangeRecord, ...]  # What it knows about the requested keys; may be nothing new.
+    leader: PeerInfo | None = None  # Set if the request needs the leader of this peer's group.
+
+
+class SearchRequest(msgspec.Struct, array_like=True, gc=False):
+    vector: bytes  # Canonical little-endian float32.
+    k: int
+    radius: float  # In the metric's distance, inclusive; infinite if unknown.
+    interval: Interval
+    # The `version[:2]` of the record that the coordinator routed by.
+    generation: int
+    configuration_index: int
+    timeout: float
+
+
+class SearchReply(msgspec.Struct, array_like=True, tag=1, gc=False):
+    interval: Interval  # The part of the requested interval that `hits` is exact for.
+    hits: list[tuple[float, bytes, bytes]]  # (distance, key, payload), ascending.
+    records: tuple[RangeRecord, ...] = ()  # Set if the coordinator's record is outdated.
+
+
+class ScanRequest(msgspec.Struct, array_like=True, gc=False):
+    """List descriptors in key order from `interval.start`, which the replica must own."""
+
+    interval: Interval
+    limit: int
+    publisher: str | None
+    source: str | None
+    timeout: float
+
+
+class ScanReply(msgspec.Struct, array_like=True, tag=1, gc=False):
+    rows: bytes  # An encoded DescriptorBatch: every match with interval.start <= key < end.
+    end: bytes
+
+
+class Registration(msgspec.Struct, array_like=True, tag=0, gc=False):
+    request_id: bytes  # A UUIDv7: its first 6 bytes are the issue time in Unix milliseconds.
+    rows: bytes  # An encoded DescriptorBatch with strictly ascending keys.
+
+
+class Deletion(msgspec.Struct, array_like=True, tag=1, gc=False):
+    request_id: bytes
+    keys: bytes  # Concatenated, strictly ascending.
+    publisher: str | None  # None for an administrator, who may delete any descriptor.
+
+
+class RowOutcome(enum.IntEnum):
+    APPLIED = 0
+    ABSENT = 1
+    FORBIDDEN = 2
+
+
+# Bounds the time for which one log entry occupies a connection or the event loop.
+MAX_WRITE_BYTES = 1 << 20
+
+
+class WriteRequest(msgspec.Struct, array_like=True, gc=False):
+    """A write for the leader. It is redirected as a whole unless the group owns every key."""
+
+    write: Registration | Deletion  # At most MAX_WRITE_BYTES of rows or keys.
+    timeout: float
+
+
+class WriteReply(msgspec.Struct, array_like=True, tag=1, gc=False):
+    outcomes: bytes  # One RowOutcome for each row, in key order.
+
+
+SEARCH: Method[SearchRequest, SearchReply | Redirect] = Method(
+    20, SearchRequest, SearchReply | Redirect
+)
+SCAN: Method[ScanRequest, ScanReply | Redirect] = Method(21, ScanRequest, ScanReply | Redirect)
+# UnavailableError, OverloadedError, RequestExpiredError and ClockSkewError mean that this attempt
+# wrote nothing. After any other error from the handler, the outcome is unknown.
+WRITE: Method[WriteRequest, WriteReply | Redirect] = Method(22, WriteRequest, WriteReply | Redirect)

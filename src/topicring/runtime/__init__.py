@@ -1,0 +1,1 @@
+"""Injected clock, randomness and worker threads, and task supervision."""

@@ -1,0 +1,45 @@
+"""What a peer takes from its host, apart from the network and the disk.
+
+Peer code reads time and randomness only through a `Runtime`, and schedules work only through the
+running asyncio loop. The simulator replaces both, so the same code runs in seeded virtual time.
+"""
+
+import asyncio
+import random
+import time
+from collections.abc import Callable
+from concurrent.futures import ThreadPoolExecutor
+from typing import Protocol, TypeVar
+
+T = TypeVar("T")
+
+
+class Runtime(Protocol):
+    rng: random.Random
+
+    def get_time(self) -> float:
+        """Return monotonic seconds. Comparable only within this process."""
+
+    def get_wall_time(self) -> float:
+        """Return Unix seconds. May be wrong by any amount, and may jump."""
+
+    async def run_in_worker(self, function: Callable[[], T]) -> T:
+        """Run CPU-bound `function` off the event loop. It must not touch mutable peer state."""
+
+
+class SystemRuntime:
+    """The runtime of a real process. Create it after any fork, so that the seed is its own."""
+
+    def __init__(self) -> None:
+        self.rng = random.Random()
+        self._workers = ThreadPoolExecutor(max_workers=2, thread_name_prefix="worker")
+
+    def get_time(self) -> float:
+        # Unlike CLOCK_MONOTONIC, CLOCK_BOOTTIME advances during a suspend, so leases expire.
+        return time.clock_gettime(time.CLOCK_BOOTTIME)
+
+    def get_wall_time(self) -> float:
+        return time.time()
+
+    async def run_in_worker(self, function: Callable[[], T]) -> T:
+        return await asyncio.get_running_loop().run_in_executor(self._workers, function)

@@ -1,0 +1,1 @@
+"""Peer assembly, the HTTP API, the web page and metrics."""

@@ -1,0 +1,1 @@
+"""The durable log and snapshots of one peer."""

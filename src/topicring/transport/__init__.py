@@ -1,0 +1,1 @@
+"""Framing, mutual TLS, the connection pool and remote calls."""

@@ -1,0 +1,52 @@
+"""The vocabulary of remote calls: typed methods, the sender of a request, and call failures."""
+
+from dataclasses import dataclass
+from typing import Any, Generic, Protocol, TypeVar
+
+from topicring.model.errors import TopicringError
+from topicring.model.ring import PeerInfo
+
+Request = TypeVar("Request")
+Reply = TypeVar("Reply")
+
+
+@dataclass(frozen=True, eq=False)
+class Method(Generic[Request, Reply]):
+    """A remote call, or a one-way message if `reply_type` is None.
+
+    `number` identifies it on the wire: transport 0-9, replication 10-19, replica 20-39,
+    gossip 40-49, membership 50-69, server 70-79.
+    """
+
+    number: int
+    request_type: Any
+    reply_type: Any
+    # Bulk calls use a connection of their own, so that they delay no heartbeat or query.
+    is_bulk: bool = False
+
+
+class Sender(Protocol):
+    """The origin of the request being handled."""
+
+    @property
+    def peer(self) -> PeerInfo: ...
+
+    def bound_age(self, local_time: float) -> float | None:
+        """Bound the real seconds from `local_time` until this request was sent, from above.
+
+        The bound rests on the sender's clock, so it holds even if the local clock has stopped
+        since. None if no clock sample precedes `local_time`. Valid only during the synchronous
+        call of the handler.
+        """
+
+
+class CallError(TopicringError):
+    """A remote call got no reply."""
+
+
+class NotSentError(CallError):
+    """The request certainly did not reach the handler."""
+
+
+class NoReplyError(CallError):
+    """The request was sent, and may have been handled."""

@@ -1,0 +1,39 @@
+"""The interface to authenticated frame connections. TLS implements it, and so does the simulator."""
+
+from collections.abc import Callable
+from typing import Protocol
+
+
+class Connection(Protocol):
+    @property
+    def remote_name(self) -> str:
+        """The peer name in the other side's certificate."""
+
+    def send_frame(self, frame: bytes) -> None:
+        """Queue `frame`. Does nothing once the connection is closed."""
+
+    def get_queued_bytes(self) -> int: ...
+
+    def close(self) -> None:
+        """Close the connection. Both receivers get `handle_close` in a later loop iteration."""
+
+
+class Receiver(Protocol):
+    def handle_frame(self, frame: bytes | memoryview) -> None:
+        """Process `frame`, which is valid only during this call."""
+
+    def handle_close(self) -> None: ...
+
+
+# Called once for each authenticated connection, before its first frame.
+ReceiverFactory = Callable[[Connection], Receiver]
+
+
+class Network(Protocol):
+    async def listen(self, create_receiver: ReceiverFactory) -> None: ...
+
+    async def connect(self, address: str, create_receiver: ReceiverFactory) -> None:
+        """Open a connection. Raises `OSError`, or may hang: the caller sets the timeout."""
+
+    async def close(self) -> None:
+        """Stop listening."""

@@ -1,0 +1,1 @@
+"""Certificates, publisher tokens and revocation."""
