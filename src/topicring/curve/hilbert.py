@@ -1,0 +1,77 @@
+"""The Hilbert index of a vector, by Skilling's transform.
+
+The Gray code of the index has one bit for each level and slot, most significant level first. A slot
+holds one axis, possibly reflected. Each Gray bit is the slot's cell bit at that level, and orients
+the lower levels: a 1 reflects slot 0, and a 0 swaps the slot with slot 0.
+"""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from topicring.curve.grid import Grid, quantize_coordinate
+from topicring.curve.interval import CURVE_BYTES
+from topicring.curve.jit import compile_kernel
+
+# The working set of one block fits the L1 cache.
+_BLOCK_ROWS = 256
+_WORD_COUNT = CURVE_BYTES // 4
+
+
+def encode_vectors(grid: Grid, vectors: NDArray[np.float32]) -> NDArray[np.uint8]:
+    """Return the index of each finite vector: big-endian, left-aligned in CURVE_BYTES bytes."""
+    if vectors.ndim != 2 or vectors.shape[1] != grid.dimensions:
+        raise ValueError(f"vectors must have shape (n, {grid.dimensions}), got {vectors.shape}")
+    # Always read-only, so that the kernel has one signature and is compiled once.
+    rows = np.ascontiguousarray(vectors, np.float32).view()
+    rows.flags.writeable = False
+    indices = np.empty((len(rows), CURVE_BYTES), np.uint8)
+    low, high = grid.bounds
+    _encode_rows(rows, float(low), float(high), grid.axis_bits, indices)
+    return indices
+
+
+@compile_kernel(nogil=True)
+def _encode_rows(
+    rows: NDArray[np.float32], low: float, high: float, axis_bits: int, indices: NDArray[np.uint8]
+) -> None:
+    for start in range(0, len(rows), _BLOCK_ROWS):
+        block = rows[start : start + _BLOCK_ROWS]
+        row_count, dimensions = block.shape
+        slots = np.empty((dimensions, row_count), np.uint32)
+        for axis in range(dimensions):
+            for row in range(row_count):
+                slots[axis, row] = quantize_coordinate(block[row, axis], low, high, axis_bits)
+        words = _transform_cells(slots, axis_bits)
+        for row in range(row_count):
+            index = indices[start + row]
+            for byte in range(CURVE_BYTES):
+                index[byte] = words[byte >> 2, row] >> (24 - 8 * (byte & 3))
+
+
+@compile_kernel()
+def _transform_cells(slots: NDArray[np.uint32], axis_bits: int) -> NDArray[np.uint32]:
+    """Return the index of each column of `slots` as 32-bit words. Overwrites `slots`.
+
+    The inner loops run across points and have no branch, so they compile to SIMD instructions.
+    """
+    dimensions, row_count = slots.shape
+    words = np.zeros((_WORD_COUNT, row_count), np.uint32)
+    parity = np.zeros(row_count, np.uint32)
+    first = slots[0].copy()
+    for position in range(dimensions * axis_bits):
+        level_bit = np.uint32(1 << (axis_bits - 1 - position // dimensions))
+        lower_bits = np.uint32(level_bit - 1)
+        index_bit = np.uint32(1 << (31 - (position & 31)))
+        slot, word = slots[position % dimensions], words[position >> 5]
+        if position % dimensions == 0:
+            # Slot 0 is kept in a separate array, because aliasing would prevent vectorisation.
+            for row in range(row_count):
+                slot[row] = first[row]
+        for row in range(row_count):
+            gray_mask = np.uint32(0xFFFFFFFF if slot[row] & level_bit else 0)
+            swap = (first[row] ^ slot[row]) & lower_bits & ~gray_mask
+            slot[row] ^= swap
+            first[row] ^= swap | (lower_bits & gray_mask)
+            parity[row] ^= gray_mask
+            word[row] |= parity[row] & index_bit
+    return words
