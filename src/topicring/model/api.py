@@ -1,0 +1,204 @@
+"""The JSON bodies and limits of the HTTP API, shared by the server and the clients.
+
+Requests refuse unknown fields. Responses ignore them, so an old client reads a newer peer.
+The docstrings become the descriptions in /openapi.json.
+"""
+
+from typing import Annotated, Any
+
+from msgspec import Meta, Struct
+
+DEFAULT_K = 20
+MAX_K = 1_000
+MAX_BATCH_SIZE = 10_000
+DEFAULT_PAGE_SIZE = 1_000
+MAX_PAGE_SIZE = 10_000
+MAX_BODY_BYTES = 32 << 20
+# For the JSON text of one query, descriptor or batch item: over 10 times the largest valid one.
+MAX_ITEM_BYTES = 256 << 10
+
+DEFAULT_READ_TIMEOUT = 2.0
+DEFAULT_WRITE_TIMEOUT = 15.0
+MAX_TIMEOUT = 300.0
+
+
+class QueryRequest(Struct, forbid_unknown_fields=True, omit_defaults=True, gc=False):
+    """Has either `vector`, or in `like` the id of the descriptor whose vector to use."""
+
+    vector: list[float] | None = None
+    like: str | None = None
+    k: Annotated[int, Meta(ge=1, le=MAX_K)] = DEFAULT_K
+    explain: bool = False
+
+
+class RegisterRequest(Struct, forbid_unknown_fields=True, omit_defaults=True, gc=False):
+    vector: list[float]
+    source: str
+    metadata: dict[str, Any] | None = None
+
+
+class BatchRegisterRequest(Struct, forbid_unknown_fields=True):
+    descriptors: Annotated[list[RegisterRequest], Meta(max_length=MAX_BATCH_SIZE)]
+
+
+class BatchDeleteRequest(Struct, forbid_unknown_fields=True):
+    ids: Annotated[list[str], Meta(max_length=MAX_BATCH_SIZE)]
+
+
+class ErrorDetail(Struct, frozen=True, gc=False):
+    code: str
+    message: str
+
+
+class ErrorResponse(Struct, frozen=True):
+    error: ErrorDetail
+
+
+class KeyRange(Struct, frozen=True, gc=False):
+    """The ids with `start <= id < end`. A null `end` is the end of the key space."""
+
+    start: str
+    end: str | None
+
+
+class Hit(Struct, frozen=True):
+    id: str
+    source: str
+    publisher: str
+    metadata: dict[str, Any]
+    distance: float
+
+
+class QueryStats(Struct, frozen=True, omit_defaults=True, gc=False):
+    """`searched_ranges` is present only if the query had `explain`."""
+
+    peers_contacted: int
+    ranges_searched: int
+    rounds: int
+    searched_ranges: list[KeyRange] | None = None
+
+
+class QueryResponse(Struct, frozen=True):
+    """Hits ordered by (distance, id). If `partial`, `missing_ranges` may hold nearer ones."""
+
+    results: list[Hit]
+    partial: bool
+    missing_ranges: list[KeyRange]
+    stats: QueryStats
+
+
+class RegisterResponse(Struct, frozen=True):
+    id: str
+
+
+class DeleteResponse(Struct, frozen=True):
+    """`deleted` is false if the descriptor was absent."""
+
+    deleted: bool
+
+
+class BatchResult(Struct, frozen=True, omit_defaults=True, gc=False):
+    """Has `error` if the item failed; otherwise, for a deletion, `deleted`."""
+
+    id: str
+    deleted: bool | None = None
+    error: ErrorDetail | None = None
+
+
+class BatchResponse(Struct, frozen=True):
+    """One result for each item, in request order."""
+
+    results: list[BatchResult]
+
+
+class Descriptor(Struct, frozen=True):
+    id: str
+    source: str
+    publisher: str
+    metadata: dict[str, Any]
+    vector: list[float]
+
+
+class DescriptorPage(Struct, frozen=True):
+    """Descriptors in id order. A page may be short or empty: only a null cursor is the end."""
+
+    descriptors: list[Descriptor]
+    next_cursor: str | None
+
+
+class Handoff(Struct, frozen=True):
+    """The ids in `range` are moving. `role` is "source" or "target"; `partner` is a group."""
+
+    role: str
+    partner: str
+    range: KeyRange
+
+
+class RingRange(Struct, frozen=True):
+    """A range and its group, as last gossiped. Rates are per second, over the whole group."""
+
+    start: str
+    end: str | None
+    generation: int
+    descriptor_count: int
+    leader: str | None
+    voters: list[str]
+    learners: list[str]
+    group: str
+    query_rate: float
+    write_rate: float
+    outside_bounds_count: int
+    unreachable: list[str]
+    lagging: list[str]
+    healthy_voters: list[str]
+    under_replicated: bool
+    handoff: Handoff | None
+
+
+class Ring(Struct, frozen=True):
+    """One peer's map, in id order. It is `complete` if it has an owner for every id."""
+
+    ranges: list[RingRange]
+    complete: bool
+
+
+class Exchange(Struct, frozen=True):
+    """The manifest that every peer of the exchange shares."""
+
+    exchange_id: str
+    dimensions: int
+    metric: str
+    bounds: tuple[float, float]
+    group_size: int | str
+    topic_space: str
+    axis_labels: list[str] | None
+
+
+class Status(Struct, frozen=True, omit_defaults=True):
+    """One peer's state. `pss_bytes` is present only if the request had `memory=true`."""
+
+    name: str
+    role: str
+    range: KeyRange | None
+    descriptor_count: int
+    address: str
+    host: str
+    region: str
+    ready: bool
+    unready_reason: str | None
+    ring_id: str | None
+    group_id: str | None
+    generation: int
+    term: int
+    applied_index: int
+    leader_name: str | None
+    search_count: int
+    handoff_count: int
+    handoff_row_count: int
+    pid: int
+    cpu_seconds: float
+    pss_bytes: int | None = None
+
+
+class ProbeResponse(Struct, frozen=True):
+    status: str

@@ -1,0 +1,33 @@
+"""Request ids: UUIDv7 values (RFC 9562), whose first 48 bits are the issue time."""
+
+import random
+import re
+
+from topicring.model.errors import InvalidRequestError
+
+REQUEST_ID_BYTES = 16
+
+_UUID7_PATTERN = r"[0-9a-f]{8}-?[0-9a-f]{4}-?7[0-9a-f]{3}-?[89ab][0-9a-f]{3}-?[0-9a-f]{12}"
+
+
+def generate_request_id(wall_time: float, rng: random.Random) -> bytes:
+    milliseconds = min(max(int(wall_time * 1000), 0), (1 << 48) - 1)
+    version_field = 0x7 << 12 | rng.getrandbits(12)
+    variant_field = 0b10 << 62 | rng.getrandbits(62)
+    return (milliseconds << 80 | version_field << 64 | variant_field).to_bytes(REQUEST_ID_BYTES)
+
+
+def parse_request_id(text: str) -> bytes:
+    if not re.fullmatch(_UUID7_PATTERN, text, re.IGNORECASE | re.ASCII):
+        raise InvalidRequestError(f"Idempotency-Key must be a UUIDv7, got {text[:80]!r}")
+    return bytes.fromhex(text.replace("-", ""))
+
+
+def format_request_id(request_id: bytes) -> str:
+    digits = request_id.hex()
+    return f"{digits[:8]}-{digits[8:12]}-{digits[12:16]}-{digits[16:20]}-{digits[20:]}"
+
+
+def get_issue_time(request_id: bytes) -> float:
+    """Return the issue time in Unix seconds, by the issuer's wall clock."""
+    return int.from_bytes(request_id[:6]) / 1000
