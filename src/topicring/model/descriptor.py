@@ -1,0 +1,118 @@
+"""The rules for a descriptor's text fields, and the payload that stores them.
+
+A payload is the JSON object `{"publisher":..,"source":..,"metadata":{..}}`, in exactly this order
+and without whitespace. A reply can therefore splice it unparsed, and a filter is a prefix test.
+"""
+
+import re
+import reprlib
+from typing import Any
+
+import msgspec
+
+from topicring.curve.interval import KEY_BYTES
+from topicring.model.errors import InvalidRequestError
+
+MAX_PUBLISHER_BYTES = 64
+MAX_SOURCE_BYTES = 2048
+MAX_METADATA_BYTES = 1024
+# Above the largest valid payload, in which JSON escapes double the length of the source.
+MAX_PAYLOAD_BYTES = 2 * MAX_SOURCE_BYTES + MAX_METADATA_BYTES + MAX_PUBLISHER_BYTES + 64
+
+EMPTY_METADATA = b"{}"
+
+_PUBLISHER_PATTERN = re.compile(rf"[A-Za-z0-9][A-Za-z0-9._@-]{{0,{MAX_PUBLISHER_BYTES - 1}}}")
+_CONTROL_CHARACTER_PATTERN = re.compile(r"[\x00-\x1f\x7f-\x9f]")
+_ID_PATTERN = re.compile(rf"[0-9a-fA-F]{{{2 * KEY_BYTES}}}")
+
+
+class Payload(msgspec.Struct, frozen=True):
+    publisher: str
+    source: str
+    metadata: dict[str, Any]
+
+
+_PAYLOAD_DECODER = msgspec.json.Decoder(Payload)
+
+
+def validate_publisher(name: object) -> None:
+    if not isinstance(name, str) or not _PUBLISHER_PATTERN.fullmatch(name):
+        raise InvalidRequestError(
+            f"publisher must be 1 to {MAX_PUBLISHER_BYTES} ASCII letters, digits or '._@-', "
+            f"starting with a letter or digit, got {reprlib.repr(name)}"
+        )
+
+
+def validate_source(source: object) -> bytes:
+    """Check `source` against the data rules and return its UTF-8 encoding."""
+    if not isinstance(source, str) or not source:
+        raise InvalidRequestError(f"source must be a non-empty string, got {reprlib.repr(source)}")
+    try:
+        encoded = source.encode()
+    except UnicodeEncodeError:
+        raise InvalidRequestError(
+            f"source must not contain surrogate code points, got {reprlib.repr(source)}"
+        ) from None
+    if len(encoded) > MAX_SOURCE_BYTES:
+        raise InvalidRequestError(
+            f"source must be at most {MAX_SOURCE_BYTES} bytes of UTF-8, "
+            f"got {len(encoded)} bytes: {reprlib.repr(source)}"
+        )
+    # `isprintable` is faster than the pattern, and false for every control character.
+    if not source.isprintable() and (match := _CONTROL_CHARACTER_PATTERN.search(source)):
+        raise InvalidRequestError(
+            f"source must not contain control characters, got U+{ord(match[0]):04X} "
+            f"at index {match.start()} of {reprlib.repr(source)}"
+        )
+    return encoded
+
+
+def encode_metadata(metadata: object) -> bytes:
+    """Return `metadata`, a dict or None, as a compact JSON object."""
+    if metadata is None:
+        return EMPTY_METADATA
+    if not isinstance(metadata, dict):
+        raise InvalidRequestError(f"metadata must be a JSON object, got {reprlib.repr(metadata)}")
+    try:
+        encoded = msgspec.json.encode(metadata)
+    except (TypeError, ValueError, RecursionError, msgspec.EncodeError) as error:
+        raise InvalidRequestError(
+            f"metadata must be encodable as JSON, got {reprlib.repr(metadata)}: {error}"
+        ) from None
+    if len(encoded) > MAX_METADATA_BYTES:
+        raise InvalidRequestError(
+            f"metadata must be at most {MAX_METADATA_BYTES} bytes of JSON, got {len(encoded)} bytes"
+        )
+    return encoded
+
+
+def parse_id(text: object, field: str = "id") -> bytes:
+    """Return the key that the hexadecimal `text` denotes."""
+    if not isinstance(text, str) or not _ID_PATTERN.fullmatch(text):
+        raise InvalidRequestError(
+            f"{field} must be {2 * KEY_BYTES} hexadecimal digits, got {reprlib.repr(text)}"
+        )
+    return bytes.fromhex(text)
+
+
+def encode_payload(publisher: str, source: str, metadata: bytes = EMPTY_METADATA) -> bytes:
+    """Return the payload of validated fields. `metadata` is a result of `encode_metadata`."""
+    return b'{"publisher":"%b","source":%b,"metadata":%b}' % (
+        publisher.encode(),
+        msgspec.json.encode(str(source)),  # msgspec refuses subclasses such as `numpy.str_`.
+        metadata,
+    )
+
+
+def encode_payload_prefix(publisher: str) -> bytes:
+    """Return the bytes that start a payload if and only if it is `publisher`'s."""
+    return b'{"publisher":%b' % msgspec.json.encode(publisher)
+
+
+def encode_source_field(source: str) -> bytes:
+    """Return the bytes that start at a payload's first comma if and only if it has `source`."""
+    return b',"source":%b' % msgspec.json.encode(source)
+
+
+def decode_payload(payload: bytes) -> Payload:
+    return _PAYLOAD_DECODER.decode(payload)

@@ -1,0 +1,113 @@
+"""Validation and the canonical float32 form of vectors. NumPy only: the client imports this."""
+
+import numbers
+import reprlib
+from collections.abc import Sequence
+from typing import Any
+
+import numpy as np
+from numpy.typing import NDArray
+
+from topicring.model.errors import InvalidRequestError
+from topicring.model.manifest import Metric
+
+Vectors = NDArray[np.float32]
+
+MAX_MAGNITUDE = 1e15
+# A stored unit vector is within this tolerance, so registering it again keeps its id.
+UNIT_NORM_TOLERANCE = 1e-6
+
+_POSITIVE_ZERO = np.float32(0.0)
+
+
+def canonicalize_vector(values: object, dimensions: int, metric: Metric) -> Vectors:
+    """Return the stored form of one vector, with shape (dimensions,)."""
+    array = _convert_valid_array(values)
+    if array is None or array.shape != (dimensions,):
+        array = _convert_coordinates(values, dimensions)
+    vector = _round_coordinates(array)
+    if metric == "l2":
+        return vector
+    if not vector.any():
+        raise InvalidRequestError(
+            "vector must not be zero in float32 with the cosine metric, "
+            f"got {reprlib.repr(array.tolist())}"
+        )
+    return _normalize_vectors(vector)
+
+
+def canonicalize_vectors(values: object, dimensions: int, metric: Metric) -> Vectors:
+    """Return the stored form of many vectors, with shape (row count, dimensions)."""
+    array = _convert_valid_array(values)
+    if array is not None and array.shape[1:] == (dimensions,):
+        vectors = _round_coordinates(array)
+        if metric == "l2":
+            return vectors
+        if vectors.any(axis=1).all():
+            return _normalize_vectors(vectors)
+    return _canonicalize_rows(values, dimensions, metric)
+
+
+def _canonicalize_rows(values: object, dimensions: int, metric: Metric) -> Vectors:
+    """Convert row by row, so that an error names the first invalid row."""
+    rows = _convert_sequence(values, "vectors must be a list of vectors")
+    vectors = np.empty((len(rows), dimensions), np.float32)
+    for index, row in enumerate(rows):
+        try:
+            vectors[index] = canonicalize_vector(row, dimensions, metric)
+        except InvalidRequestError as error:
+            raise InvalidRequestError(f"row {index}: {error}") from None
+    return vectors
+
+
+def _convert_valid_array(values: object) -> NDArray[Any] | None:
+    """Return `values` as an array if it is rectangular, numeric and within MAX_MAGNITUDE."""
+    try:
+        array = np.asarray(values)
+    except (TypeError, ValueError):
+        return None
+    if array.dtype.kind in "iu":
+        array = array.astype(np.float64)
+    if array.dtype.kind != "f" or array.size == 0:
+        return None
+    return array if float(np.abs(array).max()) <= MAX_MAGNITUDE else None  # False for NaN.
+
+
+def _convert_coordinates(values: object, dimensions: int) -> NDArray[np.float64]:
+    """Convert coordinate by coordinate, so that an error names the first invalid one."""
+    coordinates = _convert_sequence(values, f"vector must be a list of {dimensions} numbers")
+    if len(coordinates) != dimensions:
+        raise InvalidRequestError(f"vector must have length {dimensions}, got {len(coordinates)}")
+    for axis, value in enumerate(coordinates):
+        if isinstance(value, np.generic):
+            value = value.item()
+        if isinstance(value, bool) or not isinstance(value, numbers.Real):
+            raise InvalidRequestError(f"vector[{axis}] must be a number, got {reprlib.repr(value)}")
+        if not abs(value) <= MAX_MAGNITUDE:  # type: ignore[operator]
+            raise InvalidRequestError(
+                f"vector[{axis}] must be finite with a magnitude of at most 1e15, "
+                f"got {reprlib.repr(value)}"
+            )
+    return np.array(coordinates, np.float64)
+
+
+def _convert_sequence(values: object, requirement: str) -> Sequence[Any] | NDArray[Any]:
+    if isinstance(values, Sequence) and not isinstance(values, str | bytes):
+        return values
+    if hasattr(values, "__array__") and (array := np.asarray(values)).ndim > 0:
+        return array
+    raise InvalidRequestError(f"{requirement}, got {reprlib.repr(values)}")
+
+
+def _round_coordinates(array: NDArray[Any]) -> Vectors:
+    rounded = array.astype(np.float32, order="C")
+    rounded += _POSITIVE_ZERO  # -0 + +0 is +0.
+    return rounded
+
+
+def _normalize_vectors(vectors: Vectors) -> Vectors:
+    exact = vectors.astype(np.float64)
+    # Unlike `sum`, `cumsum` adds in axis order on every machine, and ids depend on the result.
+    norms = np.sqrt((exact * exact).cumsum(axis=-1)[..., -1:])
+    norms[np.abs(norms - 1.0) <= UNIT_NORM_TOLERANCE] = 1.0
+    return _round_coordinates(exact / norms)
