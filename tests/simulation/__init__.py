@@ -1,0 +1,1 @@
+"""The deterministic simulator: production peers on a virtual clock, network and disk."""

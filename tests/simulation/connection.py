@@ -1,0 +1,163 @@
+"""One end of a simulated TLS connection: an ordered stream of frames."""
+
+_SOCKET_BUFFER_BYTES = 1 << 20
+_RETRANSMISSION_TIMEOUT = 0.2
+_MAX_REORDERING_DELAY = 1.0
+_COALESCING_WINDOW = 1e-5
+
+
+class SimulatedConnection:
+    __slots__ = (
+        "_arrival_time",
+        "_blocked",
+        "_delay",
+        "_fabric",
+        "_has_sent",
+        "_is_black_hole",
+        "_is_closed",
+        "_network",
+        "_process",
+        "_receiver",
+        "_remote",
+        "_unread_bytes",
+        "remote_name",
+    )
+
+    def __init__(self, network, remote_network):
+        self.remote_name = remote_network.name
+        self._network = network
+        self._process = network.process
+        self._fabric = network.fabric
+        self._delay = self._fabric.get_delay(network.process.host, remote_network.process.host)
+        self._remote = self._receiver = None
+        self._is_closed = self._is_black_hole = self._has_sent = False
+        self._arrival_time = 0.0  # Of the last event sent; later ones never arrive before it.
+        self._unread_bytes = 0
+        self._blocked = None  # The events that wait for a partition to heal.
+        network.connections[self] = None
+
+    @classmethod
+    def open_pair(cls, client_network, server_network, create_receiver):
+        client, server = cls(client_network, server_network), cls(server_network, client_network)
+        client._remote, server._remote = server, client
+        client._transmit(0.0, server._accept)
+        client._receiver = create_receiver(client)
+
+    def send_frame(self, frame):
+        if self._is_closed or not self._process.is_alive:
+            return
+        fabric, frame = self._fabric, bytes(frame)
+        conditions, draw = fabric.conditions, fabric.rng.random
+        size = len(frame)
+        fabric.frame_count += 1
+        fabric.byte_count += size
+        self._network.sent_byte_count += size
+        if conditions.reset_rate and draw() < conditions.reset_rate:
+            self.reset()
+            return
+        if self._has_sent:
+            if conditions.frame_loss_rate and draw() < conditions.frame_loss_rate:
+                return
+            if conditions.frame_duplication_rate and draw() < conditions.frame_duplication_rate:
+                self._send_out_of_order(frame)
+            if conditions.frame_reordering_rate and draw() < conditions.frame_reordering_rate:
+                self._send_out_of_order(frame)
+                return
+        self._has_sent = True
+        if conditions.packet_loss_rate and draw() < conditions.packet_loss_rate:
+            self.stall(_RETRANSMISSION_TIMEOUT * fabric.rng.choice((1, 1, 1, 3, 7)))
+        if conditions.stall_rate and draw() < conditions.stall_rate:
+            self.stall(conditions.max_stall * draw())
+        self._unread_bytes += size
+        self._transmit(size / conditions.bytes_per_second, self._remote._receive_frame, frame)
+
+    def get_queued_bytes(self):
+        return max(0, self._unread_bytes - _SOCKET_BUFFER_BYTES)
+
+    def close(self):
+        if not self._is_closed and self._process.is_alive:
+            self._close_locally()
+            self._transmit(0.0, self._remote._close_locally)
+
+    def stall(self, duration):
+        """Deliver nothing that is sent from now on until `duration` seconds have passed."""
+        self._arrival_time = max(self._arrival_time, self._fabric.scheduler.now + duration)
+
+    def reset(self):
+        """Close both ends, and lose the frames in flight."""
+        self._close_locally()
+        self._remote._close_locally()
+
+    def drop_all_traffic(self):
+        """Become a black hole in both directions, as when a firewall loses its state."""
+        self._is_black_hole = self._remote._is_black_hole = True
+
+    def handle_process_exit(self):
+        self._close_locally()
+        if self._process.host.is_powered:
+            self._transmit(0.0, self._remote._close_locally)
+
+    def retransmit(self):
+        blocked, self._blocked = self._blocked, None
+        self.stall(self._fabric.rng.expovariate(1 / _RETRANSMISSION_TIMEOUT))
+        for event in blocked:
+            self._transmit(*event)
+
+    def _transmit(self, duration, callback, *args):
+        """Call `callback` at the remote end, in stream order. It occupies `duration` seconds."""
+        fabric, remote = self._fabric, self._remote
+        if self._is_black_hole:
+            return
+        if self._blocked is None and fabric.partitions and self._is_partitioned():
+            self._blocked = []
+            fabric.blocked_connections.append(self)
+        if self._blocked is not None:
+            self._blocked.append((duration, callback, *args))
+            return
+        scheduler = fabric.scheduler
+        time = scheduler.now + self._delay * (1.0 + fabric.conditions.jitter * fabric.rng.random())
+        # Small frames that queue behind another arrive with it, as in one read from a socket.
+        if time < self._arrival_time:
+            time = self._arrival_time
+        if duration > _COALESCING_WINDOW:
+            time += duration
+        self._arrival_time = time
+        if not remote._is_closed:
+            scheduler.deliver_at(time, remote._process, callback, *args)
+        elif remote._process.host.is_powered and not self._is_closed:
+            scheduler.deliver_at(time, scheduler.driver, remote._transmit, 0.0, self._close_locally)
+
+    def _is_partitioned(self):
+        return self._fabric.is_blocked(self._network.name, self.remote_name)
+
+    def _send_out_of_order(self, frame):
+        if self._is_black_hole or self._is_partitioned():
+            return
+        scheduler, remote = self._fabric.scheduler, self._remote
+        time = max(scheduler.now + self._delay, self._arrival_time)
+        time += _MAX_REORDERING_DELAY * self._fabric.rng.random()
+        self._unread_bytes += len(frame)
+        scheduler.deliver_at(time, remote._process, remote._receive_frame, frame)
+
+    def _accept(self):
+        if self._network.create_receiver is None:
+            self.close()
+        elif not self._is_closed:
+            self._receiver = self._network.create_receiver(self)
+
+    def _receive_frame(self, frame):
+        self._remote._unread_bytes -= len(frame)
+        if not self._is_closed:
+            self._fabric.scheduler.trace.update(frame)
+            self._receiver.handle_frame(frame)
+
+    def _close_locally(self):
+        if not self._is_closed:
+            self._is_closed = True
+            del self._network.connections[self]
+            self._process.call_soon(self._notify_close)
+
+    def _notify_close(self):
+        receiver, self._receiver = self._receiver, None
+        if receiver is not None:
+            receiver.handle_close()

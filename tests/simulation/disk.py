@@ -1,0 +1,190 @@
+"""Simulated storage. A `Drive` outlives processes; a `SimulatedDisk` is one process's `Disk`."""
+
+import bisect
+import contextlib
+from collections.abc import Callable
+from dataclasses import dataclass, field, replace
+
+from topicring.storage.disk import CorruptDataError, DiskFailedError, Snapshot, StoredReplica
+
+
+@dataclass(frozen=True)
+class DiskImage:
+    """A drive's durable contents. Immutable, so keeping a reference takes a backup."""
+
+    replica: StoredReplica | None = None
+    values: dict = field(default_factory=dict)
+    is_corrupt: bool = False
+
+
+class Drive:
+    def __init__(self, host, mean_latency=0.002):
+        self.host = host
+        self.image = DiskImage()  # Assign an earlier value to roll the drive back.
+        self.mean_latency = mean_latency
+        self.is_failing = False  # Writes raise DiskFailedError, and may still take effect.
+        self.snapshot_time = 0.0  # The virtual time at which a snapshot was last stored.
+        self.quarantine_count = 0
+        self.watermarks = {}  # By the host's boot count, so a reboot loses the current one.
+
+    def wipe(self):
+        self.image = DiskImage()
+
+    def corrupt(self):
+        """Make the stored replica fail its checksums at the next `load`."""
+        self.update_image(is_corrupt=self.image.replica is not None)
+
+    def update_image(self, **changes):
+        self.image = replace(self.image, **changes)
+
+
+@dataclass(eq=False)
+class _Operation:
+    completion_time: float
+    apply: Callable
+    is_write: bool
+    future: object
+
+
+class SimulatedDisk:
+    def __init__(self, drive, process):
+        self._drive = drive
+        self._process = process
+        self._scheduler = process.scheduler
+        self._rng = process.scheduler.create_rng(f"disk {process.name}")
+        self._pending = []  # In order of completion.
+        self._queue_end_time = 0.0  # When all pending operations but snapshots are complete.
+        self._snapshot_end_time = 0.0
+        self._is_closed = False
+        self._has_failed = False  # After one failed write, all fail until the next `load`.
+        process.exit_callbacks.append(self._resolve_pending_at_crash)
+
+    async def load(self):
+        def read_replica():
+            self._has_failed = False
+            image = self._drive.image
+            if image.is_corrupt:
+                raise CorruptDataError("simulated checksum mismatch")
+            if image.replica is None:
+                return None
+            snapshot = image.replica.snapshot
+            # An iterator, because the interface permits only one pass over the segments.
+            snapshot = Snapshot(snapshot.point, iter(snapshot.segments))
+            return replace(image.replica, snapshot=snapshot, entries=list(image.replica.entries))
+
+        return await self._submit(read_replica, "read")
+
+    async def create(self, identity, hard_state, snapshot):
+        def write_replica():
+            replica = StoredReplica(identity, hard_state, self._consume_snapshot(snapshot), ())
+            self._drive.update_image(replica=replica, is_corrupt=False)
+
+        await self._submit(write_replica)
+
+    async def append(self, hard_state, entries):
+        entries = tuple(entries)
+
+        def write_entries():
+            replica = self._get_replica()
+            log = replica.entries
+            if entries:
+                kept_count = entries[0].index - replica.snapshot.point.index - 1
+                if kept_count > len(log):
+                    raise ValueError(f"entry index={entries[0].index} leaves a gap in the log")
+                log = log[:kept_count] + entries if kept_count >= 0 else entries[-kept_count:]
+            self._drive.update_image(replica=replace(replica, hard_state=hard_state, entries=log))
+
+        await self._submit(write_entries, "append")
+
+    async def save_snapshot(self, snapshot, *, keep_later_entries):
+        def write_snapshot():
+            replica = self._get_replica()
+            log = replica.entries if keep_later_entries else ()
+            log = tuple(entry for entry in log if entry.index > snapshot.point.index)
+            replica = replace(replica, snapshot=self._consume_snapshot(snapshot), entries=log)
+            self._drive.update_image(replica=replica)
+
+        await self._submit(write_snapshot, "snapshot")
+
+    async def delete(self):
+        await self._submit(lambda: self._drive.update_image(replica=None, is_corrupt=False))
+
+    async def quarantine(self):
+        await self.delete()
+        self._drive.quarantine_count += 1
+
+    def read_watermark(self):
+        return self._drive.watermarks.get(self._drive.host.boot_count)
+
+    def write_watermark(self, watermark):
+        if self._process.is_alive:
+            self._drive.watermarks[self._drive.host.boot_count] = watermark
+
+    async def read_value(self, name):
+        return await self._submit(lambda: self._drive.image.values.get(name), "read")
+
+    async def write_value(self, name, value):
+        drive = self._drive
+        await self._submit(lambda: drive.update_image(values={**drive.image.values, name: value}))
+
+    async def close(self):
+        if not self._is_closed:
+            drained = self._submit(lambda: None, "read")
+            self._is_closed = True
+            await drained
+
+    def _get_replica(self):
+        if self._drive.image.replica is None:
+            raise ValueError("the disk holds no replica")
+        return self._drive.image.replica
+
+    def _consume_snapshot(self, snapshot):
+        self._drive.snapshot_time = self._scheduler.now
+        return Snapshot(snapshot.point, tuple(bytes(segment) for segment in snapshot.segments))
+
+    def _submit(self, apply, kind="write"):
+        if self._is_closed:
+            raise RuntimeError(f"{kind} on a closed disk")
+        future = self._process.create_future()
+        if not self._process.is_alive:
+            return future
+        start_time = max(self._scheduler.now, self._queue_end_time)
+        if kind != "append":
+            start_time = max(start_time, self._snapshot_end_time)
+        latency = self._drive.mean_latency * (0.5 + self._rng.expovariate(2.0))
+        if kind == "snapshot":
+            end_time = self._snapshot_end_time = start_time + 10 * latency
+        else:
+            end_time = self._queue_end_time = start_time + latency
+        operation = _Operation(end_time, apply, kind != "read", future)
+        bisect.insort(self._pending, operation, key=lambda pending: pending.completion_time)
+        self._scheduler.deliver_at(end_time, self._scheduler.driver, self._complete_next)
+        return future
+
+    def _complete_next(self):
+        if not self._process.is_alive:
+            return
+        operation = self._pending.pop(0)
+        try:
+            result = self._apply(operation)
+        except (CorruptDataError, DiskFailedError) as error:
+            if not operation.future.done():
+                operation.future.set_exception(error)
+        else:
+            if not operation.future.done():
+                operation.future.set_result(result)
+
+    def _apply(self, operation):
+        if operation.is_write and (self._drive.is_failing or self._has_failed):
+            if not self._has_failed and self._rng.random() < 0.5:
+                operation.apply()
+            self._has_failed = True
+            raise DiskFailedError("simulated write failure")
+        return operation.apply()
+
+    def _resolve_pending_at_crash(self):
+        """Keep a random prefix of the operations in flight, and drop the rest."""
+        for operation in self._pending[: self._rng.randint(0, len(self._pending))]:
+            with contextlib.suppress(CorruptDataError, DiskFailedError):
+                self._apply(operation)
+        self._pending.clear()

@@ -1,0 +1,154 @@
+"""The simulated network: addresses, delays, partitions, and the `Network` of one process."""
+
+import asyncio
+import errno
+from dataclasses import dataclass
+
+from tests.simulation.connection import SimulatedConnection
+
+_CONNECT_RETRY_DELAYS = (1, 2, 4, 8, 16, 32, 64)  # Linux's SYN retransmission schedule.
+
+
+@dataclass
+class Conditions:
+    """Delays are one-way seconds. Rates are probabilities per frame."""
+
+    host_delay: float = 0.00005
+    region_delay: float = 0.0005
+    min_wide_area_delay: float = 0.01
+    max_wide_area_delay: float = 0.08
+    jitter: float = 0.2  # The largest extra delay, as a fraction of the link's delay.
+    bytes_per_second: float = 100e6
+    # Faults that TCP and TLS expose. They keep the frames of one connection in order.
+    packet_loss_rate: float = 0.0  # Delays the stream by retransmission timeouts.
+    stall_rate: float = 0.0  # Delays the stream by up to max_stall.
+    max_stall: float = 60.0
+    reset_rate: float = 0.0
+    refusal_rate: float = 0.0  # Per connection attempt.
+    # Faults that TLS rules out. They spare a connection's first frame, which is the handshake.
+    frame_loss_rate: float = 0.0
+    frame_duplication_rate: float = 0.0
+    frame_reordering_rate: float = 0.0
+
+
+@dataclass(frozen=True, eq=False)
+class Partition:
+    """Blocks traffic between the peers named in `inside` and in `outside` (None: all others)."""
+
+    inside: frozenset
+    outside: frozenset | None = None
+    blocks_outbound: bool = True
+    blocks_inbound: bool = True
+
+    def is_blocking(self, source, destination):
+        if source in self.inside:
+            return self.blocks_outbound and self._is_outside(destination)
+        return self.blocks_inbound and destination in self.inside and self._is_outside(source)
+
+    def _is_outside(self, name):
+        return name not in self.inside if self.outside is None else name in self.outside
+
+
+class Fabric:
+    """Everything between the processes."""
+
+    def __init__(self, scheduler, conditions=None):
+        self.scheduler = scheduler
+        self.conditions = conditions or Conditions()
+        self.rng = scheduler.create_rng("network")
+        self.listeners = {}
+        self.partitions = []
+        self.blocked_connections = []
+        self.frame_count = 0
+        self.byte_count = 0
+        self._wide_area_delays = {}
+
+    def add_partition(self, partition):
+        self.partitions.append(partition)
+
+    def remove_partition(self, partition):
+        """Heal `partition`. Connections then retransmit what they sent during it."""
+        self.partitions.remove(partition)
+        blocked, self.blocked_connections = self.blocked_connections, []
+        for connection in blocked:
+            connection.retransmit()
+
+    def is_blocked(self, source, destination):
+        return any(partition.is_blocking(source, destination) for partition in self.partitions)
+
+    def get_delay(self, source_host, destination_host):
+        conditions = self.conditions
+        if source_host is destination_host:
+            return conditions.host_delay
+        if source_host.region == destination_host.region:
+            return conditions.region_delay
+        regions = frozenset((source_host.region, destination_host.region))
+        if regions not in self._wide_area_delays:
+            self._wide_area_delays[regions] = self.rng.uniform(
+                conditions.min_wide_area_delay, conditions.max_wide_area_delay
+            )
+        return self._wide_area_delays[regions]
+
+
+class SimulatedNetwork:
+    """The `Network` of `process`, whose certificate bears the process's name."""
+
+    def __init__(self, fabric, process, listen_address=None):
+        self.fabric = fabric
+        self.process = process
+        self.name = process.name
+        self.connections = {}  # The open ones, as an ordered set.
+        self.sent_byte_count = 0
+        self.create_receiver = None  # Set while listening.
+        self._listen_address = listen_address
+        process.exit_callbacks.append(self._close_sockets)
+
+    async def listen(self, create_receiver):
+        if self._listen_address is None:
+            return
+        previous = self.fabric.listeners.get(self._listen_address)
+        if previous is not None and previous.create_receiver is not None:
+            raise OSError(errno.EADDRINUSE, f"address {self._listen_address} is in use")
+        self.create_receiver = create_receiver
+        self.fabric.listeners[self._listen_address] = self
+
+    async def connect(self, address, create_receiver):
+        server = await self._exchange_handshake(address)  # TCP.
+        is_refused = self.fabric.rng.random() < self.fabric.conditions.refusal_rate
+        if is_refused or server.create_receiver is None:
+            raise ConnectionRefusedError(errno.ECONNREFUSED, f"{address} refused the connection")
+        while server.process.is_paused and server.process.is_alive:
+            await asyncio.sleep(0.1)
+        await self._exchange_handshake(address)  # TLS, which needs the server's process to run.
+        if server.create_receiver is None:
+            raise ConnectionResetError(errno.ECONNRESET, f"{address} reset the connection")
+        SimulatedConnection.open_pair(self, server, create_receiver)
+
+    async def close(self):
+        self.create_receiver = None
+
+    async def _exchange_handshake(self, address):
+        """Wait for one round trip to `address`, and return the network that last bound it."""
+        fabric = self.fabric
+        for retry_delay in _CONNECT_RETRY_DELAYS:
+            server = fabric.listeners.get(address)
+            if server is None:
+                await asyncio.sleep(2 * fabric.conditions.region_delay)
+                raise ConnectionRefusedError(errno.ECONNREFUSED, f"nothing listens on {address}")
+            host = server.process.host
+            if (
+                host.is_powered
+                and not host.is_paused
+                and not fabric.is_blocked(self.name, server.name)
+                and not fabric.is_blocked(server.name, self.name)
+                and fabric.rng.random() >= fabric.conditions.packet_loss_rate
+            ):
+                await asyncio.sleep(2 * fabric.get_delay(self.process.host, host))
+                return server
+            await asyncio.sleep(retry_delay)
+        raise OSError(errno.EHOSTUNREACH, f"{address} is unreachable")
+
+    def _close_sockets(self):
+        self.create_receiver = None
+        for connection in list(self.connections):
+            connection.handle_process_exit()

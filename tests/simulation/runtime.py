@@ -1,0 +1,22 @@
+"""The `Runtime` of a simulated process."""
+
+import asyncio
+
+
+class SimulatedRuntime:
+    def __init__(self, process, mean_worker_delay=0.005):
+        self.rng = process.scheduler.create_rng(f"runtime {process.name}")
+        self.get_time = process.host.get_time
+        self.get_wall_time = process.host.get_wall_time
+        self._mean_worker_delay = mean_worker_delay
+        self._worker_rng = process.scheduler.create_rng(f"worker {process.name}")
+
+    async def run_in_worker(self, function):
+        # The event loop runs both before and after `function`, as it would beside a thread.
+        await self._sleep_half_delay()
+        result = function()
+        await self._sleep_half_delay()
+        return result
+
+    async def _sleep_half_delay(self):
+        await asyncio.sleep(self._worker_rng.expovariate(2.0) * self._mean_worker_delay)
