@@ -1,0 +1,84 @@
+"""Everything that one peer needs to take part in an exchange, in one file."""
+
+import os
+import ssl
+import sys
+import tempfile
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from topicring.model.errors import InvalidRequestError
+from topicring.model.manifest import Manifest
+from topicring.trust.files import write_private_file
+from topicring.trust.revocation import RevocationList, verify_revocations
+from topicring.trust.tokens import TokenVerifier
+
+
+class Credentials(msgspec.Struct, frozen=True, kw_only=True):
+    format_version: Literal[1] = 1
+    name: str
+    expires_at: int  # Of `certificate`, in Unix seconds.
+    manifest: Manifest
+    # The remaining fields are PEM.
+    certificate: str
+    private_key: str
+    ca_certificate: str
+    verification_key: str  # For tokens and revocation lists.
+
+    def __repr__(self) -> str:
+        return f"Credentials(name={self.name!r})"  # Keeps private_key out of logs.
+
+    @classmethod
+    def load(cls, path: Path) -> "Credentials":
+        try:
+            return msgspec.json.decode(path.read_bytes(), type=cls)
+        except (OSError, ValueError) as error:
+            raise InvalidRequestError(f"cannot read credentials file {path}: {error}") from error
+
+    def save(self, path: Path, *, overwrite: bool = True) -> None:
+        content = msgspec.json.format(msgspec.json.encode(self))
+        write_private_file(path, content, overwrite=overwrite)
+
+    def create_token_verifier(self) -> TokenVerifier:
+        return TokenVerifier(self.manifest.exchange_id, self.verification_key)
+
+    def verify_revocations(self, signed_list: bytes) -> RevocationList:
+        return verify_revocations(signed_list, self.manifest.exchange_id, self.verification_key)
+
+    def create_server_context(self) -> ssl.SSLContext:
+        context = self._configure_context(ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER))
+        context.num_tickets = 0  # Peers never resume sessions, so tickets only cost CPU.
+        return context
+
+    def create_client_context(self) -> ssl.SSLContext:
+        return self._configure_context(ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT))
+
+    def install_certificate(self, context: ssl.SSLContext) -> None:
+        """Make `context` present this certificate on new connections."""
+        # The ssl module reads keys only from a path. On Linux, that path need not be on a disk.
+        pem = (self.certificate + self.private_key).encode()
+        if sys.platform == "linux":
+            with os.fdopen(os.memfd_create("credentials"), "wb", buffering=0) as file:
+                file.write(pem)
+                context.load_cert_chain(f"/proc/self/fd/{file.fileno()}")
+        else:
+            with tempfile.NamedTemporaryFile(buffering=0) as file:
+                file.write(pem)
+                context.load_cert_chain(file.name)
+
+    def _configure_context(self, context: ssl.SSLContext) -> ssl.SSLContext:
+        context.minimum_version = ssl.TLSVersion.TLSv1_3
+        # Certificates name peers, not hosts; the endpoint compares the name after the handshake.
+        context.check_hostname = False
+        context.verify_mode = ssl.CERT_REQUIRED
+        context.verify_flags |= ssl.VERIFY_X509_STRICT
+        try:
+            context.load_verify_locations(cadata=self.ca_certificate)
+            self.install_certificate(context)
+        except (ssl.SSLError, ValueError) as error:
+            raise InvalidRequestError(
+                f"the credentials of {self.name!r} hold an invalid certificate or key: {error}"
+            ) from error
+        return context
