@@ -1,0 +1,110 @@
+"""Benchmark data: clustered 16-dimension topic vectors.
+
+Profiles:
+    topics   2,000 Gaussian topics with Zipf-distributed sizes; 100 of them share one orthant and
+             hold 40% of the descriptors.
+    blob     The same, with the hot 40% in a single Gaussian.
+    uniform  No clusters: the worst case for an exact index.
+    sphere   Unit vectors with most coordinates near zero, like a text embedding.
+
+The topic model is fixed; `seed` selects the sample.
+"""
+
+from collections.abc import Iterator
+from dataclasses import dataclass
+
+import numpy as np
+from numpy.typing import NDArray
+
+from topicring.model.manifest import Metric
+
+DIMENSIONS = 16
+PROFILES = ("topics", "blob", "uniform", "sphere")
+HOT_FRACTION = 0.4
+COLD_TOPIC_COUNT = 1900
+MODEL_SEED = 20270108
+
+Vectors = NDArray[np.float32]
+
+
+@dataclass(frozen=True)
+class TopicModel:
+    centers: Vectors
+    scales: Vectors
+    weights: NDArray[np.float64]
+
+
+def get_metric(profile: str) -> Metric:
+    return "cosine" if profile == "sphere" else "l2"
+
+
+def get_bounds(profile: str) -> tuple[float, float]:
+    return (-1.0, 2.0) if profile == "sphere" else (0.0, 1.0)
+
+
+def compute_zipf_weights(count: int, exponent: float) -> NDArray[np.float64]:
+    weights = np.arange(1, count + 1, dtype=np.float64) ** -exponent
+    weights /= weights.sum()
+    return weights
+
+
+def build_topic_model(profile: str) -> TopicModel:
+    rng = np.random.default_rng(MODEL_SEED)
+    hot_count = 1 if profile == "blob" else 100
+    hot_centers = rng.uniform(0.1, 0.4, (hot_count, DIMENSIONS))
+    centers = np.vstack([hot_centers, rng.uniform(0.1, 0.9, (COLD_TOPIC_COUNT, DIMENSIONS))])
+    scales = rng.uniform(0.015, 0.04, (len(centers), 1)) * rng.lognormal(0.0, 0.3, centers.shape)
+    if profile == "sphere":
+        centers = rng.standard_t(2, centers.shape) * np.arange(1, DIMENSIONS + 1) ** -0.5
+        centers /= np.linalg.norm(centers, axis=1, keepdims=True)
+    hot_weights = HOT_FRACTION * compute_zipf_weights(hot_count, 0.8)
+    cold_weights = (1 - HOT_FRACTION) * compute_zipf_weights(COLD_TOPIC_COUNT, 0.8)
+    weights = np.concatenate([hot_weights, cold_weights])
+    return TopicModel(centers.astype(np.float32), scales.astype(np.float32), weights)
+
+
+def generate_vector_chunks(
+    profile: str, count: int, seed: int, chunk_size: int = 1 << 16
+) -> Iterator[Vectors]:
+    """Yield the rows of `generate_vectors` in order, keeping only 2 bytes for each other row."""
+    rng = np.random.default_rng(seed)
+    sizes = [min(chunk_size, count - start) for start in range(0, count, chunk_size)]
+    if profile == "uniform":
+        for size in sizes:
+            yield rng.random((size, DIMENSIONS), dtype=np.float32)
+        return
+    model = build_topic_model(profile)
+    # All topics are drawn before any coordinate, so the rows do not depend on chunk_size.
+    topic_chunks = [
+        rng.choice(len(model.weights), size, p=model.weights).astype(np.uint16) for size in sizes
+    ]
+    for topics in topic_chunks:
+        yield _sample_topics(profile, model, topics, rng)
+
+
+def generate_vectors(profile: str, count: int, seed: int) -> Vectors:
+    """Return `count` vectors. As queries, they hit each topic in proportion to its size."""
+    chunks = generate_vector_chunks(profile, count, seed, chunk_size=max(count, 1))
+    return next(chunks, np.empty((0, DIMENSIONS), np.float32))
+
+
+def generate_topic_vectors(profile: str, topic: int, count: int, seed: int) -> Vectors:
+    """Return `count` vectors of one topic. `uniform` has none, and uses those of `topics`."""
+    topics = np.full(count, topic, np.uint16)
+    return _sample_topics(profile, build_topic_model(profile), topics, np.random.default_rng(seed))
+
+
+def format_source(index: int) -> str:
+    """Return a unique source address of realistic length (about 60 bytes)."""
+    return f"https://data.institute-{index % 4000:04d}.example/datasets/{index:012d}"
+
+
+def _sample_topics(
+    profile: str, model: TopicModel, topics: NDArray[np.uint16], rng: np.random.Generator
+) -> Vectors:
+    vectors = rng.standard_normal((len(topics), DIMENSIONS), dtype=np.float32)
+    vectors *= model.scales[topics]
+    vectors += model.centers[topics]
+    if profile == "sphere":
+        vectors /= np.linalg.norm(vectors, axis=1, keepdims=True)
+    return vectors

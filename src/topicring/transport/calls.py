@@ -1,0 +1,77 @@
+"""The calls that await a reply, with one timer for all of their deadlines."""
+
+import asyncio
+import math
+from typing import Any, Protocol
+
+import msgspec
+
+from topicring.runtime.environment import Runtime
+from topicring.transport.method import Method, NotSentError
+
+# Bounds how often the table is scanned while many calls expire; a timeout is late by at most this.
+TIMER_RESOLUTION = 0.005
+
+
+class CallOwner(Protocol):
+    def expire_call(self, call_id: int) -> None:
+        """Remove the call from the table and fail it."""
+
+
+class Call(msgspec.Struct, gc=False):
+    owner: CallOwner
+    method: Method[Any, Any]
+    future: asyncio.Future[Any]
+    deadline: float
+
+
+def fail_future(future: asyncio.Future[Any], error: Exception) -> None:
+    if not future.done():
+        future.set_exception(error)
+        future.exception()  # A caller may abandon a call; asyncio must not log that.
+
+
+def refuse_request(future: asyncio.Future[Any] | None, reason: str) -> None:
+    """Fail a call that was not sent. A one-way message, which has no `future`, is just dropped."""
+    if future is not None:
+        fail_future(future, NotSentError(reason))
+
+
+class CallTable:
+    """A completed call leaves the timer armed, so steady traffic rearms it once per timeout."""
+
+    def __init__(self, runtime: Runtime) -> None:
+        self.calls: dict[int, Call] = {}
+        self._runtime = runtime
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_deadline = math.inf
+        self._id_block_count = 0
+
+    def reserve_call_ids(self) -> int:
+        """Return the first of 2**36 consecutive ids, for one link."""
+        self._id_block_count += 1
+        return (self._id_block_count % (1 << 28)) << 36
+
+    def add_call(self, call_id: int, call: Call) -> None:
+        self.calls[call_id] = call
+        if call.deadline < self._timer_deadline:
+            self._arm_timer(call.deadline)
+
+    def cancel_timer(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        self._timer, self._timer_deadline = None, math.inf
+
+    def _arm_timer(self, deadline: float) -> None:
+        self.cancel_timer()
+        delay = max(deadline - self._runtime.get_time(), TIMER_RESOLUTION)
+        self._timer = asyncio.get_running_loop().call_later(delay, self._expire_calls)
+        self._timer_deadline = deadline
+
+    def _expire_calls(self) -> None:
+        self.cancel_timer()
+        now = self._runtime.get_time()
+        for call_id in [key for key, call in self.calls.items() if call.deadline <= now]:
+            self.calls[call_id].owner.expire_call(call_id)
+        if self.calls:
+            self._arm_timer(min(call.deadline for call in self.calls.values()))

@@ -1,0 +1,130 @@
+"""Decoding of frame bodies, and the execution of request handlers."""
+
+import asyncio
+import functools
+from collections.abc import Callable
+from dataclasses import dataclass, field
+from typing import Any, Protocol
+
+import msgspec
+
+from topicring.model.errors import OverloadedError, TopicringError, UnavailableError, build_error
+from topicring.transport.frames import ERROR, MAX_BODY_BYTES, REPLY, ProtocolError
+from topicring.transport.method import Method, Sender
+
+# Per method, so that a flood of queries cannot make a peer refuse replication calls.
+MAX_RUNNING_HANDLERS = 4096
+
+Body = bytes | memoryview
+
+
+class Origin(Sender, Protocol):
+    def send_reply(self, kind: int, call_id: int, body: bytes) -> None: ...
+
+
+@dataclass(slots=True)
+class _Registration:
+    decoder: msgspec.msgpack.Decoder[Any]
+    handler: Callable[[Any, Sender], Any]
+    running: dict[asyncio.Future[Any], None] = field(default_factory=dict)
+
+
+class Dispatcher:
+    def __init__(self) -> None:
+        self.encode_body = msgspec.msgpack.Encoder().encode
+        self._registrations: dict[int, _Registration] = {}
+        self._reply_decoders: dict[Method[Any, Any], msgspec.msgpack.Decoder[Any]] = {}
+        self._error_decoder = msgspec.msgpack.Decoder(tuple[str, str])
+
+    def register_handler(
+        self, method: Method[Any, Any], handler: Callable[[Any, Sender], Any]
+    ) -> None:
+        if method.number in self._registrations:
+            raise ValueError(f"method {method.number} already has a handler")
+        decoder = msgspec.msgpack.Decoder(method.request_type)
+        self._registrations[method.number] = _Registration(decoder, handler)
+
+    def decode_reply(self, method: Method[Any, Any], body: Body) -> Any:
+        decoder = self._reply_decoders.get(method)
+        if decoder is None:
+            decoder = self._reply_decoders[method] = msgspec.msgpack.Decoder(method.reply_type)
+        return decode_body(decoder, body)
+
+    def decode_error(self, body: Body) -> TopicringError:
+        return build_error(*decode_body(self._error_decoder, body))
+
+    def handle_request(self, origin: Origin, number: int, call_id: int | None, body: Body) -> None:
+        """Run the handler of method `number`. A one-way message has no `call_id`."""
+        registration = self._registrations.get(number)
+        if registration is None:
+            self._send_error(origin, call_id, UnavailableError(f"method {number} has no handler"))
+            return
+        if len(registration.running) >= MAX_RUNNING_HANDLERS:
+            message = f"{MAX_RUNNING_HANDLERS} requests of method {number} are in progress"
+            self._send_error(origin, call_id, OverloadedError(message))
+            return
+        request = decode_body(registration.decoder, body)
+        try:
+            result = registration.handler(request, origin)
+            if hasattr(result, "__await__"):
+                future = asyncio.ensure_future(result)
+                registration.running[future] = None
+                future.add_done_callback(
+                    functools.partial(self._finish_handler, registration, origin, call_id)
+                )
+            elif call_id is not None:
+                self._send_result(origin, call_id, result)
+        except Exception as error:
+            self._send_error(origin, call_id, error)
+
+    async def close(self) -> None:
+        """Cancel every running handler but the calling one, and wait until they have ended."""
+        running = [
+            future
+            for registration in self._registrations.values()
+            for future in registration.running
+            if future is not asyncio.current_task()
+        ]
+        for future in running:
+            future.cancel()
+        if running:
+            await asyncio.wait(running)
+
+    def _finish_handler(
+        self,
+        registration: _Registration,
+        origin: Origin,
+        call_id: int | None,
+        future: asyncio.Future[Any],
+    ) -> None:
+        registration.running.pop(future, None)
+        try:
+            result = future.result()
+            if call_id is not None:
+                self._send_result(origin, call_id, result)
+        except asyncio.CancelledError:
+            self._send_error(origin, call_id, TopicringError("the handler was cancelled"))
+        except Exception as error:
+            self._send_error(origin, call_id, error)
+
+    def _send_result(self, origin: Origin, call_id: int, result: object) -> None:
+        body = self.encode_body(result)
+        if len(body) > MAX_BODY_BYTES:
+            raise TopicringError(f"the reply has {len(body)} bytes; the limit is {MAX_BODY_BYTES}")
+        origin.send_reply(REPLY, call_id, body)
+
+    def _send_error(self, origin: Origin, call_id: int | None, error: Exception) -> None:
+        if not isinstance(error, TopicringError):
+            asyncio.get_running_loop().call_exception_handler(
+                {"message": "request handler failed", "exception": error}
+            )
+            error = TopicringError(f"the handler failed with {type(error).__name__}")
+        if call_id is not None:
+            origin.send_reply(ERROR, call_id, self.encode_body((error.code, str(error))))
+
+
+def decode_body(decoder: msgspec.msgpack.Decoder[Any], body: Body) -> Any:
+    try:
+        return decoder.decode(body)
+    except Exception as error:  # Also RecursionError, and whatever a type's own checks raise.
+        raise ProtocolError(f"undecodable body: {error}") from error

@@ -1,0 +1,137 @@
+"""A peer's interface to the other peers: typed calls, one-way messages and link health."""
+
+import asyncio
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+from topicring.model.manifest import Manifest
+from topicring.model.ring import PeerInfo, RingId
+from topicring.runtime.environment import Runtime
+from topicring.transport.calls import refuse_request
+from topicring.transport.frames import MAX_BODY_BYTES, RING
+from topicring.transport.hello import Hello, IncompatiblePeerError
+from topicring.transport.method import Method, Reply, Request, Sender
+from topicring.transport.network import Network
+from topicring.transport.pool import LinkPool
+from topicring.transport.warmer import LinkWarmer
+
+__all__ = ["Endpoint", "Hello", "IncompatiblePeerError"]
+
+
+class Endpoint:
+    def __init__(
+        self, runtime: Runtime, network: Network, local: PeerInfo, manifest: Manifest
+    ) -> None:
+        self.local = local
+        self._runtime = runtime
+        self._network = network
+        self._pool = LinkPool(runtime, network, local, manifest)
+        self._warmer = LinkWarmer(self._pool)
+        self._remotes = self._pool.remotes
+        self._encode_body = self._pool.dispatcher.encode_body
+
+    async def start(self) -> None:
+        await self._pool.greeter.listen()
+
+    async def close(self) -> None:
+        """Close every link, fail the pending calls and cancel the running handlers."""
+        await self._network.close()
+        await self._pool.close()
+
+    def register(
+        self,
+        method: Method[Request, Reply],
+        handler: Callable[[Request, Sender], Reply | Awaitable[Reply]],
+    ) -> None:
+        """Serve `method`. A `TopicringError` from `handler` is raised at the caller, by code."""
+        self._pool.dispatcher.register_handler(method, handler)
+
+    def call(
+        self, peer: PeerInfo, method: Method[Request, Reply], request: Request, timeout: float
+    ) -> asyncio.Future[Reply]:
+        """Run the handler at `peer` at most once.
+
+        The future may be cancelled or abandoned. It fails with the handler's error, with
+        `NotSentError` or with `NoReplyError`.
+        """
+        future: asyncio.Future[Reply] = asyncio.get_running_loop().create_future()
+        self._send_request(peer, method, request, future, timeout)
+        return future
+
+    def send(self, peer: PeerInfo, method: Method[Request, None], message: Request) -> None:
+        """Send a one-way message, which may be lost."""
+        self._send_request(peer, method, message, None, 0.0)
+
+    async def identify(self, address: str, timeout: float) -> Hello:
+        """Return the hello of the peer at `address`, over a new connection.
+
+        Raises `NotSentError`, or its subclass `IncompatiblePeerError`.
+        """
+        return await self._pool.greeter.dial(address, None, "identify", timeout)
+
+    @property
+    def ring_id(self) -> RingId | None:
+        return self._pool.greeter.ring_id
+
+    def set_ring_id(self, ring_id: RingId) -> None:
+        """Announce `ring_id`, and from now on refuse the peers of any other ring."""
+        if ring_id == self.ring_id:
+            return
+        self._pool.greeter.ring_id = ring_id
+        for link in self._pool.get_links():
+            link.send_control(RING, ring_id)
+            self._pool.check_ring_id(link)
+
+    def set_revoked_names(self, names: frozenset[str]) -> None:
+        self._pool.greeter.revoked_names = names
+        for link in self._pool.get_links():
+            if link.peer.name in names:
+                link.fail("the peer is revoked")
+
+    def warm_link(self, peer: PeerInfo) -> None:
+        """Open a link to `peer` soon, and keep it open for the next 5 minutes."""
+        self._warmer.warm_link(peer)
+
+    def is_connected(self, peer: PeerInfo) -> bool:
+        remote = self._remotes.get(peer.name)
+        has_link = remote is not None and remote.channels[False].link is not None
+        return has_link or peer.name == self.local.name
+
+    def is_suspected(self, peer: PeerInfo) -> bool:
+        """Return whether a dial, call or link failed recently, with nothing received since."""
+        remote = self._remotes.get(peer.name)
+        if remote is None or remote.health.suspected_until is None:
+            return False
+        return remote.health.is_suspected(self._runtime.get_time())
+
+    def get_round_trip(self, peer: PeerInfo) -> float | None:
+        """Return the network round-trip time: 0 on this host, None if it was not measured."""
+        if peer.host == self.local.host:
+            return 0.0
+        remote = self._remotes.get(peer.name)
+        return None if remote is None else remote.health.round_trip
+
+    def get_pending_count(self, peer: PeerInfo) -> int:
+        """Count the unanswered non-bulk calls, cancelled ones too: `peer` still runs them."""
+        remote = self._remotes.get(peer.name)
+        if remote is None:
+            return 0
+        channel = remote.channels[False]
+        return len(channel.queue) if channel.link is None else channel.link.pending_count
+
+    def _send_request(
+        self,
+        peer: PeerInfo,
+        method: Method[Any, Any],
+        request: object,
+        future: asyncio.Future[Any] | None,
+        timeout: float,
+    ) -> None:
+        body = self._encode_body(request)
+        remote = self._remotes.get(peer.name)
+        if len(body) > MAX_BODY_BYTES:
+            refuse_request(future, f"a request of {len(body)} bytes exceeds {MAX_BODY_BYTES}")
+        elif remote is not None and (link := remote.channels[method.is_bulk].link) is not None:
+            link.send_request(method, body, future, timeout)
+        else:
+            self._pool.send_when_connected(peer, method, body, future, timeout)

@@ -1,0 +1,77 @@
+"""The wire format: a length prefix, a fixed header and a MessagePack body."""
+
+import math
+import struct
+from collections.abc import Callable
+from typing import Final
+
+PROTOCOL_VERSION: Final = 1
+# Fits the largest reply: a page of 10,000 descriptors with maximal sources and metadata.
+MAX_FRAME_BYTES: Final = 64 << 20
+
+LENGTH: Final = struct.Struct("<I")
+# Frame kind, method number, argument, the sender's monotonic time.
+HEADER: Final = struct.Struct("<BBQd")
+LENGTH_BYTES: Final = LENGTH.size
+HEADER_BYTES: Final = HEADER.size
+MAX_BODY_BYTES: Final = MAX_FRAME_BYTES - HEADER_BYTES
+
+# Frame kinds, each with the meaning of its argument. Plain integers compare faster than an enum.
+HELLO: Final = 0  # The protocol version. This header is the same in every version.
+REQUEST: Final = 1  # The call id.
+REPLY: Final = 2  # The call id.
+ERROR: Final = 3  # The call id. The body is (code, message).
+MESSAGE: Final = 4
+PING: Final = 5  # A sequence number.
+PONG: Final = 6  # The ping's sequence number.
+RING: Final = 7  # The ring id that the sender has adopted since its hello.
+IDLE: Final = 8  # The sender has no use for the link, but may still start a call on it.
+FINISH: Final = 9  # The sender has no pending call on the link, and will start none.
+
+
+class ProtocolError(Exception):
+    """The other side sent a malformed frame."""
+
+
+def decode_header(frame: bytes | memoryview) -> tuple[int, int, int, float]:
+    if len(frame) < HEADER_BYTES:
+        raise ProtocolError(f"a frame of {len(frame)} bytes has no header")
+    header = HEADER.unpack_from(frame)
+    if not math.isfinite(header[3]):
+        raise ProtocolError(f"the sender's time must be finite, got {header[3]}")
+    return header
+
+
+class FrameReader:
+    """Splits a byte stream into frames. Memory follows the bytes received, not a claimed length."""
+
+    __slots__ = ("_chunks", "_handle_frame", "_missing_bytes")
+
+    def __init__(self, handle_frame: Callable[[memoryview], None]) -> None:
+        self._handle_frame = handle_frame
+        self._chunks: list[bytes] = []  # The start of an incomplete frame.
+        self._missing_bytes = 0
+
+    def feed_data(self, data: bytes) -> None:
+        if self._chunks:
+            self._chunks.append(data)
+            self._missing_bytes -= len(data)
+            if self._missing_bytes > 0:
+                return
+            data = b"".join(self._chunks)
+            self._chunks.clear()
+        view = memoryview(data)
+        start, size = 0, len(data)
+        while start < size:
+            end = start + LENGTH_BYTES
+            if end <= size:
+                (length,) = LENGTH.unpack_from(data, start)
+                if length > MAX_FRAME_BYTES:
+                    raise ProtocolError(f"frame length {length} exceeds {MAX_FRAME_BYTES}")
+                end += length
+            if end > size:
+                self._chunks.append(data[start:])
+                self._missing_bytes = end - size
+                return
+            self._handle_frame(view[start + LENGTH_BYTES : end])
+            start = end

@@ -1,0 +1,282 @@
+"""An open link: calls in both directions, liveness probes and the orderly close of an idle link.
+
+An idle link closes in three steps, so that no call fails. One side sends IDLE. If the other has no
+use for the link either, it stops calling and sends FINISH. The first side then stops calling too,
+and closes the connection once its own pending calls have ended.
+"""
+
+import asyncio
+import logging
+import math
+from typing import Any, Protocol
+
+from topicring.model.ring import PeerInfo, RingId
+from topicring.runtime.environment import Runtime
+from topicring.transport import frames
+from topicring.transport.calls import Call, CallTable, fail_future, refuse_request
+from topicring.transport.dispatch import Body, Dispatcher
+from topicring.transport.frames import HEADER, HEADER_BYTES, ProtocolError
+from topicring.transport.health import PeerHealth
+from topicring.transport.method import Method, NoReplyError
+from topicring.transport.network import Connection
+
+logger = logging.getLogger(__name__)
+
+MAX_QUEUED_BYTES = 32 << 20
+MAX_PENDING_CALLS = 4096
+# A link is probed after a timeout, or once this many frames and seconds have drawn no frame.
+PROBE_AFTER_FRAMES = 4
+PROBE_AFTER_SECONDS = 2.0
+PROBE_INTERVAL = 1.0
+PROBE_COUNT = 5
+BULK_PROBE_COUNT = 30  # A ping may wait behind megabytes.
+IDLE_TIMEOUT = 90.0
+IDLE_REPEAT_INTERVAL = 600.0
+
+_REPLAY_WINDOW = 256
+_REPLAY_MASK = (1 << _REPLAY_WINDOW) - 1
+
+
+class LinkOwner(Protocol):
+    runtime: Runtime
+    call_table: CallTable
+    dispatcher: Dispatcher
+
+    def is_kept_warm(self, link: "Link") -> bool: ...
+
+    def check_ring_id(self, link: "Link") -> None: ...
+
+    def withdraw_link(self, link: "Link") -> None:
+        """Start no more calls on `link`, which is finishing or closed."""
+
+
+class Link:
+    """Also the `Sender` of the request that it is dispatching."""
+
+    def __init__(
+        self,
+        owner: LinkOwner,
+        connection: Connection,
+        peer: PeerInfo,
+        health: PeerHealth,
+        *,
+        is_bulk: bool = False,
+    ) -> None:
+        self.peer = peer
+        self.is_bulk = is_bulk
+        self.ring_id: RingId | None = None  # The remote peer's.
+        self.pending_count = 0
+        self.is_finishing = False
+        self.is_closed = False
+        self._owner = owner
+        self._connection = connection
+        self._health = health
+        self._get_time = owner.runtime.get_time
+        self._last_call_id = owner.call_table.reserve_call_ids()
+        self._highest_request_id = 0
+        self._missing_requests = 0  # Bit i: request `_highest_request_id - i` has not arrived.
+        self._request_sent_at = 0.0
+        self._used_at = self._get_time()
+        self._idle_sent_at = -math.inf
+        self._has_remote_finished = False
+        self._unanswered_count = 0  # Frames that expect traffic, since the last received frame.
+        self._unanswered_since = 0.0
+        self._ping_sequence = 0
+        self._ping_sent_at: float | None = None
+        self._probe_timer: asyncio.TimerHandle | None = None
+
+    def bound_age(self, local_time: float) -> float | None:
+        return self._health.clock.bound_age(local_time, self._request_sent_at)
+
+    def send_request(
+        self,
+        method: Method[Any, Any],
+        body: bytes,
+        future: asyncio.Future[Any] | None,
+        timeout: float,
+    ) -> None:
+        """Start a call, or send a one-way message if `future` is None."""
+        if self._connection.get_queued_bytes() > MAX_QUEUED_BYTES or (
+            future is not None and self.pending_count >= MAX_PENDING_CALLS
+        ):
+            refuse_request(future, f"the queue for {self.peer.name} is full")
+            return
+        now = self._used_at = self._get_time()
+        if future is None:
+            header = HEADER.pack(frames.MESSAGE, method.number, 0, now)
+        else:
+            call_id = self._last_call_id = self._last_call_id + 1
+            self.pending_count += 1
+            self._owner.call_table.add_call(call_id, Call(self, method, future, now + timeout))
+            header = HEADER.pack(frames.REQUEST, method.number, call_id, now)
+        self._connection.send_frame(header + body)
+        self._unanswered_count += 1
+        if self._unanswered_count == 1:
+            self._unanswered_since = now
+        elif (
+            self._unanswered_count >= PROBE_AFTER_FRAMES
+            and now - self._unanswered_since > PROBE_AFTER_SECONDS
+        ):
+            self.start_probe()
+
+    def send_reply(self, kind: int, call_id: int, body: bytes) -> None:
+        # Requests stop at half of this limit, so they cannot crowd out replies.
+        if self._connection.get_queued_bytes() <= 2 * MAX_QUEUED_BYTES:
+            self._connection.send_frame(HEADER.pack(kind, 0, call_id, self._get_time()) + body)
+
+    def send_control(self, kind: int, argument: int = 0) -> None:
+        self.send_reply(kind, argument, b"")
+
+    def handle_frame(self, frame: Body) -> None:
+        if self.is_closed:
+            return
+        try:
+            kind, number, argument, sent_at = frames.decode_header(frame)
+            now = self._get_time()
+            health = self._health
+            health.suspected_until = None
+            if now >= health.clock.next_sample_time:
+                health.clock.add_sample(sent_at, now)
+            self._unanswered_count = 0
+            if self._probe_timer is not None:
+                self._stop_probe()
+            if kind == frames.REQUEST or kind == frames.MESSAGE:
+                call_id = argument if kind == frames.REQUEST else None
+                if call_id is None or self._accept_request_id(call_id):
+                    self._used_at, self._request_sent_at = now, sent_at
+                    body = frame[HEADER_BYTES:]
+                    self._owner.dispatcher.handle_request(self, number, call_id, body)
+            elif kind == frames.REPLY or kind == frames.ERROR:
+                self._handle_reply(kind, argument, frame[HEADER_BYTES:])
+            else:
+                self._handle_control(kind, argument, now)
+        except ProtocolError as error:
+            logger.warning("closing the link to %s: %s", self.peer.name, error)
+            self.fail(str(error))
+
+    def handle_close(self) -> None:
+        if self.is_finishing:
+            self.close("the link was idle")
+        else:
+            self.fail("the connection closed")
+
+    def expire_call(self, call_id: int) -> None:
+        self._health.record_failure(self._get_time())
+        self.start_probe()
+        self._fail_call(call_id, "the call timed out")
+
+    def start_probe(self) -> None:
+        """Ping until any frame arrives, and close the link if none does."""
+        if self._probe_timer is None and not self.is_closed:
+            self._continue_probe(0)
+
+    def check_idleness(self, now: float) -> None:
+        if not self._is_idle(now):
+            return
+        if self.is_finishing:
+            self.close("the link was idle")
+        elif self._idle_sent_at < self._used_at or now > self._idle_sent_at + IDLE_REPEAT_INTERVAL:
+            self._idle_sent_at = now
+            self.send_control(frames.IDLE)
+
+    def fail(self, reason: str) -> None:
+        if not self.is_closed:
+            self._health.record_failure(self._get_time())
+            self.close(reason)
+
+    def close(self, reason: str) -> None:
+        if self.is_closed:
+            return
+        self.is_closed = True
+        self._stop_probe()
+        self._connection.close()
+        self._owner.withdraw_link(self)
+        if self.pending_count:
+            calls = self._owner.call_table.calls
+            for call_id in [key for key, call in calls.items() if call.owner is self]:
+                self._fail_call(call_id, reason)
+
+    def _accept_request_id(self, call_id: int) -> bool:
+        """Admit each id once: a duplicate's refusal would hide that the original took effect."""
+        gap = call_id - self._highest_request_id
+        if gap > 0:
+            self._highest_request_id = call_id
+            if gap > 1 or self._missing_requests:
+                shifted = (self._missing_requests + 1) << min(gap, _REPLAY_WINDOW)
+                self._missing_requests = (shifted - 2) & _REPLAY_MASK
+            return True
+        if not self._missing_requests >> -gap & 1:
+            return False
+        self._missing_requests ^= 1 << -gap
+        return True
+
+    def _handle_reply(self, kind: int, call_id: int, body: Body) -> None:
+        call = self._owner.call_table.calls.get(call_id)
+        if call is None or call.owner is not self:
+            return
+        if kind == frames.ERROR:
+            fail_future(call.future, self._owner.dispatcher.decode_error(body))
+        elif not call.future.done():
+            call.future.set_result(self._owner.dispatcher.decode_reply(call.method, body))
+        self._remove_call(call_id)
+
+    def _handle_control(self, kind: int, argument: int, now: float) -> None:
+        if kind == frames.PING:
+            self.send_control(frames.PONG, argument)
+        elif kind == frames.PONG:
+            if argument == self._ping_sequence and self._ping_sent_at is not None:
+                if not self.is_bulk:
+                    self._health.record_round_trip(now - self._ping_sent_at)
+                self._ping_sent_at = None
+        elif kind == frames.RING:
+            self.ring_id = argument
+            self._owner.check_ring_id(self)
+        elif kind == frames.IDLE:
+            if self._is_idle(now):
+                self._stop_calling(now)
+                self.send_control(frames.FINISH)
+        elif kind == frames.FINISH:
+            self._stop_calling(now)
+            self._has_remote_finished = True
+            if not self.pending_count:
+                self.close("the link was idle")
+        elif kind != frames.HELLO:
+            raise ProtocolError(f"unknown frame kind {kind}")
+
+    def _fail_call(self, call_id: int, reason: str) -> None:
+        error = NoReplyError(f"no reply from {self.peer.name}: {reason}")
+        fail_future(self._owner.call_table.calls[call_id].future, error)
+        self._remove_call(call_id)
+
+    def _remove_call(self, call_id: int) -> None:
+        del self._owner.call_table.calls[call_id]
+        self.pending_count -= 1
+        if self._has_remote_finished and not self.pending_count:
+            self.close("the link was idle")
+
+    def _is_idle(self, now: float) -> bool:
+        is_unused = not self.pending_count and now - self._used_at > IDLE_TIMEOUT
+        return is_unused and not self._owner.is_kept_warm(self)
+
+    def _stop_calling(self, now: float) -> None:
+        self.is_finishing = True
+        self._used_at = now  # The other side gets IDLE_TIMEOUT to close the connection.
+        self._owner.withdraw_link(self)
+
+    def _continue_probe(self, ping_count: int) -> None:
+        if ping_count == (BULK_PROBE_COUNT if self.is_bulk else PROBE_COUNT):
+            self.fail(f"{ping_count} pings got no reply")
+            return
+        self._ping_sent_at = self._get_time()
+        if ping_count and not self.is_bulk:
+            self._health.record_failure(self._ping_sent_at)
+        self._ping_sequence += 1
+        self.send_control(frames.PING, self._ping_sequence)
+        self._probe_timer = asyncio.get_running_loop().call_later(
+            PROBE_INTERVAL, self._continue_probe, ping_count + 1
+        )
+
+    def _stop_probe(self) -> None:
+        if self._probe_timer is not None:
+            self._probe_timer.cancel()
+            self._probe_timer = None

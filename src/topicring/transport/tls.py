@@ -1,0 +1,235 @@
+"""The real network: frames over TCP with mutual TLS 1.3.
+
+Connections drive `ssl.SSLObject` themselves, because the event loop's TLS layer can neither defer
+a handshake nor release the buffers that one large frame has grown (journal/peer-transport.md).
+"""
+
+import asyncio
+import logging
+import ssl
+from collections.abc import Callable
+from typing import Any, cast
+
+from topicring.model.errors import InvalidRequestError
+from topicring.transport.address import parse_address
+from topicring.transport.frames import LENGTH, FrameReader, ProtocolError
+from topicring.transport.network import Receiver, ReceiverFactory
+
+logger = logging.getLogger(__name__)
+
+# The largest TLS record. A memory BIO never shrinks, so data passes through in slices of this size.
+RECORD_BYTES = 16384
+HANDSHAKE_TIMEOUT = 10.0
+MAX_HANDSHAKE_BYTES = 1 << 16
+MAX_QUEUED_HANDSHAKES = 2048
+FLUSH_TIMEOUT = 5.0
+
+
+class TlsNetwork:
+    def __init__(
+        self,
+        listen_address: str | None,
+        server_context: ssl.SSLContext,
+        client_context: ssl.SSLContext,
+    ) -> None:
+        for context in (server_context, client_context):
+            if context.verify_mode != ssl.CERT_REQUIRED:
+                raise ValueError(f"verify_mode must be CERT_REQUIRED, got {context.verify_mode!r}")
+            context.minimum_version = ssl.TLSVersion.TLSv1_3
+        # Read for each new connection, so that assigning them rotates the certificate.
+        self.server_context = server_context
+        self.client_context = client_context
+        self._listen_address = listen_address
+        self._server: asyncio.Server | None = None
+        self._pacer = _HandshakePacer()
+
+    async def listen(self, create_receiver: ReceiverFactory) -> None:
+        if self._listen_address is None:
+            return
+        host, port = parse_address(self._listen_address)
+        self._server = await asyncio.get_running_loop().create_server(
+            lambda: _TlsConnection(self.server_context, self._pacer, create_receiver, None),
+            host,
+            port,
+            backlog=MAX_QUEUED_HANDSHAKES,
+        )
+
+    async def connect(self, address: str, create_receiver: ReceiverFactory) -> None:
+        loop = asyncio.get_running_loop()
+        outcome: asyncio.Future[OSError | None] = loop.create_future()
+        try:
+            _, connection = await loop.create_connection(
+                lambda: _TlsConnection(self.client_context, self._pacer, create_receiver, outcome),
+                *parse_address(address),
+            )
+        except (InvalidRequestError, ValueError) as error:
+            raise OSError(str(error)) from error
+        try:
+            if failure := await outcome:
+                raise failure
+        except asyncio.CancelledError:
+            connection.close()
+            raise
+
+    async def close(self) -> None:
+        if self._server is not None:
+            self._server.close()
+            self._server = None
+
+
+class _HandshakePacer:
+    """Runs one handshake step per loop iteration, so that a burst of them starves no open link."""
+
+    def __init__(self) -> None:
+        self._steps: dict[Callable[[], None], None] = {}
+
+    def schedule_step(self, step: Callable[[], None]) -> None:
+        if not self._steps:
+            asyncio.get_running_loop().call_soon(self._run_step)
+        elif len(self._steps) >= MAX_QUEUED_HANDSHAKES:
+            del self._steps[next(iter(self._steps))]  # That handshake will time out.
+        self._steps[step] = None
+
+    def _run_step(self) -> None:
+        # Newest first: under overload, the oldest would time out before its next step.
+        step, _ = self._steps.popitem()
+        if self._steps:
+            asyncio.get_running_loop().call_soon(self._run_step)
+        step()
+
+
+class _TlsConnection(asyncio.Protocol):
+    """One connection. `outcome` receives the result of the handshake; the server side has none."""
+
+    _transport: asyncio.Transport
+    _handshake_timer: asyncio.TimerHandle
+
+    def __init__(
+        self,
+        context: ssl.SSLContext,
+        pacer: _HandshakePacer,
+        create_receiver: ReceiverFactory,
+        outcome: asyncio.Future[OSError | None] | None,
+    ) -> None:
+        self.remote_name = ""
+        self._incoming = ssl.MemoryBIO()
+        self._outgoing = ssl.MemoryBIO()
+        self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=outcome is None)
+        self._pacer = pacer
+        self._create_receiver = create_receiver
+        self._outcome = outcome
+        self._receiver: Receiver | None = None
+        self._reader: FrameReader | None = None
+        self._is_closed = False
+
+    def send_frame(self, frame: bytes) -> None:
+        if self._is_closed or self._transport.is_closing():
+            return
+        data = LENGTH.pack(len(frame)) + frame
+        if len(data) <= RECORD_BYTES:
+            self._tls.write(data)
+            self._transport.write(self._outgoing.read())
+            return
+        records = []
+        for chunk in _split_into_records(data):
+            self._tls.write(chunk)
+            records.append(self._outgoing.read())
+        self._transport.writelines(records)
+
+    def get_queued_bytes(self) -> int:
+        return 0 if self._is_closed else self._transport.get_write_buffer_size()
+
+    def close(self) -> None:
+        # Frames carry their length, so truncation is harmless and no close_notify is needed.
+        if self._is_closed:
+            return
+        loop = asyncio.get_running_loop()
+        self._transport.close()
+        if self.get_queued_bytes():
+            loop.call_later(FLUSH_TIMEOUT, self._transport.abort)
+        self._is_closed = True
+        self._end_handshake(ConnectionResetError("connection closed during the TLS handshake"))
+        if self._receiver is not None:
+            loop.call_soon(self._receiver.handle_close)
+        # Break the reference cycles, so that OpenSSL's memory is freed without a collection.
+        self._receiver = self._reader = None
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        self._transport = cast(asyncio.Transport, transport)
+        self._handshake_timer = asyncio.get_running_loop().call_later(HANDSHAKE_TIMEOUT, self.close)
+        if not self._tls.server_side:
+            self._pacer.schedule_step(self._advance_handshake)
+
+    def connection_lost(self, exc: Exception | None) -> None:
+        self.close()
+
+    def data_received(self, data: bytes) -> None:
+        if self._reader is None:
+            if self._incoming.pending + len(data) > MAX_HANDSHAKE_BYTES:
+                self.close()
+                return
+            self._incoming.write(data)
+            self._pacer.schedule_step(self._advance_handshake)
+        elif len(data) <= RECORD_BYTES:
+            self._decrypt_data(data)
+        else:
+            for chunk in _split_into_records(data):
+                self._decrypt_data(chunk)
+
+    def _decrypt_data(self, data: bytes | memoryview) -> None:
+        incoming = self._incoming
+        incoming.write(data)
+        try:
+            # Each read returns a whole record, so no plaintext stays behind in OpenSSL.
+            while incoming.pending and self._reader is not None:
+                if plaintext := self._tls.read(RECORD_BYTES):
+                    self._reader.feed_data(plaintext)
+                else:
+                    self.close()
+        except ssl.SSLWantReadError:
+            pass
+        except (ssl.SSLError, ProtocolError) as error:
+            logger.warning("closing the connection to %s: %s", self.remote_name, error)
+            self.close()
+
+    def _advance_handshake(self) -> None:
+        if self._transport.is_closing():
+            return
+        try:
+            try:
+                self._tls.do_handshake()
+            finally:
+                self._transport.write(self._outgoing.read())  # The next flight, or an alert.
+            self.remote_name = _get_common_name(self._tls.getpeercert() or {})
+        except ssl.SSLWantReadError:
+            return
+        except ssl.SSLError as error:
+            logger.info("TLS handshake failed: %s", error)
+            self._end_handshake(error)
+            self.close()
+            return
+        self._end_handshake(None)
+        receiver = self._create_receiver(self)
+        if self._is_closed:
+            asyncio.get_running_loop().call_soon(receiver.handle_close)
+            return
+        self._receiver, self._reader = receiver, FrameReader(receiver.handle_frame)
+        self._decrypt_data(b"")
+
+    def _end_handshake(self, failure: OSError | None) -> None:
+        self._handshake_timer.cancel()
+        if self._outcome is not None and not self._outcome.done():
+            self._outcome.set_result(failure)
+
+
+def _split_into_records(data: bytes) -> list[memoryview]:
+    view = memoryview(data)
+    return [view[start : start + RECORD_BYTES] for start in range(0, len(data), RECORD_BYTES)]
+
+
+def _get_common_name(certificate: dict[str, Any]) -> str:
+    subject = certificate.get("subject", ())
+    names = [value for part in subject for key, value in part if key == "commonName"]
+    if len(names) != 1:
+        raise ssl.SSLError(f"the certificate must have one common name, got {names}")
+    return str(names[0])

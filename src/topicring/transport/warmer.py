@@ -1,0 +1,92 @@
+"""Keeps chosen links open, with fresh clock samples and round-trip times."""
+
+import asyncio
+import contextlib
+from dataclasses import dataclass
+
+from topicring.model.ring import PeerInfo
+from topicring.transport.pool import LinkPool, Remote
+
+WARM_DURATION = 300.0
+CHECK_INTERVAL = 5.0
+# With CHECK_INTERVAL, a remote peer's newest sample of this clock is at most about 30 s old.
+PING_INTERVAL_RANGE = (18.0, 25.0)
+REDIAL_INTERVAL = 5.0
+# A dial takes longer on a busy host, so a pause in proportion to it adapts to the load.
+DIAL_PAUSE_FACTOR = 4.0
+MIN_DIAL_PAUSE = 0.1
+MAX_DIAL_WAIT = 0.25
+
+
+@dataclass(slots=True)
+class _WarmPeer:
+    peer: PeerInfo
+    remote: Remote
+    next_dial_time: float
+    next_ping_time: float
+
+
+class LinkWarmer:
+    def __init__(self, pool: LinkPool) -> None:
+        self._pool = pool
+        self._runtime = pool.runtime
+        self._peers: dict[str, _WarmPeer] = {}
+        self._has_new_peer = asyncio.Event()
+        self._task: asyncio.Task[None] | None = None
+
+    def warm_link(self, peer: PeerInfo) -> None:
+        if peer.name == self._pool.local.name or self._pool.greeter.is_closed:
+            return
+        now = self._runtime.get_time()
+        remote = self._pool.ensure_remote(peer.name)
+        remote.warm_until = now + WARM_DURATION
+        known = self._peers.get(peer.name)
+        if known is None or known.peer != peer or known.remote is not remote:
+            self._peers[peer.name] = _WarmPeer(peer, remote, now, now)
+            self._has_new_peer.set()
+        if self._task is None:
+            self._task = self._pool.tasks.spawn(self._maintain_links())
+
+    async def _maintain_links(self) -> None:
+        while True:
+            self._has_new_peer.clear()
+            now = self._runtime.get_time()
+            if unconnected := self._check_links(now):
+                # Peers that have not failed go first, so that a dead region delays no other.
+                await self._dial_peer(
+                    min(
+                        unconnected,
+                        key=lambda warm: (
+                            warm.remote.health.is_suspected(now),
+                            warm.next_dial_time,
+                        ),
+                    )
+                )
+                continue
+            with contextlib.suppress(TimeoutError):
+                async with asyncio.timeout(CHECK_INTERVAL):
+                    await self._has_new_peer.wait()
+
+    def _check_links(self, now: float) -> list[_WarmPeer]:
+        """Ping the links that are due, and return the peers that are due for a dial."""
+        unconnected = []
+        for warm in list(self._peers.values()):
+            link = warm.remote.channels[False].link
+            if now >= warm.remote.warm_until:
+                del self._peers[warm.peer.name]
+            elif link is None:
+                if now >= warm.next_dial_time:
+                    unconnected.append(warm)
+            elif now >= warm.next_ping_time:
+                warm.next_ping_time = now + self._runtime.rng.uniform(*PING_INTERVAL_RANGE)
+                if link.peer.host != self._pool.local.host:
+                    link.start_probe()
+        return unconnected
+
+    async def _dial_peer(self, warm: _WarmPeer) -> None:
+        started_at = self._runtime.get_time()
+        warm.next_dial_time = started_at + REDIAL_INTERVAL
+        if dial := self._pool.start_dial(warm.peer, is_bulk=False):
+            await asyncio.wait([dial], timeout=MAX_DIAL_WAIT)
+            duration = min(self._runtime.get_time() - started_at, MAX_DIAL_WAIT)
+            await asyncio.sleep(max(DIAL_PAUSE_FACTOR * duration, MIN_DIAL_PAUSE))
