@@ -1,0 +1,273 @@
+"""The balancing policy. Pure: a range map goes in, and an action for one group comes out.
+
+Each leader derives a plan for the whole ring from its own map, and performs only its group's part.
+Maps are seconds stale, so an action is taken only after the plan has contained it for some time.
+"""
+
+import math
+import random
+from collections import Counter, deque
+from collections.abc import Iterator
+from dataclasses import dataclass
+from typing import Literal, NamedTuple
+
+from topicring.model.manifest import Manifest
+from topicring.model.ring import VOTER_COUNT, GroupId, PeerInfo, RangeRecord
+from topicring.overlay.balancer_members import (
+    MemberQuotas,
+    choose_range,
+    find_placement_recipients,
+    plan_donations,
+)
+from topicring.overlay.balancer_ranges import (
+    LOADING_TRIGGER_RATIO,
+    TRIGGER_RATIO,
+    RangePlan,
+    compute_excess_spill,
+    is_oversized,
+    is_write_hot,
+    plan_ranges,
+)
+from topicring.overlay.balancer_view import RingView, get_current_records
+from topicring.overlay.balancer_view import compute_group_size as compute_group_size
+from topicring.overlay.balancer_view import compute_range_count as compute_range_count
+from topicring.overlay.placement import find_spreading_learner, get_live_members
+from topicring.overlay.range_map import RangeMap
+
+# Seconds for which the plan must contain an action.
+SHIFT_DELAY = 1.0
+SPLIT_DELAY = 1.0
+MERGE_DELAY = 2.5
+REPAIR_DELAY = 1.5
+DONATION_DELAY = 4.0
+WRITE_SPLIT_DELAY = 6.0  # The measured rate needs this long to reflect the previous split.
+REPAIR_MERGE_DELAY = 15.0  # Longer than the restart of a peer.
+# A group that has not done its part for this long is left out of the plan for STALL_DURATION.
+STALL_TIMEOUT = 15.0
+STALL_DURATION = 45.0
+PLACEMENT_INTERVAL = 8.0
+# Peers count for this long after they vanish: they may be between groups, or briefly cut off.
+TRANSIT_WINDOW = 8.0
+SHRINK_WINDOW = 60.0
+# The ring is loading while its row count grows by this factor within TRANSIT_WINDOW.
+LOADING_GROWTH = 1.02
+RANGE_COUNT_TOLERANCE = 1.03
+# Half the width of a cut's window, in which the shortest key prefix becomes the boundary.
+SHIFT_WINDOW = 0.07  # Of the mean size.
+SPLIT_WINDOW = 0.12  # Of the share that is handed over.
+REJOIN_PROBABILITY = 0.9
+
+Side = Literal["low", "high"]
+
+
+@dataclass(frozen=True)
+class Cut:
+    """The share of a range to hand over, measured from one of its edges."""
+
+    side: Side
+    min_fraction: float
+    max_fraction: float
+    basis: Literal["rows", "writes"]
+
+
+@dataclass(frozen=True)
+class Shift:
+    target: RangeRecord
+    cut: Cut
+
+
+@dataclass(frozen=True)
+class Merge:
+    target: RangeRecord
+
+
+@dataclass(frozen=True)
+class Split:
+    cut: Cut
+    member_count: int  # Learners that form the new group.
+
+
+@dataclass(frozen=True)
+class Donate:
+    target: RangeRecord
+    member_count: int  # Learners to dismiss toward `target`.
+
+
+Action = Shift | Merge | Split | Donate
+# Actions in order of priority, each with the seconds for which it must persist.
+Proposals = Iterator[tuple[Action, float]]
+
+
+class _Sample(NamedTuple):
+    time: float
+    peer_count: int
+    row_count: int
+
+
+def choose_group(
+    manifest: Manifest, range_map: RangeMap, peer: PeerInfo, rng: random.Random
+) -> RangeRecord | None:
+    """Return the group that `peer` should ask for admission; None if the map is empty."""
+    records = get_current_records(range_map)
+    if not records:
+        return None
+    if rng.random() < REJOIN_PROBABILITY:
+        for record in records.values():
+            if any(member.peer.name == peer.name for member in record.members):
+                return record
+    view = RingView(manifest, records)
+    # If a merge released this peer, then the rest of its group is missing from the map too.
+    range_count = compute_range_count(manifest, view.peer_count + view.group_size)
+    plan = plan_ranges(view, range_count, view.range_count, LOADING_TRIGGER_RATIO)
+    return view.records[choose_range(view, plan, peer, rng)]
+
+
+class Balancer:
+    def __init__(self, manifest: Manifest, rng: random.Random) -> None:
+        self._manifest = manifest
+        self._rng = rng
+        self._samples: deque[_Sample] = deque()
+        self._proposed_since: dict[tuple[type, GroupId | None], float] = {}
+        self._delay_factor = rng.uniform(1.0, 1.5)
+        self._assigned_since: dict[tuple[GroupId, int, int], float] = {}
+        self._last_recipient: tuple[GroupId, tuple[int, ...]] | None = None
+        self._next_placement_check = -math.inf
+
+    def plan_action(
+        self, own: RangeRecord, range_map: RangeMap, now: float, leaving_count: int
+    ) -> Action | None:
+        """Return what the group of `own` should do now. Call it about once a second."""
+        if not range_map.is_complete or own.load.handoff is not None:
+            return None
+        view = RingView(self._manifest, get_current_records(range_map) | {own.group_id: own})
+        previous, self._proposed_since = self._proposed_since, {}
+        for action, delay in self._propose_actions(view, own, now, leaving_count):
+            key = type(action), action.target.group_id if isinstance(action, Donate) else None
+            since = self._proposed_since[key] = previous.get(key, now)
+            if now - since >= delay * self._delay_factor:
+                self._proposed_since.pop(key)
+                # Jitter separates two groups that refuse each other's concurrent handoffs.
+                self._delay_factor = self._rng.uniform(0.75, 1.5)
+                if isinstance(action, Donate):
+                    self._last_recipient = action.target.group_id, action.target.version
+                return action
+        return None
+
+    def _propose_actions(
+        self, view: RingView, own: RangeRecord, now: float, leaving_count: int
+    ) -> Proposals:
+        index = view.records.index(own)
+        min_range_count, max_range_count, trigger_ratio = self._update_limits(view, now)
+        stalled_ids = self._get_stalled_ids(now)
+        plan = plan_ranges(view, min_range_count, max_range_count, trigger_ratio, stalled_ids)
+        quotas = MemberQuotas(view, plan)
+        donations = plan_donations(view, plan, quotas, stalled_ids)
+        self._track_assignments(view, plan, donations, now)
+
+        yield from _propose_repair_merge(view, index, donations, leaving_count)
+        for (donor, recipient), count in donations.items():
+            if donor == index and self._can_donate_to(view.records[recipient]):
+                is_repair = view.live_counts[recipient] < VOTER_COUNT
+                delay = REPAIR_DELAY if is_repair else DONATION_DELAY
+                yield Donate(view.records[recipient], count), delay
+                if is_repair:
+                    return
+        if index in plan.merge_targets:
+            yield Merge(view.records[plan.merge_targets[index]]), MERGE_DELAY
+        elif plan.piece_counts[index] > 1:
+            yield from _propose_split(view, index, plan.piece_counts[index])
+        elif is_oversized(view, view.sizes[index], trigger_ratio):
+            yield from _propose_shift(view, index)
+        elif view.live_counts[index] > quotas.for_load[index]:
+            yield from self._propose_placement(view, index, now)
+
+    def _update_limits(self, view: RingView, now: float) -> tuple[int, int, float]:
+        """Record `view`. Return the lowest and highest range count, and the trigger ratio."""
+        samples = self._samples
+        samples.append(_Sample(now, view.peer_count, view.row_count))
+        while samples[0].time < now - SHRINK_WINDOW:
+            samples.popleft()
+        recent = [sample for sample in samples if sample.time >= now - TRANSIT_WINDOW]
+        lowest, highest = (
+            compute_range_count(self._manifest, max(sample.peer_count for sample in window))
+            for window in (recent, samples)
+        )
+        is_loading = view.row_count > LOADING_GROWTH * recent[0].row_count
+        trigger_ratio = LOADING_TRIGGER_RATIO if is_loading else TRIGGER_RATIO
+        return lowest, int(RANGE_COUNT_TOLERANCE * highest), trigger_ratio
+
+    def _get_stalled_ids(self, now: float) -> set[GroupId]:
+        assignments = self._assigned_since.items()
+        return {key[0] for key, since in assignments if now - since > STALL_TIMEOUT}
+
+    def _track_assignments(
+        self, view: RingView, plan: RangePlan, donations: Counter[tuple[int, int]], now: float
+    ) -> None:
+        """Time the groups that should act: the record of a dead group looks like any other."""
+        actors = {donor for donor, _ in donations}.union(plan.merge_targets)
+        previous, self._assigned_since = self._assigned_since, {}
+        for index, record in enumerate(view.records):
+            key = record.group_id, record.generation, record.configuration_index
+            since = previous.get(key, now)
+            is_assigned = index in actors or plan.piece_counts[index] > 1
+            is_stalled = STALL_TIMEOUT < now - since < STALL_TIMEOUT + STALL_DURATION
+            if is_assigned or is_stalled:
+                self._assigned_since[key] = since
+
+    def _can_donate_to(self, target: RangeRecord) -> bool:
+        """Return False until `target` has published again since the last donation to it."""
+        return self._last_recipient != (target.group_id, target.version)
+
+    def _propose_placement(self, view: RingView, index: int, now: float) -> Proposals:
+        if now < self._next_placement_check or now - self._samples[0].time < DONATION_DELAY:
+            return
+        self._next_placement_check = now + PLACEMENT_INTERVAL * self._rng.uniform(0.5, 1.5)
+        recipients = find_placement_recipients(view, index)
+        # Every group with a learner sees the same recipients; about one should respond to each.
+        donor_count = sum(count > VOTER_COUNT for count in view.live_counts)
+        if self._rng.random() * donor_count < 2 * len(recipients):
+            target = view.records[self._rng.choice(recipients)]
+            if self._can_donate_to(target):
+                yield Donate(target, 1), 0.0
+
+
+def _propose_repair_merge(
+    view: RingView, index: int, donations: Counter[tuple[int, int]], leaving_count: int
+) -> Proposals:
+    """Dissolve a group for which the ring has too few learners."""
+    donated_count = sum(count for (_, recipient), count in donations.items() if recipient == index)
+    targets = list(filter(view.is_idle, view.get_neighbours(index)))
+    if view.live_counts[index] + donated_count < VOTER_COUNT and targets:
+        target = view.records[min(targets, key=view.sizes.__getitem__)]
+        yield Merge(target), MERGE_DELAY if leaving_count else REPAIR_MERGE_DELAY
+
+
+def _propose_split(view: RingView, index: int, piece_count: int) -> Proposals:
+    record = view.records[index]
+    members = get_live_members(record)
+    learner_count = sum(not member.is_voter for member in members)
+    spare_count = min(learner_count, len(members) - VOTER_COUNT)
+    if spare_count < VOTER_COUNT:
+        return
+    share = piece_count // 2 / piece_count
+    member_count = min(spare_count, max(VOTER_COUNT, round(share * len(members))))
+    window = share * (1 - SPLIT_WINDOW), share * (1 + SPLIT_WINDOW)
+    if is_write_hot(view, index):
+        yield Split(Cut("high", *window, "writes"), member_count), WRITE_SPLIT_DELAY
+        return
+    delay = SPLIT_DELAY if view.has_data else 0.0
+    if find_spreading_learner(members, record.leader_id):
+        delay = DONATION_DELAY  # Only learners leave, so the voters should be spread first.
+    yield Split(Cut("high", *window, "rows"), member_count), delay
+
+
+def _propose_shift(view: RingView, index: int) -> Proposals:
+    spill = compute_excess_spill(view, index)
+    target = index + spill.direction
+    if target not in view.get_neighbours(index) or not view.is_idle(target):
+        return
+    size, margin = view.sizes[index], SHIFT_WINDOW * view.mean_size
+    row_count = max(spill.row_counts[spill.direction], 1.5 * margin)
+    side: Side = "low" if target < index else "high"
+    cut = Cut(side, (row_count - margin) / size, (row_count + margin) / size, "rows")
+    yield Shift(view.records[target], cut), SHIFT_DELAY

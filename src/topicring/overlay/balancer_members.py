@@ -1,0 +1,132 @@
+"""How many members each group needs, and which groups supply them."""
+
+import heapq
+import math
+import random
+from collections import Counter
+from collections.abc import Container, Sequence
+
+from topicring.model.ring import VOTER_COUNT, GroupId, PeerInfo
+from topicring.overlay.balancer_ranges import MAX_PIECE_COUNT, RangePlan
+from topicring.overlay.balancer_view import RingView
+from topicring.overlay.placement import Spread, exclude_member, get_live_members
+
+# Queries per member, relative to the mean of the ring. A group requests learners above the first
+# ratio, and donates only while it stays below the second.
+HOT_QUERY_RATIO = 1.6
+DONOR_QUERY_RATIO = 1.15
+# A mean of fewer queries a second per peer counts as this many, so that noise moves no learner.
+MIN_MEAN_QUERY_RATE = 4.0
+# Member counts, relative to the mean group.
+MIN_MEMBER_RATIO = 0.8
+MAX_MEMBER_RATIO = 2
+MAX_EMPTY_MEMBER_RATIO = 1.1  # Evening out costs nothing while there is no data to copy.
+
+
+class MemberQuotas:
+    """For each range, the member counts at which it requests and donates learners."""
+
+    def __init__(self, view: RingView, plan: RangePlan) -> None:
+        range_count = view.range_count + sum(plan.piece_counts) - len(plan.piece_counts)
+        mean_count = view.peer_count / (range_count - len(plan.merge_targets))
+        lowest = max(VOTER_COUNT, round(MIN_MEMBER_RATIO * min(mean_count, view.group_size)))
+        highest = MAX_MEMBER_RATIO * view.group_size
+        rates = [record.load.query_rate for record in view.records]
+        mean_rate = max(MIN_MEAN_QUERY_RATE, sum(rates) / max(1, view.peer_count))
+        pieces = plan.piece_counts
+
+        self.for_repair = [VOTER_COUNT] * len(pieces)
+        self.for_split = [VOTER_COUNT * min(count, 2) for count in pieces]
+
+        def compute_query_quotas(ratio: float) -> list[int]:
+            return [
+                max(
+                    lowest,
+                    min(highest, math.ceil(rate / (ratio * mean_rate))),
+                    VOTER_COUNT * min(count, MAX_PIECE_COUNT),
+                )
+                for rate, count in zip(rates, pieces, strict=True)
+            ]
+
+        self.for_load = compute_query_quotas(HOT_QUERY_RATIO)
+        self.retained = compute_query_quotas(DONOR_QUERY_RATIO)
+        self.even = [math.ceil(mean_count * count) for count in pieces]
+        limit = highest if view.has_data else math.ceil(MAX_EMPTY_MEMBER_RATIO * mean_count)
+        self.limits = [
+            max(limit * count, retained)
+            for count, retained in zip(pieces, self.retained, strict=True)
+        ]
+
+
+def plan_donations(
+    view: RingView, plan: RangePlan, quotas: MemberQuotas, stalled_ids: Container[GroupId]
+) -> Counter[tuple[int, int]]:
+    """Return the number of learners to move for each (donor, recipient), most urgent first."""
+    donations: Counter[tuple[int, int]] = Counter()
+    counts = list(view.live_counts)
+    donors = [i for i, record in enumerate(view.records) if record.group_id not in stalled_ids]
+
+    def fill_quotas(required: Sequence[int], floors: Sequence[int]) -> None:
+        heap = [(quotas.retained[i] - counts[i], i) for i in donors if counts[i] > floors[i]]
+        heapq.heapify(heap)
+        recipients = [i for i, count in enumerate(counts) if count < required[i]]
+        for recipient in sorted(recipients, key=lambda index: counts[index] - required[index]):
+            is_merging = recipient in plan.merge_targets
+            while heap and counts[recipient] < (VOTER_COUNT if is_merging else required[recipient]):
+                priority, donor = heapq.heappop(heap)
+                donations[donor, recipient] += 1
+                counts[recipient] += 1
+                counts[donor] -= 1
+                if counts[donor] > floors[donor]:
+                    heapq.heappush(heap, (priority + 1, donor))
+
+    fill_quotas(quotas.for_repair, floors=quotas.for_repair)
+    fill_quotas(quotas.for_split, floors=quotas.for_split)
+    fill_quotas(quotas.for_load, floors=quotas.retained)
+    fill_quotas(quotas.even, floors=list(map(max, quotas.limits, quotas.even)))
+    return donations
+
+
+def find_placement_recipients(view: RingView, donor: int) -> list[int]:
+    """Return the ranges whose spread gains more from a learner than that of `donor` loses."""
+    members = get_live_members(view.records[donor])
+    learners = {
+        (member.peer.region, member.peer.host): member for member in members if not member.is_voter
+    }
+    losses = [
+        (learner.peer, Spread(exclude_member(members, learner)).compute_gain(learner.peer))
+        for learner in learners.values()
+    ]
+    spreads = (Spread(get_live_members(record)) for record in view.records)
+    return [
+        index
+        for index, spread in enumerate(spreads)
+        if any(spread.compute_gain(peer) > loss for peer, loss in losses)
+    ]
+
+
+def choose_range(view: RingView, plan: RangePlan, peer: PeerInfo, rng: random.Random) -> int:
+    """Return the index of the range that `peer` should join.
+
+    No choice is certain, so that concurrent joiners disperse, and a retry avoids a dead group.
+    """
+    quotas = MemberQuotas(view, plan)
+    indices = [index for index in range(len(view.records)) if index not in plan.merge_targets]
+    weights = {
+        index: 2.0 ** min(3, quotas.even[index] - view.live_counts[index]) for index in indices
+    }
+    # A merge releases a whole group at once, of which only the missing number should respond.
+    for required, joiner_count in (
+        (quotas.for_repair, 1),
+        (quotas.for_split, view.group_size),
+        (quotas.for_load, view.group_size),
+    ):
+        deficits = {index: required[index] - view.live_counts[index] for index in indices}
+        positive = {index: float(deficit) for index, deficit in deficits.items() if deficit > 0}
+        if rng.random() < min(0.95, sum(positive.values()) / joiner_count):
+            weights = positive
+            break
+    for index in weights:
+        spread = Spread(get_live_members(view.records[index]))
+        weights[index] *= 8 ** spread.compute_gain(peer) / (1 + sum(spread.count_colocated(peer)))
+    return rng.choices(list(weights), list(weights.values()))[0]

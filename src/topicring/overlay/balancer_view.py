@@ -1,0 +1,110 @@
+"""The ring as the balancer sees it: sizes and member counts once current handoffs have ended."""
+
+import math
+from collections.abc import Sequence
+
+from topicring.model.manifest import MAX_GROUP_SIZE, MIN_GROUP_SIZE, Manifest
+from topicring.model.ring import VOTER_COUNT, GroupId, RangeRecord
+from topicring.overlay.placement import get_live_members
+from topicring.overlay.range_map import RangeMap
+
+# `auto` keeps this ratio of range count to group size: 100 to 10 on 1,000 peers.
+AUTO_RANGES_PER_MEMBER = 10
+# Beyond the first peers, this share stays learners even in groups of 5, for repair and hot ranges.
+SPARE_SHARE = 0.1
+PEERS_WITHOUT_SPARES = 40
+# A range is split for writes above this many requests a second and this multiple of the mean.
+MIN_HOT_WRITE_RATE = 100.0
+HOT_WRITE_RATIO = 4.0
+# A difference of fewer rows is never worth a handoff.
+MIN_EXCESS_ROWS = 250
+
+
+def compute_group_size(manifest: Manifest, peer_count: int) -> int:
+    return round(_compute_mean_group_size(manifest, peer_count))
+
+
+def compute_range_count(manifest: Manifest, peer_count: int) -> int:
+    """Return the number of ranges that `peer_count` live peers split into."""
+    spare_count = int(SPARE_SHARE * max(0, peer_count - PEERS_WITHOUT_SPARES))
+    range_count = int(peer_count / _compute_mean_group_size(manifest, peer_count))
+    return max(1, min(range_count, (peer_count - spare_count) // VOTER_COUNT))
+
+
+def _compute_mean_group_size(manifest: Manifest, peer_count: int) -> float:
+    if manifest.group_size != "auto":
+        return manifest.group_size
+    # Not rounded, so that the range count never falls when a peer joins.
+    size = math.sqrt(peer_count / AUTO_RANGES_PER_MEMBER)
+    return min(MAX_GROUP_SIZE, max(MIN_GROUP_SIZE, size))
+
+
+def get_current_records(range_map: RangeMap) -> dict[GroupId, RangeRecord]:
+    """Return the newest record of each group that has a route."""
+    return {
+        route.record.group_id: route.record
+        for route in range_map.routes
+        if route.record is range_map.get_record(route.record.group_id)
+    }
+
+
+class RingView:
+    """Parallel lists with one item for each range, in key order."""
+
+    def __init__(self, manifest: Manifest, records: dict[GroupId, RangeRecord]) -> None:
+        self.manifest = manifest
+        self.peer_count = sum(len(get_live_members(record)) for record in records.values())
+        self.group_size = compute_group_size(manifest, self.peer_count)
+        self.row_count = sum(record.load.descriptor_count for record in records.values())
+        row_counts, split_count = _project_handoffs(records)
+        self.peer_count += split_count * VOTER_COUNT  # A new group has no record before it adopts.
+        self.range_count = len(row_counts) + split_count
+        self.records: Sequence[RangeRecord] = sorted(
+            (records[group_id] for group_id in row_counts), key=lambda record: record.interval.start
+        )
+        self.live_counts = [len(get_live_members(record)) for record in self.records]
+
+        write_rates = [record.load.write_rate for record in self.records]
+        mean_write_rate = sum(write_rates) / self.range_count
+        self.write_limit = max(MIN_HOT_WRITE_RATE, HOT_WRITE_RATIO * mean_write_rate)
+        # A range with half of `write_limit` counts as full, or merges would undo a write split.
+        mean_row_count = self.row_count / self.range_count
+        self.sizes = [
+            max(row_counts[record.group_id], mean_row_count * min(1, 2 * rate / self.write_limit))
+            for record, rate in zip(self.records, write_rates, strict=True)
+        ]
+        padding = sum(self.sizes) - sum(row_counts.values())
+        self.mean_size = mean_row_count + padding / self.range_count
+
+    @property
+    def has_data(self) -> bool:
+        return max(self.sizes) > MIN_EXCESS_ROWS
+
+    def is_idle(self, index: int) -> bool:
+        return self.records[index].load.handoff is None
+
+    def get_neighbours(self, index: int) -> list[int]:
+        """Return the indices of the ranges that share a boundary with range `index`."""
+        records, interval = self.records, self.records[index].interval
+        neighbours = []
+        if index > 0 and records[index - 1].interval.end == interval.start:
+            neighbours.append(index - 1)
+        if index + 1 < len(records) and records[index + 1].interval.start == interval.end:
+            neighbours.append(index + 1)
+        return neighbours
+
+
+def _project_handoffs(records: dict[GroupId, RangeRecord]) -> tuple[dict[GroupId, float], int]:
+    """Return the row counts after the merges and splits in progress, and the number of splits."""
+    row_counts = {key: float(record.load.descriptor_count) for key, record in records.items()}
+    split_count = 0
+    for group_id, record in records.items():
+        handoff = record.load.handoff
+        if handoff is None or handoff.role != "source":
+            continue
+        if handoff.partner_id not in records:
+            split_count += 1
+            row_counts[group_id] /= 2
+        elif handoff.interval == record.interval and handoff.partner_id in row_counts:
+            row_counts[handoff.partner_id] += row_counts.pop(group_id)
+    return row_counts, split_count

@@ -1,0 +1,120 @@
+"""The gossip protocol's messages, and the delta encoding of range records."""
+
+import msgspec
+import xxhash
+
+from topicring.curve.interval import Interval
+from topicring.model.ring import GroupId, Member, MemberId, RangeLoad, RangeRecord
+from topicring.transport.method import Method
+
+FINGERPRINT_BYTES = 4
+
+
+class Update(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """A range record without the parts that the receiver is expected to have."""
+
+    group_id: GroupId
+    version: tuple[int, int, int, int]
+    leader_id: MemberId | None
+    load: RangeLoad
+    interval: Interval | None  # None: as in any record of this generation.
+    # None: as in any record of this generation and configuration. An integer is a member's hash.
+    members: tuple[Member | int, ...] | None
+
+
+class SharedValue(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    name: str
+    version: int
+    value: bytes
+
+
+class Announcement(msgspec.Struct, array_like=True, gc=False):
+    updates: list[Update]
+    values: list[SharedValue]
+    is_urgent: bool  # A leader forwards urgent updates even if they look insignificant to it.
+
+
+class Digest(msgspec.Struct, array_like=True, gc=False):
+    fingerprints: bytes  # FINGERPRINT_BYTES for each record.
+    value_versions: dict[str, int]
+
+
+class Difference(msgspec.Struct, array_like=True, gc=False):
+    announcement: Announcement  # What the request's digest lacks.
+    # The request's fingerprints that the replier does not have, and the replier's value versions.
+    unknown: Digest
+
+
+class FetchRequest(msgspec.Struct, array_like=True, gc=False):
+    """Asks for the whole records of `group_ids`, and for those that overlap `intervals`."""
+
+    group_ids: list[GroupId]
+    intervals: list[Interval]
+
+
+ANNOUNCE: Method[Announcement, None] = Method(40, Announcement, None)
+COMPARE: Method[Digest, Difference] = Method(41, Digest, Difference)
+FETCH: Method[FetchRequest, list[RangeRecord]] = Method(42, FetchRequest, list[RangeRecord])
+
+
+def compute_fingerprint(record: RangeRecord) -> bytes:
+    return xxhash.xxh32_digest(msgspec.msgpack.encode((record.group_id, record.version)))
+
+
+def split_fingerprints(digest: Digest) -> list[bytes]:
+    fingerprints = digest.fingerprints
+    offsets = range(0, len(fingerprints), FINGERPRINT_BYTES)
+    return [fingerprints[offset : offset + FINGERPRINT_BYTES] for offset in offsets]
+
+
+def encode_update(record: RangeRecord, base: RangeRecord | None) -> Update:
+    """Return `record` without what it shares with `base`, a record of the same group."""
+    interval: Interval | None = record.interval
+    members: tuple[Member | int, ...] | None = record.members
+    if base is not None:
+        if base.generation == record.generation:
+            interval = None
+        if base.version[:2] == record.version[:2]:
+            members = None
+        else:
+            members = tuple(
+                _hash_member(member) if member in base.members else member
+                for member in record.members
+            )
+    return Update(record.group_id, record.version, record.leader_id, record.load, interval, members)
+
+
+def decode_update(update: Update, base: RangeRecord | None) -> RangeRecord | None:
+    """Return exactly the encoded record, or None if `base` lacks a part that was left out."""
+    generation, configuration_index, term, sequence = update.version
+    interval = update.interval
+    if base is not None and base.generation == generation:
+        interval = base.interval
+    members = _decode_members(update, base)
+    if interval is None or members is None:
+        return None
+    return RangeRecord(
+        update.group_id,
+        interval,
+        generation,
+        configuration_index,
+        members,
+        term,
+        sequence,
+        update.leader_id,
+        update.load,
+    )
+
+
+def _decode_members(update: Update, base: RangeRecord | None) -> tuple[Member, ...] | None:
+    if update.members is None:
+        return base.members if base and base.version[:2] == update.version[:2] else None
+    known = {_hash_member(member): member for member in base.members} if base else {}
+    try:
+        return tuple(known[item] if isinstance(item, int) else item for item in update.members)
+    except KeyError:
+        return None
+
+
+def _hash_member(member: Member) -> int:
+    return xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(member))
