@@ -67,3 +67,10 @@ def find_shortest_boundary(low: bytes, high: bytes) -> bytes:
     high_value = int.from_bytes(high)
     zero_bit_count = (int.from_bytes(low) ^ high_value).bit_length() - 1
     return (high_value >> zero_bit_count << zero_bit_count).to_bytes(KEY_BYTES)
+
+
+def increment_key(key: bytes) -> bytes:
+    """Return the lowest boundary above `key`."""
+    if key == KEY_SPACE_END[:KEY_BYTES]:
+        return KEY_SPACE_END
+    return (int.from_bytes(key) + 1).to_bytes(KEY_BYTES)

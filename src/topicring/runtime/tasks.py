@@ -1,6 +1,7 @@
 """Ownership of background tasks, and waiting for a condition."""
 
 import asyncio
+import contextlib
 from collections.abc import Callable, Coroutine
 from typing import Any, TypeVar
 
@@ -55,3 +56,10 @@ class Signal:
                 await waiter
             finally:
                 del self._waiters[waiter]
+
+    async def wait_for(self, condition: Callable[[], object], timeout: float) -> bool:
+        """Wait until `condition` holds, for `timeout` seconds at most. Return whether it does."""
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(timeout):
+                await self.wait_until(condition)
+        return bool(condition())

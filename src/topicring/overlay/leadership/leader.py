@@ -1,0 +1,25 @@
+"""The background duties of one leadership term."""
+
+from topicring.overlay.gossip import Gossip
+from topicring.overlay.leadership.publisher import RecordPublisher
+from topicring.overlay.leadership.rebalancer import Rebalancer
+from topicring.overlay.leadership.roster import Roster
+from topicring.replica.context import ReplicaContext
+from topicring.replica.replica import Replica
+from topicring.runtime.tasks import TaskSet
+
+
+class Leader:
+    """Starts the duties. None keeps state that the next leader needs: that is all in the log."""
+
+    def __init__(self, context: ReplicaContext, gossip: Gossip, replica: Replica) -> None:
+        self.term = replica.log.term
+        self.roster = Roster(context, gossip.range_map, replica)
+        self.publisher = RecordPublisher(gossip, replica, self.roster)
+        rebalancer = Rebalancer(context, gossip.range_map, replica, self.roster, self.publisher)
+        self._tasks = TaskSet()
+        for duty in (self.roster, self.publisher, rebalancer):
+            self._tasks.spawn(duty.run())
+
+    async def close(self) -> None:
+        await self._tasks.close()

@@ -1,0 +1,128 @@
+"""Carries out the balancer's decisions for one group, and resolves unfinished handoffs."""
+
+import asyncio
+import logging
+
+from topicring.curve.interval import Interval
+from topicring.model.errors import TopicringError
+from topicring.model.ring import RangeRecord, generate_id
+from topicring.overlay.balancer import Balancer, Cut, Donate, Merge, Shift, Split
+from topicring.overlay.founding import enlist_peer, found_group
+from topicring.overlay.leadership.cuts import find_edge
+from topicring.overlay.leadership.publisher import RecordPublisher
+from topicring.overlay.leadership.roster import Roster
+from topicring.overlay.membership.messages import DISMISS_MEMBER, Dismissal, FoundRequest
+from topicring.overlay.placement import choose_donated_members, choose_split_members
+from topicring.overlay.range_map import RangeMap
+from topicring.replica.commands import encode_command
+from topicring.replica.context import ReplicaContext
+from topicring.replica.handoff.driver import HandoffDriver
+from topicring.replica.handoff.messages import STEP_TIMEOUT
+from topicring.replica.handoff.steps import Begin, Handoff, Incoming, Outgoing, Party, SourcePhase
+from topicring.replica.replica import Replica
+
+logger = logging.getLogger(__name__)
+
+PLANNING_PERIOD = 1.0
+RETRY_DELAY = 0.1
+
+
+class Rebalancer:
+    def __init__(
+        self,
+        context: ReplicaContext,
+        range_map: RangeMap,
+        replica: Replica,
+        roster: Roster,
+        publisher: RecordPublisher,
+    ) -> None:
+        self._runtime = context.runtime
+        self._endpoint = context.endpoint
+        self._range_map = range_map
+        self._replica = replica
+        self._roster = roster
+        self._publisher = publisher
+        self._balancer = Balancer(context.manifest, context.runtime.rng)
+        self._driver = HandoffDriver(context, replica)
+
+    async def run(self) -> None:
+        while True:
+            # An unfinished outgoing handoff may have frozen writes.
+            delay = RETRY_DELAY if self._replica.state.outgoing else PLANNING_PERIOD
+            await asyncio.sleep(delay * self._runtime.rng.uniform(0.5, 1.5))
+            state = self._replica.state
+            try:
+                if state.outgoing:
+                    await self._resolve_handoff(state.outgoing)
+                elif state.incoming:
+                    await self._driver.poll_source(state.incoming)
+                elif self._publisher.record:
+                    await self._balance_group(self._publisher.record)
+            except TopicringError as error:
+                logger.info("rebalancing step failed: %s", error)
+
+    async def _balance_group(self, own: RangeRecord) -> None:
+        states = self._roster.get_states()
+        leaving_count = sum(state.is_leaving and state.member.is_voter for state in states)
+        now = self._runtime.get_time()
+        match self._balancer.plan_action(own, self._range_map, now, leaving_count):
+            case Shift(target=target, cut=cut):
+                if edge := self._find_edge(own, cut):
+                    await self._hand_over(own, target, edge)
+            case Merge(target=target):
+                await self._hand_over(own, target, own.interval)
+            case Split(cut=cut, member_count=member_count):
+                if edge := self._find_edge(own, cut):
+                    await self._split_group(own, edge, member_count)
+            case Donate(target=target, member_count=member_count):
+                if learners := choose_donated_members(states, member_count, target):
+                    await self._roster.remove_learners(learners)
+                    await self._roster.dismiss_members(learners, target.group_id)
+
+    def _find_edge(self, own: RangeRecord, cut: Cut) -> Interval | None:
+        replica = self._replica
+        return find_edge(cut, own.interval, replica.state.table, replica.written_key_sample)
+
+    async def _hand_over(self, own: RangeRecord, target: RangeRecord, edge: Interval) -> None:
+        handoff_id = generate_id(self._runtime.rng)
+        handoff = Handoff(handoff_id, edge, _describe_party(own), _describe_party(target))
+        await self._replica.propose(Begin(handoff.id, handoff), STEP_TIMEOUT)
+        await self._driver.transfer_interval(self._driver.get_outgoing(handoff))
+
+    async def _split_group(self, own: RangeRecord, edge: Interval, member_count: int) -> None:
+        learners = choose_split_members(self._roster.get_states(), member_count)
+        if learners is None:
+            return
+        founders = await asyncio.gather(
+            *(enlist_peer(self._endpoint, m.peer, m.id, is_voter=m.is_voter) for m in learners)
+        )
+        target = Party(generate_id(self._runtime.rng), 0, tuple(founders))
+        handoff = Handoff(generate_id(self._runtime.rng), edge, _describe_party(own), target)
+        await self._roster.remove_learners(learners, encode_command(Begin(handoff.id, handoff)))
+        outgoing = self._driver.get_outgoing(handoff)
+        # The new group starts out reserved, so it dissolves if the handoff aborts.
+        incoming = Incoming(handoff, outgoing.begin_index)
+        ring_id = self._replica.identity.ring_id
+        await found_group(
+            self._endpoint, FoundRequest(ring_id, target.group_id, target.members, incoming)
+        )
+        await self._driver.transfer_interval(outgoing)
+
+    async def _resolve_handoff(self, outgoing: Outgoing) -> None:
+        handoff = outgoing.handoff
+        if outgoing.phase >= SourcePhase.COMMITTED:
+            await self._driver.resume_handoff(outgoing)
+            return
+        await self._driver.abort_handoff(handoff)
+        if not handoff.is_split:
+            await self._driver.cancel_reservation(handoff)
+            return
+        # The new group may lack a quorum, so its members are told one by one.
+        for member in handoff.target.members:
+            self._endpoint.send(
+                member.peer, DISMISS_MEMBER, Dismissal(handoff.target.group_id, None)
+            )
+
+
+def _describe_party(record: RangeRecord) -> Party:
+    return Party(record.group_id, record.generation, record.members)

@@ -1,0 +1,196 @@
+"""Keeps a group's configuration: admits, promotes, replaces and dismisses members."""
+
+import asyncio
+import logging
+from collections.abc import Sequence
+
+import msgspec
+
+from topicring.consensus.state import Configuration
+from topicring.curve.interval import KEY_SPACE
+from topicring.model.errors import (
+    InvalidRequestError,
+    OutcomeUnknownError,
+    OverloadedError,
+    TopicringError,
+    UnavailableError,
+)
+from topicring.model.ring import COPY_COUNT, GroupId, Member, MemberId, PeerInfo
+from topicring.overlay.balancer import compute_group_size
+from topicring.overlay.membership.messages import (
+    DISMISS_MEMBER,
+    Dismissal,
+    JoinRequest,
+    Standing,
+    StandingRequest,
+)
+from topicring.overlay.placement import (
+    UNREACHABLE_AFTER,
+    MemberState,
+    choose_successor,
+    plan_members,
+)
+from topicring.overlay.range_map import RangeMap
+from topicring.replica.context import ReplicaContext
+from topicring.replica.replica import Replica
+from topicring.runtime.tasks import Signal
+from topicring.transport.method import CallError
+
+logger = logging.getLogger(__name__)
+
+CHECK_PERIOD = 1.0
+# After an admission, a learner is soon caught up and may be promoted.
+FIRST_CHECK_DELAY = 0.1
+CHANGE_TIMEOUT = 7.0
+ADDRESS_CHECK_TIMEOUT = 4.0
+# A member repeats its wish to leave; the wish lapses if its operator cancels.
+LEAVE_REQUEST_LIFETIME = 8.0
+
+
+class Roster:
+    def __init__(self, context: ReplicaContext, range_map: RangeMap, replica: Replica) -> None:
+        self._context = context
+        self._range_map = range_map
+        self._replica = replica
+        self._log = replica.log
+        self._joiners: dict[MemberId, Member] = {}
+        self._moved_peers: dict[MemberId, PeerInfo] = {}
+        self._leave_expiries: dict[MemberId, float] = {}
+        self._has_joiners = Signal()
+        # Held from reading the configuration until its successor is applied.
+        self._change_lock = asyncio.Lock()
+
+    async def run(self) -> None:
+        delay = FIRST_CHECK_DELAY
+        while True:
+            try:
+                if await self._improve_configuration():
+                    delay = FIRST_CHECK_DELAY
+                    continue
+            except TopicringError as error:
+                logger.info("could not change the members: %s", error)
+                await asyncio.sleep(FIRST_CHECK_DELAY)
+            await self._has_joiners.wait_for(lambda: self._joiners, delay)
+            delay = min(2 * delay, CHECK_PERIOD)
+
+    def get_states(self) -> list[MemberState]:
+        now = self._context.runtime.get_time()
+        self._leave_expiries = {
+            member_id: expiry for member_id, expiry in self._leave_expiries.items() if expiry > now
+        }
+        states = []
+        for member in self._log.configuration.members:
+            health = self._log.get_member_health(member.id)
+            is_leaving = member.id in self._leave_expiries
+            states.append(MemberState(member, health.silence, health.is_caught_up, is_leaving))
+        return states
+
+    async def admit_member(self, request: JoinRequest) -> Configuration:
+        member = request.member
+        if self._log.configuration.get_member(member.id) is None:
+            if request.verify_address:
+                self._check_capacity()
+                await self._verify_address(member.peer)
+            self._check_capacity()
+            self._joiners[member.id] = member
+            self._has_joiners.notify()
+        is_admitted = await self._replica.changed.wait_for(
+            lambda: self._log.configuration.get_member(member.id), CHANGE_TIMEOUT
+        )
+        self._joiners.pop(member.id, None)
+        if not is_admitted:
+            raise OutcomeUnknownError(f"the admission was not committed in {CHANGE_TIMEOUT} s")
+        return self._log.configuration
+
+    async def check_standing(self, request: StandingRequest) -> Standing:
+        if self._log.configuration.get_member(request.member_id) is None:
+            # The barrier shows that this leader is current, and puts all its data on 3 disks.
+            await self._replica.propose(None, CHANGE_TIMEOUT)
+        member = self._log.configuration.get_member(request.member_id)
+        if member is None:
+            return Standing.REMOVED
+        if member.peer != request.peer:
+            self._moved_peers[member.id] = request.peer
+        if not request.is_leaving:
+            return Standing.MEMBER
+        self._leave_expiries[member.id] = self._context.runtime.get_time() + LEAVE_REQUEST_LIFETIME
+        live_count = sum(state.silence < UNREACHABLE_AFTER for state in self.get_states())
+        is_irreplaceable = self._is_only_group() and live_count <= COPY_COUNT
+        return Standing.IRREPLACEABLE if is_irreplaceable else Standing.MEMBER
+
+    async def remove_learners(self, learners: Sequence[Member], command: bytes = b"") -> None:
+        """Commit the removal of `learners`, and `command` in the same entry."""
+        removed_ids = {learner.id for learner in learners}
+        async with self._change_lock:
+            members = self._log.configuration.members
+            if any(member.is_voter and member.id in removed_ids for member in members):
+                raise UnavailableError("a learner was promoted before its removal")
+            await self._change_members([m for m in members if m.id not in removed_ids], command)
+
+    async def dismiss_members(
+        self, removed: Sequence[Member], next_group_id: GroupId | None = None
+    ) -> None:
+        """Tell `removed` members to delete their copies, once 3 other disks hold everything."""
+        await self._replica.propose(None, CHANGE_TIMEOUT)
+        for member in removed:
+            dismissal = Dismissal(self._replica.identity.group_id, member.id, next_group_id)
+            self._context.endpoint.send(member.peer, DISMISS_MEMBER, dismissal)
+
+    async def transfer_leadership(self) -> None:
+        """Spare the group an election timeout, if another voter is ready to lead."""
+        if successor_id := choose_successor(self.get_states(), self._replica.identity.member_id):
+            await self._log.transfer_leadership(successor_id)
+
+    async def _improve_configuration(self) -> bool:
+        """Take one step toward a healthy configuration. Return whether there was one to take."""
+        own_id = self._replica.identity.member_id
+        async with self._change_lock:
+            if own_id in self._leave_expiries:
+                await self.transfer_leadership()
+            members, states = self._log.configuration.members, self.get_states()
+            planned = plan_members(states, own_id, self._is_only_group()) or members
+            planned = self._add_requested_changes(planned)
+            if planned == members:
+                return False
+            await self._change_members(planned)
+        if removed := [m for m in members if self._log.configuration.get_member(m.id) is None]:
+            await self.dismiss_members(removed)
+        return True
+
+    def _add_requested_changes(self, members: tuple[Member, ...]) -> tuple[Member, ...]:
+        joiners, self._joiners = self._joiners, {}
+        moved_peers, self._moved_peers = self._moved_peers, {}
+        configuration = self._log.configuration
+        return (
+            *(msgspec.structs.replace(m, peer=moved_peers.get(m.id, m.peer)) for m in members),
+            *(m for m in joiners.values() if configuration.get_member(m.id) is None),
+        )
+
+    async def _change_members(self, members: Sequence[Member], command: bytes = b"") -> None:
+        await self._log.change_members(tuple(members), command)
+        voters = [member.peer.name for member in members if member.is_voter]
+        logger.info("voters are %s, with %d learners", ",".join(voters), len(members) - len(voters))
+
+    def _is_only_group(self) -> bool:
+        state = self._replica.state
+        return state.interval == KEY_SPACE and state.handoff is None
+
+    def _check_capacity(self) -> None:
+        """Refuse more members than a leader can feed; the group splits, and they retry."""
+        peer_count = sum(len(record.members) for record in self._range_map.get_records())
+        capacity = 4 * compute_group_size(self._context.manifest, peer_count) + 10
+        if len(self._log.configuration.members) + len(self._joiners) >= capacity:
+            raise OverloadedError(f"the group has its limit of {capacity} members")
+
+    async def _verify_address(self, peer: PeerInfo) -> None:
+        endpoint = self._context.endpoint
+        try:
+            name = (await endpoint.identify(peer.address, ADDRESS_CHECK_TIMEOUT)).peer.name
+            problem = None if name == peer.name else f"peer {name} answers there"
+        except CallError as error:
+            problem = str(error)
+        if problem:
+            raise InvalidRequestError(
+                f"peer {endpoint.local.name} cannot reach the advertised address {peer.address}: "
+                f"{problem}; check --advertise, --peer-listen and the firewall"
+            )

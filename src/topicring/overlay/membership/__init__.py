@@ -1,0 +1,1 @@
+"""A peer's life in groups: founding, joining, removal and leaving."""

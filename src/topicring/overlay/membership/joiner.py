@@ -1,0 +1,60 @@
+"""Gets a peer without a group admitted to one."""
+
+import logging
+from collections.abc import Callable
+
+from topicring.model.errors import InvalidRequestError, TopicringError
+from topicring.model.ring import GroupId, Member, generate_id
+from topicring.overlay.balancer import choose_group
+from topicring.overlay.membership.messages import JOIN_GROUP, JoinRequest
+from topicring.overlay.range_map import RangeMap
+from topicring.replica.context import ReplicaContext
+from topicring.replica.group_caller import GroupCaller
+from topicring.replication.startup import create_learner
+from topicring.storage.disk import Identity, StoredReplica
+
+logger = logging.getLogger(__name__)
+
+JOIN_TIMEOUT = 12.0
+# One leader that cannot connect back may be at fault itself.
+MAX_ADDRESS_FAILURES = 3
+
+
+class Joiner:
+    def __init__(
+        self,
+        context: ReplicaContext,
+        range_map: RangeMap,
+        on_unreachable_address: Callable[[TopicringError], None],
+    ) -> None:
+        self.next_group_id: GroupId | None = None  # Tried once, in place of a choice by need.
+        self.is_address_verified = False
+        self._context = context
+        self._range_map = range_map
+        self._on_unreachable_address = on_unreachable_address
+        self._address_failure_count = 0
+
+    async def join_group(self) -> StoredReplica | None:
+        """Make one attempt. Return the new, empty replica if it succeeds."""
+        context, endpoint = self._context, self._context.endpoint
+        group_id, self.next_group_id = self.next_group_id, None
+        record = self._range_map.get_record(group_id) if group_id else None
+        record = record or choose_group(
+            context.manifest, self._range_map, endpoint.local, context.runtime.rng
+        )
+        if record is None or endpoint.ring_id is None:
+            return None
+        member = Member(generate_id(context.runtime.rng), endpoint.local, is_voter=False)
+        request = JoinRequest(record.group_id, member, not self.is_address_verified)
+        group = GroupCaller(context, record.group_id, record.members)
+        try:
+            reply = await group.call(JOIN_GROUP, request, JOIN_TIMEOUT)
+        except TopicringError as error:
+            logger.info("could not join group %x: %s", record.group_id, error)
+            if isinstance(error, InvalidRequestError):
+                self._address_failure_count += 1
+                if self._address_failure_count == MAX_ADDRESS_FAILURES:
+                    self._on_unreachable_address(error)
+            return None
+        identity = Identity(endpoint.ring_id, record.group_id, member.id)
+        return await create_learner(context.disk, identity, reply.configuration)

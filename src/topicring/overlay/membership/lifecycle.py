@@ -1,0 +1,195 @@
+"""A peer's main loop: hold one membership after another, until the peer leaves or stops."""
+
+import asyncio
+import logging
+from collections import deque
+
+from topicring.curve.interval import KEY_SPACE
+from topicring.model.errors import UnavailableError
+from topicring.model.ring import COPY_COUNT, GroupId, MemberId, generate_id
+from topicring.overlay.gossip import Gossip
+from topicring.overlay.membership.joiner import Joiner
+from topicring.overlay.membership.messages import Dismissal, FoundRequest
+from topicring.overlay.membership.tenure import Tenure
+from topicring.replica.context import ReplicaContext
+from topicring.replica.replica import Replica
+from topicring.replica.service import ReplicaService
+from topicring.replica.state import RangeState
+from topicring.replication.startup import create_founder, load_replica
+from topicring.runtime.tasks import Signal, TaskSet
+from topicring.storage.disk import DiskFailedError, Identity, StoredReplica
+
+logger = logging.getLogger(__name__)
+
+OFFER_LIFETIME = 20.0
+FIRST_JOIN_DELAY = 0.1
+MAX_JOIN_DELAY = 2.0
+DISK_RETRY_DELAY = 20.0
+# A disk that cannot take this much more would fail again at the next write.
+DISK_PROBE_BYTES = 2 << 20
+
+
+class Membership:
+    def __init__(self, context: ReplicaContext, gossip: Gossip, service: ReplicaService) -> None:
+        self.tenure: Tenure | None = None
+        self.disk_error: DiskFailedError | None = None
+        # Lets a member that missed the end of its group learn of it from any other.
+        self.dissolved_group_ids: deque[GroupId] = deque(maxlen=16)
+        self._context = context
+        self._gossip = gossip
+        self._service = service
+        self._joiner = Joiner(context, gossip.range_map, self._report_fatal_error)
+        self._fatal_error: asyncio.Future[TopicringError] = asyncio.Future()
+        self._tasks = TaskSet()
+        self._changed = Signal()
+        self._offered_id: MemberId | None = None
+        self._offer_expiry = 0.0
+        self._founding: tuple[FoundRequest, MemberId] | None = None
+        self._is_leaving = False
+        self._has_left = False
+
+    @property
+    def replica(self) -> Replica | None:
+        return self._service.replica
+
+    async def start(self) -> None:
+        await self._open_replica(await load_replica(self._context.disk))
+        self._tasks.spawn(self._run())
+
+    async def close(self) -> None:
+        if self.tenure and self.tenure.leader:
+            await self.tenure.leader.roster.transfer_leadership()
+        await self._tasks.close()
+        await self._close_replica()
+
+    async def leave(self) -> None:
+        """Return once this peer's duties are handed over and its data is deleted."""
+        self._is_leaving = True
+        self._changed.notify()
+        try:
+            while not self._has_left:
+                if self.tenure and not await self.tenure.request_removal():
+                    raise UnavailableError(f"the exchange would have fewer than {COPY_COUNT} peers")
+                await asyncio.sleep(FIRST_JOIN_DELAY)
+        finally:
+            self._is_leaving = False
+
+    async def wait_for_fatal_error(self) -> TopicringError:
+        """Return an error that only the operator, or a restart, can mend."""
+        return await asyncio.shield(self._fatal_error)
+
+    def offer_member_id(self, current_member_id: MemberId | None) -> MemberId:
+        if current_member_id is None:
+            is_eligible = self._context.endpoint.ring_id is None
+        else:
+            is_eligible = bool(
+                self.replica and self.replica.identity.member_id == current_member_id
+            )
+        if not is_eligible or self._is_leaving or self._founding:
+            raise UnavailableError(f"peer {self._context.endpoint.local.name} cannot found a group")
+        runtime = self._context.runtime
+        self._offered_id = self._offered_id or generate_id(runtime.rng)
+        self._offer_expiry = runtime.get_time() + OFFER_LIFETIME
+        return self._offered_id
+
+    async def found_group(self, request: FoundRequest) -> None:
+        """Become a founder. The sender has committed this peer's removal from its last group."""
+        member_ids = [member.id for member in request.members]
+        if self._offered_id is not None and self._offered_id in member_ids:
+            self._founding, self._offered_id = (request, self._offered_id), None
+            self._changed.notify()
+            if self.tenure:
+                identity = self.tenure.replica.identity
+                self.tenure.handle_dismissal(Dismissal(identity.group_id, identity.member_id))
+        await self._changed.wait_until(lambda: self._founding is None)
+        if self._service.get_replica(request.group_id) is None:
+            raise UnavailableError(f"peer {self._context.endpoint.local.name} withdrew its offer")
+
+    async def _run(self) -> None:
+        while self.tenure or self.disk_error or self._founding or not self._is_leaving:
+            try:
+                if self.disk_error:
+                    await self._reopen_disk()
+                elif self.tenure:
+                    await self._hold_membership(self.tenure)
+                elif self._founding:
+                    await self._create_group(*self._founding)
+                else:
+                    await self._find_group()
+            except DiskFailedError as error:
+                logger.error("the disk failed, so this peer holds no replica for now: %s", error)
+                self.disk_error = error
+            except Exception as error:
+                self._report_fatal_error(TopicringError(f"the replica failed: {error!r}"))
+                raise
+        self._has_left = True
+
+    def _report_fatal_error(self, error: TopicringError) -> None:
+        if not self._fatal_error.done():
+            self._fatal_error.set_result(error)
+
+    async def _hold_membership(self, tenure: Tenure) -> None:
+        try:
+            dismissal = await tenure.run()
+        finally:
+            await self._close_replica()
+        logger.info("left group %x", dismissal.group_id)
+        if dismissal.member_id is None:
+            self.dissolved_group_ids.append(dismissal.group_id)
+        self._joiner.next_group_id = dismissal.next_group_id
+        await self._context.disk.delete()
+
+    async def _find_group(self) -> None:
+        runtime = self._context.runtime
+        delay = FIRST_JOIN_DELAY
+
+        def is_finished() -> bool:
+            return bool(self.tenure or self._founding or self._is_leaving)
+
+        while not is_finished():
+            if self._offered_id is None or runtime.get_time() > self._offer_expiry:
+                # An offer must not outlive the membership that it would give up.
+                self._offered_id = None
+                await self._open_replica(await self._joiner.join_group())
+            await self._changed.wait_for(is_finished, delay * runtime.rng.uniform(0.5, 1.5))
+            delay = min(2 * delay, MAX_JOIN_DELAY)
+
+    async def _create_group(self, request: FoundRequest, member_id: MemberId) -> None:
+        state = RangeState(self._context.manifest)
+        if request.incoming is None:
+            state.interval, state.generation = KEY_SPACE, 1
+        state.incoming = request.incoming
+        identity = Identity(request.ring_id, request.group_id, member_id)
+        segments = list(state.capture_snapshot())
+        try:
+            await self._open_replica(
+                await create_founder(self._context.disk, identity, request.members, segments)
+            )
+        finally:
+            self._founding = None
+            self._changed.notify()
+
+    async def _reopen_disk(self) -> None:
+        """Continue from what the disk holds, as a restart would."""
+        await asyncio.sleep(DISK_RETRY_DELAY)
+        disk = self._context.disk
+        stored = await load_replica(disk)
+        await disk.write_value("probe", bytes(DISK_PROBE_BYTES))
+        await disk.write_value("probe", b"")
+        await self._open_replica(stored)
+        self.disk_error = None
+
+    async def _open_replica(self, stored: StoredReplica | None) -> None:
+        if stored is None:
+            return
+        self._context.endpoint.set_ring_id(stored.identity.ring_id)
+        tenure = Tenure(self._context, self._gossip, stored)
+        await tenure.replica.start()
+        self.tenure, self._service.replica = tenure, tenure.replica
+        self._joiner.is_address_verified = True
+        logger.info("member %x of group %x", stored.identity.member_id, stored.identity.group_id)
+
+    async def _close_replica(self) -> None:
+        tenure, self.tenure, self._service.replica = self.tenure, None, None
+        if tenure:
+            await tenure.close()

@@ -1,0 +1,77 @@
+"""The calls that put a peer into a group, and take it out again."""
+
+import enum
+
+import msgspec
+
+from topicring.consensus.state import Configuration
+from topicring.model.ring import GroupId, Member, MemberId, PeerInfo, RangeRecord, RingId
+from topicring.replica.handoff.steps import Incoming
+from topicring.replica.messages import Redirect
+from topicring.transport.method import Method
+
+
+class OfferRequest(msgspec.Struct, array_like=True):
+    """Asks a peer for a member id that it will accept one `FoundRequest` for."""
+
+    current_member_id: MemberId | None  # The membership that it would give up; None in a new ring.
+
+
+class FoundRequest(msgspec.Struct, array_like=True):
+    ring_id: RingId
+    group_id: GroupId
+    members: tuple[Member, ...]
+    incoming: Incoming | None  # The split that fills the group; None if it owns all keys.
+
+
+class JoinRequest(msgspec.Struct, array_like=True):
+    group_id: GroupId
+    member: Member
+    verify_address: bool
+
+
+class JoinReply(msgspec.Struct, array_like=True, tag=1):
+    configuration: Configuration  # Committed, and includes the new member.
+
+
+class StandingRequest(msgspec.Struct, array_like=True):
+    group_id: GroupId
+    member_id: MemberId
+    peer: PeerInfo
+    is_leaving: bool
+
+
+class Standing(enum.IntEnum):
+    MEMBER = 0
+    IRREPLACEABLE = 1  # A member without which the exchange would have fewer than 3 peers.
+    REMOVED = 2  # The member's data is committed elsewhere.
+
+
+class StandingReply(msgspec.Struct, array_like=True, tag=1):
+    standing: Standing
+
+
+class Dismissal(msgspec.Struct, array_like=True):
+    """Tells a member that its data is committed elsewhere."""
+
+    group_id: GroupId
+    member_id: MemberId | None  # None if the whole group has dissolved.
+    next_group_id: GroupId | None = None
+
+
+class RecordReply(msgspec.Struct, array_like=True, tag=1):
+    record: RangeRecord | None  # As of a moment after the request was sent.
+
+
+OFFER_MEMBERSHIP: Method[OfferRequest, MemberId] = Method(50, OfferRequest, MemberId)
+FOUND_GROUP: Method[FoundRequest, bool] = Method(51, FoundRequest, bool)
+JOIN_GROUP: Method[JoinRequest, JoinReply | Redirect] = Method(
+    52, JoinRequest, JoinReply | Redirect
+)
+GET_STANDING: Method[StandingRequest, StandingReply | Redirect] = Method(
+    53, StandingRequest, StandingReply | Redirect
+)
+DISMISS_MEMBER: Method[Dismissal, None] = Method(54, Dismissal, None)
+GET_FRESH_RECORD: Method[GroupId, RecordReply | Redirect] = Method(
+    55, GroupId, RecordReply | Redirect
+)

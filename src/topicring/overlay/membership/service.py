@@ -1,0 +1,62 @@
+"""Routes membership calls to the lifecycle, to the current membership or to its leader."""
+
+from topicring.model.ring import GroupId, MemberId
+from topicring.overlay.leadership.leader import Leader
+from topicring.overlay.membership import messages
+from topicring.overlay.membership.lifecycle import Membership
+from topicring.overlay.membership.messages import JoinReply, RecordReply, Standing, StandingReply
+from topicring.overlay.membership.standing import CALL_TIMEOUT
+from topicring.replica.messages import Redirect
+from topicring.replica.service import ReplicaService
+from topicring.transport.endpoint import Endpoint
+from topicring.transport.method import Sender
+
+
+class MembershipService:
+    def __init__(
+        self, endpoint: Endpoint, membership: Membership, replicas: ReplicaService
+    ) -> None:
+        self._membership = membership
+        self._replicas = replicas
+        endpoint.register(messages.OFFER_MEMBERSHIP, self._handle_offer)
+        endpoint.register(messages.FOUND_GROUP, self._handle_founding)
+        endpoint.register(messages.JOIN_GROUP, self._handle_join)
+        endpoint.register(messages.GET_STANDING, self._handle_standing)
+        endpoint.register(messages.DISMISS_MEMBER, self._handle_dismissal)
+        endpoint.register(messages.GET_FRESH_RECORD, self._handle_record)
+
+    def _get_leader(self, group_id: GroupId) -> Leader | None:
+        tenure = self._membership.tenure
+        return tenure.leader if tenure and tenure.replica.identity.group_id == group_id else None
+
+    def _handle_offer(self, request: messages.OfferRequest, _: Sender) -> MemberId:
+        return self._membership.offer_member_id(request.current_member_id)
+
+    async def _handle_founding(self, request: messages.FoundRequest, _: Sender) -> bool:
+        await self._membership.found_group(request)
+        return True
+
+    async def _handle_join(self, request: messages.JoinRequest, _: Sender) -> JoinReply | Redirect:
+        if (leader := self._get_leader(request.group_id)) is None:
+            return self._replicas.redirect_to_leader(request.group_id)
+        return JoinReply(await leader.roster.admit_member(request))
+
+    async def _handle_standing(
+        self, request: messages.StandingRequest, _: Sender
+    ) -> StandingReply | Redirect:
+        if request.group_id in self._membership.dissolved_group_ids:
+            return StandingReply(Standing.REMOVED)
+        if (leader := self._get_leader(request.group_id)) is None:
+            return self._replicas.redirect_to_leader(request.group_id)
+        return StandingReply(await leader.roster.check_standing(request))
+
+    def _handle_dismissal(self, dismissal: messages.Dismissal, _: Sender) -> None:
+        if self._membership.tenure:
+            self._membership.tenure.handle_dismissal(dismissal)
+
+    async def _handle_record(self, group_id: GroupId, _: Sender) -> RecordReply | Redirect:
+        replica = self._replicas.get_replica(group_id)
+        if replica is None or not replica.log.is_leader:
+            return self._replicas.redirect_to_leader(group_id)
+        await replica.propose(None, CALL_TIMEOUT)
+        return RecordReply(replica.build_record())

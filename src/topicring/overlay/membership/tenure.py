@@ -1,0 +1,119 @@
+"""One membership, from opening its replica until the member is removed or the replica fails."""
+
+import asyncio
+
+from topicring.model.ring import GroupId
+from topicring.overlay.gossip import Gossip
+from topicring.overlay.leadership.leader import Leader
+from topicring.overlay.membership.messages import DISMISS_MEMBER, Dismissal, Standing
+from topicring.overlay.membership.standing import fetch_standing
+from topicring.replica.context import ReplicaContext
+from topicring.replica.replica import Replica
+from topicring.runtime.tasks import TaskSet
+from topicring.storage.disk import StoredReplica
+
+SILENCE_CHECK_PERIOD = 3.0
+LEAVE_REQUEST_PERIOD = 0.5
+# The members of a group that has just merged away need a moment to join the remaining one.
+MAX_LEAVE_REFUSALS = 10
+
+
+class Tenure:
+    def __init__(self, context: ReplicaContext, gossip: Gossip, stored: StoredReplica) -> None:
+        self.replica = Replica(context, stored, self._end_tenure)
+        self.leader: Leader | None = None  # Set while this member leads.
+        self._context = context
+        self._gossip = gossip
+        self._tasks = TaskSet()
+        self._outcome: Dismissal | Exception | None = None
+
+    async def run(self) -> Dismissal:
+        """Follow the started replica until the membership ends. Raises if the replica fails."""
+        self._tasks.spawn(self._watch_leader_silence())
+        while self._outcome is None:
+            await self._follow_replica()
+        if isinstance(self._outcome, Exception):
+            raise self._outcome
+        return self._outcome
+
+    async def close(self) -> None:
+        await self._stop_leading()
+        await self._tasks.close()
+        await self.replica.close()
+        self._gossip.set_local_group(None, ())
+
+    def handle_dismissal(self, dismissal: Dismissal) -> None:
+        identity = self.replica.identity
+        if dismissal.group_id == identity.group_id and dismissal.member_id in (
+            None,
+            identity.member_id,
+        ):
+            self._end_tenure(dismissal)
+
+    async def request_removal(self) -> bool:
+        """Ask to be replaced until the membership ends. Return False if nobody can replace it."""
+        refusal_count = 0
+        while self._outcome is None and refusal_count < MAX_LEAVE_REFUSALS:
+            standing = await self._check_standing(is_leaving=True)
+            refusal_count = refusal_count + 1 if standing is Standing.IRREPLACEABLE else 0
+            await asyncio.sleep(LEAVE_REQUEST_PERIOD)
+        return self._outcome is not None
+
+    def _end_tenure(self, outcome: Dismissal | Exception) -> None:
+        if self._outcome is None:
+            self._outcome = outcome
+            self.replica.changed.notify()
+
+    async def _follow_replica(self) -> None:
+        """Act on the replica's state, then wait until it changes."""
+        replica, log = self.replica, self.replica.log
+        observed = self._observe_replica()
+        self._gossip.set_local_group(replica.identity.group_id, log.configuration.members)
+        if replica.is_dissolved:
+            self._dissolve_group(replica.identity.group_id)
+            return
+        if self.leader and not (log.is_leader and log.term == self.leader.term):
+            await self._stop_leading()
+        if log.is_leader:
+            self.leader = self.leader or Leader(self._context, self._gossip, replica)
+            self.leader.publisher.publish_record()
+        elif record := replica.build_record():
+            self._gossip.merge_records([record])
+        await replica.changed.wait_until(lambda: self._observe_replica() != observed)
+
+    def _observe_replica(self) -> tuple[object, ...]:
+        state, log = self.replica.state, self.replica.log
+        return (
+            self._outcome,
+            log.term,
+            log.is_leader,
+            log.configuration.index,
+            self.replica.is_dissolved,
+            state.generation,
+            state.handoff,
+        )
+
+    async def _stop_leading(self) -> None:
+        leader, self.leader = self.leader, None
+        if leader:
+            await leader.close()
+
+    def _dissolve_group(self, group_id: GroupId) -> None:
+        dismissal = Dismissal(group_id, None)
+        if self.replica.log.is_leader:
+            for member in self.replica.log.configuration.members:
+                self._context.endpoint.send(member.peer, DISMISS_MEMBER, dismissal)
+        self._end_tenure(dismissal)
+
+    async def _watch_leader_silence(self) -> None:
+        while True:
+            await asyncio.sleep(SILENCE_CHECK_PERIOD * self._context.runtime.rng.uniform(1, 1.5))
+            if self.replica.log.get_leader_silence() >= SILENCE_CHECK_PERIOD:
+                await self._check_standing(is_leaving=False)
+
+    async def _check_standing(self, is_leaving: bool) -> Standing | None:
+        replica = self.replica
+        standing = await fetch_standing(self._context, self._gossip.range_map, replica, is_leaving)
+        if standing is Standing.REMOVED:
+            self._end_tenure(Dismissal(replica.identity.group_id, replica.identity.member_id))
+        return standing

@@ -1,0 +1,54 @@
+"""The commands in a group's log: writes and handoff steps."""
+
+from dataclasses import dataclass
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from topicring.curve.interval import Interval, increment_key
+from topicring.model.batch import DescriptorBatch, decode_keys
+from topicring.replica.handoff.steps import SourceStep, TargetStep
+from topicring.replica.messages import Deletion, Registration
+
+Command = Registration | Deletion | SourceStep | TargetStep
+
+_decoder: msgspec.msgpack.Decoder[Command] = msgspec.msgpack.Decoder(Command)
+
+
+@dataclass(slots=True)
+class Write:
+    """A registration or a deletion, decoded once for readers and for the state machine."""
+
+    # The request id and the kind of write, so that one id used for both kinds is two requests.
+    request_key: bytes
+    keys: NDArray[np.uint8]  # Ascending.
+    rows: DescriptorBatch | None  # None in a deletion.
+    publisher: str | None = None  # Of a deletion.
+
+    def is_within(self, interval: Interval | None) -> bool:
+        return interval is not None and interval.covers(self.get_span())
+
+    def get_span(self) -> Interval:
+        return Interval(self.keys[0].tobytes(), increment_key(self.keys[-1].tobytes()))
+
+
+DecodedCommand = Write | SourceStep | TargetStep
+
+
+def decode_write(write: Registration | Deletion, dimensions: int) -> Write:
+    if isinstance(write, Deletion):
+        return Write(write.request_id + b"d", decode_keys(write.keys), None, write.publisher)
+    rows = DescriptorBatch.decode(write.rows, dimensions)
+    return Write(write.request_id + b"r", rows.keys, rows)
+
+
+def decode_command(data: bytes, dimensions: int) -> DecodedCommand:
+    command = _decoder.decode(data)
+    if isinstance(command, Registration | Deletion):
+        return decode_write(command, dimensions)
+    return command
+
+
+def encode_command(command: Command) -> bytes:
+    return msgspec.msgpack.encode(command)

@@ -1,0 +1,32 @@
+"""The parts of a peer that outlive each of its replicas."""
+
+from dataclasses import dataclass
+
+from topicring.consensus.timing import Timing
+from topicring.model.manifest import Manifest
+from topicring.replica.directory import Directory
+from topicring.replication.router import LogRouter
+from topicring.runtime.environment import Runtime
+from topicring.storage.disk import Disk
+from topicring.transport.endpoint import Endpoint
+
+
+@dataclass(slots=True)
+class Counters:
+    """Work that this peer has done since it started."""
+
+    search_count: int = 0
+    handoff_count: int = 0
+    handoff_row_count: int = 0
+
+
+@dataclass(frozen=True)
+class ReplicaContext:
+    runtime: Runtime
+    manifest: Manifest
+    timing: Timing
+    disk: Disk
+    endpoint: Endpoint
+    router: LogRouter
+    directory: Directory
+    counters: Counters

@@ -1,0 +1,1 @@
+"""The handoff: the one way in which keys change their owner."""

@@ -1,0 +1,120 @@
+"""Copies an interval that is still being written: once in full, and then what has changed."""
+
+import asyncio
+import itertools
+from collections.abc import Awaitable, Callable, Iterable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from topicring.curve.interval import KEY_BYTES, Interval, increment_key
+from topicring.model.batch import DescriptorBatch, search_keys, sort_unique_keys
+from topicring.replica.commands import Write
+from topicring.replica.handoff.steps import Handoff, Seal, Stage
+from topicring.replica.history import filter_records, group_records
+from topicring.replica.messages import MAX_WRITE_BYTES
+from topicring.replica.state import RangeState
+from topicring.runtime.environment import Runtime
+
+ROWS_PER_STAGE = 4_096
+RECORD_BYTES_PER_STAGE = 256 << 10
+# Leaves the members of both groups most of their time for queries.
+MAX_BYTES_PER_SECOND = 48 << 20
+
+
+class Copier:
+    def __init__(
+        self,
+        runtime: Runtime,
+        state: RangeState,
+        handoff: Handoff,
+        send_stage: Callable[[Stage], Awaitable[object]],
+    ) -> None:
+        # The caller appends every write that is applied from now on.
+        self.captured_writes: list[Write] = []
+        self._runtime = runtime
+        self._state = state
+        self._handoff = handoff
+        self._send_stage = send_stage
+        self._stage_count = 0
+
+    async def copy_interval(self) -> None:
+        record_groups = iter(await self._export_records(self._state.history.records.copy()))
+        start, end = self._handoff.interval.start, self._handoff.interval.end
+        while start < end and len(rows := self._scan_rows(Interval(start, end))):
+            await self._send_stages(rows, b"", itertools.islice(record_groups, 1))
+            start = increment_key(rows.get_key(len(rows) - 1))
+        await self._send_stages(None, b"", record_groups)
+
+    async def copy_changes(self) -> int:
+        """Send the current value of each key written since the last call. Return their count."""
+        interval = self._handoff.interval
+        writes = [write for write in self.captured_writes if write.get_span().overlaps(interval)]
+        self.captured_writes.clear()
+        if not writes:
+            return 0
+        records = self._state.history.records
+        # A request without a record was rejected, or is covered by the floor that Seal carries.
+        request_keys = (write.request_key for write in writes if write.request_key in records)
+        record_groups = iter(
+            await self._export_records({key: records[key] for key in request_keys})
+        )
+        keys = await self._runtime.run_in_worker(lambda: _collect_keys(writes, interval))
+        for offset in range(0, len(keys), ROWS_PER_STAGE):
+            changed_keys = keys[offset : offset + ROWS_PER_STAGE]
+            rows = self._state.table.get_rows(changed_keys)
+            deleted_keys = _subtract_keys(changed_keys, rows.keys)
+            await self._send_stages(rows, deleted_keys, itertools.islice(record_groups, 1))
+        await self._send_stages(None, b"", record_groups)
+        return len(keys)
+
+    def build_seal(self) -> Seal:
+        table, interval = self._state.table, self._handoff.interval
+        return Seal(
+            self._handoff.id,
+            self._stage_count,
+            table.count_rows(interval),
+            table.compute_checksum(interval),
+            self._state.history.floor,
+        )
+
+    def _scan_rows(self, interval: Interval) -> DescriptorBatch:
+        return self._state.table.scan(interval, ROWS_PER_STAGE)
+
+    async def _export_records(self, records: dict[bytes, bytes]) -> list[dict[bytes, bytes]]:
+        parts = filter_records(records, self._handoff.interval)
+        return await self._runtime.run_in_worker(
+            lambda: list(group_records(parts, RECORD_BYTES_PER_STAGE))
+        )
+
+    async def _send_stages(
+        self,
+        rows: DescriptorBatch | None,
+        deleted_keys: bytes,
+        record_groups: Iterable[dict[bytes, bytes]],
+    ) -> None:
+        """Pack the three kinds of content side by side, since each stage costs a commit."""
+        row_parts = (part.encode() for part in rows.split(MAX_WRITE_BYTES)) if rows else ()
+        key_parts = [deleted_keys] if deleted_keys else []
+        for row_part, key_part, records in itertools.zip_longest(
+            row_parts, key_parts, record_groups
+        ):
+            stage = Stage(
+                self._handoff.id, self._stage_count, row_part or b"", key_part or b"", records or {}
+            )
+            resume_time = self._runtime.get_time() + len(stage.rows) / MAX_BYTES_PER_SECOND
+            await self._send_stage(stage)
+            self._stage_count += 1
+            await asyncio.sleep(resume_time - self._runtime.get_time())
+
+
+def _collect_keys(writes: list[Write], interval: Interval) -> NDArray[np.uint8]:
+    """Return the distinct keys of `writes` that lie in `interval`, in ascending order."""
+    keys = np.concatenate([write.keys for write in writes])
+    keys = keys[sort_unique_keys(keys)[0]]
+    return keys[search_keys(keys, interval.start) : search_keys(keys, interval.end)]
+
+
+def _subtract_keys(keys: NDArray[np.uint8], present_keys: NDArray[np.uint8]) -> bytes:
+    strings, present = (np.frombuffer(k.tobytes(), f"S{KEY_BYTES}") for k in (keys, present_keys))
+    return keys[~np.isin(strings, present)].tobytes()

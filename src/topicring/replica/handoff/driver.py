@@ -1,0 +1,139 @@
+"""The leader's part in a handoff, as its source or as its target.
+
+Only the leader that began a handoff copies and commits it. Any other leader, and the same one
+after a failure, aborts it if it is uncommitted and resumes it otherwise.
+"""
+
+import functools
+import logging
+
+from topicring.model.errors import TopicringError
+from topicring.model.ring import RangeRecord
+from topicring.replica.context import ReplicaContext
+from topicring.replica.group_caller import GroupCaller
+from topicring.replica.handoff import steps
+from topicring.replica.handoff.copier import ROWS_PER_STAGE, Copier
+from topicring.replica.handoff.messages import (
+    GET_PHASE,
+    PROPOSE_STEP,
+    STEP_TIMEOUT,
+    PhaseRequest,
+    StepRequest,
+)
+from topicring.replica.handoff.steps import Handoff, Incoming, Outgoing, Party, SourcePhase
+from topicring.replica.replica import Replica
+
+logger = logging.getLogger(__name__)
+
+# Writes may outpace the copy, so the freeze comes after this many passes at the latest.
+MAX_CATCH_UP_PASSES = 2
+# The target also polls for an abort, so telling it is worth only a short wait.
+CANCEL_TIMEOUT = 1.0
+
+
+class HandoffRefusedError(TopicringError):
+    """A step was out of turn: for example, the target is in another handoff."""
+
+
+class HandoffDriver:
+    """Lives for one leadership term. Its owner cancels its coroutines when the term ends."""
+
+    def __init__(self, context: ReplicaContext, replica: Replica) -> None:
+        self._context = context
+        self._replica = replica
+
+    async def transfer_interval(self, handoff: Handoff) -> None:
+        """Run `handoff`, whose Begin this leader has just applied, to its end."""
+        replica = self._replica
+        outgoing = replica.state.outgoing
+        if outgoing is None or outgoing.handoff.id != handoff.id:
+            raise HandoffRefusedError(f"the source refused to begin handoff {handoff.id:x}")
+        target = self._create_caller(handoff.target)
+        send_step = functools.partial(self._send_step, target)
+        await send_step(steps.Reserve(handoff.id, handoff, outgoing.begin_index))
+
+        copier = Copier(self._context.runtime, replica.state, handoff, send_step)
+        replica.machine.captured_writes = copier.captured_writes
+        try:
+            await copier.copy_interval()
+            for _ in range(MAX_CATCH_UP_PASSES):
+                if await copier.copy_changes() <= ROWS_PER_STAGE:
+                    break
+            await self._propose_step(steps.Freeze(handoff.id))
+            await copier.copy_changes()
+        finally:
+            replica.machine.captured_writes = None
+
+        seal = copier.build_seal()
+        await send_step(seal)
+        await self._propose_step(steps.Commit(handoff.id))
+        await self._complete_handoff(outgoing, target)
+        self._context.counters.handoff_count += 1
+        self._context.counters.handoff_row_count += seal.row_count
+        logger.info("handed %d rows in %s to %x", seal.row_count, handoff.interval, target.group_id)
+
+    async def abort_handoff(self, handoff: Handoff) -> None:
+        """Raises `HandoffRefusedError` if a Commit entered the log first."""
+        await self._propose_step(steps.Abort(handoff.id))
+        logger.info("aborted the handoff of %s to %x", handoff.interval, handoff.target.group_id)
+
+    async def cancel_reservation(self, handoff: Handoff) -> None:
+        """Tell the target of an aborted handoff."""
+        target = self._create_caller(handoff.target)
+        await self._send_step(target, steps.Cancel(handoff.id), CANCEL_TIMEOUT)
+
+    async def resume_handoff(self, outgoing: Outgoing) -> None:
+        """Complete a committed handoff."""
+        await self._complete_handoff(outgoing, self._create_caller(outgoing.handoff.target))
+
+    async def poll_source(self, incoming: Incoming) -> None:
+        """As the target, act on an outcome that the source committed but could not deliver."""
+        handoff = incoming.handoff
+        phase = None
+        if not self._has_later_owner(handoff, handoff.source.generation, handoff.target):
+            request = PhaseRequest(handoff.source.group_id, handoff.id, incoming.begin_index)
+            source = self._create_caller(handoff.source)
+            phase = (await source.call(GET_PHASE, request, STEP_TIMEOUT)).phase
+        if self._replica.state.incoming is not incoming:
+            return
+        if phase is None:
+            # The source ends a committed handoff only after Activate, which makes Cancel a no-op.
+            await self._propose_step(steps.Cancel(handoff.id))
+        elif phase is SourcePhase.RELEASED:
+            await self._propose_step(steps.Activate(handoff.id))
+
+    async def _complete_handoff(self, outgoing: Outgoing, target: GroupCaller) -> None:
+        handoff = outgoing.handoff
+        if outgoing.phase is SourcePhase.COMMITTED:
+            record = await self._send_step(target, steps.Adopt(handoff.id))
+            if record is None:
+                raise HandoffRefusedError(f"group {target.group_id:x} owns no keys after Adopt")
+            await self._propose_step(steps.Release(handoff.id, record))
+        # A target that has moved on to another handoff has activated, and may no longer exist.
+        if not self._has_later_owner(handoff, handoff.generation, handoff.source):
+            await self._send_step(target, steps.Activate(handoff.id))
+        await self._propose_step(steps.Finish(handoff.id))
+
+    def _has_later_owner(self, handoff: Handoff, generation: int, own: Party) -> bool:
+        """Whether another group has owned some of the interval above `generation`."""
+        return any(
+            record.generation > generation and record.group_id != own.group_id
+            for record in self._context.directory.range_map.get_records(handoff.interval)
+        )
+
+    async def _propose_step(self, step: steps.SourceStep | steps.TargetStep) -> None:
+        if not await self._replica.propose(step, STEP_TIMEOUT):
+            raise HandoffRefusedError(f"{type(step).__name__} is out of turn in this group")
+
+    async def _send_step(
+        self, target: GroupCaller, step: steps.TargetStep, timeout: float = STEP_TIMEOUT
+    ) -> RangeRecord | None:
+        reply = await target.call(PROPOSE_STEP, StepRequest(target.group_id, step), timeout)
+        if reply.record is not None:
+            self._context.directory.merge_records([reply.record])
+        if not reply.is_accepted:
+            raise HandoffRefusedError(f"group {target.group_id:x} refused {type(step).__name__}")
+        return reply.record
+
+    def _create_caller(self, party: Party) -> GroupCaller:
+        return GroupCaller(self._context, party.group_id, party.members)

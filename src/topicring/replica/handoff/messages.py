@@ -1,0 +1,39 @@
+"""The calls between the two groups of a handoff."""
+
+import msgspec
+
+from topicring.model.ring import GroupId, RangeRecord
+from topicring.replica.handoff.steps import SourcePhase, TargetStep
+from topicring.replica.messages import Redirect
+from topicring.transport.method import Method
+
+# For one step: covers an election, and a commit that waits out the lease of a dead member.
+STEP_TIMEOUT = 12.0
+
+
+class StepRequest(msgspec.Struct, array_like=True):
+    group_id: GroupId
+    step: TargetStep
+
+
+class StepReply(msgspec.Struct, array_like=True, tag=1):
+    is_accepted: bool
+    record: RangeRecord | None  # The target's, after the step.
+
+
+class PhaseRequest(msgspec.Struct, array_like=True):
+    group_id: GroupId
+    handoff_id: int
+    begin_index: int
+
+
+class PhaseReply(msgspec.Struct, array_like=True, tag=1):
+    phase: SourcePhase | None  # None once the source has applied Abort or Finish.
+
+
+PROPOSE_STEP: Method[StepRequest, StepReply | Redirect] = Method(
+    30, StepRequest, StepReply | Redirect, is_bulk=True
+)
+GET_PHASE: Method[PhaseRequest, PhaseReply | Redirect] = Method(
+    31, PhaseRequest, PhaseReply | Redirect
+)

@@ -1,0 +1,44 @@
+"""Answers the other group of a handoff."""
+
+from topicring.model.ring import VOTER_COUNT
+from topicring.replica.handoff.messages import (
+    GET_PHASE,
+    PROPOSE_STEP,
+    STEP_TIMEOUT,
+    PhaseReply,
+    PhaseRequest,
+    StepReply,
+    StepRequest,
+)
+from topicring.replica.handoff.steps import Seal
+from topicring.replica.messages import Redirect
+from topicring.replica.service import ReplicaService
+from topicring.transport.endpoint import Endpoint
+from topicring.transport.method import Sender
+
+
+class HandoffService:
+    def __init__(self, endpoint: Endpoint, service: ReplicaService) -> None:
+        self._service = service
+        endpoint.register(PROPOSE_STEP, self._handle_step)
+        endpoint.register(GET_PHASE, self._handle_phase)
+
+    async def _handle_step(self, request: StepRequest, _: Sender) -> StepReply | Redirect:
+        replica = self._service.get_replica(request.group_id)
+        if replica is None or not replica.log.is_leader:
+            return self._service.redirect_to_leader(request.group_id)
+        voter_count = sum(member.is_voter for member in replica.log.configuration.members)
+        if isinstance(request.step, Seal) and voter_count < VOTER_COUNT:
+            return StepReply(False, replica.build_record())
+        is_accepted = await replica.propose(request.step, STEP_TIMEOUT) is True
+        return StepReply(is_accepted, replica.build_record())
+
+    def _handle_phase(self, request: PhaseRequest, _: Sender) -> PhaseReply | Redirect:
+        # No lease is needed: past Begin, both answers that the target acts on are final.
+        replica = self._service.get_replica(request.group_id)
+        if replica is None or replica.log.applied_index < request.begin_index:
+            return self._service.redirect_to_leader(request.group_id)
+        outgoing = replica.state.outgoing
+        if outgoing is None or outgoing.handoff.id != request.handoff_id:
+            return PhaseReply(None)
+        return PhaseReply(outgoing.phase)

@@ -1,0 +1,61 @@
+"""The state machine behind a group's log: the applied state, and the commands still pending."""
+
+from collections.abc import Callable, Iterable, Iterator, Sequence
+
+from topicring.consensus.state import Entry
+from topicring.model.manifest import Manifest
+from topicring.replica.commands import DecodedCommand, Write, decode_command
+from topicring.replica.directory import Directory
+from topicring.replica.handoff.steps import Release, SourceStep
+from topicring.replica.handoff.transitions import apply_source_step, apply_target_step
+from topicring.replica.state import RangeState
+
+
+class RangeMachine:
+    def __init__(
+        self, manifest: Manifest, directory: Directory, on_command: Callable[[], None]
+    ) -> None:
+        self.state = RangeState(manifest)
+        # Appended but unapplied, by log index. Any of them may already be acknowledged.
+        self.pending: dict[int, DecodedCommand] = {}
+        # Set by a leader while it copies an interval: collects the writes that the copy may miss.
+        self.captured_writes: list[Write] | None = None
+        self._manifest = manifest
+        self._directory = directory
+        self._on_command = on_command
+
+    def track_entries(self, entries: Sequence[Entry]) -> None:
+        while self.pending and next(reversed(self.pending)) >= entries[0].index:
+            self.pending.popitem()
+        for entry in entries:
+            if entry.command:
+                command = decode_command(entry.command, self._manifest.dimensions)
+                self.pending[entry.index] = command
+                if isinstance(command, Release):
+                    self._directory.merge_records([command.target_record])
+
+    def apply_entry(self, entry: Entry) -> object:
+        if not entry.command:
+            return None
+        result = self._apply_command(self.pending.pop(entry.index), entry.index)
+        self._on_command()
+        return result
+
+    def _apply_command(self, command: DecodedCommand, index: int) -> object:
+        if isinstance(command, Write):
+            if self.captured_writes is not None:
+                self.captured_writes.append(command)
+            return self.state.apply_write(command)
+        if isinstance(command, SourceStep):
+            return apply_source_step(self.state, command, index)
+        return apply_target_step(self.state, command)
+
+    def capture_snapshot(self) -> Iterator[bytes]:
+        return self.state.capture_snapshot()
+
+    def decode_snapshot(self, segments: Iterable[bytes]) -> RangeState:
+        return RangeState.decode_snapshot(self._manifest, segments)
+
+    def install_state(self, state: RangeState) -> None:
+        self.state = state
+        self.pending.clear()

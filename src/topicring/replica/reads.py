@@ -1,0 +1,108 @@
+"""Fresh reads on any member of a group.
+
+A lease, or a confirmation by the leader, proves that the local log holds every write that was
+acknowledged before the request arrived. Such a write may still be unapplied. So a read answers
+from the applied state at once if no pending command could change the answer, and otherwise waits
+for those commands.
+"""
+
+import asyncio
+from collections.abc import Awaitable, Callable, Collection
+from typing import TypeVar
+
+from topicring.curve.interval import Interval, increment_key
+from topicring.model.errors import UnavailableError
+from topicring.replica.commands import DecodedCommand, Write
+from topicring.replica.handoff.steps import Release
+from topicring.replica.messages import ScanReply, ScanRequest, SearchReply, SearchRequest
+from topicring.replica.replica import Replica
+from topicring.replica.state import RangeState, remove_edge
+from topicring.transport.method import Sender
+
+MAX_SCAN_BYTES = 2 << 20
+# Waiting for a larger pending deletion is cheaper than comparing its keys with the hits.
+MAX_COMPARED_KEYS = 64
+
+Reply = TypeVar("Reply")
+Pending = Collection[DecodedCommand]
+# Answers from the applied state, or returns None if a pending command could change the answer.
+ReadAttempt = Callable[[RangeState, Pending], Reply | None]
+
+
+def read_fresh(
+    replica: Replica, sender: Sender, timeout: float, attempt: ReadAttempt[Reply]
+) -> Reply | Awaitable[Reply]:
+    has_lease = replica.log.check_lease(sender)
+    machine = replica.machine
+    if has_lease and (reply := attempt(machine.state, machine.pending.values())) is not None:
+        return reply
+    return _read_after_waiting(replica, has_lease, timeout, attempt)
+
+
+async def _read_after_waiting(
+    replica: Replica, has_lease: bool, timeout: float, attempt: ReadAttempt[Reply]
+) -> Reply:
+    reply = None
+    try:
+        async with asyncio.timeout(timeout):
+            if not has_lease:
+                await replica.log.confirm_read()
+                reply = attempt(replica.state, replica.machine.pending.values())
+            while reply is None:
+                await replica.wait_for_pending_entries()
+                # Whatever is pending now was appended after the request arrived.
+                reply = attempt(replica.state, ())
+    except TimeoutError:
+        raise UnavailableError(
+            f"the replica could not prove freshness in {timeout:.3g} s"
+        ) from None
+    return reply
+
+
+def find_readable_part(state: RangeState, pending: Pending, requested: Interval) -> Interval | None:
+    """Return the owned part of `requested`, without any keys that a pending Release gives up."""
+    owned, handoff = state.interval, state.handoff
+    for command in pending:
+        if isinstance(command, Release):
+            if handoff is None or handoff.id != command.handoff_id:
+                return None  # Even Begin is unapplied, so this replica is far behind.
+            owned = remove_edge(owned, handoff.interval)
+    if owned is None:
+        return None
+    return requested if owned.covers(requested) else owned.intersect(requested)
+
+
+def search_table(
+    state: RangeState, pending: Pending, request: SearchRequest, interval: Interval
+) -> SearchReply | None:
+    hits = state.table.search(request.vector, request.k, request.radius, interval)
+    radius = hits[-1][0] if len(hits) == request.k else request.radius
+    for command in pending:
+        if not isinstance(command, Write):
+            continue
+        if command.rows is None:
+            if _may_delete_hit(command, hits):
+                return None
+        elif state.table.is_any_within(request.vector, command.rows.vectors, radius):
+            return None
+    return SearchReply(interval, hits)
+
+
+def _may_delete_hit(deletion: Write, hits: list[tuple[float, bytes, bytes]]) -> bool:
+    if len(deletion.keys) > MAX_COMPARED_KEYS:
+        return bool(hits)
+    deleted_keys = deletion.keys.tobytes()
+    return any(key in deleted_keys for _, key, _ in hits)
+
+
+def scan_table(
+    state: RangeState, pending: Pending, request: ScanRequest, interval: Interval
+) -> ScanReply | None:
+    for command in pending:
+        if isinstance(command, Write) and command.get_span().overlaps(interval):
+            return None
+    rows = state.table.scan(interval, request.limit, request.publisher, request.source)
+    if len(rows) < request.limit and rows.byte_count <= MAX_SCAN_BYTES:
+        return ScanReply(rows.encode(), interval.end)
+    rows = next(rows.split(MAX_SCAN_BYTES))
+    return ScanReply(rows.encode(), increment_key(rows.get_key(len(rows) - 1)))

@@ -1,0 +1,129 @@
+"""One member's copy of its group: the replicated log joined to the range's state."""
+
+import asyncio
+from collections import deque
+from collections.abc import Callable
+
+from topicring.model.errors import OutcomeUnknownError, UnavailableError
+from topicring.model.ring import HandoffSummary, RangeLoad, RangeRecord
+from topicring.replica.commands import Command, encode_command
+from topicring.replica.compactor import Compactor
+from topicring.replica.context import ReplicaContext
+from topicring.replica.machine import RangeMachine
+from topicring.replica.meter import RateMeter
+from topicring.replica.state import RangeState
+from topicring.replication.log import ReplicatedLog
+from topicring.runtime.tasks import Signal, TaskSet
+from topicring.storage.disk import StoredReplica
+
+MAINTENANCE_PERIOD = 4.0
+WRITE_SAMPLE_SIZE = 256
+
+
+class Replica:
+    def __init__(
+        self,
+        context: ReplicaContext,
+        stored: StoredReplica,
+        on_failure: Callable[[Exception], None],
+    ) -> None:
+        self.identity = stored.identity
+        self.changed = Signal()
+        self._compactor = Compactor(context.runtime, lambda: self.state.table)
+        self.machine = RangeMachine(
+            context.manifest, context.directory, self._compactor.check_table
+        )
+        self.log = ReplicatedLog(
+            context.runtime,
+            context.router,
+            context.disk,
+            stored,
+            self.machine,
+            context.timing,
+            self.changed,
+            on_failure,
+        )
+        self.is_closed = False
+        self.search_meter = RateMeter(context.runtime.get_time())
+        self.write_meter = RateMeter(context.runtime.get_time())
+        # One key of each recent write that this member led: where to cut a write-hot range.
+        self.written_key_sample: deque[bytes] = deque(maxlen=WRITE_SAMPLE_SIZE)
+        self._runtime = context.runtime
+        self._tasks = TaskSet()
+
+    @property
+    def state(self) -> RangeState:
+        return self.machine.state
+
+    @property
+    def is_dissolved(self) -> bool:
+        """Whether the group has ended: it merged away, or the split that formed it aborted."""
+        has_state = self.log.applied_index > 0
+        return has_state and self.state.interval is None and self.state.handoff is None
+
+    async def start(self) -> None:
+        await self.log.start()
+        self._tasks.spawn(self._maintain_periodically())
+
+    async def close(self) -> None:
+        self.is_closed = True
+        await self.log.close()
+        await self._tasks.close()
+        await self._compactor.close()
+        self.changed.notify()
+
+    async def propose(self, command: Command | None, timeout: float) -> object:
+        """Return the result of `command` once it is applied and on 3 disks. None is a barrier."""
+        try:
+            async with asyncio.timeout(timeout):
+                return await self.log.propose(encode_command(command) if command else b"")
+        except TimeoutError:
+            raise OutcomeUnknownError(f"the entry was not committed in {timeout:.3g} s") from None
+
+    async def wait_until(self, condition: Callable[[], object]) -> None:
+        """Wait for a condition on the log or the state, for as long as the replica is open."""
+        await self.changed.wait_until(lambda: self.is_closed or condition())
+        if self.is_closed:
+            raise UnavailableError("the replica was closed")
+
+    async def wait_for_pending_entries(self) -> None:
+        """Wait until each entry that is in the log now is either applied or truncated."""
+        log = self.log
+        barrier = log.last_index
+        await self.wait_until(lambda: log.applied_index >= min(barrier, log.last_index))
+
+    def build_record(self) -> RangeRecord | None:
+        """Describe the applied state, unless the group owns no keys."""
+        state, log = self.state, self.log
+        if state.interval is None:
+            return None
+        return RangeRecord(
+            group_id=self.identity.group_id,
+            interval=state.interval,
+            generation=state.generation,
+            configuration_index=log.configuration.index,
+            members=log.configuration.members,
+            term=log.term,
+            sequence=0,
+            leader_id=log.leader.id if log.leader else None,
+            load=RangeLoad(
+                state.table.count_rows(state.interval), handoff=self._summarize_handoff()
+            ),
+        )
+
+    def _summarize_handoff(self) -> HandoffSummary | None:
+        handoff = self.state.handoff
+        if handoff is None:
+            return None
+        if self.state.outgoing:
+            return HandoffSummary("source", handoff.target.group_id, handoff.interval)
+        return HandoffSummary("target", handoff.source.group_id, handoff.interval)
+
+    async def _maintain_periodically(self) -> None:
+        while True:
+            # Jitter keeps the members of a group from compacting at the same time.
+            await asyncio.sleep(MAINTENANCE_PERIOD * self._runtime.rng.uniform(0.5, 1.5))
+            self._compactor.check_idle_table()
+            self.search_meter.update_rate(self._runtime.get_time())
+            self.write_meter.update_rate(self._runtime.get_time())
+            self.log.read_rate = self.search_meter.rate

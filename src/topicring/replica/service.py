@@ -1,0 +1,103 @@
+"""Serves coordinators from whichever replica this peer holds now."""
+
+from collections.abc import Awaitable
+
+from topicring.curve.interval import Interval
+from topicring.model.ring import GroupId, PeerInfo
+from topicring.replica.context import ReplicaContext
+from topicring.replica.messages import (
+    SCAN,
+    SEARCH,
+    WRITE,
+    Redirect,
+    ScanReply,
+    ScanRequest,
+    SearchReply,
+    SearchRequest,
+    WriteReply,
+    WriteRequest,
+)
+from topicring.replica.reads import (
+    Pending,
+    find_readable_part,
+    read_fresh,
+    scan_table,
+    search_table,
+)
+from topicring.replica.replica import Replica
+from topicring.replica.state import RangeState
+from topicring.replica.writes import commit_write, validate_write
+from topicring.transport.method import Sender
+
+
+class ReplicaService:
+    def __init__(self, context: ReplicaContext) -> None:
+        self.replica: Replica | None = None
+        self._context = context
+        self._range_map = context.directory.range_map
+        context.endpoint.register(SEARCH, self._handle_search)
+        context.endpoint.register(SCAN, self._handle_scan)
+        context.endpoint.register(WRITE, self._handle_write)
+
+    def get_replica(self, group_id: GroupId) -> Replica | None:
+        replica = self.replica
+        return replica if replica and replica.identity.group_id == group_id else None
+
+    def redirect_to_leader(self, group_id: GroupId) -> Redirect:
+        record = self._range_map.get_record(group_id)
+        return Redirect((record,) if record else (), _get_leader(self.get_replica(group_id)))
+
+    def _redirect_to_owners(self, interval: Interval) -> Redirect:
+        return Redirect(self._range_map.get_records(interval))
+
+    def _handle_search(
+        self, request: SearchRequest, sender: Sender
+    ) -> SearchReply | Redirect | Awaitable[SearchReply | Redirect]:
+        replica = self.replica
+        if replica is None:
+            return self._redirect_to_owners(request.interval)
+
+        def attempt(state: RangeState, pending: Pending) -> SearchReply | Redirect | None:
+            interval = find_readable_part(state, pending, request.interval)
+            if interval is None:
+                return self._redirect_to_owners(request.interval)
+            reply = search_table(state, pending, request, interval)
+            version = state.generation, replica.log.configuration.index
+            is_outdated = (request.generation, request.configuration_index) < version
+            if reply is not None and (is_outdated or interval is not request.interval):
+                reply.records = self._range_map.get_records(request.interval)
+            return reply
+
+        self._context.counters.search_count += 1
+        replica.search_meter.event_count += 1
+        return read_fresh(replica, sender, request.timeout, attempt)
+
+    def _handle_scan(
+        self, request: ScanRequest, sender: Sender
+    ) -> ScanReply | Redirect | Awaitable[ScanReply | Redirect]:
+        if self.replica is None:
+            return self._redirect_to_owners(request.interval)
+
+        def attempt(state: RangeState, pending: Pending) -> ScanReply | Redirect | None:
+            interval = find_readable_part(state, pending, request.interval)
+            if interval is None or interval.start != request.interval.start:
+                return self._redirect_to_owners(request.interval)
+            return scan_table(state, pending, request, interval)
+
+        return read_fresh(self.replica, sender, request.timeout, attempt)
+
+    async def _handle_write(self, request: WriteRequest, _: Sender) -> WriteReply | Redirect:
+        write = validate_write(request.write, self._context.manifest.dimensions)
+        replica = self.replica
+        if replica and (
+            reply := await commit_write(self._context.runtime, replica, request, write)
+        ):
+            return reply
+        redirect = self._redirect_to_owners(write.get_span())
+        if replica and write.is_within(replica.state.interval):
+            redirect.leader = _get_leader(replica)
+        return redirect
+
+
+def _get_leader(replica: Replica | None) -> PeerInfo | None:
+    return replica.log.leader.peer if replica and replica.log.leader else None

@@ -1,0 +1,122 @@
+"""The replicated state of one group, and its snapshot format."""
+
+import enum
+import itertools
+from collections.abc import Iterable, Iterator
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from topicring.curve.interval import Interval
+from topicring.index.table import DescriptorTable
+from topicring.model.manifest import Manifest
+from topicring.replica.commands import Write
+from topicring.replica.handoff.steps import Handoff, Incoming, Outgoing, SourcePhase
+from topicring.replica.history import NOT_APPLIED, RequestHistory, group_records
+
+_HISTORY_SEGMENT_BYTES = 1 << 20
+
+
+class WriteRejection(enum.Enum):
+    NOT_WRITABLE = enum.auto()
+    EXPIRED = enum.auto()
+
+
+class _Header(msgspec.Struct):
+    """The first snapshot segment. Deduplication records follow it, and then the table."""
+
+    interval: Interval | None
+    generation: int
+    outgoing: Outgoing | None
+    incoming: Incoming | None
+    request_floor: bytes
+    request_count: int
+
+
+class RangeState:
+    def __init__(self, manifest: Manifest) -> None:
+        self.manifest = manifest
+        self.interval: Interval | None = None  # The keys that this group answers reads for.
+        self.generation = 0
+        self.outgoing: Outgoing | None = None
+        self.incoming: Incoming | None = None
+        self.table = DescriptorTable(manifest)
+        self.history = RequestHistory()
+
+    @property
+    def handoff(self) -> Handoff | None:
+        """The one handoff that this group takes part in."""
+        progress = self.outgoing or self.incoming
+        return progress.handoff if progress else None
+
+    @property
+    def writable_interval(self) -> Interval | None:
+        handoff = self.handoff
+        if handoff is None or (self.outgoing and self.outgoing.phase is SourcePhase.COPYING):
+            return self.interval
+        return remove_edge(self.interval, handoff.interval)
+
+    def apply_write(self, write: Write) -> bytes | WriteRejection:
+        """Apply the rows that no earlier copy of this request applied. Return all outcomes."""
+        if not write.is_within(self.writable_interval):
+            return WriteRejection.NOT_WRITABLE
+        if self.history.is_expired(write.request_key):
+            return WriteRejection.EXPIRED
+        if write.request_key not in self.history.records:
+            return self._execute_write(write).tobytes()
+        outcomes = self.history.get_outcomes(write.request_key, write.keys)
+        new = np.flatnonzero(outcomes == NOT_APPLIED)
+        if len(new):
+            rows = None if write.rows is None else write.rows.take(new)
+            outcomes[new] = self._execute_write(
+                Write(write.request_key, write.keys[new], rows, write.publisher)
+            )
+        return outcomes.tobytes()
+
+    def _execute_write(self, write: Write) -> NDArray[np.uint8]:
+        if write.rows is None:
+            outcomes = self.table.delete(write.keys, write.publisher)
+        else:
+            self.table.upsert(write.rows)
+            outcomes = np.zeros(len(write.keys), np.uint8)
+        self.history.record_outcomes(write.request_key, write.keys, outcomes)
+        return outcomes
+
+    def capture_snapshot(self) -> Iterator[bytes]:
+        records = self.history.records.copy()
+        header = _Header(
+            self.interval,
+            self.generation,
+            self.outgoing,
+            self.incoming,
+            self.history.floor,
+            len(records),
+        )
+        return itertools.chain(
+            [msgspec.msgpack.encode(header)],
+            map(msgspec.msgpack.encode, group_records(records.items(), _HISTORY_SEGMENT_BYTES)),
+            self.table.capture_segments(),
+        )
+
+    @classmethod
+    def decode_snapshot(cls, manifest: Manifest, segments: Iterable[bytes]) -> "RangeState":
+        state = cls(manifest)
+        remaining = iter(segments)
+        if (first := next(remaining, None)) is None:
+            return state
+        header = msgspec.msgpack.decode(first, type=_Header)
+        state.interval, state.generation = header.interval, header.generation
+        state.outgoing, state.incoming = header.outgoing, header.incoming
+        state.history.raise_floor(header.request_floor)
+        while len(state.history.records) < header.request_count:
+            records = msgspec.msgpack.decode(next(remaining, b""), type=dict[bytes, bytes])
+            state.history.import_records(records)
+        state.table = DescriptorTable.from_segments(manifest, remaining)
+        return state
+
+
+def remove_edge(interval: Interval | None, edge: Interval) -> Interval | None:
+    """Return `interval` without `edge`, which lies at one of its ends or outside it."""
+    parts = interval.subtract(edge) if interval else []
+    return parts[0] if parts else None

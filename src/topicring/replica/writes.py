@@ -1,0 +1,85 @@
+"""The leader's path for one write: check it, wait out a freeze, and commit it."""
+
+import asyncio
+
+from topicring.model.batch import are_keys_ascending
+from topicring.model.errors import (
+    ClockSkewError,
+    InvalidRequestError,
+    OverloadedError,
+    RequestExpiredError,
+    UnavailableError,
+)
+from topicring.model.request_id import get_issue_time
+from topicring.replica.commands import Write, decode_write
+from topicring.replica.messages import Deletion, Registration, WriteReply, WriteRequest
+from topicring.replica.replica import Replica
+from topicring.replica.state import WriteRejection
+from topicring.runtime.environment import Runtime
+
+# Half the deduplication retention, so that a fast clock cannot evict the records of current writes.
+MAX_CLOCK_LEAD = 60.0
+MAX_UNAPPLIED_BYTES = 16 << 20
+
+
+async def commit_write(
+    runtime: Runtime, replica: Replica, request: WriteRequest, write: Write
+) -> WriteReply | None:
+    """Return None, with nothing written, unless this member leads the owner of every key."""
+    deadline = runtime.get_time() + request.timeout
+    while await _wait_until_writable(replica, write, deadline - runtime.get_time()):
+        _check_admission(runtime, replica, request.write.request_id)
+        result = await replica.propose(request.write, deadline - runtime.get_time())
+        if isinstance(result, bytes):
+            replica.write_meter.event_count += 1
+            sampled_key = write.keys[runtime.rng.randrange(len(write.keys))]
+            replica.written_key_sample.append(sampled_key.tobytes())
+            return WriteReply(result)
+        if result is WriteRejection.EXPIRED:
+            raise RequestExpiredError(
+                f"Idempotency-Key {request.write.request_id.hex()} is older than the range's "
+                "deduplication records; check the clock that issued it, and use a new key"
+            )
+        # Otherwise a Freeze entered the log just ahead of the write.
+    return None
+
+
+def validate_write(message: Registration | Deletion, dimensions: int) -> Write:
+    """Refuse a malformed write here: once in the log, it would stop every member."""
+    try:
+        write = decode_write(message, dimensions)
+    except ValueError as error:
+        raise InvalidRequestError(f"malformed write: {error}") from error
+    if len(message.request_id) != 16 or not len(write.keys) or not are_keys_ascending(write.keys):
+        raise InvalidRequestError("a write needs a 16-byte request_id and strictly ascending keys")
+    return write
+
+
+def _check_admission(runtime: Runtime, replica: Replica, request_id: bytes) -> None:
+    clock_lead = get_issue_time(request_id) - runtime.get_wall_time()
+    if clock_lead > MAX_CLOCK_LEAD:
+        raise ClockSkewError(
+            f"Idempotency-Key {request_id.hex()} is {clock_lead:.0f} s ahead of the range "
+            f"leader's clock; the limit is {MAX_CLOCK_LEAD:.0f} s"
+        )
+    if replica.log.unapplied_bytes > MAX_UNAPPLIED_BYTES:
+        raise OverloadedError(f"the range has {replica.log.unapplied_bytes} uncommitted bytes")
+
+
+async def _wait_until_writable(replica: Replica, write: Write, timeout: float) -> bool:
+    """Wait while a handoff has frozen the keys. Return whether this member can now write them."""
+
+    def is_responsible() -> bool:
+        return replica.log.is_leader and write.is_within(replica.state.interval)
+
+    def is_writable() -> bool:
+        return write.is_within(replica.state.writable_interval)
+
+    if is_writable():
+        return replica.log.is_leader
+    try:
+        async with asyncio.timeout(timeout):
+            await replica.wait_until(lambda: is_writable() or not is_responsible())
+    except TimeoutError:
+        raise UnavailableError(f"range {replica.state.interval} is frozen by a handoff") from None
+    return is_responsible()

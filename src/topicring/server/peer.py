@@ -1,0 +1,129 @@
+"""Assembles one peer from an injected runtime, network and disk."""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from topicring.consensus.timing import Timing
+from topicring.coordinator.coordinator import Coordinator
+from topicring.model.errors import TopicringError
+from topicring.model.manifest import Manifest
+from topicring.model.ring import PeerInfo
+from topicring.model.status import PeerStatus, Role
+from topicring.overlay.gossip import Gossip
+from topicring.overlay.membership.lifecycle import Membership
+from topicring.overlay.membership.service import MembershipService
+from topicring.replica.context import Counters, ReplicaContext
+from topicring.replica.handoff.service import HandoffService
+from topicring.replica.service import ReplicaService
+from topicring.replication.router import LogRouter
+from topicring.runtime.environment import Runtime
+from topicring.storage.disk import Disk
+from topicring.transport.endpoint import Endpoint
+from topicring.transport.network import Network
+
+
+class Peer:
+    def __init__(
+        self,
+        runtime: Runtime,
+        network: Network,
+        disk: Disk,
+        manifest: Manifest,
+        local: PeerInfo,
+        seeds: Sequence[str],
+        timing: Timing | None = None,
+    ) -> None:
+        self.runtime = runtime
+        self.manifest = manifest
+        self.endpoint = endpoint = Endpoint(runtime, network, local, manifest)
+        self.gossip = Gossip(runtime, endpoint, disk, seeds)
+        self.coordinator = Coordinator(runtime, endpoint, manifest, self.gossip)
+        self._context = ReplicaContext(
+            runtime=runtime,
+            manifest=manifest,
+            timing=timing or Timing(),
+            disk=disk,
+            endpoint=endpoint,
+            router=LogRouter(endpoint),
+            directory=self.gossip,
+            counters=Counters(),
+        )
+        replicas = ReplicaService(self._context)
+        self.membership = Membership(self._context, self.gossip, replicas)
+        HandoffService(endpoint, replicas)
+        MembershipService(endpoint, self.membership, replicas)
+
+    async def start(self) -> None:
+        """Load the disk and listen. Joining continues in the background."""
+        # The stored replica fixes the ring id before any seed can offer another.
+        await self.membership.start()
+        await self.gossip.start()
+        await self.endpoint.start()
+        self.coordinator.start()
+
+    async def stop(self) -> None:
+        """Stop for a restart: the peer keeps its membership and its data."""
+        await self.coordinator.close()
+        await self.membership.close()
+        await self.gossip.close()
+        await self.endpoint.close()
+        await self._context.disk.close()
+
+    async def leave(self) -> None:
+        """Hand this peer's duties over for good. Call `stop` afterwards."""
+        await self.membership.leave()
+
+    async def wait_for_fatal_error(self) -> TopicringError:
+        return await self.membership.wait_for_fatal_error()
+
+    def get_status(self) -> PeerStatus:
+        counters = self._context.counters
+        status = PeerStatus(
+            peer=self.endpoint.local,
+            role=self._get_role(),
+            unready_reason=self._find_unready_reason(),
+            ring_id=self.endpoint.ring_id,
+            search_count=counters.search_count,
+            handoff_count=counters.handoff_count,
+            handoff_row_count=counters.handoff_row_count,
+        )
+        if (replica := self.membership.replica) is None:
+            return status
+        state, log = replica.state, replica.log
+        return msgspec.structs.replace(
+            status,
+            group_id=replica.identity.group_id,
+            interval=state.interval,
+            generation=state.generation,
+            descriptor_count=state.table.count_rows(state.interval) if state.interval else 0,
+            term=log.term,
+            applied_index=log.applied_index,
+            leader_name=log.leader.peer.name if log.leader else None,
+        )
+
+    def _get_role(self) -> Role:
+        if (replica := self.membership.replica) is None:
+            return "failed" if self.membership.disk_error else "joining"
+        if replica.log.is_recovering:
+            return "recovering"
+        if replica.log.is_leader:
+            return "leader"
+        member = replica.log.configuration.get_member(replica.identity.member_id)
+        return "voter" if member and member.is_voter else "learner"
+
+    def _find_unready_reason(self) -> str | None:
+        replica = self.membership.replica
+        if self.membership.disk_error:
+            return f"the disk failed: {self.membership.disk_error}"
+        if self.endpoint.ring_id is None:
+            return "no ring is known: waiting for bootstrap, or for a --join address to answer"
+        if replica is None:
+            return "joining a group"
+        if replica.state.interval is None:
+            return "receiving a range"
+        if not replica.log.has_lease():
+            return "no read lease: catching up, or the group has no leader"
+        if not self.gossip.range_map.is_complete:
+            return "the range map has gaps"
+        return None
