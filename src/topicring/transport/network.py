@@ -1,4 +1,4 @@
-"""The interface to authenticated frame connections. TLS implements it, and so does the simulator."""
+"""The interface to authenticated frame connections, which TLS and the simulator implement."""
 
 from collections.abc import Callable
 from typing import Protocol

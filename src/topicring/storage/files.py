@@ -1,0 +1,70 @@
+"""Durable file operations. A new or changed name is durable once its directory is synced."""
+
+import os
+import shutil
+from collections.abc import Iterable
+from pathlib import Path
+
+# Marks a file or directory that is not yet complete, or is being deleted.
+TEMPORARY_SUFFIX = ".tmp"
+
+
+def get_temporary_path(path: Path) -> Path:
+    return path.with_name(path.name + TEMPORARY_SUFFIX)
+
+
+def sync_directory(directory: Path) -> None:
+    descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
+    try:
+        os.fsync(descriptor)
+    finally:
+        os.close(descriptor)
+
+
+def create_directory(directory: Path) -> None:
+    if not directory.is_dir():
+        create_directory(directory.parent)
+        directory.mkdir(mode=0o700, exist_ok=True)
+        sync_directory(directory.parent)
+
+
+def rename_path(source: Path, target: Path) -> None:
+    source.replace(target)
+    sync_directory(target.parent)
+    if source.parent != target.parent:
+        sync_directory(source.parent)
+
+
+def write_file(path: Path, chunks: Iterable[bytes]) -> None:
+    """Replace the file at `path` atomically."""
+    temporary_path = get_temporary_path(path)
+    try:
+        with temporary_path.open("wb") as file:
+            file.writelines(chunks)
+            file.flush()
+            os.fsync(file.fileno())
+        rename_path(temporary_path, path)
+    finally:
+        temporary_path.unlink(missing_ok=True)
+
+
+def delete_directory(directory: Path) -> None:
+    """Delete `directory` atomically."""
+    temporary_path = get_temporary_path(directory)
+    rename_path(directory, temporary_path)
+    shutil.rmtree(temporary_path)
+
+
+def list_numbered_paths(directory: Path, prefix: str) -> list[Path]:
+    """Return the paths named `<prefix>-<number>`, in ascending order of number."""
+    paths = [path for path in directory.glob(f"{prefix}-*") if _get_suffix(path).isdecimal()]
+    return sorted(paths, key=lambda path: int(_get_suffix(path)))
+
+
+def get_next_numbered_path(directory: Path, prefix: str) -> Path:
+    paths = list_numbered_paths(directory, prefix)
+    return directory / f"{prefix}-{int(_get_suffix(paths[-1])) + 1 if paths else 1}"
+
+
+def _get_suffix(path: Path) -> str:
+    return path.name.partition("-")[2]

@@ -1,0 +1,148 @@
+"""A replica's log in SQLite: one row per entry, followed by one trailer row.
+
+The trailer holds the identity, the hard state and the snapshot reference. Each append overwrites it
+and writes a new one, so the usual append is one statement that changes one page, and a log that
+has lost its last rows has no trailer.
+"""
+
+import itertools
+import sqlite3
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+from msgspec.structs import replace
+
+from topicring.consensus.state import Entry, HardState
+from topicring.storage.disk import CorruptDataError, Identity
+from topicring.storage.records import decode_record, encode_record
+from topicring.storage.snapshot_file import SnapshotFile
+
+_SETTINGS = """
+    PRAGMA locking_mode = EXCLUSIVE;  -- Before WAL is used: no shared memory, no lock calls.
+    PRAGMA synchronous = FULL;        -- In WAL mode, NORMAL does not sync a commit.
+    PRAGMA secure_delete = OFF;       -- Some builds default to overwriting every freed page.
+    PRAGMA cache_size = 64;
+    PRAGMA wal_autocheckpoint = 500;
+    PRAGMA journal_size_limit = 2097152;
+"""
+_SCHEMA = """
+    PRAGMA auto_vacuum = FULL;
+    PRAGMA journal_mode = WAL;
+    CREATE TABLE log (position INTEGER PRIMARY KEY, record BLOB NOT NULL);
+"""
+_ROWS_PER_STATEMENT = 256
+
+_Statement = tuple[str, Sequence[int | bytes]]
+
+
+class Trailer(msgspec.Struct, frozen=True, array_like=True):
+    identity: Identity
+    hard_state: HardState
+    snapshot: SnapshotFile
+    last_term: int
+
+
+class LogFile:
+    """Not thread-safe. After a failed write, it must be closed and opened again."""
+
+    trailer: Trailer
+
+    def __init__(self, path: Path) -> None:
+        self._database = sqlite3.connect(
+            path, isolation_level=None, check_same_thread=False, cached_statements=8
+        )
+        self._terms: list[int] = []  # Of the snapshot's last entry, then of each entry in the log.
+
+    def initialize(self, identity: Identity, hard_state: HardState, snapshot: SnapshotFile) -> None:
+        self._database.executescript(_SETTINGS + _SCHEMA)
+        self.trailer = Trailer(identity, hard_state, snapshot, snapshot.point.term)
+        self._terms = [snapshot.point.term]
+        self._commit_rows([], [])
+
+    def load_entries(self) -> list[Entry]:
+        """Verify the whole log, set `trailer` and return the entries."""
+        self._database.executescript(_SETTINGS)
+        (verdict,) = self._database.execute("PRAGMA quick_check(1)").fetchone()
+        if verdict != "ok":
+            raise CorruptDataError(f"the log fails SQLite's integrity check: {verdict}")
+        rows = self._database.execute("SELECT position, record FROM log ORDER BY 1 DESC")
+        trailer_position, record = rows.fetchone() or (0, None)
+        payload = decode_record(f"trailer {trailer_position}", record)
+        self.trailer = msgspec.msgpack.decode(payload, type=Trailer)
+        rows.close()
+
+        point = self.trailer.snapshot.point
+        self._terms = [point.term]
+        entries = []
+        query = "SELECT position, record FROM log WHERE position < ? ORDER BY 1"
+        for position, record in self._database.execute(query, [trailer_position]):
+            if position != self._next_index:
+                raise CorruptDataError(f"the log has row {position}, expected {self._next_index}")
+            payload = decode_record(self._format_next_label(), record)
+            entries.append(msgspec.msgpack.decode(payload, type=Entry))
+            self._terms.append(entries[-1].term)
+        if (self._next_index, self._terms[-1]) != (trailer_position, self.trailer.last_term):
+            raise CorruptDataError(f"entry {trailer_position - 1} is missing or outdated")
+        return entries
+
+    def append_entries(self, hard_state: HardState, entries: Sequence[Entry]) -> None:
+        snapshot_index = self.trailer.snapshot.point.index
+        first_index = entries[0].index if entries else self._next_index
+        is_consecutive = all(entry.index == i for i, entry in enumerate(entries, first_index))
+        if not (is_consecutive and snapshot_index < first_index <= self._next_index):
+            raise ValueError(
+                f"entries must be consecutive and start in {snapshot_index + 1}.."
+                f"{self._next_index}, got {first_index}..{entries[-1].index}"
+            )
+        deletions: list[_Statement] = []
+        if first_index < self._next_index:
+            deletions.append(("DELETE FROM log WHERE position >= ?", [first_index]))
+            del self._terms[first_index - snapshot_index :]
+        rows = []
+        for entry in entries:
+            record = encode_record(self._format_next_label(), msgspec.msgpack.encode(entry))
+            rows.append((entry.index, record))
+            self._terms.append(entry.term)
+        self.trailer = replace(self.trailer, hard_state=hard_state, last_term=self._terms[-1])
+        self._commit_rows(deletions, rows)
+
+    def set_snapshot(self, snapshot: SnapshotFile, *, keep_later_entries: bool) -> None:
+        point, old_index = snapshot.point, self.trailer.snapshot.point.index
+        if keep_later_entries and point.index < old_index:
+            raise ValueError(f"snapshot index must be at least {old_index}, got {point.index}")
+        last_deleted = point.index if keep_later_entries else self._next_index
+        self._terms = [point.term, *self._terms[last_deleted - old_index + 1 :]]
+        self.trailer = replace(self.trailer, snapshot=snapshot, last_term=self._terms[-1])
+        self._commit_rows([("DELETE FROM log WHERE position <= ?", [last_deleted])], [])
+        self.checkpoint_wal()
+
+    def checkpoint_wal(self) -> None:
+        """Copy the WAL into the database file, sync both, and release the space of deleted rows."""
+        self._database.execute("PRAGMA wal_checkpoint(RESTART)").fetchall()
+
+    def close(self) -> None:
+        self._database.close()
+
+    @property
+    def _next_index(self) -> int:
+        return self.trailer.snapshot.point.index + len(self._terms)
+
+    def _format_next_label(self) -> str:
+        # The previous term chains the entries, so one that was overwritten cannot reappear.
+        member_id = self.trailer.identity.member_id
+        return f"member {member_id} entry {self._next_index} after term {self._terms[-1]}"
+
+    def _commit_rows(self, statements: list[_Statement], rows: list[tuple[int, bytes]]) -> None:
+        """Run `statements`, then write `rows` and the trailer, all in one transaction."""
+        trailer = encode_record(f"trailer {self._next_index}", msgspec.msgpack.encode(self.trailer))
+        rows.append((self._next_index, trailer))
+        # Each statement has to retake the GIL from the event loop, so rows share a statement.
+        for start in range(0, len(rows), _ROWS_PER_STATEMENT):
+            chunk = rows[start : start + _ROWS_PER_STATEMENT]
+            text = "INSERT OR REPLACE INTO log VALUES " + ",".join(["(?,?)"] * len(chunk))
+            statements.append((text, list(itertools.chain.from_iterable(chunk))))
+        if len(statements) > 1:
+            statements = [("BEGIN", []), *statements, ("COMMIT", [])]
+        for text, parameters in statements:
+            self._database.execute(text, parameters)
