@@ -5,7 +5,7 @@ import logging
 from collections import deque
 
 from topicring.curve.interval import KEY_SPACE
-from topicring.model.errors import UnavailableError
+from topicring.model.errors import TopicringError, UnavailableError
 from topicring.model.ring import COPY_COUNT, GroupId, MemberId, generate_id
 from topicring.overlay.gossip import Gossip
 from topicring.overlay.membership.joiner import Joiner
@@ -68,6 +68,8 @@ class Membership:
         self._changed.notify()
         try:
             while not self._has_left:
+                if self.disk_error:
+                    raise UnavailableError("the disk failed: stop the peer, and it is replaced")
                 if self.tenure and not await self.tenure.request_removal():
                     raise UnavailableError(f"the exchange would have fewer than {COPY_COUNT} peers")
                 await asyncio.sleep(FIRST_JOIN_DELAY)

@@ -42,12 +42,16 @@ class HandoffDriver:
         self._context = context
         self._replica = replica
 
-    async def transfer_interval(self, handoff: Handoff) -> None:
-        """Run `handoff`, whose Begin this leader has just applied, to its end."""
-        replica = self._replica
-        outgoing = replica.state.outgoing
+    def get_outgoing(self, handoff: Handoff) -> Outgoing:
+        """Return the progress of `handoff`, whose Begin has just been applied."""
+        outgoing = self._replica.state.outgoing
         if outgoing is None or outgoing.handoff.id != handoff.id:
             raise HandoffRefusedError(f"the source refused to begin handoff {handoff.id:x}")
+        return outgoing
+
+    async def transfer_interval(self, outgoing: Outgoing) -> None:
+        """Run a handoff that this leader began to its end."""
+        replica, handoff = self._replica, outgoing.handoff
         target = self._create_caller(handoff.target)
         send_step = functools.partial(self._send_step, target)
         await send_step(steps.Reserve(handoff.id, handoff, outgoing.begin_index))
