@@ -1,0 +1,132 @@
+"""Following the leader of one term, as a voter or as a learner."""
+
+import math
+
+from topicring.consensus import rules
+from topicring.consensus.local import LocalState
+from topicring.consensus.messages import Append, Rejection, Status
+from topicring.consensus.state import Entry
+from topicring.model.ring import VOTER_COUNT, MemberId
+
+
+class Follower:
+    def __init__(self, local: LocalState) -> None:
+        self._local = local
+        self.needs_snapshot = False
+        self.reply_deadline = math.inf
+        self._leader_id: MemberId | None = None  # Unlike local.leader_id, survives a timeout.
+        self._match_index = local.log.commit_index
+        self._round = 0
+        self._sequence = 0
+        self._rejection: Rejection | None = None
+        self._recovery_index = 0
+        self._reported_synced_index = 0
+        self._read_configuration()
+
+    def handle_heartbeat(self, leader_id: MemberId, append: Append, now: float) -> None:
+        """Process the part of `append` that does not touch the log."""
+        local = self._local
+        if self._leader_id is not None:
+            local.record_delay(now - local.leader_heard_at - local.timing.heartbeat_interval, now)
+        local.leader_id = self._leader_id = leader_id
+        local.leader_heard_at = now
+        self._round = max(self._round, append.round)
+        if append.needs_reply:
+            awaits_sync = append.entries and self._is_sync_awaited
+            delay = local.timing.acknowledgement_delay if awaits_sync else 0.0
+            self.reply_deadline = min(self.reply_deadline, now + delay)
+
+    def handle_entries(self, append: Append, now: float) -> None:
+        local, log = self._local, self._local.log
+        if log.has_entry(append.previous_index, append.previous_term):
+            self._append_entries(append.entries)
+            self._match_index = max(self._match_index, append.previous_index + len(append.entries))
+            if append.previous_index:
+                self.needs_snapshot = False
+        elif append.is_log_start:
+            self.needs_snapshot = True
+        else:
+            self._reject_append(append, now)
+        log.commit_index = max(log.commit_index, min(append.commit_index, self._match_index))
+        local.trim_index = append.trim_index
+        if append.incarnation == local.incarnation:
+            self._recovery_index = self._recovery_index or append.recovery_index
+            if append.grant is not None:
+                local.lease.add_grant(append.grant)
+        local.lease.activate_grants(self._match_index)
+
+    def handle_snapshot(self, now: float) -> None:
+        self._match_index = self._local.log.commit_index
+        self.needs_snapshot = False
+        self.reply_deadline = now
+        self._read_configuration()
+
+    def advance(self, now: float) -> None:
+        local = self._local
+        synced_index = min(self._match_index, local.log.synced_index)
+        if local.is_recovering and 0 < self._recovery_index <= synced_index:
+            local.is_recovering = False
+            local.vote = local.vote or self._leader_id  # It may have lost a vote in this term.
+            self.reply_deadline = now
+        if (
+            now >= self.reply_deadline
+            or (self._is_sync_awaited and synced_index > self._reported_synced_index)
+            or (local.lease.is_read_request_due() and self._can_request_grant())
+        ):
+            self.send_status(now)
+
+    def send_status(self, now: float, is_closing: bool = False) -> None:
+        self.reply_deadline = math.inf
+        if self._leader_id is None:
+            return
+        local, lease = self._local, self._local.lease
+        is_requesting = self._can_request_grant() and not is_closing
+        self._sequence += 1
+        self._reported_synced_index = min(self._match_index, local.log.synced_index)
+        status = Status(
+            term=local.term,
+            incarnation=local.incarnation,
+            sequence=self._sequence,
+            round=self._round,
+            appended_index=self._match_index,
+            synced_index=self._reported_synced_index,
+            rejection=self._rejection,
+            is_recovering=local.is_recovering,
+            request=lease.refresh_request(now) if is_requesting else 0,
+            is_urgent=is_requesting and lease.is_urgent(now),
+            lease_remaining=lease.get_remaining(now),
+            is_closing=is_closing,
+            read_rate=local.read_rate,
+        )
+        self._rejection = None
+        local.send_message(self._leader_id, status)
+
+    def _can_request_grant(self) -> bool:
+        return self._is_member and not (self._local.is_recovering or self.needs_snapshot)
+
+    def _append_entries(self, entries: tuple[Entry, ...]) -> None:
+        log = self._local.log
+        configuration = log.configuration
+        for offset, entry in enumerate(entries):
+            if not log.has_entry(entry.index, entry.term):
+                log.append(entries[offset:])
+                break
+        if log.configuration is not configuration:
+            self._read_configuration()
+
+    def _read_configuration(self) -> None:
+        local = self._local
+        voter_ids = local.get_voter_ids()
+        # With too few voters, a learner's disk may be one of the copies that a write waits for.
+        self._is_sync_awaited = local.id in voter_ids or len(voter_ids) < VOTER_COUNT
+        self._is_member = local.log.configuration.get_member(local.id) is not None
+        if local.id not in rules.get_lease_holder_ids(local.log):
+            # Its acknowledgement lets the removal commit; no later commit waits for it.
+            local.lease.surrender()
+
+    def _reject_append(self, append: Append, now: float) -> None:
+        log = self._local.log
+        index = log.find_possible_match(append.previous_index - 1, append.previous_term)
+        index = max(index, log.commit_index)
+        self._rejection = Rejection(append.round, index, log.get_term(index))
+        self.reply_deadline = now

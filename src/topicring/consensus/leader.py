@@ -1,0 +1,264 @@
+"""Leading one term: proposals, the commit rule, grants, recovery and leadership transfer."""
+
+import math
+
+from topicring.consensus import rules
+from topicring.consensus.campaign import Campaign
+from topicring.consensus.errors import InvariantError, NotLeaderError
+from topicring.consensus.local import LocalState
+from topicring.consensus.membership import validate_change
+from topicring.consensus.messages import Grant, Status, TimeoutNow
+from topicring.consensus.progress import Progress
+from topicring.consensus.sender import AppendSender
+from topicring.consensus.state import Entry
+from topicring.consensus.tracker import GroupTracker
+from topicring.model.errors import UnavailableError
+from topicring.model.ring import COPY_COUNT, Member, MemberId
+
+
+class Leader:
+    def __init__(self, local: LocalState, campaign: Campaign, now: float) -> None:
+        self._local = local
+        self._sender = AppendSender(local)
+        self._electors = campaign.votes if campaign.is_unanimous() else {}
+        self._majority_index = 0
+        self._heartbeat_deadline = now
+        self._commit_deadline = math.inf  # When a lease that blocks the commit expires.
+        self._urgent_round = 0  # An urgent request waits for this round.
+        self._voter_round = 0  # The last round that was sent to all voters.
+        self._transfer_deadline = math.inf
+        self._is_successor_notified = False
+        # The next `advance` serves all followers, or else only the scheduled ones.
+        self._needs_broadcast = True
+        self._scheduled: dict[MemberId, Progress] = {}
+        self._awaiting_grant: dict[MemberId, Progress] = {}
+        self._recovery_index = 0
+
+        self.tracker = GroupTracker(local, now)
+        self.successor_id: MemberId | None = None
+        self.must_step_down = False
+        self.durable_index = 0  # Committed, and on COPY_COUNT disks.
+        self.first_index = self._append_entry(b"")
+        self._update_members(rules.get_inherited_lease_expiry(campaign.lease_horizons), now)
+
+    def get_deadline(self) -> float:
+        return min(self._heartbeat_deadline, self._commit_deadline, self._transfer_deadline)
+
+    def is_caught_up(self, progress: Progress, now: float) -> bool:
+        return progress is self.tracker.own or not (
+            progress.is_recovering
+            or progress.is_closed
+            or self._sender.needs_snapshot(progress)
+            or progress.lag.is_lagging(now)
+        )
+
+    def propose(self, command: bytes, now: float) -> int:
+        self._check_available(now)
+        if not self.tracker.has_reachable_copies(now):
+            raise UnavailableError(f"fewer than {COPY_COUNT} members of the group are reachable")
+        return self._append_entry(command)
+
+    def change_members(self, members: tuple[Member, ...], command: bytes, now: float) -> int:
+        self._check_available(now)
+        log = self._local.log
+        if not rules.can_change_members(log, self.first_index):
+            raise UnavailableError("an earlier membership change or election has not committed")
+        validate_change(log.configuration.members, members, self._local.id)
+        index = self._append_entry(command, members)
+        self._update_members(-math.inf, now)
+        return index
+
+    def begin_transfer(self, successor_id: MemberId, now: float) -> None:
+        """Refuse proposals until `successor_id` has taken over, or an election timeout passes."""
+        successor = self.tracker.followers.get(successor_id)
+        if (
+            self.successor_id is None
+            and successor is not None
+            and successor.member.is_voter
+            and not successor.is_recovering
+            and self.tracker.is_reachable(successor, now)
+        ):
+            self.successor_id = successor_id
+            self._is_successor_notified = False
+            self._transfer_deadline = now + self._local.timing.election_timeout
+
+    def schedule_heartbeat(self, member_id: MemberId) -> None:
+        if (follower := self.tracker.followers.get(member_id)) is not None:
+            follower.needs_heartbeat = True
+            self._scheduled[member_id] = follower
+
+    def handle_status(self, member_id: MemberId, status: Status, now: float) -> None:
+        follower = self.tracker.followers.get(member_id)
+        if follower is None or not rules.is_status_current(status, follower):
+            return
+        if status.appended_index > self._local.log.last_index:
+            raise InvariantError(f"member {member_id} matches unsent index {status.appended_index}")
+        if status.incarnation != follower.incarnation:
+            self._adopt_incarnation(follower, status, now)
+        follower.record_status(status, now, self._sender.round + 1)
+        self._sender.handle_status(follower, status)
+        self.tracker.monitor_lag(follower, self._majority_index, now)
+        self._scheduled[member_id] = follower
+        if status.is_urgent:
+            self._awaiting_grant[member_id] = follower
+            self._expedite_requests(follower)
+
+    def advance(self, now: float) -> None:
+        """Act on all events since the last call, with one message per member where possible."""
+        local, own = self._local, self.tracker.own
+        own.round = self._sender.round = self._sender.round + 1
+        own.synced_index = local.log.synced_index
+        if self._recovery_index > local.log.last_index:
+            self._append_entry(b"")
+        has_committed = self._advance_commit(now)
+        if now >= self._heartbeat_deadline:
+            self._begin_heartbeat(now)
+        confirmed_round = self.tracker.get_confirmed_round()
+        self._renew_own_lease(confirmed_round, now)
+        if self._urgent_round > self._voter_round:
+            self._voter_round = self._sender.round
+            for voter in self.tracker.voters:
+                self.schedule_heartbeat(voter.member.id)
+        self._serve_followers(confirmed_round, has_committed, now)
+        if self.successor_id is not None:
+            self._advance_transfer(self.successor_id, now)
+
+    def _check_available(self, now: float) -> None:
+        if self.successor_id is not None:
+            raise NotLeaderError(f"leadership is being transferred to member {self.successor_id}")
+        if not self.tracker.has_reachable_majority(now):
+            raise UnavailableError("no majority of the group's voters is reachable")
+
+    def _append_entry(self, command: bytes, members: tuple[Member, ...] | None = None) -> int:
+        log = self._local.log
+        log.append([Entry(log.last_index + 1, self._local.term, command, members)])
+        self._needs_broadcast = True
+        return log.last_index
+
+    def _update_members(self, lease_expiry: float, now: float) -> None:
+        for removed in self.tracker.update_members(lease_expiry, now):
+            self._sender.send_heartbeat(removed, needs_reply=False)  # Its removal has committed.
+        self._sender.set_member_count(len(self.tracker.followers) + 1)
+
+    def _adopt_incarnation(self, follower: Progress, status: Status, now: float) -> None:
+        log = self._local.log
+        follower.reset_incarnation(status.incarnation, self._sender.round, log.commit_index)
+        follower.lease_expiry = now + rules.add_drift(status.lease_remaining)
+        if not status.is_recovering:
+            return
+        vote = self._electors.get(follower.member.id)
+        follower.is_elector = vote is not None and vote.incarnation == status.incarnation
+        if follower.is_elector:
+            follower.recovery_index = self.first_index
+        else:
+            follower.recovery_index = self._recovery_index = log.last_index + 1
+
+    def _advance_commit(self, now: float) -> bool:
+        local, log = self._local, self._local.log
+        initial_index = log.commit_index
+        self._commit_deadline = math.inf
+        # Repeats because a committed removal ends the wait for the removed member.
+        while log.commit_index < log.last_index:
+            index = self._compute_commit_index(now)
+            if index <= log.commit_index or not rules.can_commit(index, self.first_index):
+                break
+            commits_configuration = log.commit_index < log.configuration.index <= index
+            log.commit_index = index
+            if not commits_configuration:
+                break
+            self._update_members(-math.inf, now)
+            self.must_step_down |= local.id not in local.get_voter_ids()
+        if self.durable_index < log.commit_index:
+            self.durable_index = min(log.commit_index, self.tracker.get_copied_index())
+        return log.commit_index > initial_index
+
+    def _compute_commit_index(self, now: float) -> int:
+        followers = self.tracker.followers.values()
+        majority_index = self.tracker.get_majority_index()
+        if majority_index <= self._local.log.commit_index:
+            return majority_index
+        if majority_index > self._majority_index:
+            self._majority_index = majority_index
+            for follower in followers:
+                self.tracker.monitor_lag(follower, majority_index, now)
+        index = rules.limit_commit_by_leases(majority_index, followers, now)
+        if index < majority_index:
+            self._commit_deadline = max(
+                follower.lease_expiry for follower in followers if follower.appended_index == index
+            )
+        return index
+
+    def _begin_heartbeat(self, now: float) -> None:
+        self._heartbeat_deadline = now + self._local.timing.heartbeat_interval
+        self._voter_round = self._sender.round
+        self._needs_broadcast = True
+        for follower in self.tracker.followers.values():
+            follower.needs_heartbeat = True
+        self._local.trim_index = self.tracker.compute_trim_index(now)
+        self.must_step_down |= not self.tracker.has_reachable_majority(now)
+
+    def _expedite_requests(self, progress: Progress) -> None:
+        if progress.pending_requests:
+            self._urgent_round = max(self._urgent_round, progress.pending_requests[-1].round)
+
+    def _renew_own_lease(self, confirmed_round: int, now: float) -> None:
+        lease, own = self._local.lease, self.tracker.own
+        # Repeats because a confirmation makes the request of the next batch of readers due.
+        while True:
+            own.add_request(lease.refresh_request(now), now, self._sender.round)
+            grant = self._update_grant(own, confirmed_round, now)
+            if grant is None:
+                break
+            lease.add_grant(grant)
+            lease.activate_grants(self._local.log.last_index)
+        if lease.is_urgent(now):
+            self._expedite_requests(own)
+
+    def _update_grant(self, progress: Progress, confirmed_round: int, now: float) -> Grant | None:
+        """Answer the latest confirmed request. Return the grant if it is new."""
+        pending = progress.pending_requests
+        while pending and rules.is_request_confirmed(pending[0].round, confirmed_round):
+            progress.confirmed_request = pending.popleft()
+        request = progress.confirmed_request
+        if request is None:
+            return None
+        is_lease = progress.can_hold_lease and self.is_caught_up(progress, now)
+        if is_lease:
+            expiry = request.arrived_at + rules.add_drift(self._local.timing.lease_duration)
+            progress.lease_expiry = max(progress.lease_expiry, expiry)
+            progress.confirmed_request = None
+        elif progress.grant is not None and progress.grant.request == request.number:
+            return None  # The request stays, and yields a lease once the member has caught up.
+        progress.grant = Grant(request.number, self._local.log.last_index, is_lease)
+        return progress.grant
+
+    def _serve_followers(self, confirmed_round: int, has_committed: bool, now: float) -> None:
+        is_broadcast = self._needs_broadcast or has_committed
+        followers = (
+            self.tracker.followers if is_broadcast else self._scheduled | self._awaiting_grant
+        )
+        self._needs_broadcast = False
+        self._scheduled, self._awaiting_grant = {}, {}
+        for member_id, follower in followers.items():
+            grant = self._update_grant(follower, confirmed_round, now)
+            is_reachable = self.tracker.is_reachable(follower, now)
+            has_update = has_committed or (grant is not None and follower.is_urgent)
+            has_sent = is_reachable and self._sender.send_entries(follower)
+            if not has_sent and (follower.needs_heartbeat or (has_update and is_reachable)):
+                self._sender.send_heartbeat(follower, follower.needs_heartbeat)
+            follower.needs_heartbeat = False
+            if follower.is_urgent and follower.pending_requests:
+                self._awaiting_grant[member_id] = follower
+
+    def _advance_transfer(self, successor_id: MemberId, now: float) -> None:
+        local = self._local
+        successor = self.tracker.followers.get(successor_id)
+        if successor is None or now >= self._transfer_deadline:
+            self.successor_id = None
+            self._transfer_deadline = math.inf
+        elif not self._is_successor_notified and (
+            # Waiting for the commit gives pending proposals a known outcome.
+            successor.synced_index == local.log.commit_index == local.log.last_index
+        ):
+            self._is_successor_notified = True
+            local.send_message(successor_id, TimeoutNow(local.term))

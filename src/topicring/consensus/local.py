@@ -1,0 +1,85 @@
+"""The state that a member has in every role."""
+
+import random
+from typing import NamedTuple
+
+from topicring.consensus import rules
+from topicring.consensus.decay import DecayingValue
+from topicring.consensus.lease import LeaseHolder
+from topicring.consensus.log import EntryLog
+from topicring.consensus.messages import Message
+from topicring.consensus.state import HardState
+from topicring.consensus.timing import Timing
+from topicring.model.ring import Member, MemberId, generate_id
+
+_ALLOWANCE_HALF_LIFE = 5.0
+_MAX_ALLOWANCE = 2.0
+
+
+class Outgoing(NamedTuple):
+    receiver_id: MemberId
+    message: Message
+    is_bulk: bool = False  # Belongs on the bulk connection, where it delays no heartbeat.
+
+
+class LocalState:
+    def __init__(
+        self,
+        member_id: MemberId,
+        hard_state: HardState,
+        log: EntryLog,
+        timing: Timing,
+        rng: random.Random,
+        now: float,
+    ) -> None:
+        self.id = member_id
+        self.incarnation = generate_id(rng)
+        self.timing = timing
+        self.rng = rng
+        self.log = log
+        self.lease = LeaseHolder(timing)
+        self.outbox: list[Outgoing] = []
+
+        self.term = hard_state.term
+        self.vote = hard_state.vote
+        self.is_recovering = hard_state.is_recovering
+        self.synced_hard_state = hard_state
+
+        self.leader_id: MemberId | None = None
+        # Starts at `now`, because the previous process may have just confirmed a leader.
+        self.leader_heard_at = now
+        self.trim_index = 0
+        self.read_rate = 0.0
+        self._allowance = DecayingValue(_ALLOWANCE_HALF_LIFE)
+
+    @property
+    def hard_state(self) -> HardState:
+        return HardState(self.term, self.vote, self.is_recovering)
+
+    @property
+    def is_hard_state_synced(self) -> bool:
+        return self.hard_state == self.synced_hard_state
+
+    def get_voter_ids(self) -> list[MemberId]:
+        return [member.id for member in self.log.configuration.members if member.is_voter]
+
+    def get_own_voter(self) -> Member | None:
+        """Return this member if it is a voter, or if its demotion or removal may be uncommitted."""
+        members = (item.get_member(self.id) for item in self.log.get_active_configurations())
+        return next((member for member in members if member and member.is_voter), None)
+
+    def get_lease_horizon(self, now: float) -> float:
+        """Return the seconds until every lease that this member confirmed has expired."""
+        return max(self.leader_heard_at + rules.add_drift(self.timing.lease_duration) - now, 0.0)
+
+    def get_delay_allowance(self, now: float) -> float:
+        """Return the seconds to add to a failure detection timeout because of recent delays."""
+        return self._allowance.get_value(now)
+
+    def record_delay(self, delay: float, now: float) -> None:
+        """Record a late timer or heartbeat. One that outlasts a lease is an outage, not load."""
+        if delay < self.timing.lease_duration and 2 * delay > self._allowance.get_value(now):
+            self._allowance.set_value(min(2 * delay, _MAX_ALLOWANCE), now)
+
+    def send_message(self, receiver_id: MemberId, message: Message, is_bulk: bool = False) -> None:
+        self.outbox.append(Outgoing(receiver_id, message, is_bulk))

@@ -1,0 +1,248 @@
+"""One member of a group: routes events to its current role, and changes roles.
+
+A driver reports events (`handle_message`, `finish_write`, a proposal to `leader`), and then calls
+`advance`, which returns the messages to send. It also calls `advance` at `get_deadline`.
+"""
+
+import math
+
+from topicring.consensus import rules
+from topicring.consensus.campaign import Campaign, build_vote
+from topicring.consensus.errors import InvariantError
+from topicring.consensus.follower import Follower
+from topicring.consensus.leader import Leader
+from topicring.consensus.local import LocalState, Outgoing
+from topicring.consensus.messages import (
+    Announcement,
+    Append,
+    Message,
+    Status,
+    TimeoutNow,
+    Vote,
+    VoteRequest,
+)
+from topicring.consensus.state import Entry, HardState, SnapshotPoint
+from topicring.model.ring import MemberId
+
+# A voter refuses pre-votes for this fraction of the election timeout after hearing a leader.
+_LEADER_STICKINESS = 0.8
+_MAX_ELECTION_BACKOFF = 8
+
+
+class Node:
+    def __init__(self, local: LocalState, now: float) -> None:
+        self.local = local
+        self.follower = Follower(local)
+        self.leader: Leader | None = None
+        self.is_installing = False
+        self._campaign: Campaign | None = None
+        self._unsynced_vote: Outgoing | None = None
+        self._written_hard_state = local.hard_state
+        self._election_count = 0  # Terms that this member has started since it knew a leader.
+        self._reset_election_timer(now)
+
+        voter_ids = local.get_voter_ids()
+        for voter_id in voter_ids:
+            if voter_id != local.id:
+                local.send_message(voter_id, Announcement(local.term))
+        # A new or restarted group need not wait for a timeout; a running one refuses the pre-vote.
+        if voter_ids[0] == local.id and self._can_campaign():
+            self._campaign = Campaign(local, None, now)
+
+    def handle_message(self, sender_id: MemberId, message: Message, now: float) -> None:
+        local = self.local
+        if isinstance(message, VoteRequest) and message.is_pre_vote:
+            self._handle_pre_vote_request(sender_id, message, now)
+            return
+        if message.term > local.term:
+            self._enter_term(message.term, now)
+        if isinstance(message, Vote):
+            if self._campaign is not None:
+                self._campaign.handle_vote(sender_id, message, now)
+        elif message.term == local.term:
+            self._handle_current_message(sender_id, message, now)
+        elif isinstance(message, Append | VoteRequest):
+            local.send_message(sender_id, Announcement(local.term))
+
+    def handle_stall(self, duration: float, now: float) -> None:
+        """Record that the driver could not process events for the last `duration` seconds."""
+        self.local.record_delay(duration, now)
+        if self.leader is not None:
+            self.leader.tracker.discount_silence(duration, now)
+
+    def advance(self, now: float) -> list[Outgoing]:
+        local = self.local
+        if self.leader is None:
+            self.follower.advance(now)
+            self._advance_election(now)
+        if self.leader is not None:
+            self.leader.advance(now)
+            if self.leader.must_step_down:
+                self._step_down(now)
+        if self._unsynced_vote is not None and local.is_hard_state_synced:
+            local.outbox.append(self._unsynced_vote)
+            self._unsynced_vote = None
+        messages, local.outbox = local.outbox, []
+        return messages
+
+    def get_deadline(self, now: float) -> float:
+        if self.leader is not None:
+            return self.leader.get_deadline()
+        return min(
+            self._get_election_deadline(now),
+            self.follower.reply_deadline,
+            math.inf if self._campaign is None else self._campaign.retry_deadline,
+        )
+
+    def close(self, now: float) -> list[Outgoing]:
+        """Surrender the lease, and return the last messages. No event may follow."""
+        self.local.lease.surrender()
+        self.local.outbox = []
+        self.follower.send_status(now, is_closing=True)
+        self._step_down(now)
+        return self.local.outbox
+
+    def needs_write(self) -> bool:
+        log = self.local.log
+        return log.synced_index < log.last_index or not self.local.is_hard_state_synced
+
+    def begin_write(self) -> tuple[HardState, list[Entry]]:
+        """Return all that is not on disk. One write may be in progress at a time."""
+        self._written_hard_state = self.local.hard_state
+        return self._written_hard_state, self.local.log.begin_write()
+
+    def finish_write(self) -> None:
+        self.local.synced_hard_state = self._written_hard_state
+        self.local.log.finish_write()
+
+    def begin_install(self, point: SnapshotPoint, source_term: int) -> bool:
+        """Freeze the log if it should be replaced by a snapshot captured in `source_term`."""
+        if source_term != self.local.term or self.local.log.has_entry(point.index, point.term):
+            return False
+        self.is_installing = True
+        self._campaign = None
+        return True
+
+    def finish_install(self, point: SnapshotPoint, now: float) -> None:
+        """Replace the log. The current term, and after it the snapshot, must be on disk."""
+        self.is_installing = False
+        self.local.log.reset(point)
+        self.follower.handle_snapshot(now)
+
+    def _handle_current_message(self, sender_id: MemberId, message: Message, now: float) -> None:
+        match message:
+            case Append():
+                self._handle_append(sender_id, message, now)
+            case Status() if self.leader is not None:
+                self.leader.handle_status(sender_id, message, now)
+            case Announcement() if self.leader is not None:
+                self.leader.schedule_heartbeat(sender_id)
+            case VoteRequest():
+                self._handle_vote_request(sender_id, message, now)
+            case TimeoutNow() if self._can_campaign() and not self.local.is_recovering:
+                self._begin_election({}, now)
+
+    def _handle_append(self, leader_id: MemberId, append: Append, now: float) -> None:
+        if self.leader is not None:
+            raise InvariantError(f"member {leader_id} also leads term {append.term}")
+        self._campaign = None
+        self._election_count = 0
+        self._reset_election_timer(now)
+        self.follower.handle_heartbeat(leader_id, append, now)
+        if not self.is_installing:
+            self.follower.handle_entries(append, now)
+
+    def _handle_pre_vote_request(
+        self, candidate_id: MemberId, request: VoteRequest, now: float
+    ) -> None:
+        local = self.local
+        if request.term <= local.term:
+            local.send_message(candidate_id, Announcement(local.term))
+            return
+        if self._has_live_leader(now) or not rules.is_candidate_current(request, local.log):
+            return
+        local.send_message(candidate_id, build_vote(local, request.campaign_id, now))
+        # Of two concurrent pre-votes the lower one waits, which avoids most split votes.
+        candidate_rank = (request.last_term, request.last_index, candidate_id)
+        is_outranked = candidate_rank > (*local.log.last_position, local.id)
+        if is_outranked and self._campaign is not None and self._campaign.is_pre_vote:
+            self._campaign.defer(now)
+
+    def _handle_vote_request(
+        self, candidate_id: MemberId, request: VoteRequest, now: float
+    ) -> None:
+        local = self.local
+        is_available = rules.is_vote_available(local.vote, candidate_id)
+        if is_available and rules.is_candidate_current(request, local.log):
+            local.vote = candidate_id
+            vote = build_vote(local, request.campaign_id, now)
+            self._unsynced_vote = Outgoing(candidate_id, vote)
+            self._campaign = None
+            self._reset_election_timer(now)
+
+    def _has_live_leader(self, now: float) -> bool:
+        local = self.local
+        timeout = local.timing.election_timeout * _LEADER_STICKINESS
+        is_recent = now - local.leader_heard_at < timeout + local.get_delay_allowance(now)
+        return self.leader is not None or (local.leader_id is not None and is_recent)
+
+    def _can_campaign(self) -> bool:
+        """A voter whose removal may be uncommitted campaigns too: its log may be the longest."""
+        is_voter = self.local.get_own_voter() is not None
+        return is_voter and self.local.log.last_index > 0 and not self.is_installing
+
+    def _get_election_deadline(self, now: float) -> float:
+        return self._election_deadline + self.local.get_delay_allowance(now)
+
+    def _reset_election_timer(self, now: float) -> None:
+        # The backoff lets an election finish even if an fsync takes longer than the timeout.
+        backoff = min(max(self._election_count, 1), _MAX_ELECTION_BACKOFF)
+        timeout = self.local.timing.election_timeout * backoff
+        self._election_deadline = now + timeout * (1 + self.local.rng.random() / 3)
+
+    def _advance_election(self, now: float) -> None:
+        local = self.local
+        if now >= self._get_election_deadline(now):
+            local.leader_id = None
+            self._reset_election_timer(now)
+            # A slow fsync of a vote must not make this member interrupt that election.
+            if self._can_campaign() and local.is_hard_state_synced:
+                self._campaign = Campaign(local, None, now)
+        while self._campaign is not None and self._campaign.is_won(now):
+            if self._campaign.is_pre_vote:
+                self._begin_election(self._campaign.votes, now)
+            else:
+                self._become_leader(self._campaign, now)
+        if self._campaign is not None:
+            self._campaign.send_requests(now)
+
+    def _begin_election(self, pre_votes: dict[MemberId, Vote], now: float) -> None:
+        self._enter_term(self.local.term + 1, now)
+        self.local.vote = self.local.id
+        self._election_count += 1
+        self._reset_election_timer(now)
+        self._campaign = Campaign(self.local, pre_votes, now)
+
+    def _become_leader(self, campaign: Campaign, now: float) -> None:
+        self._campaign = None
+        self._election_count = 0
+        self.local.leader_id = self.local.id
+        self.local.is_recovering = False
+        self.leader = Leader(self.local, campaign, now)
+
+    def _enter_term(self, term: int, now: float) -> None:
+        self._step_down(now)
+        self.local.term = term
+        self.local.vote = None
+        self.local.lease.cancel_requests()
+        self.follower = Follower(self.local)
+        self._unsynced_vote = None
+
+    def _step_down(self, now: float) -> None:
+        """End any leadership or campaign. The lease stays: later leaders honour it."""
+        if self.leader is not None:
+            self.leader = None
+            self.local.leader_heard_at = now  # It has confirmed its own rounds until now.
+            self._reset_election_timer(now)
+        self.local.leader_id = None
+        self._campaign = None

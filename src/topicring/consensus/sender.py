@@ -1,0 +1,109 @@
+"""The leader's stream of appends to each member: batching, flow control and retransmission.
+
+Nothing is retransmitted on a timeout. Each heartbeat names the last entry that was sent, so a
+member that has missed an entry rejects it, and the stream is rewound.
+"""
+
+from topicring.consensus import rules
+from topicring.consensus.local import LocalState
+from topicring.consensus.messages import Append, Status
+from topicring.consensus.progress import Progress
+from topicring.consensus.state import Entry
+
+_MAX_BATCH_BYTES = 1 << 20
+_MIN_BULK_BYTES = 64 << 10
+_MEMBER_WINDOW_BYTES = 8 << 20
+_GROUP_WINDOW_BYTES = 96 << 20
+_MAX_UNSYNCED_BYTES = 64 << 20  # Bounds the memory of a member whose disk is slow.
+
+
+class AppendSender:
+    def __init__(self, local: LocalState) -> None:
+        self._local = local
+        self._window_bytes = _MEMBER_WINDOW_BYTES
+        self.round = 0
+
+    def set_member_count(self, member_count: int) -> None:
+        self._window_bytes = min(_MEMBER_WINDOW_BYTES, _GROUP_WINDOW_BYTES // member_count)
+
+    def handle_status(self, follower: Progress, status: Status) -> None:
+        rejection = status.rejection
+        if rejection is not None and rejection.round > follower.rewind_round:
+            index = self._local.log.find_possible_match(rejection.index, rejection.term)
+            follower.window_index = index
+            follower.next_index = index + 1
+            follower.bulk_index = 0
+            follower.rewind_round = self.round
+            follower.needs_heartbeat = True
+        follower.window_index = max(follower.window_index, status.appended_index)
+        follower.next_index = max(follower.next_index, status.appended_index + 1)
+
+    def needs_snapshot(self, follower: Progress) -> bool:
+        return follower.next_index <= self._local.log.base_index
+
+    def send_entries(self, follower: Progress) -> bool:
+        """Fill the window. Return whether a message went out on the heartbeat connection."""
+        log = self._local.log
+        has_sent_heartbeat = False
+        while log.base_index < follower.next_index <= log.last_index:
+            previous_index = follower.next_index - 1
+            if not self._is_window_open(follower):
+                break
+            entries = log.get_batch(previous_index, _MAX_BATCH_BYTES)
+            last_index = entries[-1].index
+            # A small append follows unacknowledged bulk ones on their connection, to stay in order.
+            is_bulk = (
+                follower.bulk_index > follower.appended_index
+                or log.count_bytes(previous_index, last_index) >= _MIN_BULK_BYTES
+            )
+            self._send_append(follower, previous_index, entries, needs_reply=True, is_bulk=is_bulk)
+            follower.next_index = last_index + 1
+            if is_bulk:
+                follower.bulk_index = last_index
+            else:
+                has_sent_heartbeat = True
+        return has_sent_heartbeat
+
+    def send_heartbeat(self, follower: Progress, needs_reply: bool) -> None:
+        previous_index = max(follower.next_index - 1, self._local.log.base_index)
+        if follower.bulk_index > follower.appended_index:
+            # The heartbeat may overtake bulk appends, so the check for a loss follows them.
+            if needs_reply:
+                self._send_append(follower, previous_index, (), needs_reply=False, is_bulk=True)
+            previous_index = 0
+        self._send_append(follower, previous_index, (), needs_reply=needs_reply, is_bulk=False)
+
+    def _is_window_open(self, follower: Progress) -> bool:
+        log = self._local.log
+        in_flight_bytes = log.count_bytes(follower.window_index, follower.next_index - 1)
+        unsynced_bytes = log.count_bytes(follower.synced_index, follower.appended_index)
+        return in_flight_bytes < self._window_bytes and unsynced_bytes < _MAX_UNSYNCED_BYTES
+
+    def _send_append(
+        self,
+        follower: Progress,
+        previous_index: int,
+        entries: tuple[Entry, ...],
+        *,
+        needs_reply: bool,
+        is_bulk: bool,
+    ) -> None:
+        local, log = self._local, self._local.log
+        can_recover = follower.is_recovering and rules.can_finish_recovery(
+            follower, log.commit_index
+        )
+        append = Append(
+            term=local.term,
+            round=self.round,
+            previous_index=previous_index,
+            previous_term=log.get_term(previous_index) if previous_index else 0,
+            entries=entries,
+            commit_index=log.commit_index,
+            trim_index=local.trim_index,
+            needs_reply=needs_reply,
+            is_log_start=self.needs_snapshot(follower),
+            incarnation=follower.incarnation,
+            grant=follower.grant,
+            recovery_index=follower.recovery_index if can_recover else 0,
+        )
+        local.send_message(follower.member.id, append, is_bulk)

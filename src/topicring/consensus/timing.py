@@ -1,0 +1,29 @@
+"""The timeouts of replication, in seconds."""
+
+from dataclasses import dataclass
+
+
+@dataclass(frozen=True)
+class Timing:
+    """The defaults suit round trips up to 165 ms. All peers must use one `lease_duration`."""
+
+    heartbeat_interval: float = 0.5
+    # A voter campaigns after 1 to 4/3 times this much silence; later if it has observed delays.
+    election_timeout: float = 1.2
+    # Covers the age of a piggybacked grant (2 heartbeats), an election and a new grant. It is
+    # also the longest time for which a crashed member blocks commits.
+    lease_duration: float = 3.5
+    # The silence after which a leader treats a member as unreachable.
+    member_timeout: float = 2.5
+    # How long after a voter majority a lease holder may acknowledge a small entry.
+    max_lag: float = 0.4
+    # How long a voter waits for its fsync, so that one reply reports both append and sync.
+    acknowledgement_delay: float = 0.005
+
+    def __post_init__(self) -> None:
+        shortest_timeout = min(self.election_timeout, self.lease_duration, self.member_timeout)
+        if not 0 < self.heartbeat_interval < shortest_timeout:
+            raise ValueError(
+                f"heartbeat_interval must be positive and below the shortest timeout "
+                f"({shortest_timeout}), got {self.heartbeat_interval}"
+            )
