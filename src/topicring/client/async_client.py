@@ -1,0 +1,176 @@
+"""The asyncio client: a shell that performs the I/O of the shared procedures."""
+
+import asyncio
+from collections.abc import AsyncIterator, Iterable
+from ssl import SSLContext
+from typing import Self, TypeVar, cast
+
+from topicring.client import bulk, procedures
+from topicring.client.async_transport import AsyncTransport
+from topicring.client.effects import HttpRequest, Procedure, Reply
+from topicring.client.encoding import Metadata, Vector
+from topicring.client.retry import Session
+from topicring.model import api
+
+T = TypeVar("T")
+
+
+class AsyncClient:
+    """`Client` for asyncio, with the same arguments and methods. Use it on one event loop."""
+
+    def __init__(
+        self,
+        urls: str | Iterable[str],
+        token: str | None = None,
+        *,
+        timeout: float | None = None,
+        ssl_context: SSLContext | None = None,
+        allow_insecure_token: bool = False,
+    ) -> None:
+        self._session = Session(urls, token, timeout, allow_insecure_token)
+        self._transport = AsyncTransport(ssl_context)
+
+    async def __aenter__(self) -> Self:
+        return self
+
+    async def __aexit__(self, *exception_info: object) -> None:
+        await self.close()
+
+    async def close(self) -> None:
+        await self._transport.close()
+
+    async def query(
+        self,
+        vector: Vector | None = None,
+        k: int = api.DEFAULT_K,
+        *,
+        like: str | None = None,
+        allow_partial: bool = True,
+        explain: bool = False,
+        timeout: float | None = None,
+    ) -> api.QueryResponse:
+        """Return the `k` descriptors nearest to `vector`, or to the descriptor with id `like`.
+
+        A partial answer emits PartialResultWarning; with `allow_partial=False` it raises
+        PartialResultError. `explain` fills `stats.searched_ranges`.
+        """
+        procedure = procedures.query_nearest(self._session, vector, like, k, explain, timeout)
+        return procedures.check_answer(await self._run_procedure(procedure), allow_partial)
+
+    async def register(
+        self,
+        vector: Vector,
+        source: str,
+        metadata: Metadata | None = None,
+        *,
+        timeout: float | None = None,
+    ) -> str:
+        """Register a descriptor, or replace its metadata. Return its id once it is on 3 disks."""
+        return await self._run_procedure(
+            procedures.register_descriptor(self._session, vector, source, metadata, timeout)
+        )
+
+    async def register_many(
+        self,
+        vectors: Iterable[Vector],
+        sources: Iterable[str],
+        metadata: Iterable[Metadata | None] | None = None,
+        *,
+        batch_size: int = bulk.DEFAULT_BATCH_SIZE,
+        concurrency: int = bulk.DEFAULT_CONCURRENCY,
+        timeout: float | None = None,
+    ) -> list[str]:
+        """Register rows in concurrent batches. Return their ids, or raise BulkWriteError."""
+        write = bulk.plan_registration(
+            self._session, vectors, sources, metadata, batch_size, timeout
+        )
+        return [result.id for result in await self._run_batches(write, concurrency)]
+
+    async def delete(self, descriptor_id: str, *, timeout: float | None = None) -> bool:
+        """Delete a descriptor. Return False if it was absent."""
+        return await self._run_procedure(
+            procedures.delete_descriptor(self._session, descriptor_id, timeout)
+        )
+
+    async def delete_many(
+        self,
+        ids: Iterable[str],
+        *,
+        batch_size: int = bulk.DEFAULT_BATCH_SIZE,
+        concurrency: int = bulk.DEFAULT_CONCURRENCY,
+        timeout: float | None = None,
+    ) -> list[bool]:
+        """Delete descriptors. Return whether each was present, or raise BulkWriteError."""
+        write = bulk.plan_deletion(self._session, ids, batch_size, timeout)
+        return [bool(result.deleted) for result in await self._run_batches(write, concurrency)]
+
+    async def get(self, descriptor_id: str, *, timeout: float | None = None) -> api.Descriptor:
+        """Return a descriptor, or raise NotFoundError."""
+        return await self._run_procedure(
+            procedures.get_descriptor(self._session, descriptor_id, timeout)
+        )
+
+    async def list_descriptors(
+        self,
+        *,
+        publisher: str | None = None,
+        source: str | None = None,
+        page_size: int = api.MAX_PAGE_SIZE,
+        timeout: float | None = None,
+    ) -> AsyncIterator[api.Descriptor]:
+        """Iterate over the matching descriptors in id order, fetching one page at a time."""
+        cursor = None
+        while True:
+            page = await self._run_procedure(
+                procedures.get_page(self._session, cursor, page_size, publisher, source, timeout)
+            )
+            for descriptor in page.descriptors:
+                yield descriptor
+            if (cursor := page.next_cursor) is None:
+                return
+
+    async def get_ring(self, *, timeout: float | None = None) -> api.Ring:
+        """Return the answering peer's map of the ring."""
+        return await self._run_procedure(
+            procedures.get_resource(self._session, "/v1/ring", api.Ring, timeout)
+        )
+
+    async def get_exchange(self, *, timeout: float | None = None) -> api.Exchange:
+        """Return the exchange's manifest."""
+        return await self._run_procedure(
+            procedures.get_resource(self._session, "/v1/exchange", api.Exchange, timeout)
+        )
+
+    async def get_status(self, *, memory: bool = False, timeout: float | None = None) -> api.Status:
+        """Return the answering peer's state; with `memory`, also its `pss_bytes`."""
+        return await self._run_procedure(procedures.get_status(self._session, memory, timeout))
+
+    async def _run_procedure(self, procedure: Procedure[T]) -> T:
+        reply: Reply | None = None
+        while True:
+            try:
+                effect = procedure.send(reply)
+            except StopIteration as stop:
+                return cast(T, stop.value)
+            if isinstance(effect, HttpRequest):
+                reply = await self._transport.send_request(effect)
+            else:
+                reply = None
+                await asyncio.sleep(effect)
+
+    async def _run_batches(self, write: bulk.BulkWrite, concurrency: int) -> list[api.BatchResult]:
+        bulk.check_concurrency(concurrency)
+        running: set[asyncio.Task[None]] = set()
+        try:
+            for procedure in write.plan_batches():
+                running.add(asyncio.create_task(self._run_procedure(procedure)))
+                if len(running) == concurrency:
+                    finished, running = await asyncio.wait(
+                        running, return_when=asyncio.FIRST_COMPLETED
+                    )
+                    await asyncio.gather(*finished)
+            await asyncio.gather(*running)
+        finally:
+            for task in running:
+                task.cancel()
+        return write.collect_results()

@@ -1,0 +1,43 @@
+"""The boundary between the client's logic, which does no I/O, and the shells that do it.
+
+A procedure is a generator. It yields an `HttpRequest` and is sent the reply, or yields a number
+of seconds to sleep and is sent None.
+"""
+
+from collections.abc import Generator
+from typing import TypeVar
+
+from msgspec import Struct
+
+T = TypeVar("T")
+
+# An unreachable host must leave most of a deadline for the other URLs.
+CONNECT_TIMEOUT = 3.0
+
+
+class HttpRequest(Struct, frozen=True):
+    url: str  # The peer's base URL.
+    method: str
+    target: str  # The encoded path and query string.
+    headers: dict[str, str]
+    body: bytes | None
+    timeout: float
+
+    def __repr__(self) -> str:
+        # Without the headers: tracebacks that show local variables must not show the token.
+        return f"HttpRequest({self.method} {self.url}{self.target})"
+
+
+class HttpResponse(Struct, frozen=True):
+    status: int
+    body: bytes
+    retry_after: str = ""
+
+
+class TransportFailure(Struct, frozen=True):
+    error: Exception
+    may_have_arrived: bool
+
+
+Reply = HttpResponse | TransportFailure
+Procedure = Generator[HttpRequest | float, Reply | None, T]

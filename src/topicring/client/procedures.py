@@ -1,0 +1,92 @@
+"""The single-request operations of the API, as procedures that both clients run."""
+
+import warnings
+from typing import TypeVar
+from urllib.parse import urlencode
+
+from topicring.client.effects import Procedure
+from topicring.client.encoding import Metadata, Vector, convert_vector, encode_body
+from topicring.client.errors import PartialResultError, PartialResultWarning
+from topicring.client.retry import Call, Session
+from topicring.model import api
+from topicring.model.descriptor import parse_id, validate_publisher, validate_source
+
+T = TypeVar("T")
+
+
+def query_nearest(
+    session: Session,
+    vector: Vector | None,
+    like: str | None,
+    k: int,
+    explain: bool,
+    timeout: float | None,
+) -> Procedure[api.QueryResponse]:
+    values = None if vector is None else convert_vector(vector)
+    body = encode_body(api.QueryRequest(values, like, k, explain))
+    return Call(session, timeout).send_request("POST", "/v1/query", body, api.QueryResponse)
+
+
+def check_answer(answer: api.QueryResponse, allow_partial: bool) -> api.QueryResponse:
+    if answer.partial:
+        error = PartialResultError(answer)
+        if not allow_partial:
+            raise error
+        warnings.warn(str(error), PartialResultWarning, stacklevel=3)
+    return answer
+
+
+def register_descriptor(
+    session: Session, vector: Vector, source: str, metadata: Metadata | None, timeout: float | None
+) -> Procedure[str]:
+    body = encode_body(api.RegisterRequest(convert_vector(vector), source, metadata))
+    call = Call(session, timeout, is_write=True)
+    return (yield from call.send_request("POST", "/v1/descriptors", body, api.RegisterResponse)).id
+
+
+def delete_descriptor(
+    session: Session, descriptor_id: str, timeout: float | None
+) -> Procedure[bool]:
+    path = _build_descriptor_path(descriptor_id)
+    call = Call(session, timeout, is_write=True)
+    return (yield from call.send_request("DELETE", path, None, api.DeleteResponse)).deleted
+
+
+def get_descriptor(
+    session: Session, descriptor_id: str, timeout: float | None
+) -> Procedure[api.Descriptor]:
+    return get_resource(session, _build_descriptor_path(descriptor_id), api.Descriptor, timeout)
+
+
+def get_page(
+    session: Session,
+    cursor: str | None,
+    limit: int,
+    publisher: str | None,
+    source: str | None,
+    timeout: float | None,
+) -> Procedure[api.DescriptorPage]:
+    # A peer reads an empty filter as no filter, and would list everything.
+    if publisher is not None:
+        validate_publisher(publisher)
+    if source is not None:
+        validate_source(source)
+    parameters = {"limit": limit, "cursor": cursor, "publisher": publisher, "source": source}
+    query = urlencode({name: value for name, value in parameters.items() if value is not None})
+    call = Call(session, timeout, is_bulk=True)
+    return call.send_request("GET", f"/v1/descriptors?{query}", None, api.DescriptorPage)
+
+
+def get_status(session: Session, memory: bool, timeout: float | None) -> Procedure[api.Status]:
+    target = "/v1/status?memory=true" if memory else "/v1/status"
+    return get_resource(session, target, api.Status, timeout)
+
+
+def get_resource(
+    session: Session, target: str, response_type: type[T], timeout: float | None
+) -> Procedure[T]:
+    return Call(session, timeout).send_request("GET", target, None, response_type)
+
+
+def _build_descriptor_path(descriptor_id: str) -> str:
+    return f"/v1/descriptors/{parse_id(descriptor_id).hex()}"

@@ -1,0 +1,216 @@
+"""Failover and retries: one deadline and, for a write, one idempotency key for all attempts."""
+
+import math
+import random
+import time
+from collections.abc import Callable, Iterable
+from typing import TypeVar
+
+import msgspec
+
+from topicring.client.effects import HttpRequest, HttpResponse, Procedure, Reply, TransportFailure
+from topicring.client.peers import PeerSelector, is_confidential, normalize_url
+from topicring.model.api import (
+    DEFAULT_READ_TIMEOUT,
+    DEFAULT_WRITE_TIMEOUT,
+    MAX_TIMEOUT,
+    ErrorResponse,
+)
+from topicring.model.errors import (
+    ForbiddenError,
+    InvalidRequestError,
+    OutcomeUnknownError,
+    OverloadedError,
+    TopicringError,
+    UnauthenticatedError,
+    UnavailableError,
+    build_error,
+)
+from topicring.model.request_id import format_request_id, generate_request_id
+
+T = TypeVar("T")
+
+# The default deadline has room for this many attempts that time out.
+ATTEMPTS_PER_DEADLINE = 4
+# How long after the peer's own timeout its explicit answer may still arrive.
+RESPONSE_MARGIN = 1.0
+# The client tries up to this many URLs without a delay, and then backs off.
+URLS_PER_ROUND = 3
+MIN_BACKOFF = 0.1
+MAX_BACKOFF = 2.0
+# By default, a client that has never reached a peer gives up after this many tries of each URL.
+FIRST_CONTACT_TRIES = 2
+
+
+def is_retryable(error: TopicringError) -> bool:
+    return isinstance(error, OverloadedError | UnavailableError | OutcomeUnknownError)
+
+
+def merge_errors(earlier: TopicringError | None, latest: TopicringError) -> TopicringError:
+    """A refusal speaks only of its own attempt, so an earlier unknown outcome stays unknown."""
+    if isinstance(earlier, OutcomeUnknownError) and not isinstance(latest, OutcomeUnknownError):
+        earlier.__cause__ = latest
+        return earlier
+    return latest
+
+
+class Session:
+    """The settings and failover state that all calls of one client share."""
+
+    def __init__(
+        self,
+        urls: str | Iterable[str],
+        token: str | None = None,
+        timeout: float | None = None,
+        allow_insecure_token: bool = False,
+        clock: Callable[[], float] = time.monotonic,
+    ) -> None:
+        self.urls = [normalize_url(url) for url in ([urls] if isinstance(urls, str) else urls)]
+        if not self.urls:
+            raise InvalidRequestError("urls must hold at least one URL, got none")
+        self.write_urls = [url for url in self.urls if allow_insecure_token or is_confidential(url)]
+        self.timeout = timeout
+        self.clock = clock
+        self.selector = PeerSelector()
+        # Has no state, so forked processes never share idempotency keys.
+        self.rng = random.SystemRandom()
+        self.has_reached_peer = False
+        self._token = (token or "").strip()
+
+    def check_write_access(self) -> None:
+        if not self._token:
+            raise UnauthenticatedError("a write needs a publisher token, and none was given")
+        if not (self._token.isascii() and self._token.isprintable()):
+            raise UnauthenticatedError("token must be one line of ASCII text")
+        if not self.write_urls:
+            raise ForbiddenError(
+                f"refusing to send the token over plain HTTP to {self.urls[0]}; "
+                "use https, or opt in with allow_insecure_token (--allow-insecure-token)"
+            )
+
+    def build_write_headers(self) -> dict[str, str]:
+        self.check_write_access()
+        idempotency_key = format_request_id(generate_request_id(time.time(), self.rng))
+        return {"Authorization": f"Bearer {self._token}", "Idempotency-Key": idempotency_key}
+
+
+class Call:
+    """The attempts of one logical request."""
+
+    def __init__(
+        self,
+        session: Session,
+        timeout: float | None,
+        *,
+        is_write: bool = False,
+        is_bulk: bool = False,
+    ) -> None:
+        self._session = session
+        self._is_write = is_write
+        self._should_rotate = is_write and is_bulk
+        self._urls = session.write_urls if is_write else session.urls
+        self._headers = session.build_write_headers() if is_write else {}
+        self._headers["Content-Type"] = "application/json"
+        if timeout is None:
+            timeout = session.timeout
+        self._has_default_timeout = timeout is None
+        peer_timeout = DEFAULT_WRITE_TIMEOUT if is_write or is_bulk else DEFAULT_READ_TIMEOUT
+        if timeout is None:
+            timeout = peer_timeout * ATTEMPTS_PER_DEADLINE
+        elif not 0 < timeout < math.inf:
+            raise InvalidRequestError(f"timeout must be positive and finite, got {timeout}")
+        self._peer_timeout = min(max(peer_timeout, timeout / ATTEMPTS_PER_DEADLINE), MAX_TIMEOUT)
+        self._attempt_timeout = self._peer_timeout + RESPONSE_MARGIN
+        if len(self._urls) > 1:  # A silent peer must leave time to ask another.
+            self._attempt_timeout = min(self._attempt_timeout, timeout / 2)
+        self._deadline = session.clock() + timeout
+        self._failure_count = 0
+        self._backoff = MIN_BACKOFF
+        self._retry_after = 0.0
+        # Set once a whole attempt may have been written without a reply.
+        self.unknown_outcome: OutcomeUnknownError | None = None
+
+    def send_request(
+        self, method: str, target: str, body: bytes | None, response_type: type[T]
+    ) -> Procedure[T]:
+        """Repeat the request until it succeeds, is refused for good, or the deadline passes."""
+        session = self._session
+        while True:
+            request = self._build_request(method, target, body)
+            reply = yield request
+            if reply is None:
+                raise TypeError("reply must be an HttpResponse or a TransportFailure, got None")
+            try:
+                result = self._decode_reply(request.url, reply, response_type)
+            except TopicringError as error:
+                failure = error
+            else:
+                session.selector.record_success(request.url)
+                return result
+            if isinstance(failure, OutcomeUnknownError):
+                self.unknown_outcome = failure
+            if is_retryable(failure):
+                session.selector.record_failure(request.url, session.clock())
+                if (yield from self.wait_for_retry()):
+                    continue
+            raise merge_errors(self.unknown_outcome, failure)
+
+    def wait_for_retry(self) -> Procedure[bool]:
+        """Back off if a round of URLs has failed. Return whether to make another attempt."""
+        session = self._session
+        self._failure_count += 1
+        is_first_contact = self._has_default_timeout and not session.has_reached_peer
+        if is_first_contact and self._failure_count >= FIRST_CONTACT_TRIES * len(self._urls):
+            return False
+        delay = 0.0
+        if self._failure_count % min(len(self._urls), URLS_PER_ROUND) == 0:
+            delay = self._retry_after + self._backoff * session.rng.uniform(0.5, 1.0)
+            self._backoff, self._retry_after = min(2 * self._backoff, MAX_BACKOFF), 0.0
+        # An attempt with no time for its reply would turn a refusal into an unknown outcome.
+        if session.clock() + delay + self._attempt_timeout / 10 >= self._deadline:
+            return False
+        if delay:
+            yield delay
+        return True
+
+    def _build_request(self, method: str, target: str, body: bytes | None) -> HttpRequest:
+        now = self._session.clock()
+        timeout = max(min(self._attempt_timeout, self._deadline - now), 0.001)
+        peer_timeout = min(self._peer_timeout, timeout - min(RESPONSE_MARGIN, timeout / 4))
+        target += f"{'&' if '?' in target else '?'}timeout_ms={math.ceil(peer_timeout * 1000)}"
+        url = self._session.selector.choose_url(self._urls, now, self._should_rotate)
+        return HttpRequest(url, method, target, self._headers, body, timeout)
+
+    def _decode_reply(self, url: str, reply: Reply, response_type: type[T]) -> T:
+        if isinstance(reply, TransportFailure) and not reply.may_have_arrived:
+            raise UnavailableError(f"cannot connect to {url}: {_describe_exception(reply.error)}")
+        self._session.has_reached_peer = True
+        lost_reply_type = OutcomeUnknownError if self._is_write else UnavailableError
+        if isinstance(reply, TransportFailure):
+            raise lost_reply_type(f"no response from {url}: {_describe_exception(reply.error)}")
+        if reply.retry_after.isdecimal():
+            self._retry_after = float(reply.retry_after)
+        try:
+            if reply.status in (200, 207):
+                return msgspec.json.decode(reply.body, type=response_type)
+            detail = msgspec.json.decode(reply.body, type=ErrorResponse).error
+        except (msgspec.DecodeError, UnicodeDecodeError):
+            raise _classify_foreign_response(url, reply, lost_reply_type) from None
+        error = build_error(detail.code, detail.message)
+        if reply.status >= 500 and not is_retryable(error):
+            raise lost_reply_type(f"{url} failed: {error}")
+        raise error
+
+
+def _describe_exception(error: Exception) -> str:
+    return str(error) or type(error).__name__
+
+
+def _classify_foreign_response(
+    url: str, response: HttpResponse, lost_reply_type: type[TopicringError]
+) -> TopicringError:
+    """Classify a response that no peer wrote. A proxy may send a 5xx after it forwarded a write."""
+    message = f"unexpected response from {url}: HTTP {response.status}, {response.body[:200]!r}"
+    if response.status == OverloadedError.http_status:
+        return OverloadedError(message)
+    return TopicringError(message) if 300 <= response.status < 500 else lost_reply_type(message)

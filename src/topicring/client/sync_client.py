@@ -1,0 +1,182 @@
+"""The blocking client: a shell that performs the I/O of the shared procedures."""
+
+import time
+from collections.abc import Iterable, Iterator
+from ssl import SSLContext
+from typing import Self, TypeVar, cast
+
+from topicring.client import bulk, procedures
+from topicring.client.effects import HttpRequest, Procedure, Reply
+from topicring.client.encoding import Metadata, Vector
+from topicring.client.retry import Session
+from topicring.client.sync_transport import SyncTransport
+from topicring.model import api
+
+T = TypeVar("T")
+
+
+class Client:
+    """A thread-safe client of one exchange. It uses no event loop, so it also works inside one.
+
+    Args:
+        urls: One or more peers. Calls go to the first that works.
+        token: A publisher token. It is sent with writes only.
+        timeout: Seconds for one call, batch or page, retries included. By default, 8 for a read
+            and 60 for a write or page. Every method can override it.
+        ssl_context: For https URLs. By default, the system's certificate authorities are trusted.
+        allow_insecure_token: Send the token over plain HTTP to other hosts too.
+    """
+
+    def __init__(
+        self,
+        urls: str | Iterable[str],
+        token: str | None = None,
+        *,
+        timeout: float | None = None,
+        ssl_context: SSLContext | None = None,
+        allow_insecure_token: bool = False,
+    ) -> None:
+        self._session = Session(urls, token, timeout, allow_insecure_token)
+        self._transport = SyncTransport(ssl_context)
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        self._transport.close()
+
+    def query(
+        self,
+        vector: Vector | None = None,
+        k: int = api.DEFAULT_K,
+        *,
+        like: str | None = None,
+        allow_partial: bool = True,
+        explain: bool = False,
+        timeout: float | None = None,
+    ) -> api.QueryResponse:
+        """Return the `k` descriptors nearest to `vector`, or to the descriptor with id `like`.
+
+        A partial answer emits PartialResultWarning; with `allow_partial=False` it raises
+        PartialResultError. `explain` fills `stats.searched_ranges`.
+        """
+        procedure = procedures.query_nearest(self._session, vector, like, k, explain, timeout)
+        return procedures.check_answer(self._run_procedure(procedure), allow_partial)
+
+    def register(
+        self,
+        vector: Vector,
+        source: str,
+        metadata: Metadata | None = None,
+        *,
+        timeout: float | None = None,
+    ) -> str:
+        """Register a descriptor, or replace its metadata. Return its id once it is on 3 disks."""
+        return self._run_procedure(
+            procedures.register_descriptor(self._session, vector, source, metadata, timeout)
+        )
+
+    def register_many(
+        self,
+        vectors: Iterable[Vector],
+        sources: Iterable[str],
+        metadata: Iterable[Metadata | None] | None = None,
+        *,
+        batch_size: int = bulk.DEFAULT_BATCH_SIZE,
+        concurrency: int = bulk.DEFAULT_CONCURRENCY,
+        timeout: float | None = None,
+    ) -> list[str]:
+        """Register rows in concurrent batches. Return their ids, or raise BulkWriteError."""
+        write = bulk.plan_registration(
+            self._session, vectors, sources, metadata, batch_size, timeout
+        )
+        return [result.id for result in self._run_batches(write, concurrency)]
+
+    def delete(self, descriptor_id: str, *, timeout: float | None = None) -> bool:
+        """Delete a descriptor. Return False if it was absent."""
+        return self._run_procedure(
+            procedures.delete_descriptor(self._session, descriptor_id, timeout)
+        )
+
+    def delete_many(
+        self,
+        ids: Iterable[str],
+        *,
+        batch_size: int = bulk.DEFAULT_BATCH_SIZE,
+        concurrency: int = bulk.DEFAULT_CONCURRENCY,
+        timeout: float | None = None,
+    ) -> list[bool]:
+        """Delete descriptors. Return whether each was present, or raise BulkWriteError."""
+        write = bulk.plan_deletion(self._session, ids, batch_size, timeout)
+        return [bool(result.deleted) for result in self._run_batches(write, concurrency)]
+
+    def get(self, descriptor_id: str, *, timeout: float | None = None) -> api.Descriptor:
+        """Return a descriptor, or raise NotFoundError."""
+        return self._run_procedure(procedures.get_descriptor(self._session, descriptor_id, timeout))
+
+    def list_descriptors(
+        self,
+        *,
+        publisher: str | None = None,
+        source: str | None = None,
+        page_size: int = api.MAX_PAGE_SIZE,
+        timeout: float | None = None,
+    ) -> Iterator[api.Descriptor]:
+        """Iterate over the matching descriptors in id order, fetching one page at a time."""
+        cursor = None
+        while True:
+            page = self._run_procedure(
+                procedures.get_page(self._session, cursor, page_size, publisher, source, timeout)
+            )
+            yield from page.descriptors
+            if (cursor := page.next_cursor) is None:
+                return
+
+    def get_ring(self, *, timeout: float | None = None) -> api.Ring:
+        """Return the answering peer's map of the ring."""
+        return self._run_procedure(
+            procedures.get_resource(self._session, "/v1/ring", api.Ring, timeout)
+        )
+
+    def get_exchange(self, *, timeout: float | None = None) -> api.Exchange:
+        """Return the exchange's manifest."""
+        return self._run_procedure(
+            procedures.get_resource(self._session, "/v1/exchange", api.Exchange, timeout)
+        )
+
+    def get_status(self, *, memory: bool = False, timeout: float | None = None) -> api.Status:
+        """Return the answering peer's state; with `memory`, also its `pss_bytes`."""
+        return self._run_procedure(procedures.get_status(self._session, memory, timeout))
+
+    def _run_procedure(self, procedure: Procedure[T]) -> T:
+        reply: Reply | None = None
+        while True:
+            try:
+                effect = procedure.send(reply)
+            except StopIteration as stop:
+                return cast(T, stop.value)
+            if isinstance(effect, HttpRequest):
+                reply = self._transport.send_request(effect)
+            else:
+                reply = None
+                time.sleep(effect)
+
+    def _run_batches(self, write: bulk.BulkWrite, concurrency: int) -> list[api.BatchResult]:
+        # Imported here because it loads `logging`, which would slow the start of every command.
+        from concurrent import futures
+
+        bulk.check_concurrency(concurrency)
+        with futures.ThreadPoolExecutor(concurrency, "topicring-batch") as executor:
+            running: set[futures.Future[None]] = set()
+            for procedure in write.plan_batches():
+                running.add(executor.submit(self._run_procedure, procedure))
+                if len(running) == concurrency:
+                    finished, running = futures.wait(running, return_when=futures.FIRST_COMPLETED)
+                    for future in finished:
+                        future.result()
+            for future in running:
+                future.result()
+        return write.collect_results()

@@ -1,0 +1,147 @@
+"""Client connections, and the bounds on what slow or stalled ones can hold.
+
+At a bound, the oldest holder is disconnected rather than the newest client refused: otherwise a
+few stalled clients would lock everyone else out.
+"""
+
+import asyncio
+import contextlib
+from collections import OrderedDict
+from collections.abc import Awaitable, Callable, Iterator
+from dataclasses import dataclass
+from typing import cast
+
+from aiohttp import web
+
+from topicring.model.errors import InvalidRequestError
+from topicring.runtime.environment import Runtime
+from topicring.server.http.responses import build_error_response
+
+MAX_CONNECTIONS = 4096
+# Also bounds the time to send a request's headers. Longer than the 60 s of common proxies.
+KEEPALIVE_TIMEOUT = 120.0
+# For a TLS handshake, and for a request or response body that makes no progress.
+STALL_TIMEOUT = 15.0
+MAX_TRANSFER_BYTES = 128 << 20
+# Younger transfers are never evicted, so that a burst of healthy ones cannot evict each other.
+MIN_EVICTION_AGE = 2.0
+
+
+class Connection(web.RequestHandler):
+    """aiohttp's protocol, with JSON for its own errors and a timeout for stalled writes."""
+
+    _stall_timer: asyncio.TimerHandle | None = None
+
+    def connection_made(self, transport: asyncio.BaseTransport) -> None:
+        # aiohttp clears `self.transport` on close, while unsent bytes may still keep it open.
+        self._open_transport = cast(asyncio.Transport, transport)
+        super().connection_made(transport)
+
+    def abort(self) -> None:
+        self._open_transport.abort()
+
+    def pause_writing(self) -> None:
+        super().pause_writing()
+        self._stall_timer = asyncio.get_running_loop().call_later(STALL_TIMEOUT, self.abort)
+
+    def resume_writing(self) -> None:
+        if self._stall_timer is not None:
+            self._stall_timer.cancel()
+        super().resume_writing()
+
+    def handle_error(
+        self,
+        request: web.BaseRequest,
+        status: int = 500,
+        exc: BaseException | None = None,
+        message: str | None = None,
+    ) -> web.StreamResponse:
+        if status != InvalidRequestError.http_status:
+            return super().handle_error(request, status, exc, message)
+        response = build_error_response(InvalidRequestError(f"malformed HTTP request: {message}"))
+        response.force_close()
+        return response
+
+
+class ConnectionManager(web.Server):
+    """The protocol factory. Past MAX_CONNECTIONS it closes the least recently used connection."""
+
+    def __init__(self, handler: Callable[[web.BaseRequest], Awaitable[web.StreamResponse]]) -> None:
+        super().__init__(handler)
+        self._by_last_use: OrderedDict[web.RequestHandler, None] = OrderedDict()
+
+    def __call__(self) -> Connection:
+        return Connection(
+            self,
+            loop=asyncio.get_running_loop(),
+            access_log=None,  # type: ignore[arg-type]  # Documented, but not in the annotation.
+            keepalive_timeout=KEEPALIVE_TIMEOUT,
+            auto_decompress=False,
+            read_bufsize=64 << 10,
+            max_headers=64,
+        )
+
+    def mark_used(self, connection: web.RequestHandler) -> None:
+        if connection in self._by_last_use:
+            self._by_last_use.move_to_end(connection)
+
+    def connection_made(self, handler: web.RequestHandler, transport: asyncio.Transport) -> None:
+        super().connection_made(handler, transport)
+        self._by_last_use[handler] = None
+        if len(self._by_last_use) > MAX_CONNECTIONS:
+            cast(Connection, self._by_last_use.popitem(last=False)[0]).abort()
+
+    def connection_lost(
+        self, handler: web.RequestHandler, exc: BaseException | None = None
+    ) -> None:
+        super().connection_lost(handler, exc)
+        self._by_last_use.pop(handler, None)
+
+    async def shutdown(self, timeout: float | None = None) -> None:
+        self.pre_shutdown()
+        await super().shutdown(timeout)
+        for connection in list(self._by_last_use):
+            cast(Connection, connection).abort()
+
+
+@dataclass(eq=False, slots=True)
+class Transfer:
+    connection: Connection
+    start_time: float
+    byte_count: int = 0
+
+
+class TransferBudget:
+    """Bounds the memory of the large bodies that are being received or sent."""
+
+    def __init__(self, runtime: Runtime) -> None:
+        self._runtime = runtime
+        self._transfers: list[Transfer] = []  # Oldest first.
+        self.byte_count = 0
+
+    @contextlib.contextmanager
+    def open_transfer(self, request: web.BaseRequest) -> Iterator[Transfer]:
+        transfer = Transfer(cast(Connection, request.protocol), self._runtime.get_time())
+        self._transfers.append(transfer)
+        try:
+            yield transfer
+        finally:
+            self._release_transfer(transfer)
+
+    def reserve_bytes(self, transfer: Transfer, byte_count: int) -> bool:
+        """Raise the share of `transfer` to `byte_count`. Return whether the total still fits."""
+        self.byte_count += byte_count - transfer.byte_count
+        transfer.byte_count = byte_count
+        while self.byte_count > MAX_TRANSFER_BYTES:
+            oldest = next((other for other in self._transfers if other is not transfer), None)
+            if oldest is None or self._runtime.get_time() - oldest.start_time < MIN_EVICTION_AGE:
+                return False
+            self._release_transfer(oldest)
+            oldest.connection.abort()
+        return True
+
+    def _release_transfer(self, transfer: Transfer) -> None:
+        self.byte_count -= transfer.byte_count
+        transfer.byte_count = 0
+        if transfer in self._transfers:
+            self._transfers.remove(transfer)

@@ -1,0 +1,142 @@
+"""Request bodies: typed decoding with errors that name the field and value, and batch slicing."""
+
+import json
+import re
+import reprlib
+from collections.abc import Iterator
+from typing import Any, Generic, TypeVar
+
+import msgspec
+import numpy as np
+
+from topicring.model.api import MAX_BATCH_SIZE, MAX_ITEM_BYTES
+from topicring.model.errors import InvalidRequestError, TooLargeError
+
+T = TypeVar("T")
+
+# A slice, the work between two yields to the event loop, ends at either bound: 1 to 2 ms.
+SLICE_ITEM_COUNT = 256
+WINDOW_BYTES = 128 << 10
+
+_DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
+_IS_STRUCTURAL = bytes(byte in b'"[]{},' for byte in range(256))
+_DEPTH_STEPS = np.array([(byte in b"[{") - (byte in b"]}") for byte in range(256)], np.int8)
+
+
+def decode_body(decoder: msgspec.json.Decoder[T], body: bytes) -> T:
+    try:
+        return decoder.decode(body)
+    except _DECODE_ERRORS as error:
+        raise InvalidRequestError(_describe_failure(error, body, 0)) from None
+
+
+class BatchDecoder(Generic[T]):
+    """Decodes a body whose only field is an array, as a series of small bodies of the same type.
+
+    Decoding it at once would block the event loop (in a thread too: msgspec holds the GIL), and
+    would build millions of objects from a body of tiny items before their count is checked.
+    """
+
+    def __init__(self, request_type: type[T], field: str) -> None:
+        self._decoder = msgspec.json.Decoder(request_type)
+        self._field = field
+        self._prefix = b'{"%b":[' % field.encode()
+
+    def decode_slices(self, body: bytes) -> Iterator[tuple[int, T]]:
+        """Yield each slice with the index of its first item."""
+        start = first_index = 0
+        for separators in _find_separators(body):
+            if first_index + len(separators) >= MAX_BATCH_SIZE:
+                raise TooLargeError(
+                    f"{self._field} must have at most {MAX_BATCH_SIZE} items, "
+                    f"got {first_index + len(separators) + 1} or more"
+                )
+            for offset in range(0, len(separators), SLICE_ITEM_COUNT):
+                item_ends = separators[offset : offset + SLICE_ITEM_COUNT]
+                self._check_item_size(item_ends[0] - start, first_index)
+                text = body[start : item_ends[-1]] + b"]}"
+                yield first_index, self._decode_slice(text, first_index, len(item_ends))
+                start, first_index = item_ends[-1] + 1, first_index + len(item_ends)
+        self._check_item_size(len(body) - start, first_index)
+        yield first_index, self._decode_slice(body[start:], first_index, min(first_index, 1))
+
+    def _check_item_size(self, byte_count: int, index: int) -> None:
+        if byte_count > MAX_ITEM_BYTES:
+            raise TooLargeError(f"{self._field}[{index}] must be at most {MAX_ITEM_BYTES} bytes")
+
+    def _decode_slice(self, text: bytes, first_index: int, min_item_count: int) -> T:
+        if first_index:
+            text = self._prefix + text
+        try:
+            request = self._decoder.decode(text)
+        except _DECODE_ERRORS as error:
+            raise InvalidRequestError(_describe_failure(error, text, first_index)) from None
+        if len(getattr(request, self._field)) < min_item_count:
+            raise InvalidRequestError(f"{self._field} is repeated or has a stray comma")
+        return request
+
+
+def _find_separators(body: bytes) -> Iterator[list[int]]:
+    """Yield, for each window, the offsets of the commas at nesting depth 2 outside strings.
+
+    Stops early after a gap that no valid item fills. The offsets need to be right only for valid
+    JSON, because every slice is then parsed in full.
+    """
+    offset = last_separator = depth = 0
+    is_in_string = False
+    while offset < len(body) and offset - last_separator <= MAX_ITEM_BYTES + 1:
+        window = body[offset : offset + WINDOW_BYTES]
+        if b"\\" in window:
+            window = window.replace(b"\\\\", b"__").replace(b'\\"', b"__")
+        positions = np.flatnonzero(np.frombuffer(window.translate(_IS_STRUCTURAL), np.bool_))
+        if len(positions):
+            characters = np.frombuffer(window, np.uint8)[positions]
+            is_outside = np.logical_xor.accumulate(characters == ord('"')) == is_in_string
+            depths = depth + np.cumsum(_DEPTH_STEPS[characters] * is_outside)
+            commas = offset + positions[is_outside & (depths == 2) & (characters == ord(","))]
+            is_in_string, depth = not is_outside[-1], int(depths[-1])
+            if len(commas):
+                last_separator = int(commas[-1])
+                yield commas.tolist()
+        # A final backslash escapes the first byte after the window.
+        offset += len(window) + window.endswith(b"\\")
+
+
+class _NonFiniteLiteral(str):
+    """NaN or Infinity, which are not JSON, but which many encoders write."""
+
+
+def _describe_failure(error: Exception, text: bytes, first_index: int) -> str:
+    """Parse `text` again, leniently, for the value that msgspec's message leaves out."""
+    reason, _, location = str(error).partition(" - at `$")
+    error_path = location.removesuffix("`")
+    try:
+        document = json.loads(text, parse_constant=_NonFiniteLiteral)
+        if isinstance(error, msgspec.ValidationError):
+            for name, index in re.findall(r"\.(\w+)|\[(\d+)\]", error_path.partition("[...]")[0]):
+                document = document[name or int(index)]
+            field = _format_path(error_path, first_index)
+            return f"{field} is invalid ({reason[:200]}): {reprlib.repr(document)}"
+        for path, literal in _find_non_finite(document, ""):
+            return f"{_format_path(path, first_index)} must be finite, got {literal}"
+    except (ValueError, LookupError, TypeError, RecursionError):
+        pass
+    position = f" from item {first_index} on" if first_index else ""
+    return f"body is not valid JSON{position}: {str(error)[:200]}"
+
+
+def _find_non_finite(value: Any, path: str) -> Iterator[tuple[str, str]]:
+    if isinstance(value, _NonFiniteLiteral):
+        yield path, value
+    elif isinstance(value, dict):
+        for name, child in value.items():
+            yield from _find_non_finite(child, f"{path}.{name[:40]}")
+    elif isinstance(value, list):
+        for index, child in enumerate(value[:SLICE_ITEM_COUNT]):
+            yield from _find_non_finite(child, f"{path}[{index}]")
+
+
+def _format_path(path: str, first_index: int) -> str:
+    """Return a path in a slice as the path in the whole body."""
+    shifted = re.sub(r"(?<=\[)\d+", lambda match: str(int(match[0]) + first_index), path, count=1)
+    return shifted.removeprefix(".")[:200] or "body"

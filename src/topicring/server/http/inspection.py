@@ -1,0 +1,113 @@
+"""The operations that a peer answers from its own state, and the web page's files."""
+
+import functools
+from importlib import resources
+from importlib.resources.abc import Traversable
+
+import psutil
+from aiohttp import hdrs, web
+
+from topicring.model import api
+from topicring.model.errors import UnavailableError
+from topicring.server.http.parameters import parse_boolean
+from topicring.server.http.responses import build_response, encode_json
+from topicring.server.http.routing import Call, Operation
+from topicring.server.metrics import CONTENT_TYPE, Metrics
+from topicring.server.peer import Peer
+from topicring.server.views import describe_ring, describe_status
+
+_ASSET_TYPES = {
+    "html": "text/html",
+    "css": "text/css",
+    "js": "text/javascript",
+    "svg": "image/svg+xml",
+}
+_ASSET_HEADERS = {
+    "Content-Security-Policy": (
+        "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; "
+        "connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
+        "require-trusted-types-for 'script'"
+    ),
+    "X-Content-Type-Options": "nosniff",
+    "Referrer-Policy": "no-referrer",
+    "Cache-Control": "no-cache",
+}
+
+
+class InspectionHandlers:
+    def __init__(self, peer: Peer, metrics: Metrics) -> None:
+        self._peer = peer
+        self._metrics = metrics
+
+    def list_operations(self) -> list[Operation]:
+        return [
+            Operation("ring", "GET", "/v1/ring", self._get_ring, "local", api.Ring),
+            Operation("exchange", "GET", "/v1/exchange", self._get_exchange, "local", api.Exchange),
+            Operation(
+                "status",
+                "GET",
+                "/v1/status",
+                self._get_status,
+                "local",
+                api.Status,
+                parameters=("memory", "timeout_ms"),
+            ),
+            Operation("livez", "GET", "/livez", self._check_live, "local", api.ProbeResponse),
+            Operation("readyz", "GET", "/readyz", self._check_ready, "local", api.ProbeResponse),
+            Operation("metrics", "GET", "/metrics", self._get_metrics, "local"),
+        ]
+
+    async def _get_ring(self, call: Call) -> web.Response:
+        """Return this peer's map of the ring."""
+        return build_response(encode_json(describe_ring(self._peer.gossip.range_map)))
+
+    async def _get_exchange(self, call: Call) -> web.Response:
+        """Return the exchange's manifest."""
+        return build_response(encode_json(self._peer.manifest))
+
+    async def _get_status(self, call: Call) -> web.Response:
+        """Return this peer's state."""
+        pss_bytes = None
+        if parse_boolean(call.parameters, "memory"):
+            # The kernel walks the page tables for this, which takes milliseconds.
+            memory = await self._peer.runtime.run_in_worker(psutil.Process().memory_full_info)
+            pss_bytes = memory.pss
+        return build_response(encode_json(describe_status(self._peer.get_status(), pss_bytes)))
+
+    async def _check_live(self, call: Call) -> web.Response:
+        """Succeed while the process serves HTTP."""
+        return build_response(encode_json(api.ProbeResponse("live")))
+
+    async def _check_ready(self, call: Call) -> web.Response:
+        """Succeed while this peer holds a read lease and knows an owner for every id."""
+        reason = self._peer.get_status().unready_reason
+        if reason is not None:
+            raise UnavailableError(reason)
+        return build_response(encode_json(api.ProbeResponse("ready")))
+
+    async def _get_metrics(self, call: Call) -> web.Response:
+        """Return metrics in the Prometheus text format."""
+        return web.Response(
+            body=self._metrics.render_text(), headers={hdrs.CONTENT_TYPE: CONTENT_TYPE}
+        )
+
+
+def list_asset_operations() -> list[Operation]:
+    """Return one operation for each packaged file, so that no request path reaches the disk."""
+    return [
+        Operation(
+            "page",
+            "GET",
+            "/" if asset.name == "index.html" else f"/static/{asset.name}",
+            functools.partial(_get_asset, asset, content_type),
+            "asset",
+        )
+        for asset in (resources.files(__package__) / "static").iterdir()
+        if (content_type := _ASSET_TYPES.get(asset.name.rpartition(".")[2]))
+    ]
+
+
+async def _get_asset(asset: Traversable, content_type: str, call: Call) -> web.Response:
+    return web.Response(
+        body=asset.read_bytes(), content_type=content_type, charset="utf-8", headers=_ASSET_HEADERS
+    )

@@ -1,0 +1,65 @@
+"""What a request carries outside its body: query parameters and the bearer token."""
+
+import ipaddress
+import re
+from collections.abc import Mapping
+
+from aiohttp import hdrs, web
+
+from topicring.model.api import MAX_PAGE_SIZE, MAX_TIMEOUT
+from topicring.model.errors import ForbiddenError, InvalidRequestError, UnauthenticatedError
+
+MAX_VALUES = {"timeout_ms": int(MAX_TIMEOUT * 1000), "limit": MAX_PAGE_SIZE}
+
+
+def parse_parameters(request: web.BaseRequest, names: tuple[str, ...]) -> dict[str, str]:
+    """Return the query parameters. Others than `names` are refused, as a misspelt filter is."""
+    parameters: dict[str, str] = {}
+    for name, value in request.query.items():
+        if name not in names:
+            raise InvalidRequestError(
+                f"unknown query parameter {name[:80]!r}; expected one of {', '.join(names)}"
+            )
+        if name in parameters:
+            raise InvalidRequestError(f"query parameter {name} is repeated")
+        if value:
+            parameters[name] = value
+    return parameters
+
+
+def parse_integer(parameters: Mapping[str, str], name: str, default: int) -> int:
+    text = parameters.get(name)
+    if text is None:
+        return default
+    if not re.fullmatch(r"[0-9]{1,9}", text) or not 1 <= int(text) <= MAX_VALUES[name]:
+        raise InvalidRequestError(
+            f"{name} must be an integer in 1..{MAX_VALUES[name]}, got {text[:80]!r}"
+        )
+    return int(text)
+
+
+def parse_boolean(parameters: Mapping[str, str], name: str) -> bool:
+    text = parameters.get(name, "false")
+    if text not in ("true", "false"):
+        raise InvalidRequestError(f"{name} must be true or false, got {text[:80]!r}")
+    return text == "true"
+
+
+def get_bearer_token(request: web.BaseRequest, is_encrypted: bool) -> str:
+    scheme, _, token = request.headers.get(hdrs.AUTHORIZATION, "").partition(" ")
+    if scheme.lower() != "bearer" or not token.strip() or not token.isascii():
+        raise UnauthenticatedError("a write needs the header 'Authorization: Bearer <token>'")
+    if not is_encrypted and not _is_from_local_host(request):
+        raise ForbiddenError(
+            f"a token is not accepted over plain HTTP from another host ({request.remote}); "
+            "use HTTPS, or have the peer's operator declare a TLS proxy"
+        )
+    return token.strip()
+
+
+def _is_from_local_host(request: web.BaseRequest) -> bool:
+    """Judge by the socket alone: any client can write a Forwarded header."""
+    remote, local = request.get_extra_info("peername"), request.get_extra_info("sockname")
+    if not remote or not local:
+        return False
+    return remote[0] == local[0] or ipaddress.ip_address(remote[0]).is_loopback

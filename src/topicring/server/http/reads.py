@@ -1,0 +1,138 @@
+"""Queries, look-ups and listings."""
+
+import asyncio
+
+import msgspec
+from aiohttp import web
+
+from topicring.coordinator.coordinator import Coordinator
+from topicring.curve.interval import KEY_SPACE_START
+from topicring.model import api
+from topicring.model.batch import DescriptorBatch
+from topicring.model.descriptor import (
+    parse_id,
+    validate_publisher,
+    validate_source,
+)
+from topicring.model.errors import (
+    InvalidRequestError,
+    NotFoundError,
+)
+from topicring.model.manifest import Manifest
+from topicring.model.vectors import canonicalize_vector
+from topicring.runtime.environment import Runtime
+from topicring.server.http.cursor import decode_cursor, encode_cursor
+from topicring.server.http.decoding import (
+    SLICE_ITEM_COUNT,
+    decode_body,
+)
+from topicring.server.http.parameters import parse_integer
+from topicring.server.http.responses import (
+    build_response,
+    encode_descriptors,
+    encode_json,
+    encode_query_response,
+)
+from topicring.server.http.routing import Call, Operation
+from topicring.server.metrics import Metrics
+from topicring.server.views import describe_interval
+
+# A page ends at this size, even below its `limit`.
+MAX_PAGE_BYTES = 8 << 20
+
+_QUERY_DECODER = msgspec.json.Decoder(api.QueryRequest)
+
+
+class ReadHandlers:
+    def __init__(
+        self, runtime: Runtime, manifest: Manifest, coordinator: Coordinator, metrics: Metrics
+    ) -> None:
+        self._runtime = runtime
+        self._manifest = manifest
+        self._coordinator = coordinator
+        self._metrics = metrics
+
+    def list_operations(self) -> list[Operation]:
+        return [
+            Operation(
+                "query",
+                "POST",
+                "/v1/query",
+                self._answer_query,
+                "read",
+                api.QueryResponse,
+                api.QueryRequest,
+            ),
+            Operation(
+                "get", "GET", "/v1/descriptors/{id}", self._get_descriptor, "read", api.Descriptor
+            ),
+            Operation(
+                "list",
+                "GET",
+                "/v1/descriptors",
+                self._list_descriptors,
+                "read",
+                api.DescriptorPage,
+                parameters=("limit", "cursor", "publisher", "source", "timeout_ms"),
+            ),
+        ]
+
+    async def _answer_query(self, call: Call) -> web.Response:
+        """Return the exact k nearest descriptors."""
+        query = decode_body(_QUERY_DECODER, call.body)
+        timeout = call.timeout
+        if query.vector is not None and query.like is None:
+            manifest = self._manifest
+            vector = canonicalize_vector(query.vector, manifest.dimensions, manifest.metric)
+        elif query.like is not None and query.vector is None:
+            deadline = self._runtime.get_time() + timeout
+            vector = (
+                (await self._fetch_row(parse_id(query.like, "like"), timeout)).vectors[0].copy()
+            )
+            timeout = max(deadline - self._runtime.get_time(), 0.001)
+        else:
+            given = "neither" if query.like is None else "both"
+            raise InvalidRequestError(f"a query needs either vector or like, got {given}")
+        answer = await self._coordinator.query(vector, query.k, timeout)
+        searched = list(map(describe_interval, answer.searched)) if query.explain else None
+        stats = api.QueryStats(
+            answer.peers_contacted, answer.ranges_searched, answer.rounds, searched
+        )
+        self._metrics.record_query(stats, is_partial=bool(answer.missing))
+        return build_response(encode_query_response(answer.hits, answer.missing, stats))
+
+    async def _get_descriptor(self, call: Call) -> web.Response:
+        """Return one descriptor."""
+        row = await self._fetch_row(parse_id(call.get_path_id()), call.timeout)
+        return build_response(encode_descriptors(row))
+
+    async def _list_descriptors(self, call: Call) -> web.Response:
+        """List descriptors in id order."""
+        publisher, source, cursor = map(call.parameters.get, ("publisher", "source", "cursor"))
+        if publisher is not None:
+            validate_publisher(publisher)
+        if source is not None:
+            validate_source(source)
+        limit = parse_integer(call.parameters, "limit", api.DEFAULT_PAGE_SIZE)
+        start = KEY_SPACE_START if cursor is None else decode_cursor(cursor, publisher, source)
+        rows, next_start = await self._coordinator.list_descriptors(
+            start, limit, publisher, source, call.timeout
+        )
+        chunks: list[bytes] = []
+        for offset in range(0, len(rows), SLICE_ITEM_COUNT):
+            if sum(map(len, chunks)) >= MAX_PAGE_BYTES:
+                next_start = rows.get_key(offset)
+                break
+            stop = min(offset + SLICE_ITEM_COUNT, len(rows))
+            chunks.append(encode_descriptors(rows.slice(offset, stop)))
+            await asyncio.sleep(0)
+        next_cursor = None if next_start is None else encode_cursor(next_start, publisher, source)
+        return build_response(
+            b'{"descriptors":[%b],"next_cursor":%b}' % (b",".join(chunks), encode_json(next_cursor))
+        )
+
+    async def _fetch_row(self, key: bytes, timeout: float) -> DescriptorBatch:
+        row = await self._coordinator.get_descriptor(key, timeout)
+        if not len(row):
+            raise NotFoundError(f"no descriptor has id {key.hex()}")
+        return row

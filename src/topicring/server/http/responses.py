@@ -1,0 +1,62 @@
+"""Response bodies. Stored payloads are JSON objects, so they are spliced in without parsing."""
+
+from collections.abc import Sequence
+
+import msgspec
+from aiohttp import hdrs, web
+
+from topicring.curve.interval import Interval
+from topicring.model.api import ErrorDetail, ErrorResponse, QueryStats
+from topicring.model.batch import DescriptorBatch
+from topicring.model.errors import OverloadedError, TopicringError, UnauthenticatedError
+from topicring.server.views import describe_interval
+
+RETRY_AFTER_SECONDS = 1
+
+_JSON_HEADERS = {hdrs.CONTENT_TYPE: "application/json"}
+encode_json = msgspec.json.Encoder().encode
+
+
+def build_response(json_body: bytes, status: int = 200) -> web.Response:
+    return web.Response(body=json_body, status=status, headers=_JSON_HEADERS)
+
+
+def build_error_response(error: TopicringError) -> web.Response:
+    response = build_response(encode_json(ErrorResponse(describe_error(error))), error.http_status)
+    if isinstance(error, OverloadedError):
+        response.headers[hdrs.RETRY_AFTER] = str(RETRY_AFTER_SECONDS)
+    elif isinstance(error, UnauthenticatedError):
+        response.headers[hdrs.WWW_AUTHENTICATE] = "Bearer"
+    return response
+
+
+def describe_error(error: TopicringError) -> ErrorDetail:
+    # A message may quote input that holds lone surrogates, which UTF-8 cannot encode.
+    return ErrorDetail(error.code, str(error).encode(errors="backslashreplace").decode())
+
+
+def encode_query_response(
+    hits: Sequence[tuple[float, bytes, bytes]], missing: Sequence[Interval], stats: QueryStats
+) -> bytes:
+    """Return the JSON of a `QueryResponse`."""
+    # One msgspec call formats all distances several times faster than `repr` does.
+    distances = encode_json([hit[0] for hit in hits])[1:-1].split(b",")
+    results = [
+        b'{"id":"%b","distance":%b,%b' % (key.hex().encode(), distance, payload[1:])
+        for (_, key, payload), distance in zip(hits, distances, strict=False)
+    ]
+    return b'{"results":[%b],"partial":%b,"missing_ranges":%b,"stats":%b}' % (
+        b",".join(results),
+        b"true" if missing else b"false",
+        encode_json([describe_interval(interval) for interval in missing]),
+        encode_json(stats),
+    )
+
+
+def encode_descriptors(batch: DescriptorBatch) -> bytes:
+    """Return the JSON of a `Descriptor` for each row, separated by commas."""
+    return b",".join(
+        b'{"id":"%b",%b,"vector":%b}'
+        % (batch.get_key(row).hex().encode(), batch.get_payload(row)[1:-1], encode_json(vector))
+        for row, vector in enumerate(batch.vectors.tolist())
+    )

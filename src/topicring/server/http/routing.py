@@ -1,0 +1,58 @@
+"""The description of an operation, which both the router and /openapi.json are built from."""
+
+from collections.abc import Awaitable, Callable, Iterable, Mapping
+from dataclasses import dataclass
+from typing import Literal
+
+import msgspec
+from aiohttp import web
+
+from topicring.model.api import MAX_ITEM_BYTES
+from topicring.trust.tokens import Claims
+
+
+class Call(msgspec.Struct, gc=False):
+    """A request that has been routed, authenticated, admitted and received."""
+
+    body: bytes
+    parameters: Mapping[str, str]
+    path: str
+    timeout: float
+    claims: Claims | None
+    request_id: bytes  # Empty for a read.
+
+    def get_claims(self) -> Claims:
+        if self.claims is None:
+            raise RuntimeError(f"the operation at {self.path} is not declared as a write")
+        return self.claims
+
+    def get_path_id(self) -> str:
+        return self.path.rpartition("/")[2]
+
+
+@dataclass(frozen=True, slots=True)
+class Operation:
+    name: str  # The operationId, and the label in metrics.
+    method: str
+    path: str  # May end in /{id}.
+    handler: Callable[[Call], Awaitable[web.Response]]  # Its docstring is the OpenAPI summary.
+    # A local operation skips admission, so that an overloaded peer can still be inspected.
+    kind: Literal["read", "write", "local", "asset"]
+    response_type: type | None = None
+    request_type: type | None = None
+    parameters: tuple[str, ...] = ("timeout_ms",)
+    max_body_bytes: int = MAX_ITEM_BYTES
+
+
+class Router:
+    def __init__(self, operations: Iterable[Operation]) -> None:
+        self._paths: dict[str, dict[str, Operation]] = {}
+        for operation in operations:
+            methods = self._paths.setdefault(operation.path, {})
+            methods[operation.method] = operation
+            if operation.method == "GET":
+                methods["HEAD"] = operation
+
+    def find_operations(self, path: str) -> Mapping[str, Operation]:
+        """Return the operations at `path` by method; none if the path is unknown."""
+        return self._paths.get(path) or self._paths.get(path.rpartition("/")[0] + "/{id}", {})

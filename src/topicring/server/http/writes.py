@@ -1,0 +1,188 @@
+"""Registrations and deletions. A batch is validated as a whole before any of it is written."""
+
+import asyncio
+from collections.abc import Sequence
+
+import msgspec
+from aiohttp import web
+
+from topicring.coordinator.coordinator import Coordinator
+from topicring.curve.interval import KEY_BYTES
+from topicring.model import api
+from topicring.model.batch import DescriptorBatch, build_batch
+from topicring.model.descriptor import (
+    encode_metadata,
+    parse_id,
+    validate_source,
+)
+from topicring.model.errors import (
+    ForbiddenError,
+    TopicringError,
+)
+from topicring.model.manifest import Manifest
+from topicring.model.vectors import canonicalize_vector
+from topicring.replica.messages import RowOutcome
+from topicring.server.http.decoding import (
+    SLICE_ITEM_COUNT,
+    BatchDecoder,
+    decode_body,
+)
+from topicring.server.http.responses import (
+    build_response,
+    describe_error,
+    encode_json,
+)
+from topicring.server.http.routing import Call, Operation
+from topicring.server.metrics import Metrics
+
+_REGISTER_DECODER = msgspec.json.Decoder(api.RegisterRequest)
+_BATCH_REGISTER_DECODER = BatchDecoder(api.BatchRegisterRequest, "descriptors")
+_BATCH_DELETE_DECODER = BatchDecoder(api.BatchDeleteRequest, "ids")
+_FORBIDDEN_MESSAGE = "only the descriptor's publisher or an administrator can delete it"
+
+Outcome = RowOutcome | TopicringError
+
+
+class WriteHandlers:
+    def __init__(self, manifest: Manifest, coordinator: Coordinator, metrics: Metrics) -> None:
+        self._manifest = manifest
+        self._coordinator = coordinator
+        self._metrics = metrics
+        self._slice_lock = asyncio.Lock()
+
+    def list_operations(self) -> list[Operation]:
+        return [
+            Operation(
+                "register",
+                "POST",
+                "/v1/descriptors",
+                self._register_descriptor,
+                "write",
+                api.RegisterResponse,
+                api.RegisterRequest,
+            ),
+            Operation(
+                "register_batch",
+                "POST",
+                "/v1/descriptors/batch",
+                self._register_batch,
+                "write",
+                api.BatchResponse,
+                api.BatchRegisterRequest,
+                max_body_bytes=api.MAX_BODY_BYTES,
+            ),
+            Operation(
+                "delete",
+                "DELETE",
+                "/v1/descriptors/{id}",
+                self._delete_descriptor,
+                "write",
+                api.DeleteResponse,
+            ),
+            Operation(
+                "delete_batch",
+                "POST",
+                "/v1/descriptors/delete",
+                self._delete_batch,
+                "write",
+                api.BatchResponse,
+                api.BatchDeleteRequest,
+                max_body_bytes=api.MAX_BODY_BYTES,
+            ),
+        ]
+
+    async def _register_descriptor(self, call: Call) -> web.Response:
+        """Register a descriptor, or replace its metadata."""
+        batch = self._build_batch(call, [decode_body(_REGISTER_DECODER, call.body)], None)
+        (outcome,) = await self._coordinator.register(batch, call.request_id, call.timeout)
+        if isinstance(outcome, TopicringError):
+            raise outcome
+        return build_response(encode_json(api.RegisterResponse(batch.get_key(0).hex())))
+
+    async def _register_batch(self, call: Call) -> web.Response:
+        """Register up to 10,000 descriptors. Not atomic."""
+        slices = []
+        for first_index, request in _BATCH_REGISTER_DECODER.decode_slices(call.body):
+            if not request.descriptors:
+                return build_response(encode_json(api.BatchResponse([])))
+            slices.append(self._build_batch(call, request.descriptors, first_index))
+            await self._yield_to_loop()
+        batch = DescriptorBatch.concatenate(slices, self._manifest.dimensions)
+        del slices
+        outcomes = await self._coordinator.register(batch, call.request_id, call.timeout)
+        return await self._report_outcomes(batch.keys.tobytes(), outcomes, is_deletion=False)
+
+    async def _delete_descriptor(self, call: Call) -> web.Response:
+        """Delete a descriptor."""
+        (outcome,) = await self._delete_keys(call, [parse_id(call.get_path_id())])
+        if isinstance(outcome, TopicringError):
+            raise outcome
+        return build_response(encode_json(api.DeleteResponse(outcome == RowOutcome.APPLIED)))
+
+    async def _delete_batch(self, call: Call) -> web.Response:
+        """Delete up to 10,000 descriptors. Not atomic."""
+        keys = []
+        for first_index, request in _BATCH_DELETE_DECODER.decode_slices(call.body):
+            for index, text in enumerate(request.ids, first_index):
+                keys.append(parse_id(text, f"ids[{index}]"))
+            await self._yield_to_loop()
+        outcomes = await self._delete_keys(call, keys) if keys else []
+        return await self._report_outcomes(b"".join(keys), outcomes, is_deletion=True)
+
+    async def _yield_to_loop(self) -> None:
+        """With the lock, a loop iteration runs one slice however many batches are in progress."""
+        async with self._slice_lock:
+            await asyncio.sleep(0)
+
+    def _build_batch(
+        self, call: Call, items: Sequence[api.RegisterRequest], first_index: int | None
+    ) -> DescriptorBatch:
+        try:
+            return build_batch(
+                self._manifest,
+                call.get_claims().publisher,
+                [item.vector for item in items],
+                [item.source for item in items],
+                [item.metadata for item in items],
+            )
+        except TopicringError:
+            # The error names a row of the slice. Find it again, to name the field of the body.
+            for index, item in enumerate(items, first_index or 0):
+                self._validate_item(item, "" if first_index is None else f"descriptors[{index}].")
+            raise
+
+    def _validate_item(self, item: api.RegisterRequest, field_prefix: str) -> None:
+        try:
+            canonicalize_vector(item.vector, self._manifest.dimensions, self._manifest.metric)
+            validate_source(item.source)
+            encode_metadata(item.metadata)
+        except TopicringError as error:
+            raise type(error)(f"{field_prefix}{error}") from None
+
+    async def _delete_keys(self, call: Call, keys: list[bytes]) -> list[Outcome]:
+        claims = call.get_claims()
+        publisher = None if claims.is_administrator else claims.publisher
+        outcomes = await self._coordinator.delete(keys, publisher, call.request_id, call.timeout)
+        forbidden = ForbiddenError(_FORBIDDEN_MESSAGE)
+        return [forbidden if outcome == RowOutcome.FORBIDDEN else outcome for outcome in outcomes]
+
+    async def _report_outcomes(
+        self, keys: bytes, outcomes: Sequence[Outcome], is_deletion: bool
+    ) -> web.Response:
+        chunks = []
+        status = 200
+        for start in range(0, len(outcomes), SLICE_ITEM_COUNT):
+            stop = start + SLICE_ITEM_COUNT
+            ids = keys[start * KEY_BYTES : stop * KEY_BYTES].hex(" ", KEY_BYTES).split()
+            results = []
+            for descriptor_id, outcome in zip(ids, outcomes[start:stop], strict=True):
+                if isinstance(outcome, TopicringError):
+                    status = 207
+                    self._metrics.record_item_error(outcome.code)
+                    results.append(api.BatchResult(descriptor_id, error=describe_error(outcome)))
+                else:
+                    deleted = outcome == RowOutcome.APPLIED if is_deletion else None
+                    results.append(api.BatchResult(descriptor_id, deleted))
+            chunks.append(encode_json(results)[1:-1])
+            await self._yield_to_loop()
+        return build_response(b'{"results":[%b]}' % b",".join(chunks), status)

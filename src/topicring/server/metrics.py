@@ -1,0 +1,127 @@
+"""Prometheus metrics. Each server has its own registry; gauges are computed at scrape time."""
+
+from collections.abc import Iterator
+
+from prometheus_client import (
+    CollectorRegistry,
+    Counter,
+    Histogram,
+    ProcessCollector,
+    generate_latest,
+)
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+
+from topicring.model.api import QueryStats
+from topicring.server.peer import Peer
+from topicring.server.views import describe_ring
+
+CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
+
+_LATENCY_BUCKETS = (0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.2, 0.3, 0.5, 1, 2, 5, 15)
+_PEER_BUCKETS = (1, 2, 4, 8, 16, 32, 64, 128, 256)
+_ROUND_BUCKETS = (1, 2, 3, 5, 8)
+
+
+class Metrics:
+    def __init__(self, peer: Peer) -> None:
+        self._peer = peer
+        self._registry = registry = CollectorRegistry()
+        self._durations = Histogram(
+            "topicring_http_request_duration_seconds",
+            "Time from a request's headers to its response.",
+            ["operation", "status"],
+            buckets=_LATENCY_BUCKETS,
+            registry=registry,
+        )
+        # `labels` takes a lock and converts its arguments, so its results are kept.
+        self._labelled_durations: dict[tuple[str, int], Histogram] = {}
+        self._errors = Counter(
+            "topicring_http_errors_total",
+            "Requests answered with an error, by code.",
+            ["code"],
+            registry=registry,
+        )
+        self._item_errors = Counter(
+            "topicring_batch_item_errors_total",
+            "Failed items of batches, by code.",
+            ["code"],
+            registry=registry,
+        )
+        self._peers_contacted = Histogram(
+            "topicring_query_peers_contacted",
+            "Peers asked for one query, hedges and retries included.",
+            buckets=_PEER_BUCKETS,
+            registry=registry,
+        )
+        self._rounds = Histogram(
+            "topicring_query_rounds",
+            "Sequential peer round trips of one query.",
+            buckets=_ROUND_BUCKETS,
+            registry=registry,
+        )
+        self._partial_answers = Counter(
+            "topicring_partial_answers_total",
+            "Queries answered with missing ranges.",
+            registry=registry,
+        )
+        ProcessCollector(registry=registry)
+        registry.register(self)
+
+    def record_request(self, operation: str, status: int, duration: float) -> None:
+        labels = operation, status
+        histogram = self._labelled_durations.get(labels)
+        if histogram is None:
+            histogram = self._labelled_durations[labels] = self._durations.labels(*labels)
+        histogram.observe(duration)
+
+    def record_error(self, code: str) -> None:
+        self._errors.labels(code).inc()
+
+    def record_item_error(self, code: str) -> None:
+        self._item_errors.labels(code).inc()
+
+    def record_query(self, stats: QueryStats, is_partial: bool) -> None:
+        self._peers_contacted.observe(stats.peers_contacted)
+        self._rounds.observe(stats.rounds)
+        if is_partial:
+            self._partial_answers.inc()
+
+    def render_text(self) -> bytes:
+        return generate_latest(self._registry)
+
+    def collect(self) -> Iterator[Metric]:
+        status = self._peer.get_status()
+        ring = describe_ring(self._peer.gossip.range_map)
+        ranges = ring.ranges
+        for name, description, value in (
+            ("ready", "1 if /readyz succeeds.", status.unready_reason is None),
+            ("leader", "1 if this peer leads its group.", status.role == "leader"),
+            ("term", "The election term of this peer's group.", status.term),
+            ("applied_index", "The last log index that this peer applied.", status.applied_index),
+            ("descriptors", "Descriptors in this peer's range.", status.descriptor_count),
+            ("loop_lag_seconds", "Event loop delay.", self._peer.coordinator.admission.loop_lag),
+            ("ring_complete", "1 if this peer knows an owner for every id.", ring.complete),
+            ("ring_ranges", "Ranges in this peer's map.", len(ranges)),
+            (
+                "ring_descriptors",
+                "Descriptors in all ranges.",
+                sum(entry.descriptor_count for entry in ranges),
+            ),
+            (
+                "ring_outside_bounds_descriptors",
+                "Descriptors with a coordinate outside the manifest's bounds.",
+                sum(entry.outside_bounds_count for entry in ranges),
+            ),
+            (
+                "ring_under_replicated_ranges",
+                "Ranges with fewer than 5 reachable, caught-up voters.",
+                sum(entry.under_replicated for entry in ranges),
+            ),
+        ):
+            yield GaugeMetricFamily(f"topicring_{name}", description, value)
+        for name, description, value in (
+            ("searches", "Searches of this peer's range.", status.search_count),
+            ("handoffs", "Handoffs that this peer applied.", status.handoff_count),
+            ("handoff_rows", "Descriptors moved in those handoffs.", status.handoff_row_count),
+        ):
+            yield CounterMetricFamily(f"topicring_{name}_total", description, value)

@@ -1,0 +1,82 @@
+"""A peer's state and range map, in the terms of the HTTP API."""
+
+import os
+import time
+
+from topicring.curve.interval import KEY_SPACE_END, Interval
+from topicring.model import api
+from topicring.model.ring import VOTER_COUNT, RangeRecord
+from topicring.model.status import PeerStatus
+from topicring.overlay.range_map import RangeMap
+
+
+def describe_interval(interval: Interval) -> api.KeyRange:
+    end = None if interval.end == KEY_SPACE_END else interval.end.hex()
+    return api.KeyRange(interval.start.hex(), end)
+
+
+def describe_ring(range_map: RangeMap) -> api.Ring:
+    ranges = [_describe_range(route.interval, route.record) for route in range_map.routes]
+    return api.Ring(ranges, range_map.is_complete)
+
+
+def describe_status(status: PeerStatus, pss_bytes: int | None) -> api.Status:
+    return api.Status(
+        name=status.peer.name,
+        role=status.role,
+        range=None if status.interval is None else describe_interval(status.interval),
+        descriptor_count=status.descriptor_count,
+        address=status.peer.address,
+        host=status.peer.host,
+        region=status.peer.region,
+        ready=status.unready_reason is None,
+        unready_reason=status.unready_reason,
+        ring_id=None if status.ring_id is None else _format_id(status.ring_id),
+        group_id=None if status.group_id is None else _format_id(status.group_id),
+        generation=status.generation,
+        term=status.term,
+        applied_index=status.applied_index,
+        leader_name=status.leader_name,
+        search_count=status.search_count,
+        handoff_count=status.handoff_count,
+        handoff_row_count=status.handoff_row_count,
+        pid=os.getpid(),
+        cpu_seconds=time.process_time(),
+        pss_bytes=pss_bytes,
+    )
+
+
+def _describe_range(interval: Interval, record: RangeRecord) -> api.RingRange:
+    load, members = record.load, record.members
+    unhealthy_ids = load.unreachable_ids + load.lagging_ids
+    voters = [member for member in members if member.is_voter]
+    healthy_voters = [voter.peer.name for voter in voters if voter.id not in unhealthy_ids]
+    names = {member.id: member.peer.name for member in members}
+    handoff = None
+    if (summary := load.handoff) is not None:
+        partner = _format_id(summary.partner_id)
+        handoff = api.Handoff(summary.role, partner, describe_interval(summary.interval))
+    key_range = describe_interval(interval)
+    return api.RingRange(
+        start=key_range.start,
+        end=key_range.end,
+        generation=record.generation,
+        descriptor_count=load.descriptor_count,
+        leader=None if record.leader_id is None else names.get(record.leader_id),
+        voters=[voter.peer.name for voter in voters],
+        learners=[member.peer.name for member in members if not member.is_voter],
+        group=_format_id(record.group_id),
+        query_rate=load.query_rate,
+        write_rate=load.write_rate,
+        outside_bounds_count=load.outside_bounds_count,
+        unreachable=[member.peer.name for member in members if member.id in load.unreachable_ids],
+        lagging=[member.peer.name for member in members if member.id in load.lagging_ids],
+        healthy_voters=healthy_voters,
+        under_replicated=len(healthy_voters) < VOTER_COUNT,
+        handoff=handoff,
+    )
+
+
+def _format_id(value: int) -> str:
+    """Return a 63-bit id as text, because JavaScript would round it as a number."""
+    return f"{value:016x}"
