@@ -13,13 +13,14 @@ from typing import Literal, NamedTuple
 
 from topicring.model.manifest import Manifest
 from topicring.model.ring import VOTER_COUNT, GroupId, PeerInfo, RangeRecord
-from topicring.overlay.balancer_members import (
+from topicring.overlay.placement import find_spreading_learner, get_live_members
+from topicring.overlay.policy.members import (
     MemberQuotas,
     choose_range,
     find_placement_recipients,
     plan_donations,
 )
-from topicring.overlay.balancer_ranges import (
+from topicring.overlay.policy.ranges import (
     LOADING_TRIGGER_RATIO,
     TRIGGER_RATIO,
     RangePlan,
@@ -28,10 +29,9 @@ from topicring.overlay.balancer_ranges import (
     is_write_hot,
     plan_ranges,
 )
-from topicring.overlay.balancer_view import RingView, get_current_records
-from topicring.overlay.balancer_view import compute_group_size as compute_group_size
-from topicring.overlay.balancer_view import compute_range_count as compute_range_count
-from topicring.overlay.placement import find_spreading_learner, get_live_members
+from topicring.overlay.policy.view import RingView, get_current_records
+from topicring.overlay.policy.view import compute_group_size as compute_group_size
+from topicring.overlay.policy.view import compute_range_count as compute_range_count
 from topicring.overlay.range_map import RangeMap
 
 # Seconds for which the plan must contain an action.

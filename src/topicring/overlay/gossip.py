@@ -1,19 +1,18 @@
 """Keeps this peer's range map current: finds the ring, and decides when to gossip."""
 
 import asyncio
-import contextlib
 import logging
 import math
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Iterable, Sequence
 
 from topicring.curve.interval import Interval
 from topicring.model.errors import TopicringError
-from topicring.model.ring import GroupId, Member, PeerInfo, RangeLoad, RangeRecord
-from topicring.overlay.gossip_broadcast import is_significant_change
-from topicring.overlay.gossip_messages import SharedValue
-from topicring.overlay.gossip_partners import CONTACT_COUNT, Partners
-from topicring.overlay.gossip_protocol import CALL_TIMEOUT, GossipProtocol
-from topicring.overlay.gossip_store import GossipStore, ValueWatcher
+from topicring.model.ring import GroupId, Member, RangeLoad, RangeRecord
+from topicring.overlay.dissemination.broadcast import is_significant_change
+from topicring.overlay.dissemination.messages import SharedValue
+from topicring.overlay.dissemination.partners import CONTACT_COUNT, Partners
+from topicring.overlay.dissemination.protocol import CALL_TIMEOUT, GossipProtocol
+from topicring.overlay.dissemination.store import GossipStore, ValueWatcher
 from topicring.overlay.range_map import RangeMap
 from topicring.runtime.environment import Runtime
 from topicring.runtime.tasks import Signal, TaskSet
@@ -115,7 +114,7 @@ class Gossip:
         if len(self._refresh_intervals) == 1:
             self._changed.notify()
         started_count = self._started_refresh_count
-        await self._wait_until(lambda: self._finished_refresh_count > started_count, timeout)
+        await self._changed.wait_for(lambda: self._finished_refresh_count > started_count, timeout)
 
     def share_value(self, name: str, version: int, value: bytes) -> None:
         """Save and spread a `value` that the caller has verified, unless `version` is outdated."""
@@ -134,11 +133,6 @@ class Gossip:
         self._is_final_count_due = not is_stable and (is_announced or self._is_final_count_due)
         return is_final
 
-    async def _wait_until(self, condition: Callable[[], object], timeout: float) -> None:
-        with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(timeout):
-                await self._changed.wait_until(condition)
-
     def _restart_rounds(self) -> None:
         self._round_interval = MIN_ROUND_INTERVAL
         self._changed.notify()
@@ -149,7 +143,7 @@ class Gossip:
             self._update_contacts()
             await self._run_round()
             delay = self._round_interval * self._runtime.rng.uniform(0.75, 1.25)
-            await self._wait_until(lambda: self._round_interval == MIN_ROUND_INTERVAL, delay)
+            await self._changed.wait_for(lambda: self._round_interval == MIN_ROUND_INTERVAL, delay)
 
     def _get_max_round_interval(self) -> float:
         if self.range_map.gaps or self.range_map.get_record(self._partners.group_id) is None:

@@ -5,7 +5,12 @@ import math
 from collections.abc import Callable
 
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord
-from topicring.overlay.gossip_messages import ANNOUNCE, Announcement, SharedValue, encode_update
+from topicring.overlay.dissemination.messages import (
+    ANNOUNCE,
+    Announcement,
+    SharedValue,
+    encode_update,
+)
 from topicring.runtime.tasks import Signal
 from topicring.transport.endpoint import Endpoint
 

@@ -11,7 +11,7 @@ from collections.abc import Container, Iterator
 from dataclasses import dataclass, field
 
 from topicring.model.ring import GroupId
-from topicring.overlay.balancer_view import MIN_EXCESS_ROWS, RingView
+from topicring.overlay.policy.view import MIN_EXCESS_ROWS, RingView
 
 # Sizes relative to the mean. A range acts above TRIGGER_RATIO, and fills others to FILL_RATIO.
 TRIGGER_RATIO = 1.2

@@ -14,8 +14,9 @@ from topicring.transport.endpoint import Endpoint
 SHORTCUT_COUNT = 3
 # Ranges that are searched for an open link before a handshake is paid for.
 SAMPLED_RANGE_COUNT = 3
-# The other rounds go to other groups, so that a member that was removed or cut off still learns.
-OWN_LEADER_PROBABILITY = 0.75
+# Rounds that follow the links of announcements, which keeps those links open. The others go to
+# random groups, so that a member that was removed or lost its leader still learns.
+LEADER_PARTNER_PROBABILITY = 0.75
 CONTACT_COUNT = 16
 
 
@@ -65,8 +66,10 @@ class Partners:
     def choose_partner(self) -> PeerInfo | None:
         """Return the peer for a periodic comparison of digests."""
         leader = get_leader(self._range_map.get_record(self.group_id))
-        if leader and self._is_usable(leader) and self._rng.random() < OWN_LEADER_PROBABILITY:
-            return leader
+        if leader is not None and self._rng.random() < LEADER_PARTNER_PROBABILITY:
+            leaders = [leader] if self._is_remote(leader) else self.get_leader_peers()
+            if usable := list(filter(self._is_usable, leaders)):
+                return self._rng.choice(usable)
         return self._choose_random_peer()
 
     def choose_refresh_peers(self, interval: Interval) -> list[PeerInfo]:

@@ -9,8 +9,8 @@ from collections.abc import Iterable
 
 from topicring.model.errors import TopicringError
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord
-from topicring.overlay.gossip_broadcast import Outbox, is_significant_change
-from topicring.overlay.gossip_messages import (
+from topicring.overlay.dissemination.broadcast import Outbox, is_significant_change
+from topicring.overlay.dissemination.messages import (
     ANNOUNCE,
     COMPARE,
     FETCH,
@@ -24,8 +24,8 @@ from topicring.overlay.gossip_messages import (
     encode_update,
     split_fingerprints,
 )
-from topicring.overlay.gossip_partners import Partners
-from topicring.overlay.gossip_store import GossipStore
+from topicring.overlay.dissemination.partners import Partners
+from topicring.overlay.dissemination.store import GossipStore
 from topicring.overlay.range_map import RangeMap
 from topicring.runtime.tasks import TaskSet
 from topicring.transport.endpoint import Endpoint

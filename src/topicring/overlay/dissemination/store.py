@@ -6,7 +6,7 @@ from collections.abc import Callable
 import msgspec
 
 from topicring.model.ring import PeerInfo, RingId
-from topicring.overlay.gossip_messages import SharedValue
+from topicring.overlay.dissemination.messages import SharedValue
 from topicring.runtime.tasks import Signal
 from topicring.storage.disk import Disk, DiskFailedError
 

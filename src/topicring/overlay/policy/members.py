@@ -7,9 +7,9 @@ from collections import Counter
 from collections.abc import Container, Sequence
 
 from topicring.model.ring import VOTER_COUNT, GroupId, PeerInfo
-from topicring.overlay.balancer_ranges import MAX_PIECE_COUNT, RangePlan
-from topicring.overlay.balancer_view import RingView
 from topicring.overlay.placement import Spread, exclude_member, get_live_members
+from topicring.overlay.policy.ranges import MAX_PIECE_COUNT, RangePlan
+from topicring.overlay.policy.view import RingView
 
 # Queries per member, relative to the mean of the ring. A group requests learners above the first
 # ratio, and donates only while it stays below the second.

@@ -1,0 +1,1 @@
+"""The parts of gossip: messages, announcements, anti-entropy, partners and saved state."""

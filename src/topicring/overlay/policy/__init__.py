@@ -1,0 +1,1 @@
+"""The ring-wide plan behind the balancer: splits, merges and member quotas. Pure."""
