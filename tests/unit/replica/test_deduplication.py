@@ -1,0 +1,76 @@
+from tests.unit.replica.support import (
+    Group,
+    build_deletion,
+    build_registration,
+    generate_rows,
+    list_keys,
+)
+from topicring.replica import history
+from topicring.replica.messages import RowOutcome
+from topicring.replica.state import WriteRejection
+
+ROWS = generate_rows(6)
+
+
+def test_delayed_registration_does_not_undo_deletion():
+    group = Group()
+    group.apply_command(build_registration(1, ROWS))
+    group.apply_command(build_deletion(2, ROWS.slice(0, 2)))
+    group.reload_snapshot()
+    assert group.apply_command(build_registration(1, ROWS)) == bytes(6)
+    assert group.list_keys() == list_keys(ROWS)[2:]
+
+
+def test_delayed_deletion_repeats_its_outcomes_and_keeps_later_registration():
+    group = Group()
+    group.apply_command(build_registration(1, ROWS.slice(0, 1)))
+    deletion = build_deletion(2, ROWS.slice(0, 2))
+    expected = bytes([RowOutcome.APPLIED, RowOutcome.ABSENT])
+    assert group.apply_command(deletion) == expected
+    group.apply_command(build_registration(3, ROWS))
+    assert group.apply_command(deletion) == expected
+    assert group.list_keys() == list_keys(ROWS)
+
+
+def test_request_is_deduplicated_per_descriptor():
+    group = Group()
+    group.apply_command(build_registration(1, ROWS.slice(2, 4)))
+    group.apply_command(build_deletion(2, ROWS))
+    group.apply_command(build_registration(1, ROWS))
+    assert group.list_keys() == list_keys(ROWS.take([0, 1, 4, 5]))
+
+
+def test_one_request_id_can_register_and_delete():
+    group = Group()
+    group.apply_command(build_registration(1, ROWS))
+    group.apply_command(build_deletion(1, ROWS))
+    assert group.list_keys() == []
+
+
+def test_only_publisher_or_administrator_deletes():
+    group = Group()
+    group.apply_command(build_registration(1, ROWS))
+    assert group.apply_command(build_deletion(2, ROWS, "bob")) == bytes([RowOutcome.FORBIDDEN] * 6)
+    assert group.apply_command(build_deletion(3, ROWS, None)) == bytes([RowOutcome.APPLIED] * 6)
+
+
+def test_evicted_request_is_refused_and_retained_request_is_not_evicted(monkeypatch):
+    monkeypatch.setattr(history, "SOFT_REQUEST_LIMIT", 1)
+    group = Group()
+    group.apply_command(build_registration(1, ROWS))
+    group.apply_command(build_deletion(history.RETENTION_MS, ROWS))
+    assert group.apply_command(build_registration(1, ROWS)) == bytes(6)
+    group.apply_command(build_deletion(history.RETENTION_MS + 1, ROWS))
+    group.reload_snapshot()
+    assert group.apply_command(build_registration(1, ROWS)) is WriteRejection.EXPIRED
+    assert group.list_keys() == []
+
+
+def test_hard_limit_evicts_lowest_issue_time_first(monkeypatch):
+    monkeypatch.setattr(history, "SOFT_REQUEST_LIMIT", 1)
+    monkeypatch.setattr(history, "HARD_REQUEST_LIMIT", 2)
+    group = Group()
+    for issue_time_ms in (30, 10, 20):
+        group.apply_command(build_registration(issue_time_ms, ROWS))
+    assert group.apply_command(build_registration(10, ROWS)) is WriteRejection.EXPIRED
+    assert group.apply_command(build_registration(20, ROWS)) == bytes(6)

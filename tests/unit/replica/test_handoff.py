@@ -1,0 +1,144 @@
+import math
+
+import msgspec
+import pytest
+
+from tests.unit.replica.support import (
+    Group,
+    build_deletion,
+    build_registration,
+    generate_rows,
+    list_keys,
+)
+from topicring.consensus.state import Entry
+from topicring.curve.interval import KEY_SPACE, KEY_SPACE_END, KEY_SPACE_START, Interval
+from topicring.model.ring import RangeLoad, RangeRecord
+from topicring.replica.handoff import copier, steps
+from topicring.replica.messages import SearchRequest
+from topicring.replica.reads import find_readable_part, search_table
+from topicring.replica.state import WriteRejection
+from topicring.runtime.environment import SystemRuntime
+
+ROWS = generate_rows(100)
+KEPT = Interval(KEY_SPACE_START, ROWS.get_key(30))
+MOVED = Interval(ROWS.get_key(30), ROWS.get_key(80))
+HANDOFF = steps.Handoff(7, MOVED, steps.Party(1, 3, ()), steps.Party(2, 5, ()))
+TARGET_RECORD = RangeRecord(
+    2, Interval(MOVED.start, KEY_SPACE_END), 6, 1, (), 1, 0, None, RangeLoad()
+)
+RELEASE = steps.Release(7, TARGET_RECORD)
+
+
+@pytest.fixture
+def source():
+    group = Group(Interval(KEY_SPACE_START, MOVED.end), generation=3)
+    group.apply_command(build_registration(1, ROWS.slice(0, 70)))
+    assert group.apply_command(steps.Begin(7, HANDOFF))
+    return group
+
+
+@pytest.fixture
+def target():
+    group = Group(Interval(MOVED.end, KEY_SPACE_END), generation=5)
+    group.apply_command(build_registration(1, ROWS.slice(80, 100)))
+    assert group.apply_command(steps.Reserve(7, HANDOFF, 3))
+    return group
+
+
+async def copy_and_seal(source, target, concurrent_writes=()):
+    """Deliver every stage twice, and apply one concurrent write after each."""
+    writes = list(concurrent_writes)
+
+    async def send_stage(stage):
+        assert target.apply_command(stage)
+        assert target.apply_command(stage)
+        if writes:
+            source.apply_command(writes.pop(0))
+
+    copy = copier.Copier(SystemRuntime(), source.state, HANDOFF, send_stage)
+    source.machine.captured_writes = copy.captured_writes
+    await copy.copy_interval()
+    assert not writes
+    assert source.apply_command(steps.Freeze(7))
+    await copy.copy_changes()
+    return copy.build_seal()
+
+
+async def test_handoff_moves_rows_written_during_copy_and_their_request_records(
+    source, target, monkeypatch
+):
+    monkeypatch.setattr(copier, "ROWS_PER_STAGE", 8)
+    writes = [build_deletion(2, ROWS.slice(28, 34)), build_registration(3, ROWS.slice(70, 80))]
+    seal = await copy_and_seal(source, target, writes)
+    moved_row = build_registration(4, ROWS.slice(50, 51))
+    for group, step in [
+        (target, seal),
+        (source, steps.Commit(7)),
+        (target, steps.Adopt(7)),
+        (source, RELEASE),
+    ]:
+        assert group.apply_command(step)
+        group.reload_snapshot()
+        assert source.apply_command(moved_row) is WriteRejection.NOT_WRITABLE
+        assert target.apply_command(moved_row) is WriteRejection.NOT_WRITABLE
+        assert source.state.interval.covers(MOVED) or target.state.interval.covers(MOVED)
+    assert target.apply_command(steps.Activate(7))
+    assert source.apply_command(steps.Finish(7))
+
+    assert target.apply_command(build_registration(1, ROWS.slice(30, 70))) == bytes(40)
+    assert source.list_keys() == list_keys(ROWS)[:28]
+    assert target.list_keys() == list_keys(ROWS)[34:]
+    assert (source.state.interval, target.state.interval) == (KEPT, TARGET_RECORD.interval)
+    assert source.state.generation == target.state.generation == 6
+    assert not target.apply_command(steps.Reserve(7, HANDOFF, 3))
+
+
+@pytest.mark.parametrize("field", ["stage_count", "row_count", "checksum"])
+async def test_seal_refuses_copy_that_differs(source, target, field):
+    seal = await copy_and_seal(source, target)
+    assert not target.apply_command(
+        msgspec.structs.replace(seal, **{field: getattr(seal, field) ^ 1})
+    )
+    assert not target.apply_command(steps.Adopt(7))
+
+
+async def test_abort_unfreezes_source_and_cancel_deletes_staged_rows(source, target):
+    assert target.apply_command(await copy_and_seal(source, target))
+    assert source.apply_command(steps.Abort(7))
+    assert not source.apply_command(steps.Commit(7))
+    assert target.apply_command(steps.Cancel(7))
+    assert source.state.writable_interval.covers(MOVED)
+    assert target.list_keys() == list_keys(ROWS)[80:]
+
+
+def test_commit_excludes_abort(source):
+    assert source.apply_command(steps.Freeze(7))
+    assert source.apply_command(steps.Commit(7))
+    assert not source.apply_command(steps.Abort(7))
+
+
+def test_group_takes_part_in_one_handoff(source, target):
+    other = msgspec.structs.replace(HANDOFF, id=8)
+    assert not source.apply_command(steps.Begin(8, other))
+    assert not target.apply_command(steps.Reserve(8, other, 4))
+
+
+def test_reader_honours_pending_release_until_it_is_truncated(source):
+    pending = source.machine.pending.values()
+    entry = source.append_command(RELEASE)
+    assert find_readable_part(source.state, pending, KEY_SPACE) == KEPT
+    assert source.directory.records == [TARGET_RECORD]
+    source.machine.track_entries([Entry(entry.index, 2)])
+    assert find_readable_part(source.state, pending, KEY_SPACE) == source.state.interval
+
+
+def test_reader_waits_only_for_pending_write_that_changes_its_answer():
+    request = SearchRequest(ROWS.vectors[10].tobytes(), 1, math.inf, KEY_SPACE, 1, 1, 1.0)
+    for build_write in (build_registration, build_deletion):
+        group = Group()
+        pending = group.machine.pending.values()
+        group.apply_command(build_registration(1, ROWS))
+        group.append_command(build_write(2, ROWS.slice(11, 20)))
+        assert search_table(group.state, pending, request, KEY_SPACE).hits[0][1] == ROWS.get_key(10)
+        group.append_command(build_write(3, ROWS.slice(10, 11)))
+        assert search_table(group.state, pending, request, KEY_SPACE) is None
