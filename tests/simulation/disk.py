@@ -20,15 +20,19 @@ class DiskImage:
 class Drive:
     def __init__(self, host, mean_latency=0.002):
         self.host = host
-        self.image = DiskImage()  # Assign an earlier value to roll the drive back.
+        self.image = DiskImage()
         self.mean_latency = mean_latency
         self.is_failing = False  # Writes raise DiskFailedError, and may still take effect.
-        self.snapshot_time = 0.0  # The virtual time at which a snapshot was last stored.
+        self.synced_commands = []  # (virtual time, command) of every entry that became durable.
         self.quarantine_count = 0
         self.watermarks = {}  # By the host's boot count, so a reboot loses the current one.
 
     def wipe(self):
         self.image = DiskImage()
+
+    def restore(self, image):
+        """Roll back to an earlier value of `image`."""
+        self.image = image
 
     def corrupt(self):
         """Make the stored replica fail its checksums at the next `load`."""
@@ -93,6 +97,7 @@ class SimulatedDisk:
                     raise ValueError(f"entry index={entries[0].index} leaves a gap in the log")
                 log = log[:kept_count] + entries if kept_count >= 0 else entries[-kept_count:]
             self._drive.update_image(replica=replace(replica, hard_state=hard_state, entries=log))
+            self._drive.synced_commands += [(self._scheduler.now, each.command) for each in entries]
 
         await self._submit(write_entries, "append")
 
@@ -139,7 +144,6 @@ class SimulatedDisk:
         return self._drive.image.replica
 
     def _consume_snapshot(self, snapshot):
-        self._drive.snapshot_time = self._scheduler.now
         return Snapshot(snapshot.point, tuple(bytes(segment) for segment in snapshot.segments))
 
     def _submit(self, apply, kind="write"):

@@ -50,6 +50,7 @@ class Process(asyncio.AbstractEventLoop):
         self.is_alive = True
         self.is_unrestricted = True  # Alive, not paused and not slowed: the scheduler's fast path.
         self.exit_callbacks = []  # Each is called once, just after the process is killed.
+        self.after_callback = None  # If set, an invariant check that follows every callback.
         self.context = contextvars.Context()
         self._ready = self.scheduler.ready
         self._rng = self.scheduler.create_rng(f"process {name}")

@@ -110,6 +110,8 @@ class Scheduler:
                 asyncio._set_running_loop(process)
             try:
                 handle.context.run(handle.callback, *handle.args)
+                if process.after_callback is not None:
+                    process.after_callback()
             except (Exception, asyncio.CancelledError) as error:
                 self.record_failure(process, "callback failed", error)
             self.callback_count += 1

@@ -1,0 +1,182 @@
+"""Sends requests through the peers' coordinators, records them, and checks every reply."""
+
+import logging
+from dataclasses import dataclass
+
+from tests.simulation.history import History, Outcome, ViolationError, format_key
+from tests.simulation.invariants import check_durability
+from tests.simulation.loop import ProcessKilledError
+from topicring.curve.interval import KEY_SPACE_END, Interval
+from topicring.model import errors
+from topicring.model.batch import build_batch
+from topicring.model.request_id import generate_request_id
+from topicring.replica.messages import RowOutcome
+
+logger = logging.getLogger(__name__)
+
+READ_TIMEOUT = 2.0
+WRITE_TIMEOUT = 15.0
+
+_REFUSALS = (
+    errors.UnavailableError,
+    errors.OverloadedError,
+    errors.RequestExpiredError,
+    errors.ClockSkewError,
+)
+_EXPECTED_ERRORS = (*_REFUSALS, errors.OutcomeUnknownError, ProcessKilledError)
+
+
+@dataclass
+class WriteRequest:
+    id: bytes
+    writes: list  # One for each row.
+    send: object  # Takes a coordinator and a timeout, and returns the coroutine of one attempt.
+    creation_time: float
+    has_acknowledgement: bool = False
+
+
+class CheckedClient:
+    def __init__(self, exchange):
+        self.history = History(exchange.manifest.dimensions, exchange.manifest.metric)
+        self.origins = {}  # The (publisher, source) of each key.
+        self._exchange = exchange
+        self._rng = exchange.scheduler.create_rng("client")
+
+    def create_registration(self, publisher, vectors, sources):
+        """Return a request whose metadata is unique, so that a read identifies its write."""
+        request_id = self._generate_request_id()
+        metadata = [{"request": request_id[-4:].hex()}] * len(sources)
+        batch = build_batch(self._exchange.manifest, publisher, vectors, sources, metadata)
+        writes = []
+        for index, source in enumerate(sources):
+            key = batch.get_key(index)
+            self.origins[key] = (publisher, source)
+            self.history.add_key(key, batch.vectors[index])
+            writes.append(self.history.add_write(key, batch.get_payload(index)))
+
+        def send(coordinator, timeout):
+            return coordinator.register(batch, request_id, timeout)
+
+        return WriteRequest(request_id, writes, send, self._exchange.scheduler.now)
+
+    def create_deletion(self, keys, publisher):
+        request_id = self._generate_request_id()
+        writes = [self.history.add_write(key, None) for key in keys]
+
+        def send(coordinator, timeout):
+            return coordinator.delete(keys, publisher, request_id, timeout)
+
+        return WriteRequest(request_id, writes, send, self._exchange.scheduler.now)
+
+    async def send_write(self, request, timeout=WRITE_TIMEOUT, node=None):
+        """Make one attempt, and return whether every row was acknowledged."""
+        tick = self.history.begin_attempt(request.writes)
+        label = f"write {request.id[-4:].hex()}"
+        reply = await self._call(label, tick, node, lambda target: request.send(target, timeout))
+        results = [reply] * len(request.writes) if isinstance(reply, Exception) else reply
+        acknowledged = []
+        for write, result in zip(request.writes, results, strict=True):
+            outcome = _classify_result(write, result)
+            logger.debug("%s: %s %s: %r", label, format_key(write.key), write.payload, result)
+            self._exchange.counters[f"rows.{outcome.value}"] += 1
+            self.history.end_attempt(write, tick, outcome)
+            if outcome is Outcome.ACKNOWLEDGED:
+                acknowledged.append(write)
+                if write.payload is None:
+                    self.history.check_deletion_result(write, result == RowOutcome.APPLIED)
+        if acknowledged and not request.has_acknowledgement:
+            request.has_acknowledgement = True
+            for write in self._rng.sample(acknowledged, min(len(acknowledged), 4)):
+                check_durability(self._exchange.drives, request.id, write, request.creation_time)
+        return len(acknowledged) == len(results)
+
+    async def delete_as_other_publisher(self, key):
+        """Send a deletion that must have no effect; the history therefore omits it."""
+        request_id = self._generate_request_id()
+        reply = await self._call(
+            "forbidden deletion",
+            self.history.take_tick(),
+            None,
+            lambda target: target.delete([key], "other", request_id, WRITE_TIMEOUT),
+        )
+        if reply == [RowOutcome.APPLIED]:
+            raise ViolationError(f"key {format_key(key)} was deleted by another publisher")
+
+    async def query(self, vector, k, timeout=READ_TIMEOUT, node=None):
+        """Return whether the answer was complete."""
+        tick = self.history.take_tick()
+        answer = await self._call(
+            f"query {k=}", tick, node, lambda target: target.query(vector, k, timeout)
+        )
+        if isinstance(answer, Exception):
+            self._exchange.counters["queries.failed"] += 1
+            return False
+        self._exchange.counters["queries.partial" if answer.missing else "queries.complete"] += 1
+        self.history.check_query(vector, k, answer.hits, answer.missing, tick)
+        return not answer.missing
+
+    async def get_descriptor(self, key, node=None):
+        tick = self.history.take_tick()
+        rows = await self._call(
+            "get", tick, node, lambda target: target.get_descriptor(key, READ_TIMEOUT)
+        )
+        if not isinstance(rows, Exception):
+            self._exchange.counters["lookups"] += 1
+            self.history.check_value(key, rows.get_payload(0) if len(rows) else None, tick)
+
+    async def list_page(self, start, limit, publisher=None, source=None, timeout=READ_TIMEOUT):
+        """Return the start of the next page: None after the last, and `start` after an error."""
+        tick = self.history.take_tick()
+        reply = await self._call(
+            "list",
+            tick,
+            None,
+            lambda target: target.list_descriptors(start, limit, publisher, source, timeout),
+        )
+        if isinstance(reply, Exception):
+            return start
+        rows, next_start = reply
+        if len(rows) > limit:
+            raise ViolationError(f"a listing with {limit=} returned {len(rows)} rows")
+
+        def is_match(key):
+            key_publisher, key_source = self.origins[key]
+            return publisher in (None, key_publisher) and source in (None, key_source)
+
+        self._exchange.counters["listings"] += 1
+        interval = Interval(start, next_start or KEY_SPACE_END)
+        self.history.check_listing(interval, rows, tick, is_match)
+        return next_start
+
+    async def _call(self, label, tick, node, send):
+        """Run `send(coordinator)` on `node` or a random one. Returns an expected error too."""
+        node = node or self._choose_node()
+        if node.peer is None:
+            return errors.UnavailableError(f"peer {node.name} refused the connection")
+        logger.debug("tick %d: %s through %s", tick, label, node.name)
+        try:
+            reply = await node.process.run(send(node.peer.coordinator))
+        except _EXPECTED_ERRORS as error:
+            logger.debug("tick %d: %s failed: %r", tick, label, error)
+            return error
+        logger.debug("tick %d: %s returned", tick, label)
+        return reply
+
+    def _choose_node(self):
+        candidates = self._rng.choices(list(self._exchange.nodes.values()), k=3)
+        return next((node for node in candidates if node.peer is not None), candidates[0])
+
+    def _generate_request_id(self):
+        # Clients' clocks differ, so issue times do not order requests.
+        wall_time = self._exchange.scheduler.driver.host.get_wall_time() + self._rng.uniform(-2, 2)
+        return generate_request_id(wall_time, self._rng)
+
+
+def _classify_result(write, result):
+    if isinstance(result, _REFUSALS):
+        return Outcome.REFUSED
+    if isinstance(result, _EXPECTED_ERRORS):
+        return Outcome.UNKNOWN
+    if result == RowOutcome.APPLIED or (result == RowOutcome.ABSENT and write.payload is None):
+        return Outcome.ACKNOWLEDGED
+    raise ViolationError(f"key {format_key(write.key)}: unexpected write result {result!r}")

@@ -1,0 +1,116 @@
+"""A simulated exchange: hosts, nodes and the network between them."""
+
+import asyncio
+import collections
+import itertools
+
+from tests.simulation.convergence import find_unconverged_reason
+from tests.simulation.history import ViolationError
+from tests.simulation.host import Host
+from tests.simulation.invariants import OwnershipMonitor
+from tests.simulation.network import Fabric, SimulatedNetwork
+from tests.simulation.node import Node
+from tests.simulation.runtime import SimulatedRuntime
+from topicring.model.manifest import Manifest
+from topicring.model.ring import MAX_CLOCK_DRIFT, PeerInfo
+from topicring.overlay.founding import found_ring
+from topicring.transport.endpoint import Endpoint
+
+_SEED_COUNT = 3
+_POLL_INTERVAL = 0.5
+
+
+class Exchange:
+    def __init__(self, scheduler, scenario):
+        self.scheduler = scheduler
+        self.scenario = scenario
+        self.manifest = Manifest(
+            exchange_id="simulation",
+            dimensions=scenario.dimensions,
+            metric=scenario.metric,
+            group_size=scenario.group_size,
+        )
+        self.fabric = Fabric(scheduler)
+        self.monitor = OwnershipMonitor()
+        self.counters = collections.Counter()
+        self.hosts = []
+        self.nodes = {}  # By name, without the retired ones.
+        self.drives = []  # With those of retired nodes.
+        self._node_indices = itertools.count()
+        self._rng = scheduler.create_rng("exchange")
+        self.monitor.handoff_listeners.append(lambda _: self.counters.update(["handoff_steps"]))
+
+    async def found(self, founder_count):
+        """Start `founder_count` peers, found the ring on them, and wait until they are ready."""
+        founders = [self.add_node() for _ in range(founder_count)]
+        await self._wait_for_nodes(lambda node: node.peer is not None, "has not started")
+        process = self.hosts[0].start_process("administrator")
+        await process.run(self._bootstrap(process, [node.address for node in founders]))
+        process.kill()
+        await self._wait_for_nodes(lambda node: node.is_ready, "is not ready after founding")
+
+    def add_node(self):
+        """Start a new peer, which joins by itself."""
+        index = next(self._node_indices)
+        if index % self.scenario.peers_per_host == 0:
+            self._add_host()
+        node = self.nodes[f"p{index}"] = Node(self, f"p{index}", self.hosts[-1])
+        self.drives.append(node.drive)
+        node.start()
+        return node
+
+    def choose_seeds(self, node):
+        addresses = self._get_member_addresses(node)
+        return self._rng.sample(addresses, min(_SEED_COUNT, len(addresses)))
+
+    def replace_stale_seeds(self):
+        """Restart each joining peer whose seeds have all left or moved, as its operator would."""
+        for node in self.nodes.values():
+            if node.stored_identity is not None:
+                continue
+            if set(node.seeds).isdisjoint(self._get_member_addresses(node)):
+                node.kill()
+                node.start()
+
+    def get_group_nodes(self, group_id):
+        names = dict.fromkeys(member.peer.name for member in self.monitor.groups[group_id].members)
+        return [self.nodes[name] for name in names if name in self.nodes]
+
+    async def wait_until_converged(self):
+        await self.wait_until_resolved(
+            lambda: find_unconverged_reason({name: node.peer for name, node in self.nodes.items()})
+        )
+
+    async def wait_until_resolved(self, find_problem):
+        """Wait until `find_problem` returns None, or fail with its text at the timeout."""
+        timeout = self.scenario.convergence_timeout
+        deadline = self.scheduler.now + timeout
+        while (problem := find_problem()) is not None:
+            if self.scheduler.now > deadline:
+                raise ViolationError(f"no convergence within {timeout} s: {problem}")
+            await asyncio.sleep(_POLL_INTERVAL)
+
+    async def _wait_for_nodes(self, condition, problem):
+        def find_problem():
+            names = [node.name for node in self.nodes.values() if not condition(node)]
+            return f"peer {names[0]} {problem}" if names else None
+
+        await self.wait_until_resolved(find_problem)
+
+    def _get_member_addresses(self, excluded):
+        nodes = self.nodes.values()
+        return [node.address for node in nodes if node.drive.image.replica and node is not excluded]
+
+    def _add_host(self):
+        index = len(self.hosts)
+        region = f"region{index % self.scenario.region_count}"
+        # The extremes are the likeliest to expose a missing drift allowance.
+        drift = 0.99 * MAX_CLOCK_DRIFT * self._rng.choice((-1, 1, self._rng.uniform(-1, 1)))
+        self.hosts.append(Host(self.scheduler, f"host{index}", region, drift))
+
+    async def _bootstrap(self, process, addresses):
+        runtime = SimulatedRuntime(process)
+        local = PeerInfo(process.name, "", process.host.name, process.host.region)
+        endpoint = Endpoint(runtime, SimulatedNetwork(self.fabric, process), local, self.manifest)
+        await found_ring(runtime, endpoint, addresses)
+        await endpoint.close()

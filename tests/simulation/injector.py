@@ -1,0 +1,98 @@
+"""The seeded fault schedule: when faults start, whom they hit and how long they last."""
+
+import asyncio
+import contextlib
+import logging
+
+from tests.simulation.fault_model import FaultModel
+from tests.simulation.faults import FAULTS, HANDOFF_FAULTS
+from topicring.runtime.tasks import Signal, TaskSet
+
+logger = logging.getLogger(__name__)
+
+_HANDOFF_FAULT_PROBABILITY = 0.25
+_CHURN_FAULTS = ("join", "leave", "replace")
+
+
+class FaultInjector:
+    def __init__(self, exchange):
+        self.exchange = exchange
+        self.rng = exchange.scheduler.create_rng("faults")
+        self.model = FaultModel(exchange.nodes, exchange.monitor.groups)
+        self.is_stopping = False
+        self.paused_host = None
+        self._stop_signal = Signal()
+        self._tasks = TaskSet()
+        self._active_faults = []
+
+    def start(self):
+        scenario = self.exchange.scenario
+        if names := [name for name in scenario.faults if name in FAULTS]:
+            self._tasks.spawn(self._draw_faults(names, 1 / scenario.mean_fault_gap))
+        if scenario.hourly_churn:
+            rate = scenario.hourly_churn * scenario.peer_count / 3600
+            self._tasks.spawn(self._draw_faults(_CHURN_FAULTS, rate))
+        if "handoff" in scenario.faults:
+            self.exchange.monitor.handoff_listeners.append(self._handle_handoff_step)
+
+    async def stop(self):
+        """Start no more faults, and undo those in progress."""
+        logger.info("faults stop")
+        self.is_stopping = True
+        self._stop_signal.notify()
+        active = self._active_faults
+        await self.exchange.wait_until_resolved(
+            lambda: f"{active[0]} has not returned" if active else None
+        )
+        self.exchange.replace_stale_seeds()
+
+    def inject(self, name, nodes):
+        """Start the fault `name`. A fault with a single target takes the first of `nodes`."""
+        self._active_faults.append(name)
+        self.exchange.scheduler.driver.spawn(self._run_fault(name, nodes))
+
+    def record_fault(self, name, targets):
+        self.exchange.counters[f"fault.{name}"] += 1
+        logger.info("fault %s: %s", name, " ".join(target.name for target in targets))
+
+    async def hold_fault(self, duration=None):
+        """Wait until the faults stop, or for `duration`: by default up to 40 s, mostly less."""
+        duration = duration or self.rng.uniform(0, self.rng.choice((0.5, 3.0, 10.0, 10.0, 40.0)))
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(duration):
+                await self._stop_signal.wait_until(lambda: self.is_stopping)
+
+    async def _run_fault(self, name, nodes):
+        await FAULTS[name](self, nodes)
+        logger.debug("fault %s on %s has ended", name, nodes[0].name)
+        self._active_faults.remove(name)
+
+    async def _draw_faults(self, names, rate):
+        while True:
+            await asyncio.sleep(self.rng.expovariate(rate))
+            if self.is_stopping:
+                return
+            self.inject(self.rng.choice(names), self._choose_targets())
+
+    def _choose_targets(self):
+        node = self.rng.choice(list(self.exchange.nodes.values()))
+        identity = node.stored_identity
+        if identity and identity.group_id in self.exchange.monitor.groups:
+            return self.rng.choice(([node], self._choose_members(identity.group_id) or [node]))
+        return [node]
+
+    def _choose_members(self, group_id):
+        """Return one, two or rarely more members, half of the time with the leader first."""
+        nodes = self.exchange.get_group_nodes(group_id)
+        self.rng.shuffle(nodes)
+        if self.rng.random() < 0.5:
+            nodes.sort(key=lambda node: not node.peer or node.peer.get_status().role != "leader")
+        return nodes[: self.rng.choice((1, 1, 1, 2, 2, 2, 3, len(nodes)))]
+
+    def _handle_handoff_step(self, group_id):
+        if self.is_stopping or self.rng.random() >= _HANDOFF_FAULT_PROBABILITY:
+            return
+        groups = self.exchange.monitor.groups
+        busy_ids = [key for key, view in groups.items() if view.handoff_phases != (None, None)]
+        if nodes := self._choose_members(self.rng.choice([group_id, *busy_ids])):
+            self.inject(self.rng.choice(HANDOFF_FAULTS), nodes)

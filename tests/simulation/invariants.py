@@ -1,0 +1,106 @@
+"""Checks on the peers' internal state that hold at every instant, whatever the faults."""
+
+from dataclasses import dataclass
+
+from tests.simulation.history import ViolationError, format_key
+from topicring.curve.interval import KEY_SPACE
+from topicring.model.ring import COPY_COUNT
+
+
+@dataclass
+class GroupView:
+    """The most advanced state that any replica of one group has applied."""
+
+    applied_index: int
+    members: tuple
+    state: object  # The `RangeState` of that replica, which may since have died.
+    ownership: tuple  # (interval, writable_interval, generation)
+    handoff_phases: tuple  # (outgoing, incoming)
+
+
+class OwnershipMonitor:
+    """Checks that no key has two writable owners.
+
+    A lagging replica may believe that it owns keys which have moved, but it cannot commit a write
+    to them. The invariant is therefore stated on each group's most advanced applied state. That is
+    exact only if `observe_replica` sees every advance, so it runs after every callback of a peer.
+    """
+
+    def __init__(self):
+        self.groups = {}
+        self.handoff_listeners = []  # Called with the group id at each step of a handoff.
+
+    def observe_replica(self, replica):
+        log, state = replica.log, replica.state
+        group_id = log.identity.group_id
+        previous = self.groups.get(group_id)
+        if previous is not None and log.applied_index < previous.applied_index:
+            return
+        ownership = (state.interval, state.writable_interval, state.generation)
+        if previous is not None and log.applied_index == previous.applied_index:
+            if ownership != previous.ownership:
+                raise ViolationError(
+                    f"replicas of group {group_id:x} diverge at index {log.applied_index}: "
+                    f"{ownership} and {previous.ownership}"
+                )
+            return
+        phases = tuple(handoff and handoff.phase for handoff in (state.outgoing, state.incoming))
+        members = log.configuration.members
+        self.groups[group_id] = GroupView(log.applied_index, members, state, ownership, phases)
+        if previous is None or ownership != previous.ownership:
+            self._check_single_writer(group_id, state.writable_interval)
+        if phases != (previous.handoff_phases if previous else (None, None)):
+            for listener in self.handoff_listeners:
+                listener(group_id)
+
+    def get_owning_states(self):
+        return [view.state for view in self.groups.values() if view.state.interval is not None]
+
+    def check_coverage(self):
+        """Check that every key has a readable owner. Two is legal while its data is frozen."""
+        gaps = [KEY_SPACE]
+        for state in self.get_owning_states():
+            gaps = [part for gap in gaps for part in gap.subtract(state.interval)]
+        if gaps:
+            raise ViolationError(f"no group owns {gaps}")
+
+    def _check_single_writer(self, group_id, writable):
+        if writable is None:
+            return
+        for other_id, other in self.groups.items():
+            _, other_writable, _ = other.ownership
+            if other_id != group_id and other_writable and other_writable.overlaps(writable):
+                raise ViolationError(
+                    f"two writable owners: group {group_id:x} has {writable}, "
+                    f"group {other_id:x} has {other_writable}"
+                )
+
+
+def check_stored_rows(history, state):
+    """Check that a group's most advanced `state` holds exactly its interval's descriptors."""
+    rows = state.table.scan(state.interval, len(history.keys) + 1)
+    history.check_listing(state.interval, rows, history.take_tick())
+
+
+def check_durability(drives, request_id, write, start_time):
+    """Check that `write`, first sent at `start_time` and just acknowledged, is on enough drives."""
+    copy_count = 0
+    for drive in drives:
+        copy_count += _has_synced(drive, request_id, write, start_time)
+        if copy_count == COPY_COUNT:
+            return
+    raise ViolationError(
+        f"key {format_key(write.key)}: request {request_id.hex()} was acknowledged "
+        f"with {copy_count} durable copies, expected {COPY_COUNT}"
+    )
+
+
+def _has_synced(drive, request_id, write, start_time):
+    # The current image would not do: while the acknowledgement was in transit, a copy may have
+    # been compacted, handed over or destroyed.
+    for sync_time, command in reversed(drive.synced_commands):
+        if sync_time < start_time:
+            break
+        if request_id in command and write.key in command:
+            return True
+    return False

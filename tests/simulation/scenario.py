@@ -1,0 +1,47 @@
+"""The parameters of one run. A seed determines all of them, and any can be overridden."""
+
+import random
+from dataclasses import dataclass, replace
+
+from tests.simulation.faults import DEFAULT_FAULTS
+
+
+@dataclass(frozen=True)
+class Scenario:
+    seed: int
+    peer_count: int
+    founder_fraction: float  # The other peers join. At least 3 peers are founders.
+    peers_per_host: int
+    region_count: int
+    dimensions: int
+    metric: str
+    group_size: int | str
+    initial_row_count: int
+    request_rate: float  # Per virtual second.
+    duration: float  # Virtual seconds of load and faults.
+    faults: tuple
+    mean_fault_gap: float
+    hourly_churn: float = 0.0  # The fraction of peers that join, leave or die for good each hour.
+    convergence_timeout: float = 600.0
+
+
+def generate_scenario(seed, **overrides):
+    rng = random.Random(f"{seed}/scenario")
+    # Each seed enables a subset of the faults: with all enabled, frequent ones mask the rare ones.
+    fault_probability = rng.choice((0.15, 0.4, 0.8))
+    scenario = Scenario(
+        seed=seed,
+        peer_count=rng.choice((3, 4, 5, 7, 9, 10, 11, 12, 15, 16, 20)),
+        founder_fraction=rng.choice((0.0, 0.0, 0.5, 1.0)),
+        peers_per_host=rng.choice((1, 1, 1, 2, 4, 100)),
+        region_count=rng.choice((1, 1, 2, 4)),
+        dimensions=rng.choice((2, 3, 16, 16)),
+        metric=rng.choice(("l2", "l2", "cosine")),
+        group_size=rng.choice(("auto", "auto", "auto", 6)),
+        initial_row_count=rng.choice((0, 30, 300, 3000)),
+        request_rate=rng.choice((3.0, 10.0, 20.0)),
+        duration=rng.choice((30.0, 60.0, 90.0)),
+        faults=tuple(name for name in DEFAULT_FAULTS if rng.random() < fault_probability),
+        mean_fault_gap=rng.choice((1.0, 3.0, 8.0)),
+    )
+    return replace(scenario, **overrides)

@@ -1,0 +1,81 @@
+import asyncio
+
+import pytest
+
+from tests.simulation.disk import Drive, SimulatedDisk
+from tests.simulation.selftest.harness import run_in_simulator, start_process
+from topicring.consensus.state import Configuration, Entry, HardState, SnapshotPoint
+from topicring.storage.disk import CorruptDataError, DiskFailedError, Identity, Snapshot
+
+
+def build_snapshot(index):
+    return Snapshot(SnapshotPoint(index, 1, Configuration(0, ())), iter([b"segment"]))
+
+
+async def create_replica(scheduler):
+    process = start_process(scheduler)
+    drive = Drive(process.host)
+    disk = SimulatedDisk(drive, process)
+    await process.run(disk.create(Identity(1, 2, 3), HardState(), build_snapshot(0)))
+    return process, drive, disk
+
+
+async def load_entries(drive):
+    process = drive.host.start_process("reader")
+    return (await process.run(SimulatedDisk(drive, process).load())).entries
+
+
+@run_in_simulator
+async def test_append_replaces_the_suffix_and_overtakes_a_snapshot(scheduler):
+    process, drive, disk = await create_replica(scheduler)
+    await process.run(disk.append(HardState(), [Entry(index, 1) for index in (1, 2, 3, 4)]))
+    saving = process.run(disk.save_snapshot(build_snapshot(1), keep_later_entries=True))
+    await process.run(disk.append(HardState(), [Entry(3, 2)]))
+    assert not saving.done()
+    assert await load_entries(drive) == [Entry(1, 1), Entry(2, 1), Entry(3, 2)]
+    await saving
+    assert await load_entries(drive) == [Entry(2, 1), Entry(3, 2)]
+
+
+@run_in_simulator
+async def test_crash_keeps_completed_writes_and_any_prefix_of_the_rest(scheduler):
+    entry_counts = set()
+    for _ in range(30):
+        process, drive, disk = await create_replica(scheduler)
+        await process.run(disk.append(HardState(), [Entry(1, 1)]))
+        for index in (2, 3):
+            process.spawn(disk.append(HardState(), [Entry(index, 1)]))
+        await asyncio.sleep(1e-5)
+        process.kill()
+        await asyncio.sleep(1)
+        entry_counts.add(len(await load_entries(drive)))
+    assert entry_counts == {1, 2, 3}
+
+
+@run_in_simulator
+async def test_watermark_survives_a_crash_but_not_a_reboot(scheduler):
+    process, _, disk = await create_replica(scheduler)
+    disk.write_watermark(b"before")
+    process.kill()
+    disk.write_watermark(b"after")
+    assert disk.read_watermark() == b"before"
+    process.host.power_off()
+    process.host.power_on()
+    assert disk.read_watermark() is None
+
+
+@run_in_simulator
+async def test_drive_faults_reach_the_caller(scheduler):
+    process, drive, disk = await create_replica(scheduler)
+    backup = drive.image
+    await process.run(disk.append(HardState(), [Entry(1, 1)]))
+    drive.restore(backup)
+    assert await load_entries(drive) == []
+    drive.is_failing = True
+    with pytest.raises(DiskFailedError):
+        await process.run(disk.write_value("name", b"value"))
+    drive.corrupt()
+    with pytest.raises(CorruptDataError):
+        await load_entries(drive)
+    drive.wipe()
+    assert await process.run(disk.load()) is None

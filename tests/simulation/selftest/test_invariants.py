@@ -1,0 +1,130 @@
+from types import SimpleNamespace
+
+import pytest
+
+from tests.simulation.convergence import find_unconverged_reason
+from tests.simulation.fault_model import FaultModel
+from tests.simulation.history import ViolationError, Write
+from tests.simulation.invariants import OwnershipMonitor, check_durability
+from topicring.consensus.state import Configuration
+from topicring.curve.interval import KEY_BYTES, KEY_SPACE, Interval
+from topicring.model.ring import Member, PeerInfo
+from topicring.storage.disk import Identity
+
+MIDDLE = b"\x80" * KEY_BYTES
+LOW, HIGH = Interval(KEY_SPACE.start, MIDDLE), Interval(MIDDLE, KEY_SPACE.end)
+
+
+def build_members(member_count, voter_count=5):
+    return tuple(
+        Member(index, PeerInfo(f"p{index}", "", "", ""), index < voter_count)
+        for index in range(member_count)
+    )
+
+
+def build_replica(group_id, applied_index, interval, member_id=0):
+    log = SimpleNamespace(
+        identity=Identity(1, group_id, member_id),
+        applied_index=applied_index,
+        last_index=applied_index,
+        configuration=Configuration(1, build_members(3)),
+    )
+    state = SimpleNamespace(
+        interval=interval,
+        writable_interval=interval,
+        generation=1,
+        outgoing=None,
+        incoming=None,
+        table=SimpleNamespace(compute_checksum=lambda interval: 0),
+    )
+    return SimpleNamespace(log=log, state=state)
+
+
+def test_two_writable_owners_are_a_violation():
+    monitor = OwnershipMonitor()
+    monitor.observe_replica(build_replica(1, 5, KEY_SPACE))
+    with pytest.raises(ViolationError, match="two writable owners"):
+        monitor.observe_replica(build_replica(2, 3, HIGH))
+
+
+def test_lagging_replica_is_no_owner():
+    monitor = OwnershipMonitor()
+    monitor.observe_replica(build_replica(1, 6, LOW))
+    monitor.observe_replica(build_replica(1, 5, KEY_SPACE))
+    with pytest.raises(ViolationError, match="no group owns"):
+        monitor.check_coverage()
+    monitor.observe_replica(build_replica(2, 3, HIGH))
+    monitor.check_coverage()
+
+
+def test_different_states_at_one_index_are_a_violation():
+    monitor = OwnershipMonitor()
+    monitor.observe_replica(build_replica(1, 5, KEY_SPACE))
+    with pytest.raises(ViolationError, match="diverge"):
+        monitor.observe_replica(build_replica(1, 5, LOW))
+
+
+def test_acknowledgement_needs_three_durable_copies():
+    write = Write(MIDDLE, b"payload")
+    copy = SimpleNamespace(synced_commands=[(2.0, b"request" + MIDDLE)])
+    other = SimpleNamespace(synced_commands=[(2.0, b"earlier" + MIDDLE)])
+    check_durability([copy, other, copy, copy], b"request", write, start_time=1.0)
+    with pytest.raises(ViolationError, match="2 durable copies"):
+        check_durability([copy, other, copy], b"request", write, start_time=1.0)
+
+
+@pytest.fixture
+def peers():
+    peers = {
+        f"p{index}": SimpleNamespace(
+            get_status=lambda: SimpleNamespace(unready_reason=None),
+            membership=SimpleNamespace(replica=build_replica(1, 5, KEY_SPACE, index)),
+        )
+        for index in range(3)
+    }
+    assert find_unconverged_reason(peers) is None
+    return peers
+
+
+@pytest.mark.parametrize(
+    ("component", "attribute", "value", "expected_reason"),
+    [
+        ("log", "applied_index", 4, "unapplied entries"),
+        ("log", "configuration", Configuration(1, build_members(4)), "differ from its members"),
+        ("log", "configuration", Configuration(1, build_members(3, 2)), "2 voters"),
+        ("state", "interval", LOW, "do not tile"),
+        ("state", "outgoing", "frozen", "handoff pending"),
+    ],
+)
+def test_unconverged_ring_is_detected(peers, component, attribute, value, expected_reason):
+    setattr(getattr(peers["p0"].membership.replica, component), attribute, value)
+    assert expected_reason in find_unconverged_reason(peers)
+
+
+def test_unequal_replicas_are_a_violation(peers):
+    peers["p1"].membership.replica.state.table.compute_checksum = lambda interval: 1
+    with pytest.raises(ViolationError, match="different rows"):
+        find_unconverged_reason(peers)
+
+
+def test_fault_model_counts_lost_and_recovering_members_together():
+    nodes = [
+        SimpleNamespace(
+            name=f"p{index}",
+            stored_identity=Identity(1, 1, index),
+            drive=SimpleNamespace(is_failing=False),
+            is_ready=False,
+            is_leaving=False,
+        )
+        for index in range(5)
+    ]
+    groups = {1: SimpleNamespace(members=build_members(5))}
+    model = FaultModel({node.name: node for node in nodes}, groups)
+    assert model.can_lose_power(nodes)
+    assert model.can_lose_disks(nodes[:2]) and not model.can_lose_disks(nodes[:3])
+    model.record_disk_damage(nodes[0])
+    assert model.can_lose_power(nodes[1:2]) and not model.can_lose_power(nodes[1:3])
+    model.record_power_loss(nodes[1])
+    assert not model.can_lose_disks(nodes[2:3])
+    nodes[1].is_ready = True
+    assert model.can_lose_disks(nodes[2:3])

@@ -1,0 +1,48 @@
+"""A few short simulations of the whole peer. `python -m tests.simulation` runs more."""
+
+import os
+import re
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+
+from tests.simulation.faults import DEFAULT_FAULTS
+from tests.simulation.run import run_scenario
+from tests.simulation.scenario import generate_scenario
+
+
+def test_ring_without_faults_splits_and_answers_every_query_in_full():
+    scenario = generate_scenario(0, peer_count=12, group_size=5, faults=(), duration=30.0)
+    report = run_scenario(scenario)
+    assert report.range_count == 2
+    assert report.counters["queries.complete"] > 0
+    assert report.counters["queries.partial"] == report.counters["queries.failed"] == 0
+
+
+@pytest.mark.parametrize(("seed", "peer_count"), [(1, 3), (2, 5), (3, 11), (4, 16)])
+def test_promises_hold_under_faults(seed, peer_count):
+    scenario = generate_scenario(
+        seed, peer_count=peer_count, faults=DEFAULT_FAULTS, mean_fault_gap=3.0, duration=30.0
+    )
+    counters = run_scenario(scenario).counters
+    assert any(name.startswith("fault.") for name in counters)
+    assert counters["rows.acknowledged"] > 0 and counters["queries.complete"] > 0
+
+
+def get_replay_digest(hash_seed, *options):
+    arguments = ["--seeds", "5", "--peers", "11", "--duration", "20", "--rows", "100", *options]
+    result = subprocess.run(
+        [sys.executable, "-m", "tests.simulation", *arguments],
+        cwd=Path(__file__).parents[2],
+        env={**os.environ, "PYTHONHASHSEED": hash_seed, "PYTHONPATH": os.pathsep.join(sys.path)},
+        capture_output=True,
+        text=True,
+    )
+    assert result.returncode == 0, result.stdout[-2000:] + result.stderr
+    return re.search(r"^ok .* digest=(\w+)", result.stdout, re.MULTILINE)[1]
+
+
+def test_replay_depends_on_neither_the_hash_seed_nor_logging():
+    assert get_replay_digest("1") == get_replay_digest("2", "--log")

@@ -1,0 +1,164 @@
+"""An open-loop mix of reads and writes, concentrated on the keys that changed last."""
+
+import asyncio
+import collections
+import itertools
+
+from tests.simulation.client import WRITE_TIMEOUT, CheckedClient
+from tests.simulation.history import ViolationError
+from tests.simulation.vectors import VectorSource
+from topicring.curve.interval import KEY_SPACE_START
+from topicring.runtime.tasks import TaskSet
+
+_PUBLISHERS = ("alpha", "alpha2", "beta")
+_MAX_BATCH_ROWS = 1000
+_MAX_ATTEMPTS = 4
+_FINAL_REQUEST_COUNT = 5
+_FINAL_TIMEOUT = 60.0
+
+
+class Workload:
+    def __init__(self, exchange):
+        self.client = CheckedClient(exchange)
+        self._exchange = exchange
+        self._history = self.client.history
+        self._rng = exchange.scheduler.create_rng("workload")
+        self._vectors = VectorSource(exchange.manifest, self._rng)
+        self._source_numbers = itertools.count()
+        self._recent_keys = collections.deque(maxlen=8)
+        self._requests = []
+        self._tasks = TaskSet()
+        self._active_count = 0
+        self._is_stopping = False
+
+    def start(self):
+        self._start_operation(self._load_initial_rows)
+        self._tasks.spawn(self._generate_operations())
+
+    async def stop(self):
+        self._is_stopping = True
+        await self._exchange.wait_until_resolved(
+            lambda: f"{self._active_count} requests are pending" if self._active_count else None
+        )
+
+    async def check_service(self):
+        """Check that a converged exchange takes writes, answers in full and lists every row."""
+        for _ in range(_FINAL_REQUEST_COUNT):
+            if not await self.client.send_write(self._create_new_rows(5), _FINAL_TIMEOUT):
+                raise ViolationError("a write failed after convergence")
+            if not await self.client.query(self._vectors.draw_vector(), 20, _FINAL_TIMEOUT):
+                raise ViolationError("a query failed or was partial after convergence")
+        start = KEY_SPACE_START
+        while start is not None:
+            next_start = await self.client.list_page(start, 500, timeout=_FINAL_TIMEOUT)
+            if next_start == start:
+                raise ViolationError("a listing failed after convergence")
+            start = next_start
+
+    async def _generate_operations(self):
+        weights = {
+            self._register_row: 15,
+            self._register_batch: 3,
+            self._register_surge: 0.2,
+            self._register_again: 12,
+            self._delete_rows: 10,
+            self._delete_as_other_publisher: 1,
+            self._repeat_old_request: 6,
+            self._query_topic: 15,
+            self._read_known_key: 30,
+            self._list_page: 4,
+        }
+        while True:
+            await asyncio.sleep(self._rng.expovariate(self._exchange.scenario.request_rate))
+            if self._is_stopping:
+                return
+            [operation] = self._rng.choices(list(weights), list(weights.values()))
+            self._start_operation(operation if self._recent_keys else self._register_row)
+
+    def _start_operation(self, operation):
+        async def run_operation():
+            await operation()
+            self._active_count -= 1
+
+        self._active_count += 1
+        self._tasks.spawn(run_operation())
+
+    async def _load_initial_rows(self):
+        for remaining in range(self._exchange.scenario.initial_row_count, 0, -_MAX_BATCH_ROWS):
+            await self._write(self._create_new_rows(min(remaining, _MAX_BATCH_ROWS)))
+
+    async def _register_row(self):
+        await self._write(self._create_new_rows(1))
+
+    async def _register_batch(self):
+        await self._write(self._create_new_rows(self._rng.randint(2, 40)))
+
+    async def _register_surge(self):
+        self._vectors.move_hot_topic()
+        await self._write(self._create_new_rows(self._rng.randint(100, _MAX_BATCH_ROWS)))
+
+    async def _register_again(self):
+        """Update a descriptor's metadata, or restore a deleted descriptor."""
+        key = self._choose_key()
+        publisher, source = self.client.origins[key]
+        vector = self._history.get_vector(key)
+        await self._write(self.client.create_registration(publisher, [vector], [source]))
+
+    async def _delete_rows(self):
+        key_count = self._rng.choice((1, 1, 1, 10))
+        keys = list(dict.fromkeys(self._choose_key() for _ in range(key_count)))
+        publisher = self.client.origins[keys[0]][0] if len(keys) == 1 else None
+        await self._write(self.client.create_deletion(keys, publisher))
+
+    async def _delete_as_other_publisher(self):
+        await self.client.delete_as_other_publisher(self._choose_key())
+
+    async def _repeat_old_request(self):
+        request = self._rng.choice(self._requests[-self._rng.choice((5, 30, 10_000)) :])
+        await self.client.send_write(request)
+        await self._read_key(self._rng.choice(request.writes).key)
+
+    async def _query_topic(self):
+        k = self._rng.choices((1, 5, 20, 100, 1000), (5, 5, 10, 2, 1))[0]
+        await self.client.query(self._vectors.draw_vector(), k)
+
+    async def _read_known_key(self):
+        await self._read_key(self._choose_key())
+
+    async def _list_page(self):
+        key = self._choose_key()
+        publisher, source = self.client.origins[key]
+        await self.client.list_page(
+            self._rng.choice((KEY_SPACE_START, key)),
+            self._rng.choice((1, 10, 200)),
+            self._rng.choice((None, publisher)),
+            self._rng.choice((None, None, None, source)),
+        )
+
+    async def _write(self, request):
+        """Send `request` with retries under one id, then read one of its keys at once."""
+        key = self._rng.choice(request.writes).key
+        self._requests.append(request)
+        self._recent_keys.append(key)
+        for _ in range(self._rng.randint(1, _MAX_ATTEMPTS)):
+            timeout = self._rng.choice((0.05, 1.0, WRITE_TIMEOUT, WRITE_TIMEOUT))
+            if await self.client.send_write(request, timeout):
+                break
+            await asyncio.sleep(self._rng.expovariate(2.0))
+        self._recent_keys.append(key)
+        await self._read_key(key)
+
+    async def _read_key(self, key):
+        if self._rng.random() < 0.25:
+            await self.client.get_descriptor(key)
+        else:
+            await self.client.query(self._history.get_vector(key), self._rng.choice((1, 3, 20)))
+
+    def _create_new_rows(self, row_count):
+        vectors = [self._vectors.draw_vector() for _ in range(row_count)]
+        sources = [f"source-{next(self._source_numbers)}" for _ in range(row_count)]
+        return self.client.create_registration(self._rng.choice(_PUBLISHERS), vectors, sources)
+
+    def _choose_key(self):
+        is_recent = self._rng.random() < 0.7
+        return self._rng.choice(self._recent_keys if is_recent else self._history.keys)
