@@ -1,0 +1,88 @@
+"""Lower bounds on the distance from a vector to the descriptors of key intervals.
+
+A bound is the distance to the nearest point of the interval's boxes, computed by the same float64
+operations in the same order as the distance to a descriptor. On each axis the exact difference to
+that point is no larger than to any descriptor in the box, and each rounded operation is monotonic.
+So the computed bound never exceeds a computed distance, and no epsilon is needed.
+"""
+
+import math
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from topicring.curve.boxes import Boxes, compute_boxes
+from topicring.curve.grid import Grid
+from topicring.curve.interval import Interval
+from topicring.curve.jit import compile_kernel
+
+
+class Geometry:
+    """The boxes of a fixed, non-empty sequence of intervals, in one array."""
+
+    def __init__(
+        self,
+        grid: Grid,
+        is_cosine: bool,
+        intervals: Sequence[Interval],
+        previous: "Geometry | None" = None,
+    ) -> None:
+        """`previous`, on the same grid, supplies the boxes of the intervals that it also has."""
+        self.intervals = intervals
+        self._grid = grid
+        self._is_cosine = is_cosine
+        cached = previous._split_boxes() if previous else {}
+        boxes = [
+            cached[interval] if interval in cached else compute_boxes(grid, interval)
+            for interval in intervals
+        ]
+        self._boxes = np.ascontiguousarray(np.concatenate(boxes, axis=2))
+        self._box_ends = np.cumsum([part.shape[2] for part in boxes], dtype=np.int64)
+
+    def compute_bounds(self, vector: bytes) -> NDArray[np.float64]:
+        """Return the bound of each of `intervals`. `vector` is little-endian float32."""
+        if len(vector) != 4 * self._grid.dimensions:
+            raise ValueError(f"vector must be {4 * self._grid.dimensions} bytes, got {len(vector)}")
+        bounds = np.empty(len(self._box_ends))
+        _fill_bounds(vector, self._boxes, self._box_ends, self._is_cosine, bounds)
+        return bounds
+
+    def compute_bound(self, vector: bytes, interval: Interval) -> float:
+        """Return the bound of any `interval` on the same grid. Its boxes are not cached."""
+        return float(Geometry(self._grid, self._is_cosine, [interval]).compute_bounds(vector)[0])
+
+    def _split_boxes(self) -> dict[Interval, Boxes]:
+        parts = np.split(self._boxes, self._box_ends[:-1], axis=2)
+        return dict(zip(self.intervals, parts, strict=True))
+
+
+@compile_kernel()
+def _fill_bounds(
+    vector: bytes,
+    boxes: Boxes,
+    box_ends: NDArray[np.int64],
+    is_cosine: bool,
+    bounds: NDArray[np.float64],
+) -> None:
+    squares = _compute_squared_distances(np.frombuffer(vector, np.float32), boxes)
+    box_start = 0
+    for index, box_end in enumerate(box_ends):
+        square = math.inf
+        for box in range(box_start, box_end):
+            square = min(square, squares[box])
+        box_start = box_end
+        bounds[index] = square / 2 if is_cosine else math.sqrt(square)
+
+
+@compile_kernel()
+def _compute_squared_distances(vector: NDArray[np.float32], boxes: Boxes) -> NDArray[np.float64]:
+    """The inner loop runs across boxes, so it is vectorised without reordering any sum."""
+    squares = np.zeros(boxes.shape[2], np.float64)
+    for axis in range(len(vector)):
+        coordinate, lows, highs = vector[axis], boxes[0, axis], boxes[1, axis]
+        for box in range(len(squares)):
+            nearest = min(max(coordinate, lows[box]), highs[box])
+            difference = np.float64(nearest) - np.float64(coordinate)
+            squares[box] += difference * difference
+    return squares
