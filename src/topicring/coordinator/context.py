@@ -1,0 +1,57 @@
+"""What all requests of one coordinator share: routing state and the retry policy."""
+
+import asyncio
+
+from topicring.coordinator.coverage import build_partition
+from topicring.coordinator.selector import ReplicaSelector
+from topicring.curve.geometry import Geometry
+from topicring.curve.interval import Interval
+from topicring.model.manifest import Manifest
+from topicring.overlay.gossip import Gossip
+from topicring.runtime.environment import Runtime
+from topicring.runtime.tasks import TaskSet
+from topicring.transport.endpoint import Endpoint
+
+# Enough to pass two dead replicas and one redirect without a delay.
+IMMEDIATE_RETRY_COUNT = 3
+MIN_BACKOFF = 0.01
+MAX_BACKOFF = 0.32
+REFRESH_TIMEOUT = 1.0
+
+
+class CoordinatorContext:
+    def __init__(
+        self, runtime: Runtime, endpoint: Endpoint, manifest: Manifest, gossip: Gossip
+    ) -> None:
+        self.runtime = runtime
+        self.endpoint = endpoint
+        self.manifest = manifest
+        self.gossip = gossip
+        self.range_map = gossip.range_map
+        self.selector = ReplicaSelector(endpoint)
+        self.tasks = TaskSet()
+        self._partition: Geometry | None = None
+        self._layout_version = self.range_map.layout_version
+        self._refreshes: dict[Interval, asyncio.Task[None]] = {}
+
+    def get_partition(self) -> Geometry:
+        """Return the geometry of the current routes and of the gaps between them."""
+        if self._partition is None or self._layout_version != self.range_map.layout_version:
+            ranges = [route.interval for route in self.range_map.routes]
+            self._partition = build_partition(self.manifest, ranges, self._partition)
+            self._layout_version = self.range_map.layout_version
+        return self._partition
+
+    def start_refresh(self, interval: Interval) -> asyncio.Task[None]:
+        """Ask other peers who holds `interval`. Concurrent requests share the returned task."""
+        task = self._refreshes.get(interval)
+        if task is None:
+            task = self.tasks.spawn(self.gossip.refresh(interval, REFRESH_TIMEOUT))
+            task.add_done_callback(lambda _: self._refreshes.pop(interval))
+            self._refreshes[interval] = task
+        return task
+
+    def compute_backoff(self, previous_backoff: float) -> float:
+        """Return the next delay of a jittered exponential backoff that starts from 0."""
+        ceiling = min(max(3 * previous_backoff, MIN_BACKOFF), MAX_BACKOFF)
+        return ceiling * self.runtime.rng.uniform(0.5, 1.0)

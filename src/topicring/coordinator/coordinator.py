@@ -1,0 +1,95 @@
+"""The entry point for the requests that a peer serves on behalf of the whole exchange."""
+
+import itertools
+from collections.abc import Sequence
+
+import numpy as np
+from numpy.typing import NDArray
+
+from topicring.coordinator.admission import Admission
+from topicring.coordinator.context import CoordinatorContext
+from topicring.coordinator.coverage import build_partition
+from topicring.coordinator.hedging import HedgePolicy
+from topicring.coordinator.links import maintain_links
+from topicring.coordinator.scan import run_scan
+from topicring.coordinator.search import QueryAnswer, run_search
+from topicring.coordinator.writes import RoutedWrite, RowResult
+from topicring.curve.interval import KEY_BYTES, KEY_SPACE_END, Interval, increment_key
+from topicring.model.batch import DescriptorBatch, decode_keys, sort_unique_keys
+from topicring.model.manifest import Manifest
+from topicring.overlay.gossip import Gossip
+from topicring.replica.messages import MAX_WRITE_BYTES, Deletion, Registration, ScanRequest
+from topicring.runtime.environment import Runtime
+from topicring.transport.endpoint import Endpoint
+
+__all__ = ["Coordinator", "QueryAnswer", "RowResult", "warm_up_kernels"]
+
+MIN_SEARCH_HEDGE_DELAY = 0.008
+MIN_SCAN_HEDGE_DELAY = 0.2
+
+
+def warm_up_kernels(manifest: Manifest) -> None:
+    """Compile or load the geometry kernels, so that no query does it on the event loop."""
+    build_partition(manifest, []).compute_bounds(bytes(4 * manifest.dimensions))
+
+
+class Coordinator:
+    def __init__(
+        self, runtime: Runtime, endpoint: Endpoint, manifest: Manifest, gossip: Gossip
+    ) -> None:
+        self.admission = Admission(runtime)
+        self._context = CoordinatorContext(runtime, endpoint, manifest, gossip)
+        self._search_hedging = HedgePolicy(MIN_SEARCH_HEDGE_DELAY, runtime.get_time())
+        self._scan_hedging = HedgePolicy(MIN_SCAN_HEDGE_DELAY, runtime.get_time())
+
+    def start(self) -> None:
+        self._context.tasks.spawn(maintain_links(self._context))
+
+    async def close(self) -> None:
+        await self._context.tasks.close()
+
+    async def query(self, vector: NDArray[np.float32], k: int, timeout: float) -> QueryAnswer:
+        """Return the top `k` for the canonical `vector`. UnavailableError if no range answers."""
+        return await run_search(self._context, self._search_hedging, vector.tobytes(), k, timeout)
+
+    async def register(
+        self, batch: DescriptorBatch, request_id: bytes, timeout: float
+    ) -> list[RowResult]:
+        """Return the result of each row, in request order. Of repeated keys, the last is stored."""
+        indices, inverse = sort_unique_keys(batch.keys)
+        ascending = batch.take(indices) if len(batch) > 1 else batch
+
+        def encode_rows(rows: range) -> Registration:
+            return Registration(request_id, ascending.slice(rows.start, rows.stop).encode())
+
+        cuts = list(itertools.accumulate(map(len, ascending.split(MAX_WRITE_BYTES)), initial=0))
+        results = await RoutedWrite(self._context, ascending.keys, encode_rows, timeout).run(cuts)
+        return [results[index] for index in inverse.tolist()]
+
+    async def delete(
+        self, keys: Sequence[bytes], publisher: str | None, request_id: bytes, timeout: float
+    ) -> list[RowResult]:
+        """Return the result of each key, in request order. `publisher` None may delete any."""
+        requested = decode_keys(b"".join(keys))
+        indices, inverse = sort_unique_keys(requested)
+        ascending = requested[indices]
+
+        def encode_rows(rows: range) -> Deletion:
+            return Deletion(request_id, ascending[rows.start : rows.stop].tobytes(), publisher)
+
+        cuts = [*range(0, len(ascending), MAX_WRITE_BYTES // KEY_BYTES), len(ascending)]
+        results = await RoutedWrite(self._context, ascending, encode_rows, timeout).run(cuts)
+        return [results[index] for index in inverse.tolist()]
+
+    async def get_descriptor(self, key: bytes, timeout: float) -> DescriptorBatch:
+        """Return the row with `key`, or an empty batch. UnavailableError if that is unknown."""
+        request = ScanRequest(Interval(key, increment_key(key)), 1, None, None, timeout)
+        rows, _ = await run_scan(self._context, self._scan_hedging, request)
+        return rows
+
+    async def list_descriptors(
+        self, start: bytes, limit: int, publisher: str | None, source: str | None, timeout: float
+    ) -> tuple[DescriptorBatch, bytes | None]:
+        """Return a page of at most `limit` matches, and the `start` of the next page if any."""
+        request = ScanRequest(Interval(start, KEY_SPACE_END), limit, publisher, source, timeout)
+        return await run_scan(self._context, self._scan_hedging, request)

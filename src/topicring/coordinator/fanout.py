@@ -1,0 +1,248 @@
+"""Runs the calls of one read: routing, hedging, failover and retries until the deadline.
+
+A `ReadPlan` says which intervals it still needs; this module gets one reply for each. It is the hot
+path of a query, so it uses callbacks rather than tasks, and one timer for all of its calls.
+"""
+
+import asyncio
+import math
+from collections.abc import Sequence
+from functools import partial
+from typing import Generic, Protocol
+
+import msgspec
+
+from topicring.coordinator.context import IMMEDIATE_RETRY_COUNT, CoordinatorContext
+from topicring.coordinator.hedging import HedgePolicy
+from topicring.curve.interval import Interval
+from topicring.model.errors import OverloadedError, TopicringError
+from topicring.model.ring import PeerInfo, RangeRecord
+from topicring.replica.messages import Redirect
+from topicring.transport.method import Method, Reply, Request
+
+MIN_FAILOVER_DELAY = 0.2
+MAX_STALL_DELAY = 0.25
+# A call outlives a shorter deadline, because its expiry makes the endpoint suspect the replica.
+MIN_CALL_TIMEOUT = 1.0
+TIMER_RESOLUTION = 0.001
+
+
+class ReadPlan(Protocol[Request, Reply]):
+    method: Method[Request, Reply | Redirect]
+
+    def find_needed(self) -> list[Interval]:
+        """Return the disjoint intervals that still need a reply. None left ends the read."""
+
+    def select_batch(self, unasked: list[Interval], is_round_over: bool) -> Sequence[Interval]:
+        """Return the intervals of `unasked` to request now."""
+
+    def build_request(self, interval: Interval, record: RangeRecord, timeout: float) -> Request: ...
+
+    def accept_reply(self, interval: Interval, reply: Reply) -> None:
+        """Apply the reply to a request for `interval`, or raise ValueError and change nothing."""
+
+
+class _Subrequest(msgspec.Struct, gc=False):
+    """The attempts to get one reply for one interval."""
+
+    interval: Interval
+    stall_time: float  # From this time on, the next round does not wait for this one.
+    tried_names: list[str]
+    pending_names: list[str]
+    retry_time: float = math.inf
+    failover_time: float | None = None  # None after a failure: the next call is not a duplicate.
+    failure_count: int = 0
+    backoff: float = 0.0
+
+
+class Fanout(Generic[Request, Reply]):
+    def __init__(
+        self,
+        context: CoordinatorContext,
+        plan: ReadPlan[Request, Reply],
+        hedging: HedgePolicy,
+        timeout: float,
+    ) -> None:
+        self.contacted_names: set[str] = set()
+        self.round_count = 0  # The longest chain of sequential calls that has completed.
+        self.last_failure = "no reply before the deadline"
+        self._context = context
+        self._plan = plan
+        self._hedging = hedging
+        self._deadline = context.runtime.get_time() + timeout
+        self._stall_delay = min(timeout / 8, MAX_STALL_DELAY)
+        self._subrequests: dict[Interval, _Subrequest] = {}
+        self._loop = asyncio.get_running_loop()
+        self._result: asyncio.Future[list[Interval]] = self._loop.create_future()
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_time = math.inf
+
+    async def run(self) -> list[Interval]:
+        """Return the intervals that the plan still needed at the deadline; normally none."""
+        try:
+            self._advance_plan(self._context.runtime.get_time())
+            return await self._result
+        finally:
+            self._cancel_timer()
+
+    def _advance_plan(self, now: float) -> None:
+        """Make the subrequests match what the plan needs, and send the calls that are due."""
+        needed = self._plan.find_needed()
+        if not needed or now >= self._deadline:
+            self._result.set_result(needed)
+            return
+        previous = self._subrequests
+        self._subrequests = {key: previous[key] for key in needed if key in previous}
+        for subrequest in self._subrequests.values():
+            if now >= subrequest.retry_time:
+                self._start_attempt(subrequest, now)
+        unasked = [interval for interval in needed if interval not in previous]
+        for interval in self._plan.select_batch(unasked, self._is_round_over(now)):
+            subrequest = _Subrequest(interval, now + self._stall_delay, [], [])
+            self._subrequests[interval] = subrequest
+            self._start_attempt(subrequest, now)
+        self._arm_timer(now)
+
+    def _is_round_over(self, now: float) -> bool:
+        for subrequest in self._subrequests.values():  # noqa: SIM110 (a generator is slower)
+            if now < subrequest.stall_time:
+                return False
+        return True
+
+    def _start_attempt(self, subrequest: _Subrequest, now: float) -> None:
+        route = self._context.range_map.find_route(subrequest.interval.start)
+        if route is None:
+            self.last_failure = "no owner is known"
+            self._delay_retry(subrequest, now)
+            return
+        peer = self._context.selector.choose_peer(route.record, subrequest.tried_names, now)
+        if peer is None:
+            subrequest.tried_names = subrequest.pending_names.copy()
+            self._delay_retry(subrequest, now)
+        elif subrequest.failover_time is None or self._admit_duplicate(
+            subrequest, peer, subrequest.failover_time, now
+        ):
+            self._send_call(subrequest, route.record, peer, now)
+
+    def _admit_duplicate(
+        self, subrequest: _Subrequest, peer: PeerInfo, failover_time: float, now: float
+    ) -> bool:
+        """Return whether to repeat an unanswered call at `peer`. If not, set when to reconsider."""
+        is_healthy = self._context.selector.is_healthy(peer, now)
+        if now < failover_time:
+            # A hedge saves milliseconds, which is not worth a handshake.
+            subrequest.retry_time = failover_time
+            is_ready = is_healthy and self._context.endpoint.is_connected(peer)
+            return is_ready and self._hedging.acquire_token(now, may_use_reserve=False)
+        subrequest.retry_time = now + MIN_FAILOVER_DELAY
+        for name in subrequest.pending_names:
+            self._context.selector.penalize_peer(name, now)
+        if not is_healthy or len(subrequest.pending_names) > 1:
+            self._context.start_refresh(subrequest.interval)
+        return self._hedging.acquire_token(now, may_use_reserve=is_healthy)
+
+    def _send_call(
+        self, subrequest: _Subrequest, record: RangeRecord, peer: PeerInfo, now: float
+    ) -> None:
+        latency = self._context.selector.estimate_latency(peer)
+        hedge_delay = latency + self._hedging.delay
+        subrequest.retry_time = now + hedge_delay
+        subrequest.failover_time = now + max(2 * hedge_delay, MIN_FAILOVER_DELAY)
+        subrequest.tried_names.append(peer.name)
+        subrequest.pending_names.append(peer.name)
+        self.contacted_names.add(peer.name)
+        timeout = self._deadline - now
+        request = self._plan.build_request(subrequest.interval, record, timeout)
+        self._context.endpoint.call(
+            peer, self._plan.method, request, max(timeout, MIN_CALL_TIMEOUT)
+        ).add_done_callback(
+            partial(self._handle_result, subrequest, peer, now + latency, self.round_count + 1)
+        )
+
+    def _handle_result(
+        self,
+        subrequest: _Subrequest,
+        peer: PeerInfo,
+        earliest_reply_time: float,
+        round_number: int,
+        call: asyncio.Future[Reply | Redirect],
+    ) -> None:
+        now = self._context.runtime.get_time()
+        if call.exception() is None:
+            # Calls that lost to a hedge count too, or the percentile would miss the slow ones.
+            self._hedging.record_reply(now - earliest_reply_time)
+        # Only the first reply to a current subrequest is used, so answers never overlap.
+        if self._result.done() or self._subrequests.get(subrequest.interval) is not subrequest:
+            return
+        self.round_count = max(self.round_count, round_number)
+        try:
+            reply = call.result()
+            if isinstance(reply, Redirect):
+                self._handle_redirect(subrequest, peer, reply, now)
+            else:
+                self._plan.accept_reply(subrequest.interval, reply)
+                del self._subrequests[subrequest.interval]
+                if not self._is_round_over(now):
+                    return
+        except (TopicringError, ValueError) as error:
+            self.last_failure = f"{peer.name}: {error}"
+            self._context.selector.penalize_peer(peer.name, now)
+            is_overloaded = isinstance(error, OverloadedError)
+            self._schedule_retry(subrequest, peer, now, must_back_off=is_overloaded)
+        self._advance_plan(now)
+
+    def _handle_redirect(
+        self, subrequest: _Subrequest, peer: PeerInfo, redirect: Redirect, now: float
+    ) -> None:
+        self.last_failure = f"{peer.name} does not hold the range"
+        if not self._context.gossip.merge_records(redirect.records):
+            self._context.selector.penalize_peer(peer.name, now)
+            self._context.start_refresh(subrequest.interval)
+        self._schedule_retry(subrequest, peer, now, must_back_off=False)
+
+    def _schedule_retry(
+        self, subrequest: _Subrequest, failed_peer: PeerInfo, now: float, *, must_back_off: bool
+    ) -> None:
+        subrequest.pending_names.remove(failed_peer.name)
+        subrequest.failure_count += 1
+        subrequest.failover_time = None
+        subrequest.retry_time = now
+        if must_back_off or subrequest.failure_count > IMMEDIATE_RETRY_COUNT:
+            self._delay_retry(subrequest, now)
+
+    def _delay_retry(self, subrequest: _Subrequest, now: float) -> None:
+        # One backoff is routine during a handoff. From the second on, the range may be down.
+        if subrequest.backoff:
+            subrequest.stall_time = now
+            self._context.start_refresh(subrequest.interval)
+        subrequest.backoff = self._context.compute_backoff(subrequest.backoff)
+        subrequest.retry_time = now + subrequest.backoff
+
+    def _arm_timer(self, now: float) -> None:
+        """A timer that is due early stays armed, so a query without delays arms only one."""
+        wake_time = self._deadline
+        for subrequest in self._subrequests.values():
+            if subrequest.retry_time < wake_time:
+                wake_time = subrequest.retry_time
+            if now < subrequest.stall_time < wake_time:
+                wake_time = subrequest.stall_time
+        if wake_time < self._timer_time:
+            self._cancel_timer()
+            delay = max(wake_time - now, TIMER_RESOLUTION)
+            self._timer = self._loop.call_later(delay, self._handle_timer)
+            self._timer_time = wake_time
+
+    def _cancel_timer(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+        self._timer, self._timer_time = None, math.inf
+
+    def _handle_timer(self) -> None:
+        self._timer, self._timer_time = None, math.inf
+        if self._result.done():
+            return
+        try:
+            self._advance_plan(self._context.runtime.get_time())
+        except Exception as error:
+            # No timer is armed now, so the caller would otherwise wait forever.
+            self._result.set_exception(error)

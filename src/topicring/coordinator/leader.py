@@ -1,0 +1,64 @@
+"""Finds the leader of a group for one write, from the map, redirects and failed attempts."""
+
+import math
+
+from topicring.coordinator.context import CoordinatorContext
+from topicring.model.errors import OverloadedError, TopicringError
+from topicring.model.ring import PeerInfo, RangeRecord
+from topicring.transport.method import NoReplyError, NotSentError
+
+# Followers name a dead leader until they elect another, and each attempt at it costs a timeout.
+SILENT_LEADER_DELAY = 1.0
+
+
+class LeaderLocator:
+    def __init__(self, context: CoordinatorContext) -> None:
+        self._context = context
+        self._hint: PeerInfo | None = None
+        self._tried_names: set[str] = set()
+        self._unconnectable: set[PeerInfo] = set()
+        self._silent_until: dict[str, float] = {}
+
+    def choose_peer(self, record: RangeRecord) -> PeerInfo | None:
+        """Return the presumed leader, or else a member that can name it; None to back off."""
+        now = self._context.runtime.get_time()
+        hint, self._hint = self._hint, None
+        if hint and not self._is_silent(hint, now):
+            return hint
+        for member in record.members:
+            is_untried_leader = (
+                member.id == record.leader_id and member.peer.name not in self._tried_names
+            )
+            if is_untried_leader and not self._context.endpoint.is_suspected(member.peer):
+                return member.peer
+        peer = self._context.selector.choose_peer(record, self._tried_names, now)
+        if peer is None:
+            self._tried_names = {name for name, until in self._silent_until.items() if now < until}
+        return peer
+
+    def record_redirect(self, peer: PeerInfo, leader: PeerInfo | None) -> None:
+        self._hint = leader
+        self._tried_names.add(peer.name)
+        self._unconnectable.clear()
+
+    def record_failure(self, peer: PeerInfo, error: TopicringError) -> None:
+        self._tried_names.add(peer.name)
+        if isinstance(error, NotSentError):
+            self._unconnectable.add(peer)
+            return
+        self._unconnectable.clear()
+        if isinstance(error, NoReplyError):
+            self._silent_until[peer.name] = self._context.runtime.get_time() + SILENT_LEADER_DELAY
+        elif isinstance(error, OverloadedError):
+            self._hint = peer
+
+    def is_last_attempt_unsent(self) -> bool:
+        return bool(self._unconnectable)
+
+    def is_group_down(self, record: RangeRecord) -> bool:
+        """Return whether every member has refused a connection since the last one accepted one."""
+        return all(member.peer in self._unconnectable for member in record.members)
+
+    def _is_silent(self, peer: PeerInfo, now: float) -> bool:
+        is_recent = now < self._silent_until.get(peer.name, -math.inf)
+        return is_recent and self._context.endpoint.is_suspected(peer)

@@ -1,0 +1,70 @@
+"""Keeps a warm link to the preferred replicas of every range, and measures each region."""
+
+import asyncio
+import itertools
+import statistics
+from collections import defaultdict
+from collections.abc import Sequence
+
+from topicring.coordinator.context import CoordinatorContext
+from topicring.model.ring import PeerInfo, RangeRecord
+
+# One link for reads, and one for their hedges.
+LINKS_PER_RANGE = 2
+# A handshake costs each side milliseconds of CPU, and all peers may have started at once.
+MAX_NEW_LINKS_PER_UPDATE = 8
+CHECK_INTERVAL = 5.0
+IDLE_UPDATE_INTERVAL = 30.0
+
+
+async def maintain_links(context: CoordinatorContext) -> None:
+    """Update the links when a route or a ranking has changed, and rarely otherwise."""
+    runtime = context.runtime
+    updated_versions, next_update_time = None, runtime.get_time()
+    while True:
+        await asyncio.sleep(CHECK_INTERVAL * runtime.rng.uniform(0.5, 1.5))
+        now = runtime.get_time()
+        versions = context.range_map.layout_version, context.selector.ranking_version
+        if versions == updated_versions and now < next_update_time:
+            continue
+        records = context.range_map.get_records()
+        context.selector.evict_stale_entries(records, now)
+        _measure_regions(context, records)
+        is_complete = _warm_links(context, _list_preferred_peers(context, records))
+        updated_versions = versions if is_complete else None
+        next_update_time = now + IDLE_UPDATE_INTERVAL
+
+
+def _measure_regions(context: CoordinatorContext, records: Sequence[RangeRecord]) -> None:
+    samples: defaultdict[str, list[float]] = defaultdict(list)
+    for record in records:
+        for member in record.members:
+            # Peers on this host report 0, which says nothing about their region.
+            if round_trip := context.endpoint.get_round_trip(member.peer):
+                samples[member.peer.region].append(round_trip)
+    for region, round_trips in samples.items():
+        context.selector.set_region_round_trip(region, statistics.median_low(round_trips))
+
+
+def _list_preferred_peers(
+    context: CoordinatorContext, records: Sequence[RangeRecord]
+) -> list[PeerInfo]:
+    """Return the first choice of every range, then the second choices."""
+    choices = []
+    # In random order, or every peer would dial the same few ranges at the same time.
+    for record in context.runtime.rng.sample(records, len(records)):
+        peers = (candidate.peer for candidate in context.selector.rank_members(record))
+        reachable = itertools.filterfalse(context.endpoint.is_suspected, peers)
+        choices.append(itertools.islice(reachable, LINKS_PER_RANGE))
+    return [peer for tier in itertools.zip_longest(*choices) for peer in tier if peer]
+
+
+def _warm_links(context: CoordinatorContext, peers: Sequence[PeerInfo]) -> bool:
+    """Renew the open links and request a few more. Return whether all were already open."""
+    cold_count = 0
+    for peer in peers:
+        is_connected = context.endpoint.is_connected(peer)
+        cold_count += not is_connected
+        if is_connected or cold_count <= MAX_NEW_LINKS_PER_UPDATE:
+            context.endpoint.warm_link(peer)
+    return cold_count == 0

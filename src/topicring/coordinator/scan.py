@@ -1,0 +1,77 @@
+"""Reads descriptors in key order, one range after another, and never skips a key."""
+
+from collections.abc import Sequence
+
+import msgspec
+
+from topicring.coordinator.context import CoordinatorContext
+from topicring.coordinator.fanout import Fanout
+from topicring.coordinator.hedging import HedgePolicy
+from topicring.curve.interval import KEY_SPACE_END, Interval
+from topicring.model.batch import DescriptorBatch
+from topicring.model.errors import UnavailableError
+from topicring.model.ring import RangeRecord
+from topicring.replica.messages import SCAN, ScanReply, ScanRequest
+
+MAX_PAGE_BYTES = 8 << 20
+
+
+async def run_scan(
+    context: CoordinatorContext, hedging: HedgePolicy, request: ScanRequest
+) -> tuple[DescriptorBatch, bytes | None]:
+    """Return one page of matches and the key that follows it; None at the end of the key space."""
+    plan = ScanPlan(context, request)
+    fanout = Fanout(context, plan, hedging, request.timeout)
+    if missing := await fanout.run():
+        raise UnavailableError(f"range {missing[0]} is unreachable: {fanout.last_failure}")
+    rows = DescriptorBatch.concatenate(plan.batches, context.manifest.dimensions)
+    return rows, None if plan.cursor == KEY_SPACE_END else plan.cursor
+
+
+class ScanPlan:
+    """The `ReadPlan` of a page. `batches` holds every match below `cursor`."""
+
+    method = SCAN
+
+    def __init__(self, context: CoordinatorContext, request: ScanRequest) -> None:
+        self.batches: list[DescriptorBatch] = []
+        self.cursor = request.interval.start
+        self._context = context
+        self._request = request
+        self._row_count = 0
+        self._byte_count = 0
+        # A selective filter may need more ranges than fit the timeout; it gets a short page.
+        self._page_end_time = context.runtime.get_time() + request.timeout / 2
+        self._is_complete = False
+
+    def find_needed(self) -> list[Interval]:
+        if self._is_complete:
+            return []
+        remainder = Interval(self.cursor, self._request.interval.end)
+        route = self._context.range_map.find_route(self.cursor)
+        return [(route and remainder.intersect(route.interval)) or remainder]
+
+    def select_batch(self, unasked: list[Interval], is_round_over: bool) -> Sequence[Interval]:
+        return unasked
+
+    def build_request(self, interval: Interval, record: RangeRecord, timeout: float) -> ScanRequest:
+        limit = self._request.limit - self._row_count
+        return msgspec.structs.replace(
+            self._request, interval=interval, limit=limit, timeout=timeout
+        )
+
+    def accept_reply(self, interval: Interval, reply: ScanReply) -> None:
+        answered = Interval(interval.start, reply.end)
+        if not interval.covers(answered):
+            raise ValueError(f"the reply for {answered} exceeds the requested {interval}")
+        rows = DescriptorBatch.decode(reply.rows, self._context.manifest.dimensions)
+        self.batches.append(rows)
+        self.cursor = reply.end
+        self._row_count += len(rows)
+        self._byte_count += rows.byte_count
+        self._is_complete = (
+            self.cursor == self._request.interval.end
+            or self._row_count >= self._request.limit
+            or self._byte_count >= MAX_PAGE_BYTES
+            or self._context.runtime.get_time() >= self._page_end_time
+        )

@@ -1,0 +1,136 @@
+"""The choice of a replica within a group.
+
+Every consideration is a cost in seconds, and the cheapest member wins. The static part of the cost
+is cached for each group. Ties go by a rendezvous hash, which spreads coordinators evenly over the
+members and changes few choices when the membership changes.
+"""
+
+import math
+from collections.abc import Container, Sequence
+from typing import NamedTuple
+
+import xxhash
+
+from topicring.model.ring import GroupId, Member, PeerInfo, RangeRecord
+from topicring.transport.endpoint import Endpoint
+
+# Saturates below COLD_LINK_COST, so overload never causes additional TLS handshakes.
+MAX_LOAD_COST = 0.04
+COLD_LINK_COST = 0.05
+OTHER_REGION_COST = 0.01
+# In a group that spans hosts, a replica on this host must confirm each read with its leader.
+OWN_HOST_COST = 2.0
+LAGGING_COST = 4.0
+UNHEALTHY_COST = 8.0
+# Smaller differences between round-trip times are treated as jitter.
+ROUND_TRIP_RESOLUTION = 0.02
+PENALTY_DURATION = 2.0
+
+
+class Candidate(NamedTuple):
+    static_cost: float
+    peer: PeerInfo
+    region_round_trip: float
+
+
+class ReplicaSelector:
+    def __init__(self, endpoint: Endpoint) -> None:
+        self.ranking_version = 0  # Rises whenever a ranking is recomputed.
+        self._endpoint = endpoint
+        self._rankings: dict[GroupId, tuple[RangeRecord, list[Candidate]]] = {}
+        self._region_round_trips: dict[str, float] = {}
+        self._penalized_until: dict[str, float] = {}
+
+    def choose_peer(
+        self, record: RangeRecord, excluded_names: Container[str], now: float
+    ) -> PeerInfo | None:
+        """Return the cheapest member of `record`; None only if all are excluded."""
+        endpoint = self._endpoint
+        best_peer, best_cost = None, math.inf
+        for cost, peer, region_round_trip in self.rank_members(record):
+            if cost >= best_cost:
+                break
+            if peer.name in excluded_names:
+                continue
+            if pending_count := endpoint.get_pending_count(peer):
+                cost += MAX_LOAD_COST * pending_count / (pending_count + 1)
+            if not self.is_healthy(peer, now):
+                cost += UNHEALTHY_COST
+            if (excess := self.estimate_latency(peer) - region_round_trip) > ROUND_TRIP_RESOLUTION:
+                cost += excess
+            if cost < best_cost:
+                best_peer, best_cost = peer, cost
+        return best_peer
+
+    def estimate_latency(self, peer: PeerInfo) -> float:
+        """Return the network time of one call, with the TCP and TLS handshakes if it needs them."""
+        round_trip = self._endpoint.get_round_trip(peer)
+        if round_trip is None:
+            round_trip = self._get_region_round_trip(peer.region)
+        return round_trip if self._endpoint.is_connected(peer) else COLD_LINK_COST + 3 * round_trip
+
+    def is_healthy(self, peer: PeerInfo, now: float) -> bool:
+        is_penalized = self._penalized_until.get(peer.name, now) > now
+        return not (is_penalized or self._endpoint.is_suspected(peer))
+
+    def penalize_peer(self, name: str, now: float) -> None:
+        """Prefer every other member for PENALTY_DURATION."""
+        self._penalized_until[name] = now + PENALTY_DURATION
+
+    def rank_members(self, record: RangeRecord) -> list[Candidate]:
+        """Return the members of `record` by ascending static cost."""
+        cached = self._rankings.get(record.group_id)
+        if cached and cached[0] is record:
+            return cached[1]
+        if cached and _get_ranking_inputs(cached[0]) == _get_ranking_inputs(record):
+            ranking = cached[1]
+        else:
+            members = sorted(record.members, key=self._hash_link)
+            ranking = [self._build_candidate(record, member) for member in members]
+            ranking.sort(key=lambda candidate: candidate.static_cost)
+            self.ranking_version += 1
+        self._rankings[record.group_id] = record, ranking
+        return ranking
+
+    def set_region_round_trip(self, region: str, round_trip: float) -> None:
+        """Store a measurement, unless it is so near the last that it would only reorder ties."""
+        if abs(round_trip - self._region_round_trips.get(region, math.inf)) > ROUND_TRIP_RESOLUTION:
+            self._region_round_trips[region] = round_trip
+            self._rankings.clear()
+
+    def evict_stale_entries(self, records: Sequence[RangeRecord], now: float) -> None:
+        group_ids = {record.group_id for record in records}
+        self._rankings = {key: value for key, value in self._rankings.items() if key in group_ids}
+        self._penalized_until = {
+            name: until for name, until in self._penalized_until.items() if until > now
+        }
+
+    def _get_region_round_trip(self, region: str) -> float:
+        """No region is nearer than the local one. An unmeasured one is as near, so it is tried."""
+        local_round_trip = self._region_round_trips.get(self._endpoint.local.region, 0.0)
+        round_trip = self._region_round_trips.get(region, 0.0)
+        step_count = max(0, round((round_trip - local_round_trip) / ROUND_TRIP_RESOLUTION))
+        return local_round_trip + step_count * ROUND_TRIP_RESOLUTION
+
+    def _build_candidate(self, record: RangeRecord, member: Member) -> Candidate:
+        local, peer = self._endpoint.local, member.peer
+        cost = round_trip = self._get_region_round_trip(peer.region)
+        if peer.region != local.region:
+            cost += OTHER_REGION_COST
+        if peer.host == local.host and any(
+            other.peer.host != peer.host for other in record.members
+        ):
+            cost += OWN_HOST_COST
+        if member.id in record.load.lagging_ids or member.id in record.load.unreachable_ids:
+            cost += LAGGING_COST
+        return Candidate(cost, peer, round_trip)
+
+    def _hash_link(self, member: Member) -> int:
+        """The hash is symmetric, so two peers tend to choose each other and share one link."""
+        low, high = sorted((self._endpoint.local.name, member.peer.name))
+        # A call to this peer needs no link at all.
+        return -1 if low == high else xxhash.xxh3_64_intdigest(f"{low}\0{high}".encode())
+
+
+def _get_ranking_inputs(record: RangeRecord) -> tuple[object, ...]:
+    return record.members, record.load.lagging_ids, record.load.unreachable_ids

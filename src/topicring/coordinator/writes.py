@@ -1,0 +1,203 @@
+"""Routes the rows of one write request to the leaders of their ranges.
+
+Every attempt carries the same request id, so the groups apply each row at most once. A row fails
+with a "nothing was written" error only if that holds for every attempt that contained the row.
+"""
+
+import asyncio
+from collections.abc import Callable, Iterator, Sequence
+
+from topicring.coordinator.context import IMMEDIATE_RETRY_COUNT, CoordinatorContext
+from topicring.coordinator.leader import LeaderLocator
+from topicring.curve.interval import Interval, increment_key
+from topicring.model.batch import Keys, search_keys
+from topicring.model.errors import (
+    ClockSkewError,
+    OutcomeUnknownError,
+    OverloadedError,
+    RequestExpiredError,
+    TopicringError,
+    UnavailableError,
+)
+from topicring.model.ring import PeerInfo
+from topicring.overlay.range_map import Route
+from topicring.replica.messages import (
+    WRITE,
+    Deletion,
+    Redirect,
+    Registration,
+    RowOutcome,
+    WriteRequest,
+)
+from topicring.transport.method import NotSentError
+
+RowResult = RowOutcome | TopicringError
+
+MAX_CONCURRENT_CHUNKS = 4
+FIRST_ATTEMPT_TIMEOUT = 2.5
+ATTEMPT_TIMEOUT_PER_ROW = 0.001
+ATTEMPT_TIMEOUT_GROWTH = 1.5
+# A retry with less time than this would probably only turn a refusal into an unknown outcome.
+MIN_RETRY_TIMEOUT = 0.5
+# The leader gives up before the call expires, so that its refusal can still arrive.
+LEADER_TIMEOUT_FRACTION = 0.8
+
+_FINAL_REFUSALS = (RequestExpiredError, ClockSkewError)
+_NOTHING_WRITTEN = (NotSentError, UnavailableError, OverloadedError, *_FINAL_REFUSALS)
+_OUTCOMES = tuple(RowOutcome)
+
+
+class RoutedWrite:
+    """One request. `encode_rows` builds the message for a span of strictly ascending `keys`."""
+
+    def __init__(
+        self,
+        context: CoordinatorContext,
+        keys: Keys,
+        encode_rows: Callable[[range], Registration | Deletion],
+        timeout: float,
+    ) -> None:
+        self.context = context
+        self.keys = keys
+        self.encode_rows = encode_rows
+        self.deadline = context.runtime.get_time() + timeout
+        self.last_attempt_time = self.deadline - min(MIN_RETRY_TIMEOUT, timeout / 4)
+
+    async def run(self, cuts: Sequence[int]) -> list[RowResult]:
+        """Return the result of each key. The rows between consecutive `cuts` fit one message."""
+        chunks = list(map(range, cuts, cuts[1:]))
+        if len(chunks) == 1:
+            return await _SpanWrite(self, chunks[0]).run()
+        results: dict[range, list[RowResult]] = {}
+
+        async def drain_queue(queue: Iterator[range]) -> None:
+            for rows in queue:
+                results[rows] = await _SpanWrite(self, rows).run()
+
+        queue = iter(chunks)
+        await asyncio.gather(*(drain_queue(queue) for _ in range(MAX_CONCURRENT_CHUNKS)))
+        return [result for rows in chunks for result in results[rows]]
+
+
+class _SpanWrite:
+    """The attempts to write consecutive rows. It splits whenever they span several routes."""
+
+    def __init__(self, write: RoutedWrite, rows: range, may_be_written: bool = False) -> None:
+        self._write = write
+        self._context = write.context
+        self._rows = rows
+        self._may_be_written = may_be_written
+        self._locator = LeaderLocator(write.context)
+        self._attempt_timeout = FIRST_ATTEMPT_TIMEOUT + ATTEMPT_TIMEOUT_PER_ROW * len(rows)
+        self._error_type: type[TopicringError] = UnavailableError
+        self._failure = "the timeout expired before an attempt"
+
+    async def run(self) -> list[RowResult]:
+        context = self._context
+        retry_count, backoff = 0, 0.0
+        while context.runtime.get_time() < self._write.last_attempt_time:
+            if len(self._rows) > 1 and len(spans := self._split_by_route()) > 1:
+                return await self._write_spans(spans)
+            route = self._find_route()
+            if route is None:
+                self._failure = "no owner is known"
+            elif self._locator.is_group_down(route.record):
+                self._failure = "no member of its group accepts a connection"
+                break
+            elif peer := self._locator.choose_peer(route.record):
+                if results := await self._send_attempt(peer):
+                    return results
+                if self._locator.is_group_down(route.record):
+                    await self._wait_for_refresh()
+                retry_count += 1
+                if self._can_retry_immediately(retry_count):
+                    continue
+            if self._error_type is not OverloadedError:
+                context.start_refresh(self._get_range())
+            backoff = context.compute_backoff(backoff)
+            await asyncio.sleep(min(backoff, self._get_remaining_time()))
+        return self._fail_rows()
+
+    def _can_retry_immediately(self, retry_count: int) -> bool:
+        # Unsent attempts cost the group nothing, and end once every member has had one.
+        return self._locator.is_last_attempt_unsent() or (
+            retry_count <= IMMEDIATE_RETRY_COUNT and self._error_type is not OverloadedError
+        )
+
+    async def _send_attempt(self, peer: PeerInfo) -> list[RowResult] | None:
+        """Return the final result of each row, or None if another attempt may succeed."""
+        timeout = min(self._attempt_timeout, self._get_remaining_time())
+        request = WriteRequest(
+            self._write.encode_rows(self._rows), LEADER_TIMEOUT_FRACTION * timeout
+        )
+        try:
+            reply = await self._context.endpoint.call(peer, WRITE, request, timeout)
+            if not isinstance(reply, Redirect):
+                return _decode_outcomes(reply.outcomes, len(self._rows))
+        except TopicringError as error:
+            self._record_failure(peer, error)
+            return self._fail_rows() if isinstance(error, _FINAL_REFUSALS) else None
+        self._context.gossip.merge_records(reply.records)
+        self._locator.record_redirect(peer, reply.leader)
+        self._error_type, self._failure = UnavailableError, f"{peer.name} is not its leader"
+        return None
+
+    def _record_failure(self, peer: PeerInfo, error: TopicringError) -> None:
+        self._locator.record_failure(peer, error)
+        self._failure = f"{peer.name}: {error}"
+        is_specific = isinstance(error, (OverloadedError, *_FINAL_REFUSALS))
+        self._error_type = type(error) if is_specific else UnavailableError
+        if not isinstance(error, _NOTHING_WRITTEN):
+            self._may_be_written = True
+            self._attempt_timeout *= ATTEMPT_TIMEOUT_GROWTH
+
+    def _fail_rows(self) -> list[RowResult]:
+        if self._may_be_written:
+            error: TopicringError = OutcomeUnknownError(
+                f"the write to range {self._get_range()} may or may not take effect; retry it "
+                f"with the same Idempotency-Key. Last failure: {self._failure}"
+            )
+        else:
+            error = self._error_type(
+                f"nothing was written to range {self._get_range()}: {self._failure}"
+            )
+        return [error] * len(self._rows)
+
+    async def _write_spans(self, spans: list[range]) -> list[RowResult]:
+        writes = (_SpanWrite(self._write, rows, self._may_be_written).run() for rows in spans)
+        return [result for results in await asyncio.gather(*writes) for result in results]
+
+    async def _wait_for_refresh(self) -> None:
+        """The record may be so stale that none of its members is in the group any more."""
+        refresh = self._context.start_refresh(self._get_range())
+        await asyncio.wait([refresh], timeout=self._get_remaining_time())
+
+    def _split_by_route(self) -> list[range]:
+        start, stop = self._rows.start, self._rows.stop
+        keys = self._write.keys[start:stop]
+        cuts = {start, stop}
+        for route in self._context.range_map.get_routes(self._get_key_span()):
+            cuts.add(start + search_keys(keys, route.interval.start))
+            cuts.add(start + search_keys(keys, route.interval.end))
+        ascending = sorted(cuts)
+        return list(map(range, ascending, ascending[1:]))
+
+    def _find_route(self) -> Route | None:
+        return self._context.range_map.find_route(self._write.keys[self._rows[0]].tobytes())
+
+    def _get_key_span(self) -> Interval:
+        first, last = self._write.keys[self._rows[0]], self._write.keys[self._rows[-1]]
+        return Interval(first.tobytes(), increment_key(last.tobytes()))
+
+    def _get_range(self) -> Interval:
+        route = self._find_route()
+        return route.interval if route else self._get_key_span()
+
+    def _get_remaining_time(self) -> float:
+        return max(0.0, self._write.deadline - self._context.runtime.get_time())
+
+
+def _decode_outcomes(outcomes: bytes, row_count: int) -> list[RowResult]:
+    if len(outcomes) != row_count or max(outcomes) >= len(_OUTCOMES):
+        raise OutcomeUnknownError(f"malformed reply: {len(outcomes)} outcomes for {row_count} rows")
+    return [_OUTCOMES[outcome] for outcome in outcomes]
