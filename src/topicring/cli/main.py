@@ -23,7 +23,6 @@ _COMMANDS = {
     "issue-token": "admin:issue_token",
     "bootstrap": "bootstrap:bootstrap_ring",
     "revoke": "revoke:revoke_access",
-    "send-revocations": "revoke:send_revocations",
     "bench": "bench:bench",
 }
 

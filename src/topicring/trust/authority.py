@@ -51,7 +51,7 @@ def generate_exchange_id() -> str:
 class Authority:
     def __init__(self, directory: Path, stored: _AuthorityFile) -> None:
         self.manifest = stored.manifest
-        self.revocations_path = directory / "revocations.jwt"
+        self._revocations_path = directory / "revocations.jwt"
         self._issuances_path = directory / "issued.jsonl"
         self._authority_path = directory / _AUTHORITY_FILE
         self._exchange_id = stored.manifest.exchange_id
@@ -135,7 +135,7 @@ class Authority:
             raise InvalidRequestError(f"cannot read {self._issuances_path}: {error}") from error
 
     def read_signed_revocations(self) -> bytes:
-        return self.revocations_path.read_bytes() if self.revocations_path.exists() else b""
+        return self._revocations_path.read_bytes() if self._revocations_path.exists() else b""
 
     def read_revocations(self) -> RevocationList:
         signed_list = self.read_signed_revocations()
@@ -166,7 +166,7 @@ class Authority:
                 current.peer_names | other.peer_names,
             )
             signed_list = sign_revocations(merged, self._exchange_id, self._signing_key)
-            write_private_file(self.revocations_path, signed_list)
+            write_private_file(self._revocations_path, signed_list)
             return merged
 
     def _create_credentials(self, name: str, lifetime: float) -> Credentials:

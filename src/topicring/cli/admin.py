@@ -1,0 +1,105 @@
+"""The administrator's offline commands: `init`, `issue-peer` and `issue-token`."""
+
+from datetime import UTC, datetime
+from pathlib import Path
+from typing import Any
+
+import click
+
+from topicring.cli.operator_options import (
+    OUTPUT_FILE,
+    add_exchange_directory_option,
+    add_manifest_options,
+    select_given_options,
+)
+from topicring.model.errors import InvalidRequestError
+from topicring.model.manifest import Manifest
+from topicring.trust.authority import (
+    PEER_LIFETIME_DAYS,
+    SECONDS_PER_DAY,
+    TOKEN_LIFETIME_DAYS,
+    Authority,
+    generate_exchange_id,
+)
+
+_DAYS = click.IntRange(1, 36_500)
+
+
+@click.command("init")
+@add_exchange_directory_option
+@add_manifest_options
+def create_exchange(exchange_directory: Path, **manifest_options: Any) -> None:
+    """Create an exchange: its manifest and its private keys.
+
+    The manifest cannot change later. An existing exchange is never overwritten.
+
+    \b
+    Example:
+      topicring init --exchange-dir exchange --metric cosine --topic-space earth-science
+    """
+    fields = select_given_options(manifest_options)
+    manifest = Manifest(exchange_id=generate_exchange_id(), **fields)
+    Authority.create(exchange_directory, manifest)
+    click.echo(
+        f"Created exchange {manifest.exchange_id} ({manifest.dimensions} dimensions, "
+        f"{manifest.metric}) in {exchange_directory}.\n"
+        "Back this directory up and keep it private. Admit peers with `topicring issue-peer`."
+    )
+
+
+@click.command("issue-peer")
+@add_exchange_directory_option
+@click.option("--name", required=True, help="The peer's name, unique in the exchange.")
+@click.option("--output", type=OUTPUT_FILE, help="[default: NAME.credentials.json]")
+@click.option("--days", type=_DAYS, default=PEER_LIFETIME_DAYS, help="Certificate lifetime.")
+@click.option("--overwrite", is_flag=True, help="Replace the output file if it exists.")
+def issue_peer(
+    exchange_directory: Path, name: str, output: Path | None, days: int, overwrite: bool
+) -> None:
+    """Write the credentials file that admits one peer.
+
+    To renew a certificate, issue the same name again, replace the peer's file and send it SIGHUP.
+
+    \b
+    Example:
+      topicring issue-peer --exchange-dir exchange --name oslo-1
+    """
+    output = output or Path(f"{name}.credentials.json")
+    if output.exists() and not overwrite:
+        raise InvalidRequestError(f"{output} exists; pass --overwrite to replace it")
+    credentials = Authority.load(exchange_directory).issue_peer(
+        name, lifetime=days * SECONDS_PER_DAY
+    )
+    output.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
+    credentials.save(output, overwrite=overwrite)
+    click.echo(
+        f"Wrote {output} for peer {name}, valid until {_format_date(credentials.expires_at)}. "
+        "It holds a private key."
+    )
+
+
+@click.command("issue-token")
+@add_exchange_directory_option
+@click.option("--publisher", required=True, help="The name shown with the token's descriptors.")
+@click.option("--days", type=_DAYS, default=TOKEN_LIFETIME_DAYS, help="Token lifetime.")
+@click.option("--administrator", is_flag=True, help="May delete any publisher's descriptors.")
+def issue_token(exchange_directory: Path, publisher: str, days: int, administrator: bool) -> None:
+    """Print a token that lets a publisher write.
+
+    \b
+    Example:
+      export TOPICRING_TOKEN=$(topicring issue-token --exchange-dir exchange --publisher polar-lab)
+    """
+    authority = Authority.load(exchange_directory)
+    token = authority.issue_token(
+        publisher, lifetime=days * SECONDS_PER_DAY, is_administrator=administrator
+    )
+    claims = authority.decode_token(token)
+    click.echo(
+        f"Token id {claims.token_id}, valid until {_format_date(claims.expires_at)}.", err=True
+    )
+    click.echo(token)
+
+
+def _format_date(unix_time: int) -> str:
+    return datetime.fromtimestamp(unix_time, UTC).date().isoformat()

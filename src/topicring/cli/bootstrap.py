@@ -1,0 +1,44 @@
+"""The `bootstrap` command."""
+
+import asyncio
+from collections.abc import Sequence
+from pathlib import Path
+
+import click
+
+from topicring.cli.operator_options import ADDRESS, SECONDS, add_exchange_directory_option
+from topicring.cli.peer_connection import open_endpoint
+from topicring.model.ring import COPY_COUNT, RingId
+from topicring.runtime.environment import SystemRuntime
+from topicring.trust.authority import Authority
+from topicring.trust.credentials import Credentials
+
+
+@click.command("bootstrap")
+@click.argument("addresses", type=ADDRESS, nargs=-1, metavar="ADDRESS ADDRESS ADDRESS...")
+@add_exchange_directory_option
+@click.option("--timeout", type=SECONDS, default=120.0, help="In seconds.")
+def bootstrap_ring(addresses: tuple[str, ...], exchange_directory: Path, timeout: float) -> None:
+    """Found the ring, once, on 3 or more running peers.
+
+    Each ADDRESS is the advertised address of a peer with an empty data directory. Later peers
+    join with `serve --join`.
+
+    \b
+    Example:
+      topicring bootstrap --exchange-dir exchange oslo:7401 bergen:7401 tromso:7401
+    """
+    if len(set(addresses)) < max(COPY_COUNT, len(addresses)):
+        raise click.UsageError(
+            f"expected at least {COPY_COUNT} addresses, all distinct, got {list(addresses)}"
+        )
+    credentials = Authority.load(exchange_directory).issue_command_credentials()
+    ring_id = asyncio.run(_found_ring(credentials, addresses, timeout))
+    click.echo(f"Founded ring {ring_id:016x} on {len(addresses)} peers.")
+
+
+async def _found_ring(credentials: Credentials, addresses: Sequence[str], timeout: float) -> RingId:
+    from topicring.overlay.founding import found_ring  # Loads numba; `--help` should not.
+
+    async with open_endpoint(credentials, timeout) as endpoint:
+        return await found_ring(SystemRuntime(), endpoint, addresses)

@@ -1,0 +1,157 @@
+"""The `cluster` commands, which run many peers on this host."""
+
+import importlib
+import time
+from contextlib import closing
+from pathlib import Path
+from typing import Any
+
+import click
+
+from topicring.cli.operator_options import (
+    ADDRESS,
+    DIRECTORY,
+    SECONDS,
+    add_exchange_directory_option,
+    add_manifest_options,
+    select_given_options,
+)
+from topicring.cluster.fork_server import serve_fork_requests
+from topicring.cluster.launcher import Launcher, stop_peers
+from topicring.cluster.state import ClusterDirectory
+from topicring.trust.authority import Authority
+
+_DEFAULT_PEER_COUNT = 10
+_PRELOADED_MODULES = ("cli.serve", "cli.bootstrap", "overlay.founding", "server.process")
+
+_add_directory_option = click.option(
+    "--data-dir",
+    "directory",
+    type=DIRECTORY,
+    required=True,
+    callback=lambda context, parameter, path: ClusterDirectory(path),
+    help="Holds cluster.json, and the peers' data, credentials and logs.",
+)
+_add_timeout_option = click.option(
+    "--timeout", type=SECONDS, default=600.0, help="Seconds for the peers to become ready."
+)
+
+
+@click.group("cluster")
+def manage_cluster() -> None:
+    """Run many peers on this host, in the background."""
+
+
+@manage_cluster.command("up")
+@click.option(
+    "--peers", "peer_count", type=click.IntRange(min=1), help=f"[default: {_DEFAULT_PEER_COUNT}]"
+)
+@_add_directory_option
+@add_manifest_options
+@click.option(
+    "--base-port",
+    type=click.IntRange(1, 65_535),
+    help="Peer i serves HTTP on this port + 2i, and peers on the next.  [default: free ports]",
+)
+@click.option("--exchange-dir", type=DIRECTORY, help="Use this exchange instead of creating one.")
+@click.option(
+    "--join", "seeds", type=ADDRESS, multiple=True, help="Join this peer's ring; do not found one."
+)
+@click.option("--listen-host", help="The interface for all listeners.  [default: 127.0.0.1]")
+@click.option("--advertise-host", help="How others reach this host.  [default: --listen-host]")
+@click.option("--host", help="As for `serve`.")
+@click.option("--region", help="As for `serve`.")
+@click.option(
+    "--name-prefix",
+    help="Peers are named PREFIX-000 and so on.  [default: peer; with --join, a random one]",
+)
+@click.option(
+    "--behind-tls-proxy", "is_behind_tls_proxy", is_flag=True, default=None, help="As for `serve`."
+)
+@_add_timeout_option
+def start_cluster(
+    peer_count: int | None, directory: ClusterDirectory, timeout: float, **options: Any
+) -> None:
+    """Start a cluster, or restart an existing one.
+
+    Returns once every peer is ready. DATA_DIR/cluster.json then lists the peers' URLs, process ids
+    and commands, and a publisher token. An existing cluster keeps its peers and its settings.
+
+    \b
+    Examples:
+      topicring cluster up --peers 20 --data-dir my-cluster
+      topicring cluster up --peers 8 --data-dir east --exchange-dir exchange --join west:20001 \\
+          --listen-host 0.0.0.0 --advertise-host east --region east --name-prefix east
+    """
+    start_time = time.monotonic()
+    with closing(Launcher(directory)) as launcher:
+        given_options = select_given_options(options)
+        launcher.start_cluster(peer_count or _DEFAULT_PEER_COUNT, given_options, timeout)
+        launcher.detach()
+    peers = launcher.state.peers
+    if peer_count not in (None, len(peers)):
+        click.echo(
+            f"Ignored --peers {peer_count}: the existing cluster has {len(peers)} peers. "
+            "`topicring cluster add` adds more.",
+            err=True,
+        )
+    click.echo(
+        f"{len(peers)} peers are ready after {time.monotonic() - start_time:.1f} s. "
+        f"The first serves {peers[0].url}\nAll URLs and a token are in {directory.state_path}"
+    )
+
+
+@manage_cluster.command("add")
+@click.option("--peers", "peer_count", type=click.IntRange(min=1), required=True)
+@_add_directory_option
+@_add_timeout_option
+def add_peers(peer_count: int, directory: ClusterDirectory, timeout: float) -> None:
+    """Start new peers in a running cluster.
+
+    \b
+    Example:
+      topicring cluster add --peers 5 --data-dir my-cluster
+    """
+    with closing(Launcher(directory)) as launcher:
+        peers = launcher.add_peers(peer_count, timeout)
+        launcher.detach()
+    click.echo(f"{len(peers)} new peers are ready, and listed in {directory.state_path}")
+
+
+@manage_cluster.command("down")
+@_add_directory_option
+@click.option("--delete", is_flag=True, help="Also delete all data, keys and logs of the cluster.")
+def stop_cluster(directory: ClusterDirectory, delete: bool) -> None:
+    """Stop all peers of a cluster. `cluster up` restarts them.
+
+    \b
+    Example:
+      topicring cluster down --data-dir my-cluster
+    """
+    state = directory.load_state()
+    stopped_count = stop_peers(state.peers)
+    click.echo(f"Stopped {stopped_count} peers.")
+    if delete:
+        directory.delete_cluster(state)
+        directory.delete_logs()
+        click.echo(f"Deleted the cluster in {directory.path}")
+
+
+@manage_cluster.command("fork-server", hidden=True)
+@_add_directory_option
+@add_exchange_directory_option
+@click.option("--temporary", is_flag=True, help="Delete --data-dir on exit.")
+@click.pass_context
+def run_fork_server(
+    context: click.Context, directory: ClusterDirectory, exchange_directory: Path, temporary: bool
+) -> None:
+    """Load the peer's code, and fork peers for the launcher that started this process."""
+    from topicring.server.preparation import prepare_process  # Loads numba.
+
+    for module_name in _PRELOADED_MODULES:
+        importlib.import_module(f"topicring.{module_name}")
+    prepare_process(Authority.load(exchange_directory).manifest)
+    root_command = context.find_root().command
+    serve_fork_requests(lambda arguments: root_command.main(arguments, prog_name="topicring"))
+    if temporary:
+        directory.delete_tree()  # The owner cannot, if it was killed.

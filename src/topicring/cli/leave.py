@@ -1,0 +1,34 @@
+"""The `leave` command."""
+
+from contextlib import suppress
+from pathlib import Path
+
+import click
+import psutil
+
+from topicring.cli.operator_options import DIRECTORY, SECONDS
+from topicring.model.errors import TopicringError
+from topicring.server.control import send_command
+from topicring.server.pid_file import wait_for_exit
+
+
+@click.command("leave")
+@click.option(
+    "--data-dir", "data_directory", type=DIRECTORY, required=True, help="The peer's data directory."
+)
+@click.option("--timeout", type=SECONDS, default=600.0, help="In seconds.")
+def leave_exchange(data_directory: Path, timeout: float) -> None:
+    """Remove a running peer permanently.
+
+    The peer hands its duties over to others, and the command returns once it has exited. Run it on
+    the peer's host, as the peer's user. To stop a peer that will return, send SIGTERM instead.
+
+    \b
+    Example:
+      topicring leave --data-dir /var/lib/topicring
+    """
+    pid = send_command(data_directory, "leave", timeout)
+    with suppress(psutil.NoSuchProcess):
+        if wait_for_exit([psutil.Process(pid)], timeout):
+            raise TopicringError(f"the peer has left, but its process {pid} has not exited")
+    click.echo(f"The peer on {data_directory} has left the exchange.")

@@ -1,0 +1,83 @@
+"""Options that several of the administrator's and the operator's commands share."""
+
+from collections.abc import Callable
+from pathlib import Path
+from typing import Any, TypeVar
+
+import click
+
+from topicring.model.errors import InvalidRequestError
+from topicring.transport.address import parse_address
+
+F = TypeVar("F", bound=Callable[..., Any])
+
+
+class _AddressType(click.ParamType):
+    name = "HOST:PORT"
+
+    def convert(self, value: str, param: click.Parameter | None, ctx: click.Context | None) -> str:
+        try:
+            _, port = parse_address(value)
+        except InvalidRequestError as error:
+            self.fail(str(error), param, ctx)
+        if port == 0:
+            self.fail(f"the port must not be 0, got {value!r}", param, ctx)
+        return value
+
+
+ADDRESS = _AddressType()
+DIRECTORY = click.Path(file_okay=False, path_type=Path)
+EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
+OUTPUT_FILE = click.Path(dir_okay=False, path_type=Path)
+SECONDS = click.FloatRange(min=0, max=86_400, min_open=True)
+
+add_exchange_directory_option = click.option(
+    "--exchange-dir",
+    "exchange_directory",
+    type=DIRECTORY,
+    required=True,
+    envvar="TOPICRING_EXCHANGE_DIR",
+    show_envvar=True,
+    help="The administrator's directory, which holds the exchange's private keys.",
+)
+
+
+def add_manifest_options(command: F) -> F:
+    """Add an option for each manifest field. An option that is not given has the value None."""
+    options = [
+        click.option("--dimensions", type=int, help="Axes of a vector, 2 to 32.  [default: 16]"),
+        click.option("--metric", type=click.Choice(["l2", "cosine"]), help="[default: l2]"),
+        click.option(
+            "--bounds",
+            type=(float, float),
+            metavar="LOW HIGH",
+            help="Usual range of coordinates. Affects speed, never answers.  [default: -1 2]",
+        ),
+        click.option(
+            "--group-size",
+            type=_parse_group_size,
+            metavar="auto|5..20",
+            help="Peers that replicate one range.  [default: auto]",
+        ),
+        click.option("--topic-space", metavar="NAME", help="Names the model behind the vectors."),
+        click.option(
+            "--axis-labels", type=_parse_labels, metavar="A,B,...", help="One label for each axis."
+        ),
+    ]
+    for add_option in reversed(options):
+        command = add_option(command)
+    return command
+
+
+def select_given_options(options: dict[str, Any]) -> dict[str, Any]:
+    return {name: value for name, value in options.items() if value not in (None, ())}
+
+
+def _parse_group_size(text: str) -> int | str:
+    if text != "auto" and not text.isdecimal():
+        raise ValueError(f"expected 'auto' or an integer, got {text!r}")
+    return text if text == "auto" else int(text)
+
+
+def _parse_labels(text: str) -> tuple[str, ...]:
+    return tuple(label.strip() for label in text.split(","))

@@ -1,0 +1,87 @@
+"""The `serve` command."""
+
+import socket
+from contextlib import nullcontext
+from pathlib import Path
+from typing import Any
+
+import click
+
+from topicring.cli.operator_options import ADDRESS, DIRECTORY, EXISTING_FILE, OUTPUT_FILE
+from topicring.server.pid_file import hold_pid_file
+from topicring.server.settings import ProcessSettings
+
+
+@click.command("serve")
+@click.option(
+    "--data-dir", "data_directory", type=DIRECTORY, required=True, help="Holds the peer's replica."
+)
+@click.option(
+    "--credentials", "credentials_path", type=EXISTING_FILE, required=True, help="From issue-peer."
+)
+@click.option(
+    "--join", "seeds", type=ADDRESS, multiple=True, help="Any peer's address. Repeat for several."
+)
+@click.option("--region", default="default", help="Replicas are spread over regions.")
+@click.option(
+    "--host",
+    default=socket.gethostname,
+    show_default="the hostname",
+    help="Names this machine. Must differ between machines, and be equal on one.",
+)
+@click.option(
+    "--peer-listen",
+    "peer_listen_address",
+    type=ADDRESS,
+    default="127.0.0.1:7401",
+    help="Listener for other peers.",
+)
+@click.option(
+    "--advertise",
+    type=ADDRESS,
+    show_default="--peer-listen",
+    help="The address at which other peers reach this one.",
+)
+@click.option(
+    "--http-listen",
+    "http_listen_address",
+    type=ADDRESS,
+    default="127.0.0.1:7400",
+    help="Listener for clients.",
+)
+@click.option(
+    "--http-cert", "http_certificate_path", type=EXISTING_FILE, help="PEM chain; enables HTTPS."
+)
+@click.option("--http-key", "http_key_path", type=EXISTING_FILE, help="PEM key of --http-cert.")
+@click.option(
+    "--behind-tls-proxy",
+    "is_behind_tls_proxy",
+    is_flag=True,
+    help="Accept tokens over plain HTTP from other hosts, because a proxy terminates TLS.",
+)
+@click.option("--pid-file", type=OUTPUT_FILE, help="Holds the pid; locked while the peer runs.")
+@click.option(
+    "--log-level",
+    type=click.Choice(["debug", "info", "warning", "error"]),
+    default="info",
+    envvar="TOPICRING_LOG_LEVEL",
+    show_envvar=True,
+)
+def serve_peer(advertise: str | None, pid_file: Path | None, **options: Any) -> None:
+    """Run one peer in the foreground.
+
+    With an empty data directory, the peer joins through --join or waits for `bootstrap`; it never
+    founds a ring. SIGTERM and SIGINT stop a peer that will return. SIGHUP reloads its
+    certificates. Logs are JSON lines on standard error.
+
+    \b
+    Example:
+      topicring serve --data-dir /var/lib/topicring --credentials oslo-1.credentials.json \\
+          --peer-listen 0.0.0.0:7401 --advertise oslo:7401 --join bergen:7401 --region north
+    """
+    advertised_address = advertise or options["peer_listen_address"]
+    settings = ProcessSettings(advertised_address=advertised_address, **options)
+    with hold_pid_file(pid_file) if pid_file else nullcontext():
+        from topicring.server.process import run_peer_process  # Loads numba; `--help` should not.
+
+        run_peer_process(settings)

@@ -1,0 +1,189 @@
+"""A single-threaded process that has loaded the peer's code once, and forks each peer from it.
+
+Forked peers share the pages of the interpreter, the libraries and the compiled kernels. The fork
+server is a separate process, so its owner may have threads and a running event loop. The two
+exchange JSON lines over the server's standard input and output. When the owner closes the pipe or
+dies, the server kills its children, unless the owner detached first.
+"""
+
+import logging
+import os
+import select
+import signal
+import subprocess
+import sys
+import threading
+from collections.abc import Callable, Iterator, Sequence
+from contextlib import suppress
+from pathlib import Path
+from typing import IO, NoReturn, cast
+
+import msgspec
+import psutil
+
+from topicring.model.errors import TopicringError
+
+logger = logging.getLogger(__name__)
+
+CommandRunner = Callable[[list[str]], object]
+
+_OWNER_CHECK_INTERVAL = 1.0
+_LOG_TAIL_BYTES = 1500
+
+
+class _Fork(msgspec.Struct, tag=True):
+    """The reply is the child's exit code if `should_wait`, and otherwise its pid."""
+
+    arguments: list[str]
+    log_file: str
+    should_wait: bool
+
+
+class _Detach(msgspec.Struct, tag=True):
+    pass
+
+
+class ForkServer:
+    """The owner's handle. `command` starts a process that calls `serve_fork_requests`."""
+
+    def __init__(
+        self, command: Sequence[str], log_path: Path, inherited_descriptors: Sequence[int] = ()
+    ) -> None:
+        self._log_path = log_path
+        self._lock = threading.Lock()
+        with log_path.open("ab") as log_file:
+            self._process = subprocess.Popen(
+                command,
+                stdin=subprocess.PIPE,
+                stdout=subprocess.PIPE,
+                stderr=log_file,
+                pass_fds=inherited_descriptors,
+                start_new_session=True,
+                env={**os.environ, "OPENBLAS_NUM_THREADS": "1"},
+            )
+        self._requests = cast(IO[bytes], self._process.stdin)
+        self._replies = cast(IO[bytes], self._process.stdout)
+
+    def start_command(self, arguments: list[str], log_file: str) -> int:
+        """Fork a child that runs `arguments`, and return its pid."""
+        return self._send_request(_Fork(arguments, log_file, should_wait=False))
+
+    def run_command(self, arguments: list[str], log_file: str) -> int:
+        """Fork a child that runs `arguments`, and return its exit code."""
+        return self._send_request(_Fork(arguments, log_file, should_wait=True))
+
+    def detach(self) -> None:
+        """Leave the children running. The server reaps them, and exits after the last one."""
+        self._send_request(_Detach())
+        self._requests.close()
+        self._replies.close()
+
+    def close(self) -> None:
+        """Kill the children, and wait until they and the server have exited."""
+        self._process.terminate()
+        self._process.communicate()
+
+    def _send_request(self, request: _Fork | _Detach) -> int:
+        with self._lock, suppress(BrokenPipeError):
+            self._requests.write(msgspec.json.encode(request) + b"\n")
+            self._requests.flush()
+            if reply := self._replies.readline():
+                return int(reply)
+        raise TopicringError(f"the fork server exited; {describe_log(self._log_path)}")
+
+
+def describe_log(path: Path) -> str:
+    """Return the path and the end of a log file, for an error message."""
+    with path.open("rb") as file:
+        file.seek(max(0, path.stat().st_size - _LOG_TAIL_BYTES))
+        return f"{path} ends with:\n{file.read().decode(errors='replace').strip()}"
+
+
+def serve_fork_requests(run_command: CommandRunner) -> None:
+    """Serve the owner, and return once no child is left."""
+    signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # The kernel reaps children as they exit.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        with suppress(KeyboardInterrupt, BrokenPipeError):
+            for request in _read_requests():
+                if isinstance(request, _Detach):
+                    print(0, flush=True)
+                    _wait_for_children()
+                    return
+                run = _run_child if request.should_wait else _fork_child
+                print(run(request, run_command), flush=True)
+    finally:
+        signal.signal(signal.SIGTERM, signal.SIG_IGN)
+        for child in psutil.Process().children():
+            with suppress(psutil.NoSuchProcess):
+                child.kill()
+        _wait_for_children()
+
+
+def _read_requests() -> Iterator[_Fork | _Detach]:
+    decoder = msgspec.json.Decoder(_Fork | _Detach)
+    owner_pid = os.getppid()
+    # A process forked by the owner inherits the pipe, so end of file alone can miss its death.
+    while os.getppid() == owner_pid:
+        # The owner awaits each reply, so no second request can hide in the read buffer.
+        if select.select([sys.stdin], [], [], _OWNER_CHECK_INTERVAL)[0]:
+            line = sys.stdin.buffer.readline()
+            if not line.endswith(b"\n"):
+                return
+            yield decoder.decode(line)
+
+
+def _wait_for_children() -> None:
+    # With SIGCHLD ignored, wait() fails with ECHILD once the last child has exited.
+    with suppress(ChildProcessError):
+        while True:
+            os.wait()
+
+
+def _run_child(request: _Fork, run_command: CommandRunner) -> int:
+    signal.signal(signal.SIGCHLD, signal.SIG_DFL)  # Keeps the exit status.
+    try:
+        return os.waitstatus_to_exitcode(os.waitpid(_fork_child(request, run_command), 0)[1])
+    finally:
+        signal.signal(signal.SIGCHLD, signal.SIG_IGN)
+        with suppress(ChildProcessError):
+            while os.waitpid(-1, os.WNOHANG)[0]:  # Other children that exited meanwhile.
+                pass
+
+
+def _fork_child(request: _Fork, run_command: CommandRunner) -> int:
+    if threading.active_count() > 1:
+        raise RuntimeError(f"cannot fork with threads running: {threading.enumerate()}")
+    log_descriptor = os.open(request.log_file, os.O_WRONLY | os.O_CREAT | os.O_APPEND, 0o644)
+    pid = os.fork()
+    if pid == 0:
+        _run_in_child(request.arguments, log_descriptor, run_command)
+    os.close(log_descriptor)
+    return pid
+
+
+def _run_in_child(
+    arguments: list[str], log_descriptor: int, run_command: CommandRunner
+) -> NoReturn:
+    exit_code = 1
+    try:
+        signal.signal(signal.SIGCHLD, signal.SIG_DFL)
+        signal.signal(signal.SIGTERM, signal.SIG_DFL)
+        os.setpgid(0, 0)  # A signal to this child's process group reaches no other child.
+        null_descriptor = os.open(os.devnull, os.O_RDONLY)
+        for target, source in enumerate((null_descriptor, log_descriptor, log_descriptor)):
+            os.dup2(source, target)
+        os.close(null_descriptor)
+        os.close(log_descriptor)
+        run_command(arguments)
+        exit_code = 0
+    except SystemExit as system_exit:
+        exit_code = int(system_exit.code or 0)
+    except BaseException:
+        logger.exception("the command failed")
+    finally:
+        try:
+            sys.stdout.flush()
+            sys.stderr.flush()
+        finally:
+            os._exit(exit_code)  # Unwinding further would run the fork server's cleanup.

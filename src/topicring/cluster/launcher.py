@@ -1,0 +1,181 @@
+"""Starting and stopping the peers of one cluster directory."""
+
+import signal
+import time
+from collections.abc import Iterable, Sequence
+from contextlib import suppress
+from pathlib import Path
+
+import psutil
+
+from topicring.cluster.fork_server import ForkServer, describe_log
+from topicring.cluster.options import ClusterOptions, check_options_match, create_state
+from topicring.cluster.ports import PortReservations
+from topicring.cluster.provisioning import TOPICRING_COMMAND, list_ports, provision_peers
+from topicring.cluster.readiness import wait_until_listening, wait_until_ready
+from topicring.cluster.state import ClusterDirectory, ClusterPeer, ClusterState
+from topicring.model.errors import InvalidRequestError, TopicringError
+from topicring.server.pid_file import find_process, wait_for_exit
+from topicring.trust.authority import Authority
+
+_STOP_TIMEOUT = 30.0
+
+
+class Launcher:
+    """Owns the peers that it starts: `close` kills them, unless `detach` came first."""
+
+    state: ClusterState  # Set by `start_cluster` and `add_peers`.
+
+    def __init__(self, directory: ClusterDirectory, *, is_temporary: bool = False) -> None:
+        self._directory = directory
+        self._is_temporary = is_temporary
+        self._reservations = PortReservations()
+        self._fork_server: ForkServer | None = None
+
+    def start_cluster(self, peer_count: int, options: ClusterOptions, timeout: float) -> None:
+        """Create the cluster, or start the stopped peers of an existing one; wait until ready."""
+        deadline = time.monotonic() + timeout
+        self._directory.path.mkdir(mode=0o700, parents=True, exist_ok=True)
+        with self._directory.hold_lock():
+            if self._directory.state_path.exists():
+                self._load_state()
+                check_options_match(self.state, options)
+                self._start_peers(self.state.peers, deadline)
+            else:
+                self._create_cluster(peer_count, options, deadline)
+            self._wait_until_ready(self.state.peers, deadline)
+
+    def add_peers(self, peer_count: int, timeout: float) -> list[ClusterPeer]:
+        if peer_count < 1:
+            raise InvalidRequestError(f"peers must be at least 1, got {peer_count}")
+        deadline = time.monotonic() + timeout
+        self._directory.check_exists()
+        with self._directory.hold_lock():
+            self._load_state()
+            seeds = [peer.address for peer in _find_running_peers(self.state.peers)]
+            if not seeds and not self.state.settings.seeds:
+                raise TopicringError(
+                    f"no peer in {self._directory.path} is running; run `topicring cluster up`"
+                )
+            peers = self._provision_peers(peer_count, seeds)
+            self._start_peers(peers, deadline)
+            self._wait_until_ready(peers, deadline)
+            return peers
+
+    def restart_peer(self, peer: ClusterPeer, timeout: float) -> None:
+        self._start_peers([peer], time.monotonic() + timeout)
+
+    def wait_for_running_peers(self, timeout: float) -> None:
+        self._wait_until_ready(_find_running_peers(self.state.peers), time.monotonic() + timeout)
+
+    def detach(self) -> None:
+        """Let the started peers outlive this process."""
+        if self._fork_server is not None:
+            self._fork_server.detach()
+            self._fork_server = None
+
+    def close(self) -> None:
+        if self._fork_server is not None:
+            self._fork_server.close()
+            self._fork_server = None
+        self._reservations.close()
+        if self._is_temporary:
+            self._directory.delete_tree()
+
+    def _load_state(self) -> None:
+        self.state = self._directory.load_state()
+        self._reservations.reserve_ports(list_ports(self.state.peers))
+
+    def _create_cluster(self, peer_count: int, options: ClusterOptions, deadline: float) -> None:
+        """Invariant: `cluster.json` exists only if the ring does, so a restart never founds."""
+        self.state = create_state(self._directory, peer_count, options)
+        try:
+            peers = self._provision_peers(peer_count, [])
+            if not self.state.settings.seeds:
+                self._fork_peers(peers)
+                wait_until_listening(peers, deadline)
+                self._found_ring(peers, deadline)
+        except BaseException:
+            # No client has seen the token yet, so there is no data to keep. The logs remain.
+            self.close()
+            self._directory.delete_cluster(self.state)
+            raise
+        self._start_peers(peers, deadline)
+
+    def _provision_peers(self, peer_count: int, seeds: Sequence[str]) -> list[ClusterPeer]:
+        peers = provision_peers(self._directory, self.state, peer_count, self._reservations, seeds)
+        self.state.peers += peers
+        return peers
+
+    def _start_peers(self, peers: Sequence[ClusterPeer], deadline: float) -> None:
+        # A peer may hold data as soon as it runs, so it is recorded even if a later fork fails.
+        try:
+            self._fork_peers(peers)
+        finally:
+            self._directory.save_state(self.state)
+        wait_until_listening(peers, deadline)
+
+    def _fork_peers(self, peers: Sequence[ClusterPeer]) -> None:
+        running_names = {peer.name for peer in _find_running_peers(peers)}
+        for peer in peers:
+            if peer.name not in running_names:
+                arguments = peer.command[len(TOPICRING_COMMAND) :]
+                peer.pid = self._get_fork_server().start_command(arguments, peer.log_file)
+
+    def _found_ring(self, peers: Sequence[ClusterPeer], deadline: float) -> None:
+        log_path = self._directory.log_directory / "bootstrap.log"
+        arguments = ["bootstrap", "--exchange-dir", self.state.exchange_dir]
+        arguments += ["--timeout", str(max(1.0, deadline - time.monotonic()))]
+        arguments += [peer.address for peer in peers]
+        if self._get_fork_server().run_command(arguments, str(log_path)) != 0:
+            raise TopicringError(f"founding the ring failed; {describe_log(log_path)}")
+
+    def _wait_until_ready(self, peers: Sequence[ClusterPeer], deadline: float) -> None:
+        wait_until_ready(peers, Authority.load(Path(self.state.exchange_dir)).manifest, deadline)
+
+    def _get_fork_server(self) -> ForkServer:
+        if self._fork_server is None:
+            command = [*TOPICRING_COMMAND, "cluster", "fork-server"]
+            command += ["--data-dir", str(self._directory.path)]
+            command += ["--exchange-dir", self.state.exchange_dir]
+            if self._is_temporary:
+                command.append("--temporary")
+            self._directory.log_directory.mkdir(exist_ok=True)
+            self._fork_server = ForkServer(
+                command,
+                self._directory.log_directory / "fork-server.log",
+                self._reservations.get_file_descriptors(),
+            )
+        return self._fork_server
+
+
+def stop_peers(peers: Iterable[ClusterPeer], grace_period: float = _STOP_TIMEOUT) -> int:
+    """Stop the running peers, whoever started them, and return their number.
+
+    Peers get SIGTERM, and SIGKILL after `grace_period` seconds; with 0, only SIGKILL.
+    """
+    processes = [process for peer in peers if (process := find_process(Path(peer.pid_file)))]
+    if grace_period > 0:
+        _signal_processes(processes, signal.SIGTERM)
+        _signal_processes(processes, signal.SIGCONT)  # A paused peer handles no signal.
+    _signal_processes(wait_for_exit(processes, grace_period), signal.SIGKILL)
+    if running := wait_for_exit(processes, _STOP_TIMEOUT):
+        pids = [process.pid for process in running]
+        raise TopicringError(f"processes {pids} are still running after SIGKILL")
+    return len(processes)
+
+
+def _signal_processes(processes: Iterable[psutil.Process], number: signal.Signals) -> None:
+    for process in processes:
+        with suppress(psutil.NoSuchProcess):
+            process.send_signal(number)
+
+
+def _find_running_peers(peers: Iterable[ClusterPeer]) -> list[ClusterPeer]:
+    """Return the running peers, and update `pid` for those restarted by their `command`."""
+    running_peers = []
+    for peer in peers:
+        if process := find_process(Path(peer.pid_file)):
+            peer.pid = process.pid
+            running_peers.append(peer)
+    return running_peers

@@ -1,0 +1,100 @@
+"""Turning the options of `cluster up` and `LocalCluster` into a cluster's initial state."""
+
+import secrets
+from collections.abc import Mapping
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from topicring.cluster.provisioning import build_peer_name
+from topicring.cluster.state import ClusterDirectory, ClusterSettings, ClusterState
+from topicring.model.errors import InvalidRequestError
+from topicring.model.manifest import Manifest
+from topicring.model.ring import COPY_COUNT
+from topicring.server.settings import is_wildcard_host
+from topicring.trust.authority import Authority, generate_exchange_id
+from topicring.trust.certificates import validate_peer_name
+
+# Only the options that the user gave: manifest fields, settings fields and "exchange_dir".
+ClusterOptions = Mapping[str, Any]
+
+_PUBLISHER = "local"
+
+
+def create_state(
+    directory: ClusterDirectory, peer_count: int, options: ClusterOptions
+) -> ClusterState:
+    """Validate the options, create the exchange unless they name one, and issue a token."""
+    manifest, settings = _parse_options(options)
+    if settings.seeds and "name_prefix" not in options:
+        # The ring takes a second peer of the same name for the first one's replacement.
+        settings = msgspec.structs.replace(settings, name_prefix=f"peer-{secrets.token_hex(4)}")
+    _validate_settings(settings, peer_count)
+    owns_exchange = "exchange_dir" not in options
+    directory.check_unused(owns_exchange)
+    if not owns_exchange:
+        exchange_directory = Path(options["exchange_dir"]).resolve()
+        authority = Authority.load(exchange_directory)
+        _check_fields_match(options, manifest, authority.manifest)
+    elif settings.seeds:
+        raise InvalidRequestError("--join requires the --exchange-dir of the exchange to join")
+    else:
+        exchange_directory = directory.exchange_directory
+        authority = Authority.create(exchange_directory, manifest)
+    return ClusterState(
+        token=authority.issue_token(_PUBLISHER),
+        exchange_dir=str(exchange_directory),
+        owns_exchange=owns_exchange,
+        settings=settings,
+        peers=[],
+    )
+
+
+def check_options_match(state: ClusterState, options: ClusterOptions) -> None:
+    """Refuse options that an existing cluster cannot honour."""
+    manifest, settings = _parse_options(options)
+    exchange_directory = Path(state.exchange_dir)
+    requested_directory = Path(options.get("exchange_dir", exchange_directory)).resolve()
+    _check_value_matches("exchange_dir", str(requested_directory), state.exchange_dir)
+    _check_fields_match(options, manifest, Authority.load(exchange_directory).manifest)
+    _check_fields_match(options, settings, state.settings)
+
+
+def _parse_options(options: ClusterOptions) -> tuple[Manifest, ClusterSettings]:
+    known_names = {"exchange_dir", *Manifest.__struct_fields__, *ClusterSettings.__struct_fields__}
+    if unknown_names := sorted(options.keys() - known_names):
+        raise InvalidRequestError(f"unknown cluster options: {', '.join(unknown_names)}")
+    try:
+        manifest = msgspec.convert({"exchange_id": generate_exchange_id(), **options}, Manifest)
+        return manifest, msgspec.convert(options, ClusterSettings)
+    except msgspec.ValidationError as error:
+        raise InvalidRequestError(f"invalid cluster option: {error}") from error
+
+
+def _validate_settings(settings: ClusterSettings, peer_count: int) -> None:
+    minimum_count = 1 if settings.seeds else COPY_COUNT
+    if peer_count < minimum_count:
+        raise InvalidRequestError(f"peers must be at least {minimum_count}, got {peer_count}")
+    validate_peer_name(build_peer_name(settings, peer_count))
+    advertised_host = settings.advertise_host or settings.listen_host
+    if is_wildcard_host(advertised_host):
+        raise InvalidRequestError(
+            f"other peers cannot connect to the wildcard host {advertised_host}; "
+            "set --advertise-host to this host's reachable name or address"
+        )
+
+
+def _check_fields_match(
+    options: ClusterOptions, requested: msgspec.Struct, existing: msgspec.Struct
+) -> None:
+    for name in requested.__struct_fields__:
+        if name in options:
+            _check_value_matches(name, getattr(requested, name), getattr(existing, name))
+
+
+def _check_value_matches(name: str, requested: object, existing: object) -> None:
+    if requested != existing:
+        raise InvalidRequestError(
+            f"{name} was fixed at creation as {existing!r}, and cannot become {requested!r}"
+        )

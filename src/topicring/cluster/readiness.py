@@ -1,0 +1,121 @@
+"""Waiting, through the HTTP API, until started peers serve and the ring has stopped splitting."""
+
+import http.client
+import time
+from collections.abc import Callable, Sequence
+from contextlib import closing
+from pathlib import Path
+from typing import TypeVar
+
+import msgspec
+import psutil
+
+from topicring.cluster.fork_server import describe_log
+from topicring.cluster.state import ClusterPeer
+from topicring.model.api import ProbeResponse, Ring, Status
+from topicring.model.errors import TopicringError, UnavailableError
+from topicring.model.manifest import Manifest
+from topicring.model.ring import VOTER_COUNT
+from topicring.overlay.balancer import compute_group_size
+
+Body = TypeVar("Body")
+
+_POLL_INTERVAL = 0.1
+_REQUEST_TIMEOUT = 5.0
+_SAMPLED_MAP_COUNT = 32
+# A ring that is under load or has dead members may never settle. It serves all the same.
+_SETTLE_TIMEOUT = 15.0
+
+
+def wait_until_listening(peers: Sequence[ClusterPeer], deadline: float) -> None:
+    _wait_for_each_peer(peers, _is_listening, deadline)
+
+
+def wait_until_ready(peers: Sequence[ClusterPeer], manifest: Manifest, deadline: float) -> None:
+    """Raise if a peer exits, or is not ready at `deadline` (on `time.monotonic`)."""
+    if peers:
+        _wait_for_each_peer(peers, _is_ready, deadline)
+        _wait_until_settled(peers, manifest, deadline)
+        # A split moves members to a new group, where they must catch up again.
+        _wait_for_each_peer(peers, _is_ready, deadline)
+
+
+def is_ring_settled(ring: Ring, peer_names: set[str], manifest: Manifest) -> bool:
+    """Return whether `ring` lists `peer_names`, with no split, handoff or promotion pending."""
+    member_names = [name for entry in ring.ranges for name in entry.voters + entry.learners]
+    if not ring.complete or not peer_names.issubset(member_names):
+        return False
+    split_size = 2 * compute_group_size(manifest, len(member_names))
+    for entry in ring.ranges:
+        member_count = len(entry.voters) + len(entry.learners)
+        is_changing = entry.leader is None or entry.handoff is not None
+        lacks_voters = len(entry.voters) != min(VOTER_COUNT, member_count)
+        if is_changing or lacks_voters or member_count >= split_size:
+            return False
+    return True
+
+
+def _wait_for_each_peer(
+    peers: Sequence[ClusterPeer], condition: Callable[[ClusterPeer], bool], deadline: float
+) -> None:
+    for peer in peers:
+        while not condition(peer):
+            _check_running(peers)
+            if time.monotonic() >= deadline:
+                status = _fetch_body(peer, "/v1/status", Status)
+                reason = status.unready_reason if status else f"{peer.url} does not answer"
+                raise UnavailableError(
+                    f"timed out waiting for {peer.name}: {reason}; "
+                    f"{describe_log(Path(peer.log_file))}"
+                )
+            time.sleep(_POLL_INTERVAL)
+
+
+def _wait_until_settled(peers: Sequence[ClusterPeer], manifest: Manifest, deadline: float) -> None:
+    """Wait until sampled peers agree on a settled ring, for as long as the range count rises."""
+    sample = peers[:: -(-len(peers) // _SAMPLED_MAP_COUNT)]
+    peer_names = {peer.name for peer in peers}
+    highest_range_count, progress_time = 0, time.monotonic()
+    while time.monotonic() < min(deadline, progress_time + _SETTLE_TIMEOUT):
+        layouts = []
+        for peer in sample:
+            ring = _fetch_body(peer, "/v1/ring", Ring)
+            if ring is not None and len(ring.ranges) > highest_range_count:
+                highest_range_count, progress_time = len(ring.ranges), time.monotonic()
+            if ring is None or not is_ring_settled(ring, peer_names, manifest):
+                break
+            layouts.append([(entry.start, entry.voters, entry.learners) for entry in ring.ranges])
+        else:
+            if all(layout == layouts[0] for layout in layouts):
+                return
+        _check_running(peers)
+        time.sleep(_POLL_INTERVAL)
+
+
+def _check_running(peers: Sequence[ClusterPeer]) -> None:
+    for peer in peers:
+        if not psutil.pid_exists(peer.pid):
+            raise TopicringError(f"{peer.name} exited; {describe_log(Path(peer.log_file))}")
+
+
+def _is_listening(peer: ClusterPeer) -> bool:
+    status = _fetch_body(peer, "/v1/status", Status)
+    # While this cluster was stopped, a peer of another one may have taken the port.
+    return status is not None and status.pid == peer.pid
+
+
+def _is_ready(peer: ClusterPeer) -> bool:
+    return _fetch_body(peer, "/readyz", ProbeResponse) is not None
+
+
+def _fetch_body(peer: ClusterPeer, path: str, body_type: type[Body]) -> Body | None:
+    """Return the body of a 200 response to GET `path`, and None for any other outcome."""
+    address = peer.url.removeprefix("http://")
+    try:
+        with closing(http.client.HTTPConnection(address, timeout=_REQUEST_TIMEOUT)) as connection:
+            connection.request("GET", path)
+            response = connection.getresponse()
+            body = response.read()
+        return msgspec.json.decode(body, type=body_type) if response.status == 200 else None
+    except (OSError, http.client.HTTPException, msgspec.DecodeError):
+        return None

@@ -1,0 +1,134 @@
+"""The layout of a cluster directory, and `cluster.json`, which describes its peers."""
+
+import fcntl
+import os
+import shutil
+from collections.abc import Iterator
+from contextlib import contextmanager, suppress
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from topicring.model.errors import InvalidRequestError, TopicringError
+from topicring.storage.sqlite_disk import get_default_watermark_path
+from topicring.trust.files import write_private_file
+
+
+class ClusterSettings(msgspec.Struct, frozen=True, kw_only=True):
+    """What all peers of one cluster directory share. Fixed when the cluster is created."""
+
+    base_port: int | None = None  # Peer i gets base_port + 2i for HTTP, and the next for peers.
+    listen_host: str = "127.0.0.1"
+    advertise_host: str | None = None
+    host: str | None = None
+    region: str | None = None
+    name_prefix: str = "peer"
+    is_behind_tls_proxy: bool = False
+    seeds: tuple[str, ...] = ()  # If any, the peers join that ring instead of founding one.
+
+
+class ClusterPeer(msgspec.Struct, kw_only=True):
+    name: str
+    url: str
+    address: str  # Of the peer protocol.
+    pid: int = 0  # Of the last start by the launcher.
+    data_dir: str
+    log_file: str
+    pid_file: str
+    command: list[str]
+
+
+class ClusterState(msgspec.Struct, kw_only=True):
+    format_version: Literal[1] = 1
+    token: str
+    exchange_dir: str
+    owns_exchange: bool  # False if the exchange existed before the cluster.
+    settings: ClusterSettings
+    peers: list[ClusterPeer]
+
+
+class ClusterDirectory:
+    def __init__(self, path: Path) -> None:
+        self.path = path.resolve()
+        self.state_path = self.path / "cluster.json"
+        self.exchange_directory = self.path / "exchange"
+        self.credentials_directory = self.path / "credentials"
+        self.data_directory = self.path / "peers"
+        self.log_directory = self.path / "logs"
+
+    def check_exists(self) -> None:
+        if not self.state_path.exists():
+            raise InvalidRequestError(
+                f"{self.path} holds no cluster; start one with `topicring cluster up`"
+            )
+
+    def load_state(self) -> ClusterState:
+        self.check_exists()
+        try:
+            state = msgspec.json.decode(self.state_path.read_bytes(), type=ClusterState)
+        except ValueError as error:
+            raise InvalidRequestError(f"cannot read {self.state_path}: {error}") from error
+        for peer in state.peers:
+            # Paths are absolute, so a copy would start, stop or delete the original's peers.
+            if Path(peer.data_dir).parent != self.data_directory:
+                raise InvalidRequestError(
+                    f"the cluster in {self.path} was created in {Path(peer.data_dir).parents[1]}, "
+                    "and works only there"
+                )
+        return state
+
+    def save_state(self, state: ClusterState) -> None:
+        write_private_file(self.state_path, msgspec.json.format(msgspec.json.encode(state)))
+
+    @contextmanager
+    def hold_lock(self) -> Iterator[None]:
+        """Exclude other commands that start this cluster's peers."""
+        descriptor = os.open(self.path, os.O_RDONLY)
+        try:
+            try:
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+            except BlockingIOError:
+                raise TopicringError(f"another command is starting peers in {self.path}") from None
+            yield
+        finally:
+            os.close(descriptor)
+
+    def check_unused(self, owns_exchange: bool) -> None:
+        """Refuse to create a cluster over files that `delete_cluster` would later delete."""
+        for path in self._list_owned_directories(owns_exchange):
+            if path.exists():
+                raise InvalidRequestError(
+                    f"{path} exists but {self.state_path} does not; choose another directory"
+                )
+
+    def delete_cluster(self, state: ClusterState) -> None:
+        """Delete all that a stopped cluster created, except its logs, and nothing else."""
+        self._delete_watermarks()
+        self.state_path.unlink(missing_ok=True)
+        for path in self._list_owned_directories(state.owns_exchange):
+            with suppress(FileNotFoundError):
+                shutil.rmtree(path)
+
+    def delete_logs(self) -> None:
+        """Delete the log files, and the directories that this leaves empty."""
+        for path in self.log_directory.glob("*.log"):
+            path.unlink()
+        with suppress(OSError):
+            self.log_directory.rmdir()
+            self.path.rmdir()
+
+    def delete_tree(self) -> None:
+        """Delete a temporary cluster directory entirely."""
+        self._delete_watermarks()
+        shutil.rmtree(self.path, ignore_errors=True)
+
+    def _list_owned_directories(self, owns_exchange: bool) -> list[Path]:
+        paths = [self.credentials_directory, self.data_directory]
+        return [*paths, self.exchange_directory] if owns_exchange else paths
+
+    def _delete_watermarks(self) -> None:
+        # Credentials list every peer, also one whose data directory was deleted.
+        for credentials_path in self.credentials_directory.glob("*.json"):
+            peer_directory = self.data_directory / credentials_path.stem
+            get_default_watermark_path(peer_directory).unlink(missing_ok=True)

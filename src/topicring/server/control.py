@@ -1,0 +1,137 @@
+"""The local control socket, for commands that only a peer's operator may give.
+
+The socket is in Linux's abstract namespace, so the data directory's path may have any length and
+the directory holds only regular files. Its name is random, and stored in the data directory. The
+kernel's record of the connecting user decides access: the peer's own user, or root.
+"""
+
+import asyncio
+import os
+import secrets
+import socket
+import struct
+from collections.abc import Awaitable, Callable, Mapping
+from contextlib import closing, suppress
+from pathlib import Path
+from typing import Any
+
+import msgspec
+
+from topicring.model.errors import (
+    ForbiddenError,
+    InvalidRequestError,
+    OutcomeUnknownError,
+    TopicringError,
+    UnavailableError,
+    build_error,
+)
+from topicring.runtime.tasks import TaskSet
+from topicring.trust.files import write_private_file
+
+# Takes the command's arguments, and returns a JSON-serialisable result.
+CommandHandler = Callable[[dict[str, Any]], Awaitable[Any]]
+
+_NAME_FILE = "control-socket"
+_UCRED = struct.Struct("iII")  # pid, uid, gid
+_REQUEST_TIMEOUT = 10.0
+
+
+class _Request(msgspec.Struct):
+    command: str
+    arguments: dict[str, Any]
+
+
+class _Reply(msgspec.Struct):
+    result: Any = None
+    error: tuple[str, str] | None = None  # The code and the message.
+
+
+class ControlServer:
+    """Start it only while holding the data directory's lock."""
+
+    def __init__(self, data_directory: Path, handlers: Mapping[str, CommandHandler]) -> None:
+        self._data_directory = data_directory
+        self._handlers = handlers
+        self._tasks = TaskSet()
+        self._server: asyncio.Server | None = None
+
+    async def start(self) -> None:
+        write_private_file(self._data_directory / _NAME_FILE, secrets.token_hex(16).encode())
+        listener = socket.socket(socket.AF_UNIX)
+        listener.bind(_read_address(self._data_directory))
+        self._server = await asyncio.start_unix_server(self._accept_connection, sock=listener)
+
+    async def close(self) -> None:
+        if self._server is not None:
+            self._server.close()
+        await self._tasks.close()
+
+    def _accept_connection(
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        self._tasks.spawn(self._serve_connection(reader, writer))
+
+    async def _serve_connection(
+        self, reader: asyncio.StreamReader, writer: asyncio.StreamWriter
+    ) -> None:
+        with closing(writer):
+            try:
+                _check_access(_get_remote_user(writer.get_extra_info("socket")), os.geteuid())
+                reply = _Reply(await self._run_command(reader))
+            except TopicringError as error:
+                reply = _Reply(error=(error.code, str(error)))
+            if not writer.is_closing():
+                writer.write(msgspec.json.encode(reply) + b"\n")
+
+    async def _run_command(self, reader: asyncio.StreamReader) -> Any:
+        try:
+            async with asyncio.timeout(_REQUEST_TIMEOUT):
+                request = msgspec.json.decode(await reader.readline(), type=_Request)
+        except (OSError, ValueError) as error:
+            raise InvalidRequestError(f"invalid control request: {error!r}") from error
+        if request.command not in self._handlers:
+            raise InvalidRequestError(f"unknown control command {request.command!r}")
+        return await self._handlers[request.command](request.arguments)
+
+
+def send_command(data_directory: Path, command: str, timeout: float, **arguments: Any) -> Any:
+    """Run `command` in the peer that serves `data_directory`, and return its result."""
+    with socket.socket(socket.AF_UNIX) as connection:
+        connection.settimeout(timeout)
+        try:
+            connection.connect(_read_address(data_directory))
+        except (FileNotFoundError, ConnectionRefusedError):
+            raise UnavailableError(f"no peer is running on {data_directory}") from None
+        # Anyone can bind a stopped peer's abstract name, so check the other side too.
+        owner = (data_directory / _NAME_FILE).stat().st_uid
+        _check_access(_get_remote_user(connection), owner)
+        line = b""
+        with suppress(OSError), connection.makefile("rb") as replies:
+            connection.sendall(msgspec.json.encode(_Request(command, arguments)) + b"\n")
+            line = replies.readline()
+    if not line.endswith(b"\n"):
+        raise OutcomeUnknownError(
+            f"the peer on {data_directory} exited or did not answer {command!r} within "
+            f"{timeout:g} seconds; the command may still take effect"
+        )
+    reply = msgspec.json.decode(line, type=_Reply)
+    if reply.error is not None:
+        raise build_error(*reply.error)
+    return reply.result
+
+
+def _read_address(data_directory: Path) -> bytes:
+    name = (data_directory / _NAME_FILE).read_bytes()
+    # The inode keeps a copy of the directory from addressing the original's peer.
+    status = data_directory.stat()
+    return b"\0topicring-%b-%x-%x" % (name, status.st_dev, status.st_ino)
+
+
+def _get_remote_user(connection: socket.socket) -> int:
+    credentials = connection.getsockopt(socket.SOL_SOCKET, socket.SO_PEERCRED, _UCRED.size)
+    return int(_UCRED.unpack(credentials)[1])
+
+
+def _check_access(user_id: int, owner_id: int) -> None:
+    if user_id not in (0, owner_id):
+        raise ForbiddenError(f"the control socket belongs to user {owner_id}, not user {user_id}")

@@ -1,0 +1,138 @@
+"""One peer as an operating-system process: real clock, network and disk, listeners and signals."""
+
+import asyncio
+import logging
+import os
+import signal
+from collections.abc import Awaitable, Callable
+from contextlib import AsyncExitStack
+from typing import Any
+
+import uvloop
+
+from topicring.model.errors import TopicringError
+from topicring.model.ring import PeerInfo
+from topicring.runtime.environment import SystemRuntime
+from topicring.runtime.tasks import TaskSet
+from topicring.server.control import ControlServer
+from topicring.server.http.server import HttpServer
+from topicring.server.logs import configure_logging
+from topicring.server.peer import Peer
+from topicring.server.preparation import prepare_process
+from topicring.server.revocations import RevocationEnforcer
+from topicring.server.settings import ProcessSettings
+from topicring.server.tls_contexts import HttpsContext, PeerContexts
+from topicring.storage.sqlite_disk import SqliteDisk, get_default_watermark_path
+from topicring.transport.tls import TlsNetwork
+from topicring.trust.credentials import Credentials
+
+logger = logging.getLogger(__name__)
+
+
+def run_peer_process(settings: ProcessSettings) -> None:
+    """Serve until SIGTERM, SIGINT or `leave`. Raises `TopicringError` if the peer cannot go on."""
+    # Until the reload handler is installed, SIGHUP's default action would end the process.
+    signal.signal(signal.SIGHUP, signal.SIG_IGN)
+    credentials = Credentials.load(settings.credentials_path)
+    configure_logging(credentials.name, settings.log_level)
+    process = _PeerProcess(settings, credentials)
+    prepare_process(credentials.manifest)
+    uvloop.run(process.serve_until_stopped())
+
+
+class _PeerProcess:
+    def __init__(self, settings: ProcessSettings, credentials: Credentials) -> None:
+        self._settings = settings
+        self._credentials = credentials
+        self._stop_requested = asyncio.Event()
+        self._peer_contexts = PeerContexts(credentials, settings.credentials_path)
+        self._https_context = (
+            HttpsContext(settings.http_certificate_path, settings.http_key_path)
+            if settings.http_certificate_path and settings.http_key_path
+            else None
+        )
+
+    async def serve_until_stopped(self) -> None:
+        loop = asyncio.get_running_loop()
+        loop.add_signal_handler(signal.SIGTERM, self._stop_requested.set)
+        loop.add_signal_handler(signal.SIGINT, self._stop_requested.set)
+        loop.add_signal_handler(signal.SIGHUP, self._reload_certificates)
+        async with AsyncExitStack() as cleanup:
+            peer = await self._start_components(cleanup)
+            tasks = TaskSet()
+            cleanup.push_async_callback(tasks.close)
+            failure = tasks.spawn(peer.wait_for_fatal_error())
+            failure.add_done_callback(lambda _: self._stop_requested.set())
+            await self._stop_requested.wait()
+            if failure.done():
+                raise failure.result()
+            logger.info("stopping")
+        logger.info("stopped")
+
+    async def _start_components(self, cleanup: AsyncExitStack) -> Peer:
+        settings = self._settings
+        peer = self._create_peer()
+        verifier = self._credentials.create_token_verifier()
+        RevocationEnforcer(self._credentials, verifier, peer.endpoint, peer.gossip)
+        await _start_listener(peer.start, f"the peer on {settings.peer_listen_address}")
+        cleanup.push_async_callback(peer.stop)
+
+        control_server = self._create_control_server(peer)
+        await control_server.start()
+        cleanup.push_async_callback(control_server.close)
+
+        http_server = HttpServer(
+            peer,
+            verifier,
+            settings.http_listen_address,
+            self._https_context.listener_context if self._https_context else None,
+            settings.is_behind_tls_proxy,
+        )
+        await _start_listener(http_server.start, f"the HTTP API on {settings.http_listen_address}")
+        cleanup.push_async_callback(http_server.close)
+        logger.info(
+            "listening",
+            extra={
+                "pid": os.getpid(),
+                "peer_address": settings.advertised_address,
+                "http_address": settings.http_listen_address,
+            },
+        )
+        return peer
+
+    def _create_peer(self) -> Peer:
+        settings, contexts = self._settings, self._peer_contexts
+        data_directory = settings.data_directory
+        data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        local = PeerInfo(
+            self._credentials.name, settings.advertised_address, settings.host, settings.region
+        )
+        network = TlsNetwork(
+            settings.peer_listen_address, contexts.server_context, contexts.client_context
+        )
+        disk = SqliteDisk(data_directory, get_default_watermark_path(data_directory))
+        manifest = self._credentials.manifest
+        return Peer(SystemRuntime(), network, disk, manifest, local, settings.seeds)
+
+    def _create_control_server(self, peer: Peer) -> ControlServer:
+        async def leave_exchange(arguments: dict[str, Any]) -> int:
+            await peer.leave()
+            self._stop_requested.set()
+            return os.getpid()
+
+        return ControlServer(self._settings.data_directory, {"leave": leave_exchange})
+
+    def _reload_certificates(self) -> None:
+        for context in (self._peer_contexts, self._https_context):
+            try:
+                if context is not None:
+                    context.reload_certificate()
+            except TopicringError as error:
+                logger.error("kept the previous certificate: %s", error)
+
+
+async def _start_listener(start: Callable[[], Awaitable[None]], description: str) -> None:
+    try:
+        await start()
+    except OSError as error:
+        raise TopicringError(f"cannot start {description}: {error}") from error
