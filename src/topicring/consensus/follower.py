@@ -16,6 +16,7 @@ class Follower:
         self.reply_deadline = math.inf
         self._leader_id: MemberId | None = None  # Unlike local.leader_id, survives a timeout.
         self._match_index = local.log.commit_index
+        self._leader_commit_index = 0
         self._round = 0
         self._sequence = 0
         self._rejection: Rejection | None = None
@@ -47,7 +48,8 @@ class Follower:
             self.needs_snapshot = True
         else:
             self._reject_append(append, now)
-        log.commit_index = max(log.commit_index, min(append.commit_index, self._match_index))
+        self._leader_commit_index = max(self._leader_commit_index, append.commit_index)
+        log.commit_index = max(log.commit_index, min(self._leader_commit_index, self._match_index))
         local.trim_index = append.trim_index
         if append.incarnation == local.incarnation:
             self._recovery_index = self._recovery_index or append.recovery_index
@@ -71,7 +73,7 @@ class Follower:
         if (
             now >= self.reply_deadline
             or (self._is_sync_awaited and synced_index > self._reported_synced_index)
-            or (local.lease.is_read_request_due() and self._can_request_grant())
+            or (local.lease.is_read_request_due() and self.can_request_grant())
         ):
             self.send_status(now)
 
@@ -80,7 +82,7 @@ class Follower:
         if self._leader_id is None:
             return
         local, lease = self._local, self._local.lease
-        is_requesting = self._can_request_grant() and not is_closing
+        is_requesting = self.can_request_grant() and not is_closing
         self._sequence += 1
         self._reported_synced_index = min(self._match_index, local.log.synced_index)
         status = Status(
@@ -101,7 +103,7 @@ class Follower:
         self._rejection = None
         local.send_message(self._leader_id, status)
 
-    def _can_request_grant(self) -> bool:
+    def can_request_grant(self) -> bool:
         return self._is_member and not (self._local.is_recovering or self.needs_snapshot)
 
     def _append_entries(self, entries: tuple[Entry, ...]) -> None:

@@ -94,6 +94,11 @@ class Node:
             math.inf if self._campaign is None else self._campaign.retry_deadline,
         )
 
+    def can_confirm_reads(self) -> bool:
+        if self.leader is not None:
+            return True
+        return self.local.leader_id is not None and self.follower.can_request_grant()
+
     def close(self, now: float) -> list[Outgoing]:
         """Surrender the lease, and return the last messages. No event may follow."""
         self.local.lease.surrender()
@@ -118,6 +123,7 @@ class Node:
     def begin_install(self, point: SnapshotPoint, source_term: int) -> bool:
         """Freeze the log if it should be replaced by a snapshot captured in `source_term`."""
         if source_term != self.local.term or self.local.log.has_entry(point.index, point.term):
+            self.follower.needs_snapshot = False  # Until the next heartbeat says otherwise.
             return False
         self.is_installing = True
         self._campaign = None

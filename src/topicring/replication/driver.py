@@ -1,0 +1,232 @@
+"""Runs the consensus core on the event loop.
+
+Events change the core at once. Their effects follow in one `_flush` per loop iteration, which
+batches messages. Disk writes run in a task of their own, so no heartbeat waits for an fsync.
+"""
+
+import asyncio
+import math
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+from topicring.consensus.local import LocalState
+from topicring.consensus.log import EntryLog
+from topicring.consensus.node import Node
+from topicring.consensus.timing import Timing
+from topicring.model.ring import PeerInfo
+from topicring.replication.applier import Applier
+from topicring.replication.machine import StateMachine
+from topicring.replication.messenger import Messenger
+from topicring.replication.methods import Chunk, ChunkRequest, Envelope
+from topicring.replication.router import LogRouter
+from topicring.replication.snapshots import SnapshotManager
+from topicring.replication.transfer import SnapshotSource
+from topicring.replication.writer import LogWriter
+from topicring.runtime.environment import Runtime
+from topicring.runtime.tasks import Signal, TaskSet
+from topicring.storage.disk import Disk, Snapshot, StoredReplica
+
+_TIMER_RESOLUTION = 0.001  # uvloop rounds delays to this, also downward.
+_MIN_STALL = 0.05
+_MAINTENANCE_INTERVAL = 30.0
+# A follower keeps at most this many applied bytes for members that it may come to lead.
+_FOLLOWER_RETENTION_BYTES = 16 << 20
+
+
+class Driver:
+    def __init__(
+        self,
+        runtime: Runtime,
+        router: LogRouter,
+        disk: Disk,
+        stored: StoredReplica,
+        machine: StateMachine[Any],
+        timing: Timing,
+        changed: Signal,
+        on_failure: Callable[[Exception], None],
+    ) -> None:
+        """`changed` is notified after a change of the log, the applied state, the term or the role.
+
+        `on_failure` is called if the disk or `machine` fails, after this member has stopped.
+        """
+        now = runtime.get_time()
+        self.identity = stored.identity
+        self._runtime = runtime
+        self._router = router
+        self._changed = changed
+        self._on_failure = on_failure
+        self._stored_snapshot: Snapshot | None = stored.snapshot
+
+        self._log = EntryLog(stored.snapshot.point, stored.entries)
+        self._local = LocalState(
+            stored.identity.member_id, stored.hard_state, self._log, timing, runtime.rng, now
+        )
+        self._node = Node(self._local, now)
+        self._messenger = Messenger(router.endpoint, stored.identity, self._log)
+        self._applier = Applier(machine, self._log, stored.snapshot.point)
+        self._writer = LogWriter(disk, stored, self._node)
+        self._source = SnapshotSource(runtime, self._local, self._applier)
+        self._snapshots = SnapshotManager(
+            runtime, self._node, self._applier, self._writer, self._messenger
+        )
+
+        self._tasks = TaskSet()
+        self._running_jobs: dict[Callable[[], Awaitable[None]], asyncio.Task[None]] = {}
+        self._is_running = False
+        self._is_flush_scheduled = False
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_deadline = math.inf
+        self._maintenance_deadline = -math.inf
+        self._maintained_configuration = self._log.configuration
+        self._notified_state: tuple[object, ...] = ()
+        self._read_progress = Signal()
+        self._notified_read_state: tuple[object, ...] = ()
+
+    async def start(self) -> None:
+        snapshot, self._stored_snapshot = self._stored_snapshot, None
+        if snapshot is None:
+            raise RuntimeError("a log can be started only once")
+        await self._snapshots.restore_state(snapshot)
+        self._applier.track_new_entries()
+        self._is_running = True
+        self._router.add_route(self.identity, self)
+        self._schedule_flush()
+
+    async def close(self) -> None:
+        """Surrender the lease, and fail all waiting proposals and reads."""
+        self._stop()
+        await self._tasks.close()
+
+    def handle_envelope(self, envelope: Envelope, peer: PeerInfo) -> None:
+        if not self._messenger.accept_sender(envelope.sender_id, peer):
+            return
+        term = self._local.term
+        try:
+            self._node.handle_message(
+                envelope.sender_id, envelope.message, self._runtime.get_time()
+            )
+        except Exception as error:
+            self._fail(error)
+            return
+        if self._local.term != term:
+            self._snapshots.cancel_download()
+        self._finish_event()
+
+    def handle_chunk_request(self, request: ChunkRequest) -> Awaitable[Chunk]:
+        return self._source.serve_chunk(request)
+
+    def _finish_event(self) -> None:
+        """Show new entries to the state machine before any read can use a lease that needs them."""
+        try:
+            if self._applier.track_new_entries():
+                self._messenger.refresh_members()
+        except Exception as error:
+            self._fail(error)
+        self._schedule_flush()
+
+    def _schedule_flush(self) -> None:
+        if not self._is_flush_scheduled:
+            self._is_flush_scheduled = True
+            asyncio.get_running_loop().call_soon(self._flush)
+
+    def _flush(self) -> None:
+        self._is_flush_scheduled = False
+        if not self._is_running:
+            return
+        now = self._runtime.get_time()
+        try:
+            if now >= self._timer_deadline:
+                self._expire_timer(now)
+            self._messenger.send_messages(self._node.advance(now))
+            self._apply_entries()
+            self._start_jobs(now)
+            self._arm_timer(now)
+        except Exception as error:
+            self._fail(error)
+        self._notify_waiters()
+
+    def _apply_entries(self) -> None:
+        log, applier = self._log, self._applier
+        applier.fail_stale_proposals(self._node.leader)
+        applier.apply_batch()
+        if applier.applied_index < log.commit_index:
+            self._schedule_flush()
+        if log.base_index < applier.applied_index:
+            floor = 0 if self._node.leader else log.find_suffix(_FOLLOWER_RETENTION_BYTES)
+            log.trim(min(max(self._local.trim_index, floor), applier.applied_index))
+
+    def _start_jobs(self, now: float) -> None:
+        if self._node.needs_write():
+            self._start_job(self._writer.sync_log)
+        if self._snapshots.has_job():
+            self._start_job(self._snapshots.run_job)
+        configuration = self._log.configuration
+        if now >= self._maintenance_deadline or configuration is not self._maintained_configuration:
+            self._maintenance_deadline = now + _MAINTENANCE_INTERVAL
+            self._maintained_configuration = configuration
+            self._messenger.warm_voter_links()
+            self._source.remove_expired_transfers()
+
+    def _start_job(self, job: Callable[[], Awaitable[None]]) -> None:
+        if job not in self._running_jobs:
+            self._running_jobs[job] = self._tasks.spawn(self._run_job(job))
+
+    async def _run_job(self, job: Callable[[], Awaitable[None]]) -> None:
+        try:
+            await job()
+        except Exception as error:
+            self._fail(error)
+        del self._running_jobs[job]
+        self._flush()
+
+    def _arm_timer(self, now: float) -> None:
+        """A timer that is too early stays: that is cheaper than moving it for every message."""
+        deadline = self._node.get_deadline(now)
+        if self._timer is not None:
+            if deadline >= self._timer_deadline:
+                return
+            self._timer.cancel()
+        self._timer_deadline = max(deadline, now)
+        delay = self._timer_deadline - now + _TIMER_RESOLUTION
+        self._timer = asyncio.get_running_loop().call_later(delay, self._handle_timer)
+
+    def _handle_timer(self) -> None:
+        self._timer = None
+        self._flush()
+
+    def _expire_timer(self, now: float) -> None:
+        if now - self._timer_deadline > _MIN_STALL:
+            self._node.handle_stall(now - self._timer_deadline, now)
+        if self._timer is not None:
+            self._timer.cancel()
+            self._timer = None
+
+    def _notify_waiters(self) -> None:
+        local = self._local
+        state = (self._applier.applied_index, self._log.last_position, local.term, local.leader_id)
+        if state != self._notified_state:
+            self._notified_state = state
+            self._changed.notify()
+        read_state = (local.lease.confirmed_request, self._node.can_confirm_reads())
+        if read_state != self._notified_read_state:
+            self._notified_read_state = read_state
+            self._read_progress.notify()
+
+    def _fail(self, error: Exception) -> None:
+        if self._is_running:
+            self._stop()
+            self._on_failure(error)
+
+    def _stop(self) -> None:
+        if not self._is_running:
+            return
+        self._is_running = False
+        self._router.remove_route(self.identity)
+        if self._timer is not None:
+            self._timer.cancel()
+        for task in self._running_jobs.values():
+            task.cancel()
+        self._messenger.send_messages(self._node.close(self._runtime.get_time()))
+        self._applier.fail_stale_proposals(None)
+        self._changed.notify()
+        self._read_progress.notify()

@@ -1,0 +1,162 @@
+"""A group's replicated log, as the rest of a peer uses it."""
+
+import math
+from dataclasses import dataclass
+
+from topicring.consensus import rules
+from topicring.consensus.errors import NotLeaderError
+from topicring.consensus.leader import Leader
+from topicring.consensus.state import Configuration
+from topicring.model.errors import UnavailableError
+from topicring.model.ring import Member, MemberId, PeerInfo
+from topicring.replication.driver import Driver
+from topicring.transport.method import Sender
+
+__all__ = ["MemberHealth", "NotLeaderError", "ReplicatedLog"]
+
+
+@dataclass(frozen=True)
+class MemberHealth:
+    silence: float  # Seconds since it was heard, or else since the election or its admission.
+    is_caught_up: bool
+    peer: PeerInfo | None  # As last seen on the wire, which reveals a new address.
+    read_rate: float
+
+
+class ReplicatedLog(Driver):
+    @property
+    def term(self) -> int:
+        return self._local.term
+
+    @property
+    def is_leader(self) -> bool:
+        """True once this member leads and has applied all entries of earlier terms."""
+        leader = self._node.leader
+        return leader is not None and self._applier.applied_index >= leader.first_index
+
+    @property
+    def leader(self) -> Member | None:
+        leader_id = self._local.leader_id
+        if leader_id is None or (peer := self._messenger.get_peer(leader_id)) is None:
+            return None
+        return Member(leader_id, peer, is_voter=True)
+
+    @property
+    def is_recovering(self) -> bool:
+        return self._local.is_recovering
+
+    @property
+    def applied_index(self) -> int:
+        return self._applier.applied_index
+
+    @property
+    def last_index(self) -> int:
+        return self._log.last_index
+
+    @property
+    def configuration(self) -> Configuration:
+        """The applied configuration; for a new learner, the one that admitted it."""
+        return self._applier.configuration
+
+    @property
+    def is_changing_members(self) -> bool:
+        return self._log.configuration.index > self._applier.configuration.index
+
+    @property
+    def unapplied_bytes(self) -> int:
+        return self._log.count_bytes(self._applier.applied_index, self._log.last_index)
+
+    @property
+    def read_rate(self) -> float:
+        """Set by the owner, and reported to the leader with each reply."""
+        return self._local.read_rate
+
+    @read_rate.setter
+    def read_rate(self, rate: float) -> None:
+        self._local.read_rate = rate
+
+    def get_leader_silence(self) -> float:
+        if self._node.leader is not None:
+            return 0.0
+        return self._runtime.get_time() - self._local.leader_heard_at
+
+    def get_member_health(self, member_id: MemberId) -> MemberHealth:
+        """Return the leader's view. After a deposition no member is silent or caught up."""
+        leader, peer = self._node.leader, self._messenger.get_peer(member_id)
+        if leader is None:
+            return MemberHealth(0.0, False, peer, 0.0)
+        if member_id == self._local.id:
+            return MemberHealth(0.0, True, peer, self._local.read_rate)
+        follower = leader.tracker.followers.get(member_id)
+        if follower is None:
+            return MemberHealth(math.inf, False, peer, 0.0)
+        now = self._runtime.get_time()
+        is_caught_up = leader.is_caught_up(follower, now)
+        return MemberHealth(now - follower.heard_at, is_caught_up, peer, follower.read_rate)
+
+    async def propose(self, command: bytes) -> object:
+        """Return the result of `command` once it is applied and on COPY_COUNT disks.
+
+        Appends before its first suspension. Raises `UnavailableError` if nothing was appended,
+        and `OutcomeUnknownError` if leadership ends afterwards. An empty command is a barrier.
+        """
+        leader = self._get_leader()
+        index = leader.propose(command, self._runtime.get_time())
+        result = self._applier.add_proposal(index, leader, needs_copies=True)
+        self._finish_event()
+        return await result
+
+    async def change_members(self, members: tuple[Member, ...], command: bytes = b"") -> object:
+        """Like `propose`, but also sets the configuration, and returns as soon as it is applied.
+
+        `members` may change at most one voter, and must keep the leader as a voter.
+        """
+        leader = self._get_leader()
+        if self.is_changing_members:
+            raise UnavailableError("an earlier membership change has not been applied")
+        index = leader.change_members(members, command, self._runtime.get_time())
+        result = self._applier.add_proposal(index, leader, needs_copies=False)
+        self._finish_event()
+        return await result
+
+    async def transfer_leadership(self, member_id: MemberId) -> None:
+        """Return once another member leads, or the transfer has been abandoned."""
+        leader = self._node.leader
+        if leader is None:
+            return
+        leader.begin_transfer(member_id, self._runtime.get_time())
+        self._schedule_flush()
+
+        def is_finished() -> bool:
+            if self._node.leader is leader:
+                return leader.successor_id is None
+            return self._local.leader_id is not None or not self._is_running
+
+        await self._changed.wait_for(is_finished, 2 * self._local.timing.election_timeout)
+
+    def has_lease(self) -> bool:
+        """Check the local clock only, which is enough for readiness but not for a read."""
+        return self._runtime.get_time() < self._local.lease.expiry
+
+    def check_lease(self, sender: Sender) -> bool:
+        """Return whether the log holds every entry committed before `sender` sent its request."""
+        lease = self._local.lease
+        if self._runtime.get_time() >= lease.expiry:
+            return False
+        if self._messenger.is_single_host:
+            return True  # If this clock stops, so does that of every possible leader.
+        if sender.peer.host == self._router.endpoint.local.host:
+            return False
+        age_bound = sender.bound_age(lease.started_at)
+        return rules.is_lease_valid_on_second_clock(age_bound, self._local.timing.lease_duration)
+
+    async def confirm_read(self) -> None:
+        """Return once the log holds every entry committed before this call. Relies on no clock."""
+        lease = self._local.lease
+        request = lease.request_read()
+        self._schedule_flush()
+        await self._read_progress.wait_until(
+            lambda: lease.confirmed_request >= request or not self._node.can_confirm_reads()
+        )
+        if lease.confirmed_request < request:
+            raise UnavailableError("the replica is recovering, is catching up or has no leader")

@@ -1,0 +1,127 @@
+"""Snapshot transfer: a member pulls a fresh capture of the leader's state, chunk by chunk."""
+
+import asyncio
+import math
+from collections.abc import Iterable
+
+import msgspec
+import xxhash
+
+from topicring.consensus.local import LocalState
+from topicring.model.errors import OverloadedError, UnavailableError
+from topicring.model.ring import MemberId, PeerInfo
+from topicring.replication.applier import Applier
+from topicring.replication.methods import FETCH_CHUNK, Chunk, ChunkRequest
+from topicring.runtime.environment import Runtime
+from topicring.storage.disk import CorruptDataError, Snapshot
+from topicring.transport.endpoint import Endpoint
+
+CHUNK_BYTES = 4 << 20
+MAX_TRANSFERS = 8
+CHUNK_TIMEOUT = 20.0
+_MAX_BYTES_PER_SECOND = 200 << 20  # Over all transfers of one source.
+
+
+class _Checksum:
+    def __init__(self) -> None:
+        self._hash = xxhash.xxh3_64()
+
+    def add_segments(self, segments: Iterable[bytes]) -> int:
+        for segment in segments:
+            self._hash.update(len(segment).to_bytes(8, "little"))
+            self._hash.update(segment)
+        return self._hash.intdigest()
+
+
+class _Transfer:
+    def __init__(self, transfer_id: int, term: int, snapshot: Snapshot) -> None:
+        self.id = transfer_id
+        self.next_chunk_index = 0
+        self.expiry = math.inf  # Infinite while a chunk is being read.
+        self._term = term
+        self._point = snapshot.point
+        self._segments = iter(snapshot.segments)
+        self._checksum = _Checksum()
+
+    def read_chunk(self) -> Chunk:
+        segments, byte_count = [], 0
+        while byte_count < CHUNK_BYTES and (segment := next(self._segments, None)) is not None:
+            segments.append(segment)
+            byte_count += len(segment)
+        checksum = self._checksum.add_segments(segments)
+        return Chunk(self._term, self._point, segments, checksum, byte_count < CHUNK_BYTES)
+
+
+class SnapshotSource:
+    def __init__(self, runtime: Runtime, local: LocalState, applier: Applier) -> None:
+        self._local = local
+        self._runtime = runtime
+        self._applier = applier
+        self._transfers: dict[MemberId, _Transfer] = {}
+        self._throttled_until = -math.inf
+
+    async def serve_chunk(self, request: ChunkRequest) -> Chunk:
+        transfer = self._claim_transfer(request)
+        try:
+            chunk = await self._runtime.run_in_worker(transfer.read_chunk)
+            await self._throttle(sum(map(len, chunk.segments)))
+        finally:
+            transfer.expiry = -math.inf
+        if not chunk.is_last:
+            transfer.next_chunk_index += 1
+            transfer.expiry = self._runtime.get_time() + CHUNK_TIMEOUT
+        self.remove_expired_transfers()
+        return chunk
+
+    def remove_expired_transfers(self) -> None:
+        now = self._runtime.get_time()
+        self._transfers = {key: item for key, item in self._transfers.items() if item.expiry > now}
+
+    def _claim_transfer(self, request: ChunkRequest) -> _Transfer:
+        if request.chunk_index == 0:
+            return self._begin_transfer(request)
+        transfer = self._transfers.get(request.sender_id)
+        if (
+            transfer is None
+            or (transfer.id, transfer.next_chunk_index)
+            != (request.transfer_id, request.chunk_index)
+            or math.isinf(transfer.expiry)
+        ):
+            raise UnavailableError(f"chunk {request.chunk_index} is not next in any transfer")
+        transfer.expiry = math.inf
+        return transfer
+
+    def _begin_transfer(self, request: ChunkRequest) -> _Transfer:
+        self._transfers.pop(request.sender_id, None)
+        self.remove_expired_transfers()
+        if len(self._transfers) >= MAX_TRANSFERS:
+            raise OverloadedError(f"{MAX_TRANSFERS} snapshot transfers are in progress")
+        if self._applier.applied_index < request.min_index:
+            raise UnavailableError(f"min_index {request.min_index} is not applied yet")
+        transfer = _Transfer(
+            request.transfer_id, self._local.term, self._applier.capture_snapshot()
+        )
+        self._transfers[request.sender_id] = transfer
+        return transfer
+
+    async def _throttle(self, byte_count: int) -> None:
+        now = self._runtime.get_time()
+        delay = max(self._throttled_until - now, 0.0)
+        self._throttled_until = now + delay + byte_count / _MAX_BYTES_PER_SECOND
+        await asyncio.sleep(delay)
+
+
+async def fetch_snapshot(
+    endpoint: Endpoint, source: PeerInfo, request: ChunkRequest
+) -> tuple[int, Snapshot]:
+    """Return the source's term and its verified snapshot. `request` names the first chunk."""
+    segments: list[bytes] = []
+    checksum = _Checksum()
+    while True:
+        chunk = await endpoint.call(source, FETCH_CHUNK, request, CHUNK_TIMEOUT)
+        if checksum.add_segments(chunk.segments) != chunk.checksum:
+            raise CorruptDataError(f"snapshot chunk {request.chunk_index} fails its checksum")
+        segments += chunk.segments
+        if chunk.is_last:
+            return chunk.term, Snapshot(chunk.point, segments)
+        request = msgspec.structs.replace(request, chunk_index=request.chunk_index + 1)
