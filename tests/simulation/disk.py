@@ -7,6 +7,9 @@ from dataclasses import dataclass, field, replace
 
 from topicring.storage.disk import CorruptDataError, DiskFailedError, Snapshot, StoredReplica
 
+_READ_OPERATIONS = ("load", "read_value", "close")
+_CONCURRENT_WITH_SNAPSHOT = ("append", "read_value", "write_value")
+
 
 @dataclass(frozen=True)
 class DiskImage:
@@ -24,7 +27,6 @@ class Drive:
         self.mean_latency = mean_latency
         self.is_failing = False  # Writes raise DiskFailedError, and may still take effect.
         self.synced_commands = []  # (virtual time, command) of every entry that became durable.
-        self.quarantine_count = 0
         self.watermarks = {}  # By the host's boot count, so a reboot loses the current one.
 
     def wipe(self):
@@ -46,7 +48,7 @@ class Drive:
 class _Operation:
     completion_time: float
     apply: Callable
-    is_write: bool
+    name: str
     future: object
 
 
@@ -60,12 +62,12 @@ class SimulatedDisk:
         self._queue_end_time = 0.0  # When all pending operations but snapshots are complete.
         self._snapshot_end_time = 0.0
         self._is_closed = False
-        self._has_failed = False  # After one failed write, all fail until the next `load`.
+        self._is_log_open = False  # From `load` or `create` until a write to the log fails.
         process.exit_callbacks.append(self._resolve_pending_at_crash)
 
     async def load(self):
         def read_replica():
-            self._has_failed = False
+            self._is_log_open = True
             image = self._drive.image
             if image.is_corrupt:
                 raise CorruptDataError("simulated checksum mismatch")
@@ -76,14 +78,15 @@ class SimulatedDisk:
             snapshot = Snapshot(snapshot.point, iter(snapshot.segments))
             return replace(image.replica, snapshot=snapshot, entries=list(image.replica.entries))
 
-        return await self._submit(read_replica, "read")
+        return await self._submit("load", read_replica)
 
     async def create(self, identity, hard_state, snapshot):
         def write_replica():
             replica = StoredReplica(identity, hard_state, self._consume_snapshot(snapshot), ())
             self._drive.update_image(replica=replica, is_corrupt=False)
+            self._is_log_open = True
 
-        await self._submit(write_replica)
+        await self._submit("create", write_replica)
 
     async def append(self, hard_state, entries):
         entries = tuple(entries)
@@ -93,30 +96,36 @@ class SimulatedDisk:
             log = replica.entries
             if entries:
                 kept_count = entries[0].index - replica.snapshot.point.index - 1
-                if kept_count > len(log):
-                    raise ValueError(f"entry index={entries[0].index} leaves a gap in the log")
-                log = log[:kept_count] + entries if kept_count >= 0 else entries[-kept_count:]
+                if not 0 <= kept_count <= len(log):
+                    raise ValueError(
+                        f"entry index={entries[0].index} does not continue a log of {len(log)} "
+                        f"entries after snapshot index={replica.snapshot.point.index}"
+                    )
+                log = log[:kept_count] + entries
             self._drive.update_image(replica=replace(replica, hard_state=hard_state, entries=log))
             self._drive.synced_commands += [(self._scheduler.now, each.command) for each in entries]
 
-        await self._submit(write_entries, "append")
+        await self._submit("append", write_entries)
 
     async def save_snapshot(self, snapshot, *, keep_later_entries):
         def write_snapshot():
             replica = self._get_replica()
+            if keep_later_entries and snapshot.point.index < replica.snapshot.point.index:
+                raise ValueError(f"snapshot index={snapshot.point.index} is below the stored one")
             log = replica.entries if keep_later_entries else ()
             log = tuple(entry for entry in log if entry.index > snapshot.point.index)
             replica = replace(replica, snapshot=self._consume_snapshot(snapshot), entries=log)
             self._drive.update_image(replica=replica)
 
-        await self._submit(write_snapshot, "snapshot")
+        await self._submit("save_snapshot", write_snapshot)
 
     async def delete(self):
-        await self._submit(lambda: self._drive.update_image(replica=None, is_corrupt=False))
+        await self._submit(
+            "delete", lambda: self._drive.update_image(replica=None, is_corrupt=False)
+        )
 
     async def quarantine(self):
         await self.delete()
-        self._drive.quarantine_count += 1
 
     def read_watermark(self):
         return self._drive.watermarks.get(self._drive.host.boot_count)
@@ -126,41 +135,43 @@ class SimulatedDisk:
             self._drive.watermarks[self._drive.host.boot_count] = watermark
 
     async def read_value(self, name):
-        return await self._submit(lambda: self._drive.image.values.get(name), "read")
+        return await self._submit("read_value", lambda: self._drive.image.values.get(name))
 
     async def write_value(self, name, value):
-        drive = self._drive
-        await self._submit(lambda: drive.update_image(values={**drive.image.values, name: value}))
+        def store_value():
+            self._drive.update_image(values={**self._drive.image.values, name: value})
+
+        await self._submit("write_value", store_value)
 
     async def close(self):
         if not self._is_closed:
-            drained = self._submit(lambda: None, "read")
+            drained = self._submit("close", lambda: None)
             self._is_closed = True
             await drained
 
     def _get_replica(self):
-        if self._drive.image.replica is None:
-            raise ValueError("the disk holds no replica")
+        if not self._is_log_open or self._drive.image.replica is None:
+            raise DiskFailedError("no replica is open: none was loaded, or a write failed")
         return self._drive.image.replica
 
     def _consume_snapshot(self, snapshot):
         return Snapshot(snapshot.point, tuple(bytes(segment) for segment in snapshot.segments))
 
-    def _submit(self, apply, kind="write"):
+    def _submit(self, name, apply):
         if self._is_closed:
-            raise RuntimeError(f"{kind} on a closed disk")
+            raise DiskFailedError("the disk is closed")
         future = self._process.create_future()
         if not self._process.is_alive:
             return future
         start_time = max(self._scheduler.now, self._queue_end_time)
-        if kind != "append":
+        if name not in _CONCURRENT_WITH_SNAPSHOT:
             start_time = max(start_time, self._snapshot_end_time)
         latency = self._drive.mean_latency * (0.5 + self._rng.expovariate(2.0))
-        if kind == "snapshot":
+        if name == "save_snapshot":
             end_time = self._snapshot_end_time = start_time + 10 * latency
         else:
             end_time = self._queue_end_time = start_time + latency
-        operation = _Operation(end_time, apply, kind != "read", future)
+        operation = _Operation(end_time, apply, name, future)
         bisect.insort(self._pending, operation, key=lambda pending: pending.completion_time)
         self._scheduler.deliver_at(end_time, self._scheduler.driver, self._complete_next)
         return future
@@ -179,10 +190,11 @@ class SimulatedDisk:
                 operation.future.set_result(result)
 
     def _apply(self, operation):
-        if operation.is_write and (self._drive.is_failing or self._has_failed):
-            if not self._has_failed and self._rng.random() < 0.5:
+        if self._drive.is_failing and operation.name not in _READ_OPERATIONS:
+            if self._rng.random() < 0.5:
                 operation.apply()
-            self._has_failed = True
+            if operation.name != "write_value":
+                self._is_log_open = False
             raise DiskFailedError("simulated write failure")
         return operation.apply()
 

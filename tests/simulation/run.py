@@ -16,6 +16,7 @@ from topicring.model.ring import COPY_COUNT
 
 logger = logging.getLogger(__name__)
 
+_MAX_FOUNDERS = 40
 _AUDIT_INTERVAL = 5.0
 _IDLE_DURATION = 10.0
 
@@ -49,7 +50,8 @@ def run_scenario(scenario, log_stream=None):
 async def _run_phases(exchange):
     scenario = exchange.scenario
     logger.info("%s", scenario)
-    founder_count = max(COPY_COUNT, round(scenario.founder_fraction * scenario.peer_count))
+    founder_count = round(scenario.founder_fraction * min(scenario.peer_count, _MAX_FOUNDERS))
+    founder_count = max(founder_count, COPY_COUNT)
     await exchange.found(founder_count)
     for _ in range(scenario.peer_count - founder_count):
         exchange.add_node()
