@@ -1,0 +1,79 @@
+"""The reported distance, and lower bounds on it.
+
+Sums run in axis order in float64 without fused operations, so every machine gets the same bits.
+"""
+
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+
+from topicring.curve.jit import compile_kernel
+from topicring.model.vectors import Vectors
+
+
+@compile_kernel()
+def decode_query(vector: bytes) -> NDArray[np.float64]:
+    coordinates = np.frombuffer(vector, np.float32)
+    query = np.empty(len(coordinates), np.float64)
+    for axis in range(len(query)):
+        if not math.isfinite(coordinates[axis]):
+            raise ValueError("vector has a coordinate that is not finite")
+        query[axis] = coordinates[axis]
+    return query
+
+
+@compile_kernel()
+def _convert_to_distance(square_sum: float, is_cosine: bool) -> float:
+    return square_sum / 2 if is_cosine else math.sqrt(square_sum)
+
+
+@compile_kernel()
+def convert_to_euclidean(distance: float, is_cosine: bool) -> float:
+    return math.sqrt(2 * distance) if is_cosine else distance
+
+
+@compile_kernel()
+def compute_distance(
+    query: NDArray[np.float64], vectors: Vectors, row: int, is_cosine: bool
+) -> float:
+    square_sum = 0.0
+    for axis in range(len(query)):
+        difference = vectors[row, axis] - query[axis]
+        square_sum += difference * difference
+    return _convert_to_distance(square_sum, is_cosine)
+
+
+@compile_kernel()
+def compute_box_distances(
+    query: NDArray[np.float64],
+    boxes: NDArray[np.float32],
+    box_count: int,
+    is_cosine: bool,
+    distances: NDArray[np.float64],
+) -> None:
+    """Compute the distance to the nearest point of each of the transposed `boxes`.
+
+    The operations are those of `compute_distance` and rounding is monotonic, so a result never
+    exceeds the distance of a vector in the box, and equals it if the box is a point.
+    """
+    for index in range(box_count):
+        distances[index] = 0.0
+    for axis in range(len(query)):
+        coordinate = query[axis]
+        for index in range(box_count):
+            low = boxes[np.uint64(2 * axis * box_count + index)]
+            high = boxes[np.uint64((2 * axis + 1) * box_count + index)]
+            difference = min(max(np.float32(coordinate), low), high) - coordinate
+            distances[index] += difference * difference
+    for index in range(box_count):
+        distances[index] = _convert_to_distance(distances[index], is_cosine)
+
+
+@compile_kernel()
+def is_any_within(vector: bytes, vectors: Vectors, radius: float, is_cosine: bool) -> bool:
+    query = decode_query(vector)
+    for row in range(len(vectors)):
+        if compute_distance(query, vectors, row, is_cosine) <= radius:
+            return True
+    return False

@@ -1,0 +1,121 @@
+"""Kernels for payloads, stored as differences from a template so that each is read on its own.
+
+The first payload of each publisher in a segment is stored whole and becomes a *template*
+(publishers with the same hash share one). A *record* is three bytes (template index, prefix length,
+suffix length) and then the payload without the prefix and suffix that it shares with the template.
+"""
+
+import numpy as np
+
+from topicring.curve.jit import compile_kernel
+from topicring.index.columns import RECORD_HEADER_BYTES, Bytes, Columns
+
+_MAX_SHARED_BYTES = 255
+_COMMA = ord(",")  # A payload's first comma ends its publisher field.
+
+
+@compile_kernel()
+def copy_bytes(source: Bytes, start: int, stop: int, target: Bytes, offset: int) -> int:
+    """Copy `source[start:stop]` to `offset`, ascending, and return the offset after the copy."""
+    for index in range(stop - start):
+        # Unsigned indices skip numba's test for negative ones, which prevents SIMD.
+        target[np.uint64(offset + index)] = source[np.uint64(start + index)]
+    return offset + stop - start
+
+
+@compile_kernel()
+def _locate_parts(columns: Columns, row: int) -> tuple[tuple[int, int], ...]:
+    """Return the (start, stop) in `records` of a payload's prefix, middle and suffix."""
+    records, offsets = columns.records, columns.record_offsets
+    start = offsets[row]
+    template = columns.template_rows[records[start]] - 1
+    prefix_start, suffix_stop = offsets[template] + RECORD_HEADER_BYTES, offsets[template + 1] + 0
+    return (
+        (prefix_start, prefix_start + records[start + 1]),
+        (start + RECORD_HEADER_BYTES, offsets[row + 1] + 0),
+        (suffix_stop - records[start + 2], suffix_stop),
+    )
+
+
+@compile_kernel()
+def get_payload_length(columns: Columns, row: int) -> int:
+    length = 0
+    for start, stop in _locate_parts(columns, row):
+        length += stop - start
+    return length
+
+
+@compile_kernel()
+def copy_payload(columns: Columns, row: int, target: Bytes, offset: int) -> int:
+    """Write the payload of `row` at `offset`, and return the offset after it."""
+    records = columns.records
+    for start, stop in _locate_parts(columns, row):
+        offset = copy_bytes(records, start, stop, target, offset)
+    return offset
+
+
+@compile_kernel()
+def has_bytes_at(columns: Columns, row: int, position: int, expected: bytes) -> bool:
+    """Return whether the payload of `row` contains `expected` at `position`."""
+    records = columns.records
+    index = -position  # The index in `expected` of the current part's first byte.
+    for start, stop in _locate_parts(columns, row):
+        difference = 0
+        for offset in range(max(0, -index), min(stop - start, len(expected) - index)):
+            difference |= records[np.uint64(start + offset)] ^ expected[np.uint64(index + offset)]
+        if difference:
+            return False
+        index += stop - start
+    return index >= len(expected)
+
+
+@compile_kernel()
+def find_publisher_end(columns: Columns, row: int) -> int:
+    """Return the position of the first comma in the payload of `row`, or else its length."""
+    records = columns.records
+    position = 0
+    for start, stop in _locate_parts(columns, row):
+        for offset in range(start, stop):
+            if records[np.uint64(offset)] == _COMMA:
+                return position + offset - start
+        position += stop - start
+    return position
+
+
+@compile_kernel()
+def compress_record(columns: Columns, row: int, stop: int) -> None:
+    """Convert the last record in place: it holds a whole payload, from its header to `stop`."""
+    records, offsets, templates = columns.records, columns.record_offsets, columns.template_rows
+    header = offsets[row]
+    start = header + RECORD_HEADER_BYTES
+    template_index = _hash_publisher(records, start, stop) % len(templates)
+    template = templates[template_index] - 1
+    prefix = suffix = 0
+    if template < 0:
+        templates[template_index] = row + 1
+    else:
+        template_start, template_stop = (
+            offsets[template] + RECORD_HEADER_BYTES,
+            offsets[template + 1],
+        )
+        length = min(stop - start, template_stop - template_start)
+        while prefix < min(length, _MAX_SHARED_BYTES) and (
+            records[np.uint64(start + prefix)] == records[np.uint64(template_start + prefix)]
+        ):
+            prefix += 1
+        while suffix < min(length - prefix, _MAX_SHARED_BYTES) and (
+            records[np.uint64(stop - 1 - suffix)] == records[np.uint64(template_stop - 1 - suffix)]
+        ):
+            suffix += 1
+    records[header], records[header + 1], records[header + 2] = template_index, prefix, suffix
+    offsets[row + 1] = copy_bytes(records, start + prefix, stop - suffix, records, start)
+
+
+@compile_kernel()
+def _hash_publisher(records: Bytes, start: int, stop: int) -> int:
+    state = 0
+    for offset in range(start, stop):
+        if records[np.uint64(offset)] == _COMMA:
+            break
+        state = 31 * state + records[np.uint64(offset)]
+    return state & 0x7FFFFFFF

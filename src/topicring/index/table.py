@@ -1,0 +1,264 @@
+"""A replica's descriptors in memory, with exact nearest-neighbour search."""
+
+import bisect
+import math
+from collections.abc import Iterable, Iterator
+from typing import Any
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from topicring.curve.interval import KEY_BYTES, KEY_SPACE, Interval
+from topicring.index.columns import OUTSIDE_BOUNDS, append_columns
+from topicring.index.compaction import BUSY_POLICY, IDLE_POLICY, Compaction, choose_sources
+from topicring.index.distance import is_any_within
+from topicring.index.keys import ABSENT_ROW, find_rows
+from topicring.index.rows import delete_rows, filter_rows, sum_checksums
+from topicring.index.search import search_segments
+from topicring.index.segment import Segment, list_columns
+from topicring.model.batch import (
+    DescriptorBatch,
+    Keys,
+    are_keys_ascending,
+    build_batch,
+    sort_unique_keys,
+)
+from topicring.model.descriptor import encode_payload_prefix, encode_source_field
+from topicring.model.manifest import Manifest
+from topicring.model.vectors import Vectors
+
+CAPTURE_BATCH_BYTES = 1 << 20
+MAX_SEARCH_HITS = 1 << 20  # Bounds the memory of one search.
+# `upsert` itself merges segments below this size: that costs less than a switch of threads.
+_INLINE_MERGE_ROWS = 128
+
+_HITS_DECODER = msgspec.msgpack.Decoder(list[tuple[float, bytes, bytes]])
+
+
+class DescriptorTable:
+    """A set of segments in which each key has at most one live row.
+
+    Only one thread may use a table. No result depends on how the rows are divided into segments.
+    """
+
+    def __init__(self, manifest: Manifest) -> None:
+        self._dimensions = manifest.dimensions
+        self._bounds = manifest.bounds
+        self._is_cosine = manifest.metric == "cosine"
+        self._compaction: Compaction | None = None
+        self._set_segments([])
+
+    @classmethod
+    def from_segments(cls, manifest: Manifest, segments: Iterable[bytes]) -> "DescriptorTable":
+        """Return a compacted table of the encoded batches that `capture_segments` yielded."""
+        table = cls(manifest)
+        for data in segments:
+            table.upsert(DescriptorBatch.decode(data, manifest.dimensions))
+        table._merge_segments(choose_sources(table._segments, IDLE_POLICY))
+        return table
+
+    @property
+    def segment_count(self) -> int:
+        return len(self._segments)
+
+    def upsert(self, batch: DescriptorBatch) -> None:
+        """Insert or replace the rows of `batch`, whose keys are strictly ascending."""
+        if not len(batch):
+            return
+        _check_row_shape("batch.vectors", batch.vectors, self._dimensions)
+        if not are_keys_ascending(batch.keys):
+            raise ValueError("batch.keys must be strictly ascending")
+        segment = Segment.from_batch(batch, self._bounds)
+        delete_rows(self._columns, batch.keys, b"")
+        self._segments.append(segment)
+        append_columns(self._columns, segment.columns)
+        reserved = self._compaction.sources if self._compaction else ()
+        small_segments = [
+            segment
+            for segment in self._segments
+            if len(segment.states) < _INLINE_MERGE_ROWS and segment not in reserved
+        ]
+        self._merge_segments(choose_sources(small_segments, BUSY_POLICY))
+
+    def delete(self, keys: Keys, publisher: str | None) -> NDArray[np.uint8]:
+        """Delete `publisher`'s rows among `keys`, or anyone's if it is None.
+
+        Return for each key 0 (deleted), 1 (absent) or 2 (another publisher's, and kept).
+        """
+        prefix = b"" if publisher is None else encode_payload_prefix(publisher)
+        return delete_rows(
+            self._columns, _view_read_only("keys", keys, np.uint8, KEY_BYTES), prefix
+        )
+
+    def delete_interval(self, interval: Interval) -> None:
+        for segment in self._segments:
+            segment.delete_interval(interval)
+        self._set_segments(self._segments)
+
+    def search(
+        self, vector: bytes, k: int, radius: float, interval: Interval
+    ) -> list[tuple[float, bytes, bytes]]:
+        """Return the `k` lowest (distance, key, payload) in `interval` and within `radius`."""
+        self._check_vector(vector)
+        if not 1 <= k <= MAX_SEARCH_HITS:
+            raise ValueError(f"k must be in 1..{MAX_SEARCH_HITS}, got {k}")
+        hits = search_segments(
+            self._columns, vector, k, float(radius), interval.start, interval.end, self._is_cosine
+        )
+        return [] if hits is None else _HITS_DECODER.decode(hits.data)
+
+    def is_any_within(self, vector: bytes, vectors: Vectors, radius: float) -> bool:
+        """Return whether `search` would report a distance <= `radius` for any of `vectors`."""
+        self._check_vector(vector)
+        vectors = _view_read_only("vectors", vectors, np.float32, self._dimensions)
+        return is_any_within(vector, vectors, float(radius), self._is_cosine)
+
+    def get_rows(self, keys: Keys) -> DescriptorBatch:
+        """Return the rows of those `keys` that are present, in key order."""
+        keys = _view_read_only("keys", keys, np.uint8, KEY_BYTES)
+        batches = []
+        for segment in self._segments:
+            rows = find_rows(segment.columns, keys)
+            if len(rows := rows[rows != ABSENT_ROW]):
+                batches.append(segment.read_rows(rows))
+        return self._merge_batches(batches, len(keys))
+
+    def scan(
+        self,
+        interval: Interval,
+        limit: int,
+        publisher: str | None = None,
+        source: str | None = None,
+    ) -> DescriptorBatch:
+        """Return the first `limit` rows in `interval` that match the filters, in key order."""
+        if limit < 1:
+            raise ValueError(f"limit must be at least 1, got {limit}")
+        prefix = b"" if publisher is None else encode_payload_prefix(publisher)
+        source_field = b"" if source is None else encode_source_field(source)
+        matches = DescriptorBatch.create_empty(self._dimensions)
+        for segment in self._segments:
+            span = segment.find_span(interval)
+            row_limit = min(limit, len(segment.states))
+            rows = filter_rows(
+                segment.columns, span.start, span.stop, row_limit, prefix, source_field
+            )
+            if len(rows):
+                matches = self._merge_batches([matches, segment.read_rows(rows)], limit)
+            if len(matches) == limit:  # The other segments matter only below the last match.
+                if matches.get_key(-1) == interval.start:
+                    break
+                interval = Interval(interval.start, matches.get_key(-1))
+        return matches
+
+    def count_rows(self, interval: Interval) -> int:
+        return sum(segment.count_rows(interval) for segment in self._segments)
+
+    def count_outside_bounds(self, interval: Interval) -> int:
+        """Return the number of rows with a coordinate below or above the manifest's bounds."""
+        return sum(
+            int(np.count_nonzero(segment.states[segment.find_span(interval)] == OUTSIDE_BOUNDS))
+            for segment in self._segments
+        )
+
+    def compute_checksum(self, interval: Interval) -> int:
+        """Return the sum of a 32-bit hash of each row's key and payload."""
+        checksum = 0
+        for segment in self._segments:
+            span = segment.find_span(interval)
+            checksum += sum_checksums(segment.columns, span.start, span.stop)
+        return checksum
+
+    def get_key_at_rank(self, interval: Interval, rank: int) -> bytes:
+        """Return the key that has `rank` rows of `interval` below it."""
+        for segment in self._segments:
+            if (key := self._find_key_at_rank(segment, interval, rank)) is not None:
+                return key
+        raise IndexError(
+            f"rank must be below {self.count_rows(interval)} and not negative, got {rank}"
+        )
+
+    def capture_segments(self) -> Iterator[bytes]:
+        """Capture the rows now. Any thread may then iterate over them, as encoded batches."""
+        captured = [(segment, segment.states.copy()) for segment in self._segments]
+        return (
+            batch.encode()
+            for segment, states in captured
+            for batch in segment.export_batches(states, CAPTURE_BATCH_BYTES)
+        )
+
+    def plan_compaction(self, is_idle: bool) -> Compaction | None:
+        """Return the merge that is due, or None; always None until the last one is finished."""
+        if self._compaction is not None:
+            return None
+        if sources := choose_sources(self._segments, IDLE_POLICY if is_idle else BUSY_POLICY):
+            self._compaction = Compaction(sources)
+        return self._compaction
+
+    def finish_compaction(self, compaction: Compaction) -> None:
+        """Install the result of `compaction`, or abandon it if its `run` has not completed."""
+        if compaction is not self._compaction:
+            raise ValueError("compaction is not the one that this table has in progress")
+        self._compaction = None
+        self._set_segments(compaction.replace_sources(self._segments))
+
+    def _merge_segments(self, sources: list[Segment]) -> None:
+        if sources:
+            compaction = Compaction(sources)
+            compaction.run()
+            self._set_segments(compaction.replace_sources(self._segments))
+
+    def _set_segments(self, segments: list[Segment]) -> None:
+        self._segments = [segment for segment in segments if segment.live_count]
+        self._segments.sort(key=lambda segment: -len(segment.states))
+        self._columns = list_columns(self._segments)
+
+    def _merge_batches(self, batches: list[DescriptorBatch], limit: int) -> DescriptorBatch:
+        merged = DescriptorBatch.concatenate(batches, self._dimensions)
+        if are_keys_ascending(merged.keys):
+            return merged.slice(0, limit)
+        return merged.take(sort_unique_keys(merged.keys)[0][:limit])
+
+    def _find_key_at_rank(self, segment: Segment, interval: Interval, rank: int) -> bytes | None:
+        span = segment.find_span(interval)
+        rows = span.start + np.flatnonzero(segment.states[span] != 0)
+
+        def get_key(index: int) -> bytes:
+            return segment.read_rows(rows[index : index + 1]).get_key(0)
+
+        def compute_rank(index: int) -> int:
+            key = get_key(index)
+            return 0 if key == interval.start else self.count_rows(Interval(interval.start, key))
+
+        index = bisect.bisect_left(range(len(rows)), rank, key=compute_rank)
+        return get_key(index) if index < len(rows) and compute_rank(index) == rank else None
+
+    def _check_vector(self, vector: bytes) -> None:
+        if len(vector) != 4 * self._dimensions:
+            raise ValueError(f"vector must be {4 * self._dimensions} bytes, got {len(vector)}")
+
+
+def _check_row_shape(name: str, array: NDArray[Any], width: int) -> None:
+    if array.shape[1:] != (width,):
+        raise ValueError(f"{name} must have shape (row count, {width}), got {array.shape}")
+
+
+def _view_read_only(name: str, array: NDArray[Any], dtype: type, width: int) -> NDArray[Any]:
+    """Return `array` as the one array type for which the kernels are compiled."""
+    _check_row_shape(name, array, width)
+    view: NDArray[Any] = np.ascontiguousarray(array, dtype).view()
+    view.setflags(write=False)
+    return view
+
+
+def warm_up_kernels(manifest: Manifest) -> None:
+    """Compile or load every kernel of tables and batches, so that none compiles while serving."""
+    batch = build_batch(manifest, "publisher", np.ones((1, manifest.dimensions)), ["source"])
+    vector = batch.vectors.tobytes()
+    table = DescriptorTable.from_segments(manifest, [batch.take([0]).encode()])
+    table._merge_segments(table._segments)
+    table.search(vector, 1, math.inf, KEY_SPACE)
+    table.is_any_within(vector, batch.vectors, math.inf)
+    table.get_rows(batch.keys)
+    table.scan(KEY_SPACE, 1)
+    table.compute_checksum(KEY_SPACE)

@@ -1,0 +1,148 @@
+"""Kernels that order a segment's rows as a kd-tree and compute its boxes and codes."""
+
+import numpy as np
+from numpy.typing import NDArray
+
+from topicring.curve.jit import compile_kernel
+from topicring.index.block import BLOCK_ROWS, encode_block
+from topicring.index.columns import BRANCH_BLOCKS, BRANCH_ROWS, Columns, get_sibling_boxes
+from topicring.index.keys import HASH_MULTIPLIER
+from topicring.model.vectors import Vectors
+
+_VARIANCE_SAMPLE_ROWS = 128
+_MAX_TREE_DEPTH = 64
+
+
+@compile_kernel(nogil=True)
+def order_rows(columns: Columns) -> None:
+    """Fill `tree_rows` by splitting near the median, on a branch or block boundary."""
+    vectors, tree_rows = columns.vectors, columns.tree_rows
+    for row in range(len(tree_rows)):
+        tree_rows[row] = row
+    entries = np.empty(len(tree_rows), np.int64)
+    stops = np.empty(_MAX_TREE_DEPTH, np.int64)  # The ends of the subtrees that contain `start`.
+    stops[0] = len(tree_rows)
+    start = depth = 0
+    while depth >= 0:
+        rows = tree_rows[start : stops[depth]]
+        if len(rows) <= BLOCK_ROWS:
+            start = stops[depth]
+            depth -= 1
+            continue
+        unit = BRANCH_ROWS if len(rows) > BRANCH_ROWS else BLOCK_ROWS
+        low_count = (len(rows) + unit) // (2 * unit) * unit
+        depth += 1
+        stops[depth] = start + low_count
+        axis = _choose_axis(vectors, rows, depth % vectors.shape[1])
+        _split_rows(vectors, rows, axis, low_count, entries[: len(rows)])
+
+
+@compile_kernel()
+def _choose_axis(vectors: Vectors, rows: NDArray[np.uint32], default_axis: int) -> int:
+    """Return the axis with the highest variance in a sample of `rows`."""
+    stride = len(rows) // min(len(rows), _VARIANCE_SAMPLE_ROWS)
+    sample_count = min(len(rows), _VARIANCE_SAMPLE_ROWS)
+    best_axis, best_variance = default_axis, 0.0
+    for axis in range(vectors.shape[1]):
+        origin = np.float64(vectors[rows[0], axis])
+        total = square_total = 0.0
+        for index in range(sample_count):
+            value = vectors[rows[np.uint64(index * stride)], axis] - origin
+            total += value
+            square_total += value * value
+        variance = square_total - total * total / sample_count
+        if variance > best_variance:
+            best_axis, best_variance = axis, variance
+    return best_axis
+
+
+@compile_kernel()
+def _split_rows(
+    vectors: Vectors,
+    rows: NDArray[np.uint32],
+    axis: int,
+    low_count: int,
+    entries: NDArray[np.int64],
+) -> None:
+    """Move the `low_count` rows with the lowest (coordinate, row) to the front.
+
+    Identical vectors thus stay in key order across blocks, which lets a search prune ties.
+    """
+    for index in range(len(rows)):
+        bits = np.int64(np.float32(vectors[rows[index], axis]).view(np.int32))
+        ordered_bits = bits ^ ((bits >> 31) & 0x7FFFFFFF)
+        entries[index] = (ordered_bits << 32) | rows[index]
+    _partition_entries(entries, low_count)
+    for index in range(len(rows)):
+        rows[index] = entries[index] & 0xFFFFFFFF
+
+
+@compile_kernel()
+def _partition_entries(entries: NDArray[np.int64], rank: int) -> None:
+    """Quickselect on distinct values, with pseudo-random pivots and a branch-free inner loop."""
+    start, last = 0, len(entries) - 1
+    state = np.uint64(1)
+    while start < rank <= last:
+        state *= HASH_MULTIPLIER
+        pivot_index = start + np.int64(state >> np.uint64(32)) % (last - start + 1)
+        pivot = entries[pivot_index]
+        entries[pivot_index] = entries[last]
+        boundary = start
+        for index in range(start, last):
+            entry = entries[np.uint64(index)]
+            entries[np.uint64(index)] = entries[np.uint64(boundary)]
+            entries[np.uint64(boundary)] = entry
+            boundary += entry < pivot
+        entries[last] = entries[boundary]
+        entries[boundary] = pivot
+        if boundary < rank:
+            start = boundary + 1
+        else:
+            last = boundary - 1
+
+
+@compile_kernel(nogil=True)
+def encode_nodes(columns: Columns) -> None:
+    """Compute the box and row span of every node, and the codes of every block."""
+    dimensions, branch_count = columns.vectors.shape[1], columns.branch_count
+    boxes, spans, block_count = columns.boxes, columns.row_spans, len(columns.codes)
+    coordinates = np.empty(dimensions * BLOCK_ROWS, np.float32).reshape(-1, BLOCK_ROWS)
+    box = np.empty(2 * dimensions, np.float32)
+    for block in range(block_count):
+        rows = columns.tree_rows[block * BLOCK_ROWS : (block + 1) * BLOCK_ROWS]
+        low_row, high_row = _gather_block(columns.vectors, rows, coordinates, box)
+        columns.code_errors[block] = encode_block(coordinates, len(rows), box, columns.codes[block])
+
+        branch, sibling = block // BRANCH_BLOCKS, block % BRANCH_BLOCKS
+        node = branch_count + block
+        sibling_count = min(BRANCH_BLOCKS, block_count - branch * BRANCH_BLOCKS)
+        block_boxes = get_sibling_boxes(boxes, dimensions, node - sibling, sibling_count)
+        for edge in range(2 * dimensions):
+            block_boxes[edge * sibling_count + sibling] = box[edge]
+            current = boxes[edge * branch_count + branch]
+            if sibling == 0 or (box[edge] > current if edge % 2 else box[edge] < current):
+                boxes[edge * branch_count + branch] = box[edge]
+        spans[node, 0], spans[node, 1] = low_row, high_row
+        spans[branch, 0] = low_row if sibling == 0 else min(spans[branch, 0], low_row)
+        spans[branch, 1] = max(spans[branch, 1], high_row)
+
+
+@compile_kernel()
+def _gather_block(
+    vectors: Vectors,
+    rows: NDArray[np.uint32],
+    coordinates: NDArray[np.float32],
+    box: NDArray[np.float32],
+) -> tuple[int, int]:
+    """Transpose `rows` into `coordinates`, fill `box`, and return the lowest and highest row."""
+    low_row = high_row = rows[0]
+    for index in range(len(rows)):
+        low_row, high_row = min(low_row, rows[index]), max(high_row, rows[index])
+        for axis in range(vectors.shape[1]):
+            coordinates[axis, index] = vectors[rows[index], axis]
+    for axis in range(vectors.shape[1]):
+        low = high = coordinates[axis, 0]
+        for index in range(len(rows)):
+            low, high = min(low, coordinates[axis, index]), max(high, coordinates[axis, index])
+        box[2 * axis], box[2 * axis + 1] = low, high
+    return low_row, high_row

@@ -1,0 +1,262 @@
+"""The table against a dict, with compactions and captures interleaved with mutations."""
+
+import json
+import math
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+from pathlib import Path
+
+import numpy as np
+import pytest
+from numba.core.dispatcher import Dispatcher
+
+from tests.unit.index.reference import (
+    DISTRIBUTIONS,
+    ReferenceTable,
+    build_sorted_batch,
+    choose_interval,
+    compact_table,
+    list_rows,
+)
+from topicring.curve.interval import KEY_SPACE
+from topicring.index.table import CAPTURE_BATCH_BYTES, DescriptorTable, warm_up_kernels
+from topicring.model.batch import DescriptorBatch, decode_keys, sort_unique_keys
+from topicring.model.descriptor import encode_metadata, encode_payload
+from topicring.model.manifest import Manifest
+
+MANIFEST = Manifest(exchange_id="test", dimensions=3)
+PUBLISHERS = ["al", "alice", "bob"]
+SOURCES = ["a", "ab", 'quote",\\', "ü" * 300, *(f"https://data.example/{n}" for n in range(30))]
+
+
+class TableModel:
+    """Applies each random operation to a table and to the reference, and compares the results."""
+
+    def __init__(self, seed):
+        self.rng = np.random.default_rng(seed)
+        self.generate_vectors = list(DISTRIBUTIONS.values())[seed % len(DISTRIBUTIONS)]
+        self.table, self.reference = DescriptorTable(MANIFEST), ReferenceTable(MANIFEST)
+        self.written = self.generate_batch(1)  # Every row so far, deleted ones included.
+        self.compaction_steps = iter(())
+        self.capture = (iter(()), [])
+
+    def run_operations(self, count):
+        operations = [
+            *[self.insert_rows, self.advance_compaction] * 5,
+            *[self.replace_rows, self.delete_rows, self.check_search] * 3,
+            *[self.check_scan, self.check_statistics, self.check_lookup, self.check_capture],
+            self.delete_interval,
+        ]
+        for _ in range(count):
+            self.choose_item(operations)()
+        assert list_rows(self.table.scan(KEY_SPACE, 10**6)) == self.reference.scan()
+
+    def choose_item(self, items):
+        return items[self.rng.integers(len(items))]
+
+    def choose_interval(self):
+        return choose_interval(self.rng, list(self.reference.rows))
+
+    def choose_written_rows(self):
+        count = self.choose_item([1, 5, 100])
+        batch = self.written.take(self.rng.integers(len(self.written), size=count))
+        return batch.take(sort_unique_keys(batch.keys)[0])
+
+    def generate_batch(self, count):
+        sources = [self.choose_item(SOURCES) for _ in range(count)]
+        vectors = self.generate_vectors(self.rng, (count, MANIFEST.dimensions))
+        return build_sorted_batch(MANIFEST, vectors, sources, self.choose_item(PUBLISHERS))
+
+    def insert_rows(self):
+        batch = self.generate_batch(self.choose_item([0, 1, 1, 1, 7, 128, 200]))
+        self.written = DescriptorBatch.concatenate([self.written, batch], MANIFEST.dimensions)
+        self.table.upsert(batch)
+        self.reference.upsert(batch)
+
+    def replace_rows(self):
+        batch = self.choose_written_rows()
+        metadata = encode_metadata({"title": "x" * self.choose_item([0, 3, 900])})
+        fields = [json.loads(payload) for _, _, payload in list_rows(batch)]
+        payloads = [encode_payload(row["publisher"], row["source"], metadata) for row in fields]
+        batch = DescriptorBatch.from_payloads(batch.keys, batch.vectors, payloads)
+        self.table.upsert(batch)
+        self.reference.upsert(batch)
+
+    def delete_rows(self):
+        keys = self.choose_written_rows().keys.repeat(self.choose_item([1, 2]), axis=0)
+        publisher = self.choose_item([None, *PUBLISHERS])
+        assert self.table.delete(keys, publisher).tolist() == self.reference.delete(keys, publisher)
+
+    def delete_interval(self):
+        interval = self.choose_interval()
+        self.table.delete_interval(interval)
+        self.reference.delete_interval(interval)
+
+    def advance_compaction(self):
+        if step := next(self.compaction_steps, None):
+            assert self.table.plan_compaction(is_idle=True) is None
+            step()
+        elif compaction := self.table.plan_compaction(is_idle=self.rng.random() < 0.5):
+            steps = [compaction.run, lambda: self.table.finish_compaction(compaction)]
+            is_abandoned = self.rng.random() < 0.1
+            self.compaction_steps = iter(steps[1:] if is_abandoned else steps)
+
+    def check_search(self):
+        vector, interval = self.generate_batch(1).vectors.tobytes(), self.choose_interval()
+        k = self.choose_item([1, 2, 20, 1000])
+        expected = self.reference.search(vector, interval)[:k]
+        assert self.table.search(vector, k, math.inf, interval) == expected
+
+    def check_scan(self):
+        interval, limit = self.choose_interval(), self.choose_item([1, 10, 10_000])
+        for publisher in (None, self.choose_item([*PUBLISHERS, "", 'al","source":"a'])):
+            for source in (None, self.choose_item(["", *SOURCES[:6]])):
+                expected = self.reference.scan(interval, publisher, source)[:limit]
+                assert list_rows(self.table.scan(interval, limit, publisher, source)) == expected
+
+    def check_statistics(self):
+        interval = self.choose_interval()
+        rows = self.reference.scan(interval)
+        assert self.table.count_rows(interval) == len(rows)
+        vectors = np.frombuffer(b"".join(row[1] for row in rows), np.float32).reshape(-1, 3)
+        outside_count = ((vectors < -1) | (vectors > 2)).any(axis=1).sum()
+        assert self.table.count_outside_bounds(interval) == outside_count
+        for rank in (0, len(rows) // 3, len(rows) - 1) if rows else ():
+            assert self.table.get_key_at_rank(interval, rank) == rows[rank][0]
+        with pytest.raises(IndexError, match="rank"):
+            self.table.get_key_at_rank(interval, len(rows))
+
+    def check_lookup(self):
+        keys, rows = self.choose_written_rows().keys.copy(), self.reference.rows
+        expected = [rows[key] for key in map(bytes, keys) if key in rows]
+        assert list_rows(self.table.get_rows(keys)) == expected
+
+    def check_capture(self):
+        """Read the previous capture, which the mutations since then must not have changed."""
+        segments, expected = self.capture
+        restored = DescriptorTable.from_segments(MANIFEST, segments)
+        assert list_rows(restored.scan(KEY_SPACE, 10**6)) == expected
+        self.capture = (self.table.capture_segments(), self.reference.scan())
+        copy = DescriptorTable.from_segments(MANIFEST, self.table.capture_segments())
+        interval = self.choose_interval()
+        assert copy.compute_checksum(interval) == self.table.compute_checksum(interval)
+
+
+def generate_batch(row_count):
+    return build_sorted_batch(MANIFEST, np.random.default_rng(0).normal(size=(row_count, 3)))
+
+
+def create_table(*batches):
+    table = DescriptorTable(MANIFEST)
+    for batch in batches:
+        table.upsert(batch)
+    return table
+
+
+@pytest.mark.parametrize("seed", range(16))
+def test_random_operations_match_the_reference(seed):
+    TableModel(seed).run_operations(400)
+
+
+def test_deletions_during_a_threaded_compaction_are_kept():
+    batch = generate_batch(20_000)
+    table = create_table(*(batch.take(range(start, 20_000, 4)) for start in range(4)))
+    compaction = table.plan_compaction(is_idle=False)
+    with ThreadPoolExecutor(1) as executor:
+        future = executor.submit(compaction.run)
+        for start in range(0, 10_000, 20):
+            assert not table.delete(batch.keys[start : start + 20], "alice").any()
+        future.result()
+    table.finish_compaction(compaction)
+    assert table.segment_count == 1
+    assert table.scan(KEY_SPACE, 20_000).encode() == batch.slice(10_000, 20_000).encode()
+
+
+def test_segment_count_stays_logarithmic():
+    batch, table = generate_batch(3000), create_table()
+    for row in range(len(batch)):
+        table.upsert(batch.slice(row, row + 1))
+        compact_table(table, is_idle=False)
+        assert table.segment_count <= 18
+    compact_table(table, is_idle=True)
+    assert table.segment_count <= 3
+
+
+def test_checksum_depends_on_every_key_and_payload():
+    batch = generate_batch(3)
+    first, second, third = (batch.get_payload(row) for row in range(3))
+    other_keys = batch.keys.copy()
+    other_keys[2, -1] ^= 1
+    variants = [
+        batch,
+        batch.slice(0, 2),
+        DescriptorBatch.from_payloads(other_keys, batch.vectors, [first, second, third]),
+        DescriptorBatch.from_payloads(batch.keys, batch.vectors, [second, first, third]),
+        DescriptorBatch.from_payloads(batch.keys, batch.vectors, [first, second, third + b" "]),
+    ]
+    checksums = {create_table(variant).compute_checksum(KEY_SPACE) for variant in variants}
+    assert len(checksums) == len(variants)
+
+
+def test_arbitrary_payloads_and_many_publishers_survive_a_merge():
+    rng, batch = np.random.default_rng(0), generate_batch(3000)
+    payloads = [encode_payload(f"publisher-{row % 700}", f"source-{row}") for row in range(1000)]
+    payloads += [b"a" * length for length in rng.integers(0, 700, 1000)]
+    payloads += [rng.bytes(length) for length in rng.integers(0, 4, 1000)]
+    batch = DescriptorBatch.from_payloads(batch.keys, batch.vectors, payloads[::-1])
+    table = create_table(batch.slice(0, 1000), batch.slice(1000, 3000))
+    compact_table(table)
+    assert table.scan(KEY_SPACE, 3000).encode() == batch.encode()
+
+
+def test_lowest_and_highest_keys_are_stored():
+    keys = decode_keys(bytes(48) + b"\xff" * 48)
+    batch = DescriptorBatch.from_payloads(keys, np.zeros((2, 3), np.float32), [b"low", b"high"])
+    table = create_table(batch)
+    assert list_rows(table.scan(KEY_SPACE, 1)) == list_rows(batch)[:1]
+    assert [hit[2] for hit in table.search(bytes(12), 5, 0.0, KEY_SPACE)] == [b"low", b"high"]
+
+
+def test_captured_batches_are_bounded_in_size():
+    sources = [f"{row:02000d}" for row in range(1500)]
+    table = create_table(build_sorted_batch(MANIFEST, np.ones((1500, 3)), sources))
+    sizes = [len(data) for data in table.capture_segments()]
+    assert max(sizes) <= CAPTURE_BATCH_BYTES < sum(sizes)
+
+
+def test_invalid_mutations_are_refused_and_change_nothing():
+    batch = generate_batch(5)
+    table = create_table(batch)
+    for rows in ([1, 0], [1, 1]):
+        with pytest.raises(ValueError, match="strictly ascending"):
+            table.upsert(batch.take(rows))
+    with pytest.raises(ValueError, match="vectors must have shape"):
+        table.upsert(build_sorted_batch(Manifest(exchange_id="test"), np.ones((1, 16))))
+    with pytest.raises(ValueError, match="keys must have shape"):
+        table.delete(batch.keys[:, :32], None)
+    assert list_rows(table.scan(KEY_SPACE, 10)) == list_rows(batch)
+
+
+def count_signatures():
+    return {
+        (module_name, name): len(value.signatures)
+        for module_name, module in sys.modules.items()
+        if module_name.startswith("topicring.")
+        for name, value in vars(module).items()
+        if isinstance(value, Dispatcher)
+    }
+
+
+def check_warm_up():
+    warm_up_kernels(Manifest(exchange_id="test"))
+    expected = count_signatures()
+    TableModel(0).run_operations(400)
+    create_table().is_any_within(bytes(12), np.ones((4, 3), np.float32)[::2], 1)
+    assert count_signatures() == expected
+
+
+def test_nothing_compiles_after_warm_up():
+    """Uses a new process, because other tests load kernels into this one."""
+    code = f"from {__name__} import check_warm_up; check_warm_up()"
+    subprocess.run([sys.executable, "-c", code], cwd=Path(__file__).parents[3], check=True)
