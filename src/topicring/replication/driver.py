@@ -202,8 +202,9 @@ class Driver:
             self._timer = None
 
     def _notify_waiters(self) -> None:
-        local = self._local
-        state = (self._applier.applied_index, self._log.last_position, local.term, local.leader_id)
+        local, leader = self._local, self._node.leader
+        role = (local.term, local.leader_id, leader and leader.successor_id)
+        state = (self._applier.applied_index, self._log.last_position, role)
         if state != self._notified_state:
             self._notified_state = state
             self._changed.notify()

@@ -160,3 +160,8 @@ class ReplicatedLog(Driver):
         )
         if lease.confirmed_request < request:
             raise UnavailableError("the replica is recovering, is catching up or has no leader")
+
+    def _get_leader(self) -> Leader:
+        if self._node.leader is None or not self.is_leader:
+            raise NotLeaderError(f"this member does not lead term {self._local.term}")
+        return self._node.leader
