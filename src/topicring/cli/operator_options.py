@@ -12,20 +12,18 @@ from topicring.transport.address import parse_address
 F = TypeVar("F", bound=Callable[..., Any])
 
 
-class _AddressType(click.ParamType):
-    name = "HOST:PORT"
-
-    def convert(self, value: str, param: click.Parameter | None, ctx: click.Context | None) -> str:
-        try:
-            _, port = parse_address(value)
-        except InvalidRequestError as error:
-            self.fail(str(error), param, ctx)
-        if port == 0:
-            self.fail(f"the port must not be 0, got {value!r}", param, ctx)
-        return value
+def _validate_address(text: str) -> str:
+    try:
+        _, port = parse_address(text)
+    except InvalidRequestError as error:
+        raise click.BadParameter(str(error)) from error
+    if port == 0:
+        raise click.BadParameter(f"the port must not be 0, got {text!r}")
+    return text
 
 
-ADDRESS = _AddressType()
+ADDRESS = click.types.FuncParamType(_validate_address)
+ADDRESS.name = "HOST:PORT"
 DIRECTORY = click.Path(file_okay=False, path_type=Path)
 EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 OUTPUT_FILE = click.Path(dir_okay=False, path_type=Path)
@@ -75,7 +73,7 @@ def select_given_options(options: dict[str, Any]) -> dict[str, Any]:
 
 def _parse_group_size(text: str) -> int | str:
     if text != "auto" and not text.isdecimal():
-        raise ValueError(f"expected 'auto' or an integer, got {text!r}")
+        raise click.BadParameter(f"expected 'auto' or an integer, got {text!r}")
     return text if text == "auto" else int(text)
 
 

@@ -75,13 +75,18 @@ class ForkServer:
     def detach(self) -> None:
         """Leave the children running. The server reaps them, and exits after the last one."""
         self._send_request(_Detach())
-        self._requests.close()
-        self._replies.close()
+        self._close_pipes()
 
     def close(self) -> None:
         """Kill the children, and wait until they and the server have exited."""
         self._process.terminate()
-        self._process.communicate()
+        self._process.wait()
+        self._close_pipes()
+
+    def _close_pipes(self) -> None:
+        self._replies.close()
+        with suppress(BrokenPipeError):
+            self._requests.close()
 
     def _send_request(self, request: _Fork | _Detach) -> int:
         with self._lock, suppress(BrokenPipeError):

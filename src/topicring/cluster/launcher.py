@@ -19,6 +19,8 @@ from topicring.server.pid_file import find_process, wait_for_exit
 from topicring.trust.authority import Authority
 
 _STOP_TIMEOUT = 30.0
+# The founders form one group. Further peers start afterwards, and join.
+_MAX_FOUNDER_COUNT = 20
 
 
 class Launcher:
@@ -92,9 +94,7 @@ class Launcher:
         try:
             peers = self._provision_peers(peer_count, [])
             if not self.state.settings.seeds:
-                self._fork_peers(peers)
-                wait_until_listening(peers, deadline)
-                self._found_ring(peers, deadline)
+                self._found_ring(peers[:_MAX_FOUNDER_COUNT], deadline)
         except BaseException:
             # No client has seen the token yet, so there is no data to keep. The logs remain.
             self.close()
@@ -123,6 +123,8 @@ class Launcher:
                 peer.pid = self._get_fork_server().start_command(arguments, peer.log_file)
 
     def _found_ring(self, peers: Sequence[ClusterPeer], deadline: float) -> None:
+        self._fork_peers(peers)
+        wait_until_listening(peers, deadline)
         log_path = self._directory.log_directory / "bootstrap.log"
         arguments = ["bootstrap", "--exchange-dir", self.state.exchange_dir]
         arguments += ["--timeout", str(max(1.0, deadline - time.monotonic()))]

@@ -1,5 +1,6 @@
 """Defining a cluster's peers: names, ports, credentials and the commands that start them."""
 
+import random
 import sys
 from collections.abc import Sequence
 from pathlib import Path
@@ -43,7 +44,9 @@ def provision_peers(
             "--advertise": address,
             "--http-listen": _format_address(settings.listen_host, http_port),
         }
-        seeds = [*settings.seeds, *choose_seeds(running_addresses or addresses, address, offset)]
+        # Seeds precede the peer, so every chain of seeds leads to a founder.
+        candidates = running_addresses or addresses[: max(offset, _SEED_COUNT + 1)]
+        seeds = [*settings.seeds, *_choose_seeds(candidates, address)]
         peers.append(
             ClusterPeer(
                 name=name,
@@ -62,14 +65,9 @@ def build_peer_name(settings: ClusterSettings, index: int) -> str:
     return f"{settings.name_prefix}-{index:03d}"
 
 
-def choose_seeds(addresses: Sequence[str], own_address: str, offset: int) -> list[str]:
-    """Return up to `_SEED_COUNT` other addresses, evenly spaced and rotated by `offset`."""
+def _choose_seeds(addresses: Sequence[str], own_address: str) -> list[str]:
     others = [address for address in addresses if address != own_address]
-    seed_count = min(_SEED_COUNT, len(others))
-    return [
-        others[(offset + index * len(others) // seed_count) % len(others)]
-        for index in range(seed_count)
-    ]
+    return random.SystemRandom().sample(others, min(_SEED_COUNT, len(others)))
 
 
 def list_ports(peers: Sequence[ClusterPeer]) -> list[int]:

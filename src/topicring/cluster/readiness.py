@@ -16,7 +16,7 @@ from topicring.model.api import ProbeResponse, Ring, Status
 from topicring.model.errors import TopicringError, UnavailableError
 from topicring.model.manifest import Manifest
 from topicring.model.ring import VOTER_COUNT
-from topicring.overlay.balancer import compute_group_size
+from topicring.overlay.balancer import compute_range_count
 
 Body = TypeVar("Body")
 
@@ -42,17 +42,16 @@ def wait_until_ready(peers: Sequence[ClusterPeer], manifest: Manifest, deadline:
 
 def is_ring_settled(ring: Ring, peer_names: set[str], manifest: Manifest) -> bool:
     """Return whether `ring` lists `peer_names`, with no split, handoff or promotion pending."""
-    member_names = [name for entry in ring.ranges for name in entry.voters + entry.learners]
+    member_names = {name for entry in ring.ranges for name in entry.voters + entry.learners}
     if not ring.complete or not peer_names.issubset(member_names):
         return False
-    split_size = 2 * compute_group_size(manifest, len(member_names))
     for entry in ring.ranges:
         member_count = len(entry.voters) + len(entry.learners)
         is_changing = entry.leader is None or entry.handoff is not None
         lacks_voters = len(entry.voters) != min(VOTER_COUNT, member_count)
-        if is_changing or lacks_voters or member_count >= split_size:
+        if is_changing or lacks_voters:
             return False
-    return True
+    return len(ring.ranges) >= compute_range_count(manifest, len(member_names))
 
 
 def _wait_for_each_peer(

@@ -76,14 +76,17 @@ class ControlServer:
     ) -> None:
         with closing(writer):
             try:
-                _check_access(_get_remote_user(writer.get_extra_info("socket")), os.geteuid())
-                reply = _Reply(await self._run_command(reader))
+                user_id = _get_remote_user(writer.get_extra_info("socket"))
+                # Closing before the request is read would reset the connection, and lose the reply.
+                request = await self._read_request(reader)
+                _check_access(user_id, os.geteuid())
+                reply = _Reply(await self._handlers[request.command](request.arguments))
             except TopicringError as error:
                 reply = _Reply(error=(error.code, str(error)))
             if not writer.is_closing():
                 writer.write(msgspec.json.encode(reply) + b"\n")
 
-    async def _run_command(self, reader: asyncio.StreamReader) -> Any:
+    async def _read_request(self, reader: asyncio.StreamReader) -> _Request:
         try:
             async with asyncio.timeout(_REQUEST_TIMEOUT):
                 request = msgspec.json.decode(await reader.readline(), type=_Request)
@@ -91,7 +94,7 @@ class ControlServer:
             raise InvalidRequestError(f"invalid control request: {error!r}") from error
         if request.command not in self._handlers:
             raise InvalidRequestError(f"unknown control command {request.command!r}")
-        return await self._handlers[request.command](request.arguments)
+        return request
 
 
 def send_command(data_directory: Path, command: str, timeout: float, **arguments: Any) -> Any:

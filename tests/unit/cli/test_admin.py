@@ -1,0 +1,100 @@
+import subprocess
+import sys
+from pathlib import Path
+
+import pytest
+from click.testing import CliRunner
+
+from topicring.cli.main import main
+from topicring.trust.authority import Authority
+from topicring.trust.credentials import Credentials
+
+
+def run_command(command_line, expected_exit_code=0):
+    result = CliRunner().invoke(
+        main, command_line, env={"TOPICRING_EXCHANGE_DIR": "exchange"}, catch_exceptions=False
+    )
+    assert result.exit_code == expected_exit_code, result.output
+    return result
+
+
+@pytest.fixture(autouse=True)
+def authority(tmp_path, monkeypatch):
+    monkeypatch.chdir(tmp_path)
+    run_command("init --dimensions 2 --bounds -3 4 --group-size 7 --axis-labels 'ice, ocean'")
+    return Authority.load(tmp_path / "exchange")
+
+
+def test_init_stores_the_manifest_and_never_overwrites(authority):
+    manifest = authority.manifest
+    assert (manifest.bounds, manifest.group_size) == ((-3, 4), 7)
+    assert manifest.axis_labels == ("ice", "ocean")
+    path = Path("exchange/authority.json")
+    content = path.read_bytes()
+    assert "already holds an exchange" in run_command("init", 1).stderr
+    assert path.read_bytes() == content
+    assert path.stat().st_mode & 0o777 == 0o600
+
+
+def test_issue_peer_overwrites_only_on_request():
+    path = Path("oslo.credentials.json")
+    run_command("issue-peer --name oslo")
+    original = Credentials.load(path)
+    assert "--overwrite" in run_command("issue-peer --name oslo", 1).stderr
+    assert Credentials.load(path) == original
+    run_command("issue-peer --name oslo --overwrite")
+    assert Credentials.load(path).private_key != original.private_key
+
+
+def test_issue_token_prints_only_the_token(authority):
+    [token] = run_command("issue-token --publisher lab --administrator").stdout.splitlines()
+    claims = authority.decode_token(token)
+    assert (claims.publisher, claims.is_administrator) == ("lab", True)
+
+
+def test_revoke_selects_by_token_id_publisher_and_peer(authority):
+    tokens = [authority.issue_token(publisher) for publisher in ("a", "b", "c", "c", "d")]
+    token_ids = [authority.decode_token(token).token_id for token in tokens]
+    authority.issue_peer("oslo")
+    result = run_command(
+        f"revoke --token {tokens[0]} --token-id {token_ids[1]} --publisher c --peer oslo"
+    )
+    assert "Not in force yet" in result.stdout
+    revocations = authority.read_revocations()
+    assert (revocations.token_ids, revocations.peer_names) == (set(token_ids[:4]), {"oslo"})
+
+
+SERVE = "serve --data-dir data --credentials exchange/authority.json"
+
+
+@pytest.mark.parametrize(
+    ("command_line", "expected_exit_code", "expected_message"),
+    [
+        ("init --exchange-dir data --dimensions 99", 1, "dimensions must be in 2..32, got 99"),
+        ("init --exchange-dir data --group-size many", 2, "'many'"),
+        ("issue-token --exchange-dir data --publisher a", 1, "topicring init"),
+        ("issue-token --publisher 'a b'", 1, "publisher must be"),
+        ("issue-peer --name ../oslo", 1, "peer name must be"),
+        ("revoke", 2, "--token"),
+        ("revoke --peer unknown", 1, "never issued"),
+        ("revoke --publisher unknown", 1, "never issued"),
+        ("bootstrap", 2, "at least 3"),
+        ("leave --data-dir data", 1, "no peer is running"),
+        (f"{SERVE} --peer-listen 0.0.0.0:7401", 1, "--advertise"),
+        (f"{SERVE} --advertise [::]:7401", 1, "--advertise"),
+        (f"{SERVE} --join no-port", 2, "HOST:PORT"),
+        (f"{SERVE} --http-cert exchange/authority.json", 1, "--http-key"),
+        ("cluster down --data-dir data", 1, "holds no cluster"),
+        ("cluster add --peers 1 --data-dir data", 1, "holds no cluster"),
+    ],
+)
+def test_invalid_command_is_refused(command_line, expected_exit_code, expected_message):
+    assert expected_message in run_command(command_line, expected_exit_code).stderr
+    assert not Path("data").exists()
+
+
+def test_operator_commands_load_no_compiler():
+    modules = ["admin", "bootstrap", "cluster", "demo", "leave", "revoke", "serve"]
+    imports = ", ".join(f"topicring.cli.{module}" for module in modules)
+    script = f"import sys, {imports}; print('numba' in sys.modules)"
+    assert subprocess.check_output([sys.executable, "-c", script], text=True).strip() == "False"

@@ -1,0 +1,47 @@
+import asyncio
+import os
+import shutil
+
+import pytest
+
+from topicring.model.errors import ForbiddenError, InvalidRequestError, UnavailableError
+from topicring.server import control
+from topicring.server.control import ControlServer, send_command
+
+
+@pytest.fixture
+async def data_directory(tmp_path):
+    async def echo_arguments(arguments):
+        return arguments
+
+    directory = tmp_path / ("d" * 200)  # Longer than the path of a Unix socket may be.
+    directory.mkdir()
+    server = ControlServer(directory, {"echo": echo_arguments})
+    await server.start()
+    yield directory
+    await server.close()
+
+
+async def test_command_returns_its_result(data_directory):
+    assert await asyncio.to_thread(send_command, data_directory, "echo", 30, k=1) == {"k": 1}
+
+
+async def test_unknown_command_is_refused(data_directory):
+    with pytest.raises(InvalidRequestError, match="'absent'"):
+        await asyncio.to_thread(send_command, data_directory, "absent", 30)
+
+
+async def test_copied_directory_does_not_address_the_original(data_directory, tmp_path):
+    copy = shutil.copytree(data_directory, tmp_path / "copy")
+    with pytest.raises(UnavailableError, match="no peer is running"):
+        await asyncio.to_thread(send_command, copy, "echo", 30)
+
+
+async def test_other_user_is_refused(data_directory, monkeypatch):
+    def get_remote_user(connection):
+        is_server_side = bool(connection.getsockname())
+        return os.geteuid() + is_server_side
+
+    monkeypatch.setattr(control, "_get_remote_user", get_remote_user)
+    with pytest.raises(ForbiddenError):
+        await asyncio.to_thread(send_command, data_directory, "echo", 30)

@@ -1,0 +1,60 @@
+import msgspec
+import pytest
+
+from tests.unit.trust.handshake import (
+    create_anonymous_context,
+    get_remote_certificate,
+    perform_handshake,
+)
+from topicring.model.errors import InvalidRequestError
+from topicring.model.manifest import Manifest
+from topicring.server.tls_contexts import HttpsContext, PeerContexts
+from topicring.trust.authority import Authority
+
+
+@pytest.fixture
+def authority(tmp_path):
+    return Authority.create(tmp_path / "exchange", Manifest(exchange_id="test"))
+
+
+def test_peer_certificate_is_replaced_only_by_a_valid_renewal(authority, tmp_path):
+    original, renewed = authority.issue_peer("oslo"), authority.issue_peer("oslo")
+    path = tmp_path / "oslo.json"
+    contexts = PeerContexts(original, path)
+
+    def get_presented_certificates():
+        sides = perform_handshake(contexts.server_context, contexts.client_context)
+        return set(map(get_remote_certificate, sides))
+
+    for invalid in (
+        authority.issue_peer("bergen"),
+        authority.issue_peer("oslo", lifetime=-10),
+        Authority.create(tmp_path / "other", Manifest(exchange_id="other")).issue_peer("oslo"),
+        msgspec.structs.replace(renewed, private_key=original.private_key),
+    ):
+        invalid.save(path)
+        with pytest.raises(InvalidRequestError):
+            contexts.reload_certificate()
+        assert get_presented_certificates() == {original.certificate}
+    renewed.save(path)
+    contexts.reload_certificate()
+    assert get_presented_certificates() == {renewed.certificate}
+
+
+def test_https_certificate_is_replaced_only_with_its_key(authority, tmp_path):
+    original, renewed = authority.issue_peer("oslo"), authority.issue_peer("oslo")
+    (certificate_path := tmp_path / "certificate.pem").write_text(original.certificate)
+    (key_path := tmp_path / "key.pem").write_text(original.private_key)
+    context = HttpsContext(certificate_path, key_path)
+
+    def get_presented_certificate():
+        _, client = perform_handshake(context.listener_context, create_anonymous_context())
+        return get_remote_certificate(client)
+
+    certificate_path.write_text(renewed.certificate)
+    with pytest.raises(InvalidRequestError, match="--http-cert"):
+        context.reload_certificate()
+    assert get_presented_certificate() == original.certificate
+    key_path.write_text(renewed.private_key)
+    context.reload_certificate()
+    assert get_presented_certificate() == renewed.certificate

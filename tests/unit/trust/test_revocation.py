@@ -1,0 +1,43 @@
+from concurrent.futures import ThreadPoolExecutor
+
+import pytest
+
+from topicring.model.errors import InvalidRequestError, UnauthenticatedError
+from topicring.trust.revocation import RevocationList
+
+
+def test_version_rises_only_when_the_list_changes(authority):
+    authority.revoke(token_ids=["a"])
+    authority.revoke(peer_names=["bergen"])
+    authority.revoke(token_ids=["a"])
+    received = authority.issue_peer("oslo").verify_revocations(authority.read_signed_revocations())
+    assert received == RevocationList(2, frozenset({"a"}), frozenset({"bergen"}))
+
+
+def test_concurrent_revocations_are_all_kept(authority):
+    with ThreadPoolExecutor(4) as executor:
+        list(executor.map(lambda token_id: authority.revoke(token_ids=[token_id]), "abcdefgh"))
+    assert authority.read_revocations() == RevocationList(8, frozenset("abcdefgh"))
+
+
+def test_merge_supersedes_a_divergent_list(authority):
+    authority.revoke(token_ids=["a"])
+    merged = authority.merge_revocations(RevocationList(5, frozenset({"b"})))
+    assert merged == RevocationList(6, frozenset({"a", "b"}))
+
+
+def test_other_documents_are_not_revocation_lists(authority, other_authority):
+    credentials = authority.issue_peer("oslo")
+    other_authority.revoke(peer_names=["oslo"])
+    for document in (
+        other_authority.read_signed_revocations(),
+        authority.issue_token("a").encode(),
+    ):
+        with pytest.raises(UnauthenticatedError):
+            credentials.verify_revocations(document)
+
+
+def test_revoked_name_is_not_issued_again(authority):
+    authority.revoke(peer_names=["bergen"])
+    with pytest.raises(InvalidRequestError, match="revoked"):
+        authority.issue_peer("bergen")
