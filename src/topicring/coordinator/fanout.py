@@ -31,7 +31,7 @@ class ReadPlan(Protocol[Request, Reply]):
     method: Method[Request, Reply | Redirect]
 
     def find_needed(self) -> list[Interval]:
-        """Return the disjoint intervals that still need a reply. None left ends the read."""
+        """Return the disjoint intervals that still need a reply. The read ends when empty."""
 
     def select_batch(self, unasked: list[Interval], is_round_over: bool) -> Sequence[Interval]:
         """Return the intervals of `unasked` to request now."""
@@ -113,12 +113,12 @@ class Fanout(Generic[Request, Reply]):
         route = self._context.range_map.find_route(subrequest.interval.start)
         if route is None:
             self.last_failure = "no owner is known"
-            self._delay_retry(subrequest, now)
+            self._handle_unreachable_range(subrequest, now)
             return
         peer = self._context.selector.choose_peer(route.record, subrequest.tried_names, now)
         if peer is None:
             subrequest.tried_names = subrequest.pending_names.copy()
-            self._delay_retry(subrequest, now)
+            self._handle_unreachable_range(subrequest, now)
         elif subrequest.failover_time is None or self._admit_duplicate(
             subrequest, peer, subrequest.failover_time, now
         ):
@@ -188,7 +188,7 @@ class Fanout(Generic[Request, Reply]):
             self.last_failure = f"{peer.name}: {error}"
             self._context.selector.penalize_peer(peer.name, now)
             is_overloaded = isinstance(error, OverloadedError)
-            self._schedule_retry(subrequest, peer, now, must_back_off=is_overloaded)
+            self._schedule_retry(subrequest, peer, now, is_overloaded=is_overloaded)
         self._advance_plan(now)
 
     def _handle_redirect(
@@ -198,23 +198,29 @@ class Fanout(Generic[Request, Reply]):
         if not self._context.gossip.merge_records(redirect.records):
             self._context.selector.penalize_peer(peer.name, now)
             self._context.start_refresh(subrequest.interval)
-        self._schedule_retry(subrequest, peer, now, must_back_off=False)
+        self._schedule_retry(subrequest, peer, now, is_overloaded=False)
 
     def _schedule_retry(
-        self, subrequest: _Subrequest, failed_peer: PeerInfo, now: float, *, must_back_off: bool
+        self, subrequest: _Subrequest, failed_peer: PeerInfo, now: float, *, is_overloaded: bool
     ) -> None:
         subrequest.pending_names.remove(failed_peer.name)
         subrequest.failure_count += 1
         subrequest.failover_time = None
         subrequest.retry_time = now
-        if must_back_off or subrequest.failure_count > IMMEDIATE_RETRY_COUNT:
-            self._delay_retry(subrequest, now)
+        if is_overloaded:
+            # Neither a refresh nor a wider search: both would add load.
+            self._extend_backoff(subrequest, now)
+        elif subrequest.failure_count > IMMEDIATE_RETRY_COUNT:
+            self._handle_unreachable_range(subrequest, now)
 
-    def _delay_retry(self, subrequest: _Subrequest, now: float) -> None:
+    def _handle_unreachable_range(self, subrequest: _Subrequest, now: float) -> None:
         # One backoff is routine during a handoff. From the second on, the range may be down.
         if subrequest.backoff:
             subrequest.stall_time = now
             self._context.start_refresh(subrequest.interval)
+        self._extend_backoff(subrequest, now)
+
+    def _extend_backoff(self, subrequest: _Subrequest, now: float) -> None:
         subrequest.backoff = self._context.compute_backoff(subrequest.backoff)
         subrequest.retry_time = now + subrequest.backoff
 

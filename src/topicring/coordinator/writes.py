@@ -90,7 +90,7 @@ class _SpanWrite:
         self._locator = LeaderLocator(write.context)
         self._attempt_timeout = FIRST_ATTEMPT_TIMEOUT + ATTEMPT_TIMEOUT_PER_ROW * len(rows)
         self._error_type: type[TopicringError] = UnavailableError
-        self._failure = "the timeout expired before an attempt"
+        self._failure = "no leader was reached before the deadline"
 
     async def run(self) -> list[RowResult]:
         context = self._context
@@ -139,7 +139,7 @@ class _SpanWrite:
             return self._fail_rows() if isinstance(error, _FINAL_REFUSALS) else None
         self._context.gossip.merge_records(reply.records)
         self._locator.record_redirect(peer, reply.leader)
-        self._error_type, self._failure = UnavailableError, f"{peer.name} is not its leader"
+        self._error_type = UnavailableError
         return None
 
     def _record_failure(self, peer: PeerInfo, error: TopicringError) -> None:

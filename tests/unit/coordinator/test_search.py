@@ -1,0 +1,217 @@
+import asyncio
+import random
+
+import numpy as np
+import pytest
+
+from tests.unit.coordinator.fakes import (
+    REFUSED,
+    SILENT,
+    FakeExchange,
+    get_elapsed_time,
+    run_in_virtual_time,
+)
+from topicring.coordinator import hedging
+from topicring.curve.interval import KEY_SPACE
+from topicring.model.errors import OverloadedError, UnavailableError
+from topicring.model.vectors import canonicalize_vector
+from topicring.replica.messages import Redirect, SearchReply
+
+FAULTS = [REFUSED, SILENT, UnavailableError("no lease"), OverloadedError("busy"), Redirect(())]
+
+
+async def check_query(exchange, vector, k=20, timeout=2.0):
+    answer = await exchange.coordinator.query(vector, k, timeout)
+    assert answer.missing == []
+    assert answer.hits == exchange.compute_hits(vector, k)
+    return answer
+
+
+@pytest.mark.parametrize("metric", ["l2", "cosine"])
+@pytest.mark.parametrize("dimensions", [2, 5, 16, 32])
+@run_in_virtual_time
+async def test_answers_are_exact_in_two_rounds(dimensions, metric):
+    exchange = FakeExchange(16, dimensions=dimensions, metric=metric)
+    for scale in [1] * 10 + [-3, 1e12]:
+        vector = canonicalize_vector(scale * exchange.rng.random(dimensions), dimensions, metric)
+        exchange.endpoint.calls.clear()
+        answer = await check_query(exchange, vector)
+        assert 1 <= answer.rounds <= 2
+        assert answer.peers_contacted == answer.ranges_searched == len(exchange.endpoint.calls)
+        assert all(call.request.radius < np.inf for call in exchange.endpoint.calls[1:])
+
+
+@run_in_virtual_time
+async def test_ranges_beyond_the_radius_are_not_contacted():
+    exchange = FakeExchange()
+    answer = await check_query(exchange, exchange.get_vector(3), k=1)
+    assert (answer.searched, answer.rounds) == ([exchange.get_interval(3)], 1)
+
+
+@pytest.mark.parametrize("values", [[0.5], [-0.25, 0.5, 1.25], [0, 1, 2, 3]])
+@run_in_virtual_time
+async def test_ties_are_ordered_by_key_across_ranges(values):
+    vectors = np.random.default_rng(1).choice(values, (400, 2)).astype(np.float32)
+    exchange = FakeExchange(20, vectors=vectors, dimensions=2)
+    for vector in np.unique(vectors, axis=0):
+        for k in (1, 20, 70):
+            await check_query(exchange, vector, k)
+
+
+@run_in_virtual_time
+async def test_search_widens_in_growing_batches():
+    exchange = FakeExchange(64, row_count=320, dimensions=2)
+    answer = await check_query(exchange, exchange.get_vector(30), k=10)
+    assert sum(call.request.radius == np.inf for call in exchange.endpoint.calls) == 1 + 4
+    assert answer.ranges_searched < 20
+    answer = await check_query(exchange, exchange.get_vector(30), k=1000)
+    assert (len(answer.hits), answer.ranges_searched, answer.rounds) == (320, 64, 4)
+
+
+@pytest.mark.parametrize("fault", [*FAULTS, SearchReply(KEY_SPACE, [])])
+@run_in_virtual_time
+async def test_two_failed_replicas_are_bypassed_and_then_avoided(fault):
+    exchange = FakeExchange()
+    vector, calls = exchange.get_vector(3), exchange.endpoint.calls
+    for _ in range(2):
+        await check_query(exchange, vector, k=1)
+        exchange.endpoint.faults[calls[-1].name] = fault
+    await asyncio.sleep(10)
+    exchange.endpoint.suspected_names.clear()
+    start_time = get_elapsed_time()
+    assert (await check_query(exchange, vector, k=1)).peers_contacted == 3
+    assert get_elapsed_time() - start_time < 0.05
+    assert (await check_query(exchange, vector, k=1)).peers_contacted == 1
+
+
+@pytest.mark.parametrize("timeout", [0.05, 2.0])
+@pytest.mark.parametrize("fault", FAULTS)
+@run_in_virtual_time
+async def test_failed_home_range_gives_a_partial_answer(fault, timeout):
+    exchange = FakeExchange()
+    exchange.fail_group(3, fault)
+    vector = exchange.get_vector(3)
+    answer = await exchange.coordinator.query(vector, 20, timeout)
+    assert answer.missing == [exchange.get_interval(3)]
+    assert answer.hits == exchange.compute_hits(vector, 20, answer.missing)
+    assert get_elapsed_time() == pytest.approx(timeout, abs=0.002)
+    assert len(exchange.endpoint.calls) < 30
+
+
+@run_in_virtual_time
+async def test_query_that_reaches_no_range_is_unavailable():
+    exchange = FakeExchange(2)
+    exchange.fail_group(0, REFUSED)
+    exchange.fail_group(1, SILENT)
+    with pytest.raises(UnavailableError, match=r"\[0, end\).*connection refused"):
+        await exchange.coordinator.query(exchange.get_vector(0), 20, 2.0)
+
+
+@run_in_virtual_time
+async def test_range_that_recovers_before_the_deadline_is_searched():
+    exchange = FakeExchange()
+    exchange.fail_group(3, UnavailableError("no leader"))
+    asyncio.get_running_loop().call_later(1.0, exchange.endpoint.faults.clear)
+    await check_query(exchange, exchange.get_vector(3))
+
+
+@pytest.mark.parametrize("boundary_row", [310, 350, 490])
+@run_in_virtual_time
+async def test_moved_boundary_loses_and_duplicates_nothing(boundary_row):
+    exchange = FakeExchange()
+    vector = exchange.get_vector(3)
+    exchange.move_boundary(3, boundary_row)
+    await check_query(exchange, vector, k=200)
+    assert get_elapsed_time() < 0.1
+
+
+@run_in_virtual_time
+async def test_only_the_unanswered_part_of_a_range_is_missing():
+    exchange = FakeExchange()
+    exchange.gossip.can_refresh = False
+    exchange.move_boundary(3, 350)
+    exchange.fail_group(4, REFUSED)
+    answer = await exchange.coordinator.query(exchange.get_vector(3), 800, 2.0)
+    assert (answer.missing, len(answer.hits)) == ([exchange.get_interval(4)], 650)
+
+
+@pytest.mark.parametrize("fault", [None, REFUSED, SILENT])
+@run_in_virtual_time
+async def test_record_without_any_current_member_is_refreshed(fault):
+    exchange = FakeExchange()
+    exchange.fail_group(3, fault)
+    exchange.replace_members(3)
+    await check_query(exchange, exchange.get_vector(3))
+    assert get_elapsed_time() < 0.5
+
+
+@run_in_virtual_time
+async def test_gap_in_the_map_is_missing_until_a_refresh_fills_it():
+    exchange = FakeExchange()
+    exchange.remove_route(3)
+    exchange.gossip.can_refresh = False
+    answer = await exchange.coordinator.query(exchange.get_vector(3), 20, 2.0)
+    assert answer.missing == [exchange.get_interval(3)]
+    exchange.gossip.can_refresh = True
+    await check_query(exchange, exchange.get_vector(3))
+
+
+@run_in_virtual_time
+async def test_silent_replica_fails_over_to_a_cold_link_only_after_the_failover_delay():
+    exchange = FakeExchange(1)
+    connected_name, *cold_names = exchange.get_names(0)
+    exchange.endpoint.cold_names.update(cold_names)
+    exchange.endpoint.faults[connected_name] = SILENT
+    assert (await check_query(exchange, exchange.get_vector(0))).peers_contacted == 2
+    assert get_elapsed_time() == pytest.approx(0.2, abs=0.01)
+
+
+@pytest.mark.parametrize("delay", [0.05, 1.5])
+@run_in_virtual_time
+async def test_duplicates_are_bounded_when_every_replica_is_slow(delay):
+    exchange = FakeExchange(1, row_count=5)
+    exchange.endpoint.delays.default_factory = lambda: delay
+    queries = []
+    for _ in range(2000):
+        queries.append(asyncio.create_task(check_query(exchange, exchange.get_vector(0), k=1)))
+        await asyncio.sleep(0.005)
+    await asyncio.gather(*queries)
+    constant = hedging.MAX_TOKENS + hedging.TOKENS_PER_SECOND * get_elapsed_time()
+    assert len(exchange.endpoint.calls) <= 1.05 * len(queries) + constant
+
+
+@run_in_virtual_time
+async def test_cancelled_query_sends_no_more_calls():
+    exchange = FakeExchange()
+    exchange.fail_group(3, SILENT)
+    with pytest.raises(TimeoutError):
+        await asyncio.wait_for(exchange.coordinator.query(exchange.get_vector(3), 20, 2.0), 0.001)
+    await asyncio.sleep(5)
+    assert len(exchange.endpoint.calls) == 1
+
+
+@pytest.mark.parametrize("seed", range(40))
+@run_in_virtual_time
+async def test_answers_are_exact_outside_missing_ranges_under_random_faults(seed):
+    rng, exchange = random.Random(seed), FakeExchange(row_count=240)
+    for name in exchange.get_names(*range(8)):
+        exchange.endpoint.delays[name] = rng.expovariate(50)
+        exchange.endpoint.scripts[name] = rng.choices([*FAULTS, *[None] * 5], k=5)
+    failed_group_ids = rng.sample(range(8), rng.randrange(3))
+    for group_id in failed_group_ids:
+        exchange.fail_group(group_id, rng.choice(FAULTS))
+    for group_id in rng.choices(range(7), k=10):
+        row = 30 * (group_id + 1) + rng.randint(-14, 14)
+        asyncio.get_running_loop().call_later(
+            rng.uniform(0, 0.3), exchange.move_boundary, group_id, row
+        )
+    vectors, k = exchange.rng.random((3, 4), np.float32), rng.choice([1, 20, 100, 1000])
+    answers = await asyncio.gather(*(exchange.coordinator.query(v, k, 10.0) for v in vectors))
+    failed_rows = {
+        row
+        for group in failed_group_ids
+        for row in exchange.find_rows(exchange.get_interval(group))
+    }
+    for vector, answer in zip(vectors, answers, strict=True):
+        assert answer.hits == exchange.compute_hits(vector, k, answer.missing)
+        assert all(failed_rows.issuperset(exchange.find_rows(part)) for part in answer.missing)

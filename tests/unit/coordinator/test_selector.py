@@ -1,0 +1,104 @@
+import asyncio
+import collections
+
+from msgspec.structs import replace
+
+from tests.unit.coordinator.fakes import (
+    LOCAL,
+    FakeEndpoint,
+    FakeExchange,
+    build_peers,
+    build_record,
+    run_in_virtual_time,
+)
+from topicring.coordinator.selector import PENALTY_DURATION, ReplicaSelector
+from topicring.curve.interval import KEY_SPACE
+from topicring.model.ring import RangeLoad
+
+PEERS = build_peers("member", 10)
+
+
+def choose_peer(endpoint, peers):
+    return ReplicaSelector(endpoint).choose_peer(build_record(0, KEY_SPACE, peers), (), 0.0)
+
+
+def test_coordinators_spread_evenly_and_keep_their_choice_when_a_member_leaves():
+    counts = collections.Counter()
+    for local in build_peers("coordinator", 2000):
+        chosen = choose_peer(FakeEndpoint(local=local), PEERS)
+        counts[chosen] += 1
+        assert chosen in (PEERS[0], choose_peer(FakeEndpoint(local=local), PEERS[1:]))
+    assert all(150 < counts[peer] < 250 for peer in PEERS)
+
+
+def test_own_host_is_preferred_only_in_a_group_on_one_host():
+    colocated = [replace(peer, host=LOCAL.host) for peer in PEERS]
+    [remote] = build_peers("remote", 1, "east")
+    assert choose_peer(FakeEndpoint(), [*colocated, LOCAL]) == LOCAL
+    assert choose_peer(FakeEndpoint(), [*colocated, LOCAL, remote]) == remote
+
+
+def test_load_moves_reads_to_another_open_link_but_opens_none():
+    endpoint = FakeEndpoint()
+    endpoint.cold_names = {peer.name for peer in PEERS[2:]}
+    for less_loaded, more_loaded in (PEERS[:2], PEERS[1::-1]):
+        endpoint.pending_counts[less_loaded.name] = 50
+        endpoint.pending_counts[more_loaded.name] = 51
+        assert choose_peer(endpoint, PEERS) == less_loaded
+
+
+def test_round_trip_decides_without_region_labels():
+    for nearest in PEERS:
+        endpoint = FakeEndpoint()
+        endpoint.round_trips = {peer.name: 0.005 if peer == nearest else 0.08 for peer in PEERS}
+        assert choose_peer(endpoint, PEERS) == nearest
+
+
+def test_unhealthy_members_are_the_last_choice():
+    endpoint, record = FakeEndpoint(), build_record(0, KEY_SPACE, PEERS[:5])
+    selector = ReplicaSelector(endpoint)
+    peers = [candidate.peer for candidate in selector.rank_members(record)]
+    ids = {member.peer: member.id for member in record.members}
+    selector.penalize_peer(peers[0].name, 0.0)
+    endpoint.suspected_names.add(peers[1].name)
+    load = RangeLoad(lagging_ids=(ids[peers[2]],), unreachable_ids=(ids[peers[3]],))
+    record = replace(record, load=load)
+    assert selector.choose_peer(record, (), 0.0) == peers[4]
+    assert selector.choose_peer(record, [peers[4].name], 0.0) == peers[2]
+    assert selector.choose_peer(record, (), PENALTY_DURATION) == peers[0]
+    assert selector.choose_peer(record, [peer.name for peer in peers], 0.0) is None
+
+
+@run_in_virtual_time
+async def test_links_open_gradually_with_first_choices_first():
+    exchange = FakeExchange(40)
+    exchange.endpoint.cold_names = set(exchange.get_names(*range(40)))
+    warmed_names = exchange.endpoint.warmed_names
+    exchange.coordinator.start()
+    for _ in range(120):
+        previous_count = len(warmed_names)
+        await asyncio.sleep(2)
+        link_counts = collections.Counter(name.split("-")[0] for name in warmed_names)
+        assert len(warmed_names) - previous_count <= 8
+        assert len(link_counts) == min(40, len(warmed_names))
+    assert list(link_counts.values()) == [2] * 40
+    await exchange.coordinator.close()
+
+
+@run_in_virtual_time
+async def test_links_converge_on_the_nearest_reachable_region():
+    exchange = FakeExchange(1)
+    endpoint = exchange.endpoint
+    round_trips = {"north": 0.16, "south": 0.12, "east": 0.08, "west": 0.02}
+    peers = [peer for region in round_trips for peer in build_peers(region, 3, region)]
+    exchange.update_group(0, members=build_record(0, KEY_SPACE, peers).members)
+    exchange.gossip.merge_records(exchange.true_map.get_records())
+    endpoint.cold_names = {peer.name for peer in peers}
+    endpoint.round_trips = {peer.name: round_trips[peer.region] for peer in peers}
+    exchange.coordinator.start()
+    for region in ("west", "east", "south"):
+        await asyncio.sleep(120)
+        await exchange.coordinator.query(exchange.get_vector(0), 1, 2.0)
+        assert endpoint.calls[-1].name.startswith(region)
+        endpoint.suspected_names.update(peer.name for peer in peers if peer.region == region)
+    await exchange.coordinator.close()

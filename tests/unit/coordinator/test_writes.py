@@ -1,0 +1,167 @@
+import asyncio
+
+import pytest
+
+from tests.unit.coordinator.fakes import (
+    REFUSED,
+    SILENT,
+    FakeExchange,
+    get_elapsed_time,
+    run_in_virtual_time,
+)
+from topicring.model.batch import build_batch
+from topicring.model.errors import (
+    ClockSkewError,
+    OutcomeUnknownError,
+    OverloadedError,
+    RequestExpiredError,
+    TopicringError,
+    UnavailableError,
+)
+from topicring.replica.messages import MAX_WRITE_BYTES, RowOutcome, WriteReply
+
+REQUEST_ID = bytes(range(16))
+APPLIED, ABSENT = RowOutcome.APPLIED, RowOutcome.ABSENT
+
+
+async def register_rows(exchange, rows, timeout=15.0):
+    return await exchange.coordinator.register(exchange.rows.take(rows), REQUEST_ID, timeout)
+
+
+@run_in_virtual_time
+async def test_results_are_in_request_order():
+    exchange = FakeExchange()
+    assert await register_rows(exchange, range(798, -1, -2)) == [APPLIED] * 400
+    assert sorted(call.name for call in exchange.endpoint.calls) == [f"g{i}-0" for i in range(8)]
+    rows = [*exchange.rng.permutation(800).tolist(), 0, 1]
+    keys = [exchange.keys[row] for row in rows]
+    results = await exchange.coordinator.delete(keys, "publisher", REQUEST_ID, 15.0)
+    assert results == [ABSENT if row % 2 else APPLIED for row in rows]
+    assert exchange.endpoint.calls[-1].request.write.publisher == "publisher"
+
+
+@run_in_virtual_time
+async def test_empty_requests_send_nothing():
+    exchange = FakeExchange()
+    assert await register_rows(exchange, []) == []
+    assert await exchange.coordinator.delete([], None, REQUEST_ID, 15.0) == []
+    assert exchange.endpoint.calls == []
+
+
+@run_in_virtual_time
+async def test_last_of_repeated_keys_is_stored():
+    exchange = FakeExchange()
+    batch = build_batch(exchange.manifest, "p", [[0.5] * 4] * 2, ["s"] * 2, [{"v": 1}, {"v": 2}])
+    assert await exchange.coordinator.register(batch, REQUEST_ID, 15.0) == [APPLIED] * 2
+    assert exchange.written == {batch.get_key(0): batch.get_payload(1)}
+
+
+@run_in_virtual_time
+async def test_large_batch_is_split_by_bytes_with_bounded_concurrency():
+    exchange = FakeExchange(1)
+    batch = build_batch(exchange.manifest, "p", exchange.rng.random((3000, 4)), ["s" * 2000] * 3000)
+    write = asyncio.create_task(exchange.coordinator.register(batch, REQUEST_ID, 15.0))
+    await asyncio.sleep(0.0005)
+    assert len(exchange.endpoint.calls) == 4
+    assert await write == [APPLIED] * 3000
+    assert len(exchange.written) == 3000
+    assert max(len(call.request.write.rows) for call in exchange.endpoint.calls) <= MAX_WRITE_BYTES
+
+
+@pytest.mark.parametrize("old_member_fault", [None, REFUSED])
+@run_in_virtual_time
+async def test_stale_map_is_corrected_under_one_request_id(old_member_fault):
+    exchange = FakeExchange()
+    exchange.remove_route(0)
+    exchange.move_boundary(2, 250)
+    exchange.update_group(5, leader_id=3)
+    exchange.fail_group(7, old_member_fault)
+    exchange.replace_members(7)
+    for rows in ([750], range(50, 150), [550], range(800)):
+        assert await register_rows(exchange, rows) == [APPLIED] * len(rows)
+    assert sorted(exchange.written) == exchange.keys
+    assert {call.request.write.request_id for call in exchange.endpoint.calls} == {REQUEST_ID}
+    assert get_elapsed_time() < 0.2
+
+
+@pytest.mark.parametrize("fault", [REFUSED, SILENT, UnavailableError("no quorum")])
+@run_in_virtual_time
+async def test_write_reaches_the_next_leader(fault):
+    exchange = FakeExchange(1)
+    exchange.gossip.can_refresh = False
+    exchange.endpoint.faults["g0-0"] = fault
+    asyncio.get_running_loop().call_later(3.0, lambda: exchange.update_group(0, leader_id=2))
+    assert await register_rows(exchange, [0]) == [APPLIED]
+    assert get_elapsed_time() < 4.0
+    assert len(exchange.endpoint.calls) < 50
+
+
+@run_in_virtual_time
+async def test_group_that_accepts_no_connection_is_refused_early():
+    exchange = FakeExchange()
+    exchange.fail_group(3, REFUSED)
+    saved, refused = await register_rows(exchange, [450, 350])
+    assert (saved, type(refused)) == (APPLIED, UnavailableError)
+    assert str(exchange.get_interval(3)) in str(refused)
+    assert get_elapsed_time() < 0.1
+
+
+@pytest.mark.parametrize("error_type", [UnavailableError, OverloadedError])
+@run_in_virtual_time
+async def test_refusals_until_the_deadline_never_become_an_unknown_outcome(error_type):
+    exchange = FakeExchange(1)
+    exchange.endpoint.delays.default_factory = lambda: 0.16
+    exchange.endpoint.faults["g0-0"] = error_type("the leader's reason")
+    for timeout in (2.0, 2.1, 2.2, 2.3, 15.0):
+        start_time = get_elapsed_time()
+        [result] = await register_rows(exchange, [0], timeout)
+        assert type(result) is error_type
+        assert "the leader's reason" in str(result)
+        assert timeout - 0.5 <= get_elapsed_time() - start_time <= timeout + 0.001
+
+
+@pytest.mark.parametrize("error_type", [RequestExpiredError, ClockSkewError])
+@run_in_virtual_time
+async def test_refused_request_id_is_not_retried(error_type):
+    exchange = FakeExchange(1)
+    exchange.fail_group(0, error_type("refused"))
+    [result] = await register_rows(exchange, [0])
+    assert (type(result), len(exchange.endpoint.calls)) == (error_type, 1)
+
+
+@pytest.mark.parametrize(
+    "first_fault", [SILENT, OutcomeUnknownError("deposed"), TopicringError("bug"), WriteReply(b"")]
+)
+@pytest.mark.parametrize(
+    ("later_fault", "expected_type"),
+    [
+        (None, RowOutcome),
+        (REFUSED, OutcomeUnknownError),
+        (OverloadedError("busy"), OutcomeUnknownError),
+        (RequestExpiredError("expired"), OutcomeUnknownError),
+    ],
+)
+@run_in_virtual_time
+async def test_only_a_success_resolves_an_unknown_outcome(first_fault, later_fault, expected_type):
+    exchange = FakeExchange(1, row_count=1)
+    exchange.endpoint.scripts["g0-0"] = [first_fault]
+    exchange.fail_group(0, later_fault)
+    [result] = await register_rows(exchange, [0])
+    assert type(result) is expected_type
+
+
+@run_in_virtual_time
+async def test_unknown_outcome_is_tracked_per_row_across_a_boundary_move():
+    exchange = FakeExchange()
+    exchange.endpoint.scripts["g3-0"] = [SILENT]
+    exchange.fail_group(4, UnavailableError("no quorum"))
+    exchange.move_boundary(3, 350)
+    results = await register_rows(exchange, [320, 380, 450])
+    assert list(map(type, results)) == [RowOutcome, OutcomeUnknownError, UnavailableError]
+
+
+@run_in_virtual_time
+async def test_attempt_timeout_grows_until_a_slow_leader_can_reply():
+    exchange = FakeExchange(1)
+    exchange.endpoint.delays["g0-0"] = 3.0
+    assert await register_rows(exchange, [0]) == [APPLIED]
