@@ -28,6 +28,7 @@ class AsyncClient:
         allow_insecure_token: bool = False,
     ) -> None:
         self._session = Session(urls, token, timeout, allow_insecure_token)
+        self.urls = tuple(self._session.urls)
         self._transport = AsyncTransport(ssl_context)
 
     async def __aenter__(self) -> Self:

@@ -37,6 +37,7 @@ class Client:
         allow_insecure_token: bool = False,
     ) -> None:
         self._session = Session(urls, token, timeout, allow_insecure_token)
+        self.urls = tuple(self._session.urls)
         self._transport = SyncTransport(ssl_context)
 
     def __enter__(self) -> Self:

@@ -1,0 +1,86 @@
+"""`topicring register` and `topicring delete`."""
+
+import base64
+from typing import Any
+
+import click
+import msgspec
+
+from topicring.cli.options import VECTOR_HELP, add_client_options, parse_vector
+from topicring.cli.terminal import print_json, print_line
+from topicring.client.sync_client import Client
+from topicring.model.errors import UnauthenticatedError
+
+
+@click.command()
+@click.option("--source", required=True, metavar="URL", help="Where the data is.")
+@click.option("--vector", required=True, help=VECTOR_HELP)
+@click.option("--title", help="Published as the metadata field 'title'.")
+@click.option("--metadata", metavar="JSON", help="A JSON object of up to 1 KiB. It is public.")
+@add_client_options
+def register(
+    client: Client, as_json: bool, source: str, vector: str, title: str | None, metadata: str | None
+) -> None:
+    """Register a source under a topic, and print the descriptor's id.
+
+    \b
+    Example:
+      topicring register --source https://data.example/sea-ice --vector v0=0.9 --title "Sea ice"
+    """
+    try:
+        fields = msgspec.json.decode(metadata or "{}", type=dict[str, Any])
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise click.BadParameter(str(error), param_hint="--metadata") from None
+    if title is not None:
+        fields["title"] = title
+    descriptor_id = client.register(parse_vector(vector, client), source, fields)
+    if as_json:
+        print_json({"id": descriptor_id})
+    else:
+        print_line(descriptor_id)
+
+
+@click.command()
+@click.argument("ids", metavar="[ID]...", nargs=-1)
+@click.option("--source", metavar="URL", help="Delete the publisher's descriptors of this source.")
+@click.option(
+    "--publisher",
+    metavar="NAME",
+    help="With --source, for an administrator. Default: the token's publisher.",
+)
+@add_client_options
+def delete(
+    client: Client, as_json: bool, ids: tuple[str, ...], source: str | None, publisher: str | None
+) -> None:
+    """Delete descriptors, by id or by source.
+
+    \b
+    Examples:
+      topicring delete ID ID
+      topicring delete --source https://data.example/sea-ice
+    """
+    if bool(ids) == (source is not None) or (ids and publisher):
+        raise click.UsageError("give either ids, or --source and optionally --publisher")
+    if source is not None:
+        publisher = publisher or _read_publisher(click.get_current_context().params["token"])
+        matches = client.list_descriptors(publisher=publisher, source=source)
+        ids = tuple(descriptor.id for descriptor in matches)
+    ids = tuple(dict.fromkeys(ids))
+    outcomes = dict(zip(ids, client.delete_many(ids), strict=True))
+    if as_json:
+        results = [{"id": key, "deleted": is_deleted} for key, is_deleted in outcomes.items()]
+        print_json({"results": results})
+    elif not ids:
+        print_line(f"Publisher {publisher} has no descriptor with source {source}")
+    else:
+        deleted_count = sum(outcomes.values())
+        print_line(f"Deleted: {deleted_count}. Already absent: {len(ids) - deleted_count}.")
+
+
+def _read_publisher(token: str | None) -> str:
+    """Return the subject of a JWT without verifying it: the peer does that for the deletion."""
+    try:
+        _, claims, _ = (token or "").split(".")
+        return str(msgspec.json.decode(base64.urlsafe_b64decode(claims + "=="))["sub"])
+    except (ValueError, KeyError, TypeError, msgspec.DecodeError):
+        raise UnauthenticatedError("--token must be a token from `topicring issue-token`") from None

@@ -1,0 +1,110 @@
+"""The options and argument formats that the client commands share."""
+
+import functools
+import re
+import ssl
+from collections.abc import Callable
+from typing import Any
+
+import click
+
+from topicring.client.sync_client import Client
+from topicring.model.errors import InvalidRequestError
+
+DEFAULT_URL = "http://127.0.0.1:7400"
+
+VECTOR_HELP = (
+    "Coordinates separated by commas or spaces, a JSON array, "
+    "or AXIS=VALUE pairs separated by commas (other axes are 0)."
+)
+
+_CLIENT_OPTIONS = (
+    click.option(
+        "--url",
+        "urls",
+        multiple=True,
+        default=[DEFAULT_URL],
+        envvar="TOPICRING_URL",
+        show_envvar=True,
+        metavar="URL",
+        help="A peer. Repeat the option, or separate URLs by commas, for failover.",
+    ),
+    click.option(
+        "--token", envvar="TOPICRING_TOKEN", show_envvar=True, help="A publisher token, for writes."
+    ),
+    click.option("--json", "as_json", is_flag=True, help="Print JSON."),
+    click.option(
+        "--timeout",
+        type=click.FloatRange(0, min_open=True),
+        metavar="SECONDS",
+        help="The deadline of each request, retries included. Default: 8 to read, 60 to write.",
+    ),
+    click.option(
+        "--ca-file",
+        type=click.Path(exists=True, dir_okay=False),
+        envvar="TOPICRING_CA_FILE",
+        show_envvar=True,
+        help="PEM certificates to trust for https, instead of the system's.",
+    ),
+    click.option(
+        "--allow-insecure-token",
+        is_flag=True,
+        help="Send the token over plain HTTP to other hosts too.",
+    ),
+)
+
+
+def add_client_options(command: Callable[..., None]) -> Callable[..., None]:
+    """Add the connection options to `command`, which receives `client` and `as_json`."""
+
+    @functools.wraps(command)
+    def run_command(
+        urls: tuple[str, ...],
+        token: str | None,
+        timeout: float | None,
+        ca_file: str | None,
+        allow_insecure_token: bool,
+        **arguments: Any,
+    ) -> None:
+        try:
+            client = Client(
+                " ".join(urls).replace(",", " ").split(),
+                token,
+                timeout=timeout,
+                ssl_context=ssl.create_default_context(cafile=ca_file) if ca_file else None,
+                allow_insecure_token=allow_insecure_token,
+            )
+        except InvalidRequestError as error:
+            raise click.BadParameter(str(error), param_hint="--url") from None
+        with client:
+            command(client=client, **arguments)
+
+    decorated: Callable[..., None] = run_command
+    for add_option in reversed(_CLIENT_OPTIONS):
+        decorated = add_option(decorated)
+    return decorated
+
+
+def parse_vector(text: str, client: Client) -> list[float]:
+    """Parse a format of VECTOR_HELP. Only AXIS=VALUE pairs need a request, for the labels."""
+    if "=" not in text:
+        fields = re.split(r"\s*,\s*|\s+", text.strip().removeprefix("[").removesuffix("]").strip())
+        return [_parse_coordinate(field) for field in fields]
+    exchange = client.get_exchange()
+    names = [f"v{axis}" for axis in range(exchange.dimensions)]
+    labels = exchange.axis_labels or names
+    axes = {name.casefold(): axis for axis, name in (*enumerate(names), *enumerate(labels))}
+    vector = [0.0] * exchange.dimensions
+    for pair in text.split(","):
+        label, _, value = pair.rpartition("=")
+        if (axis := axes.get(label.strip().casefold())) is None:
+            raise click.UsageError(f"vector has an unknown axis in {pair!r}; the axes are {labels}")
+        vector[axis] = _parse_coordinate(value)
+    return vector
+
+
+def _parse_coordinate(text: str) -> float:
+    try:
+        return float(text)
+    except ValueError:
+        raise click.UsageError(f"vector must hold numbers, got {text!r}") from None

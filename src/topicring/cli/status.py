@@ -1,0 +1,145 @@
+"""`topicring status`."""
+
+import click
+import msgspec
+
+from topicring.cli.options import add_client_options
+from topicring.cli.terminal import format_range, print_json, print_line, print_table
+from topicring.client.sync_client import Client
+from topicring.model.api import Ring, RingRange, Status
+from topicring.model.ring import COPY_COUNT
+
+
+class RingSummary(msgspec.Struct, frozen=True):
+    range_count: int
+    peer_count: int
+    descriptor_count: int
+    largest_to_mean: float
+    outside_bounds_share: float
+    under_replicated_count: int
+    handoff_count: int
+    query_rate: float
+    write_rate: float
+
+
+@click.command()
+@click.option("--ranges", "show_ranges", is_flag=True, help="List healthy ranges too.")
+@click.option(
+    "--safe-to-stop",
+    is_flag=True,
+    help="Exit with 0 only if the peer's range stays writable without it.",
+)
+@add_client_options
+def status(client: Client, as_json: bool, show_ranges: bool, safe_to_stop: bool) -> None:
+    """Show a peer's state, and the balance and health of its ring.
+
+    \b
+    Examples:
+      topicring status --ranges
+      topicring status --safe-to-stop && systemctl restart topicring
+    """
+    if safe_to_stop and len(client.urls) != 1:
+        raise click.UsageError("--safe-to-stop needs exactly one --url: that of the peer to stop")
+    peer, ring = client.get_status(), client.get_ring()
+    summary = summarize_ring(ring)
+    risk = find_stop_risk(peer, ring)
+    if as_json:
+        verdict = {"safe_to_stop": risk is None, "unsafe_reason": risk}
+        print_json({"peer": peer, "summary": summary, "ring": ring, **verdict})
+    elif safe_to_stop:
+        print_line(
+            f"{peer.name} is NOT safe to stop: {risk}" if risk else f"{peer.name} is safe to stop"
+        )
+    else:
+        _print_summary(peer, ring, summary)
+        _print_ranges([entry for entry in ring.ranges if show_ranges or _list_conditions(entry)])
+    if safe_to_stop and risk:
+        raise click.exceptions.Exit(1)
+
+
+def summarize_ring(ring: Ring) -> RingSummary:
+    ranges = ring.ranges
+    counts = [entry.descriptor_count for entry in ranges]
+    total = sum(counts)
+    return RingSummary(
+        range_count=len(ranges),
+        peer_count=len({name for entry in ranges for name in entry.voters + entry.learners}),
+        descriptor_count=total,
+        largest_to_mean=max(counts) * len(counts) / total if total else 1.0,
+        outside_bounds_share=sum(entry.outside_bounds_count for entry in ranges) / max(total, 1),
+        under_replicated_count=sum(entry.under_replicated for entry in ranges),
+        handoff_count=len({entry.handoff.range for entry in ranges if entry.handoff}),
+        query_rate=sum(entry.query_rate for entry in ranges),
+        write_rate=sum(entry.write_rate for entry in ranges),
+    )
+
+
+def find_stop_risk(peer: Status, ring: Ring) -> str | None:
+    """Return why stopping `peer` now could interrupt service, or None."""
+    ranges = [entry for entry in ring.ranges if peer.name in entry.voters + entry.learners]
+    if not ranges and peer.group_id is None:
+        return None
+    # A lease shows that a majority confirmed the leader recently, so the map is worth trusting.
+    if not peer.ready and peer.role != "failed":
+        return f"it is not ready, so its view of its group may be outdated ({peer.unready_reason})"
+    if not ranges and peer.role != "failed":
+        return "its group is not in the ring's map yet"
+    for entry in ranges:
+        label = f"range {format_range(entry.start, entry.end)}"
+        remaining_count = len(set(entry.healthy_voters) - {peer.name})
+        required_count = max(COPY_COUNT, len(entry.voters) // 2 + 1)
+        if entry.leader is None:
+            return f"{label} has no leader"
+        if remaining_count < required_count:
+            return (
+                f"{label} would have {remaining_count} healthy voters, and needs {required_count}"
+            )
+    return None
+
+
+def _print_summary(peer: Status, ring: Ring, summary: RingSummary) -> None:
+    position = f" of {format_range(peer.range.start, peer.range.end)}" if peer.range else ""
+    readiness = "ready" if peer.ready else f"not ready: {peer.unready_reason}"
+    for label, value in {
+        "Peer": f"{peer.name}, {peer.role}{position}, {readiness}",
+        "Ranges": f"{summary.range_count:,}{'' if ring.complete else ' (the map has gaps)'}",
+        "Peers": f"{summary.peer_count:,}",
+        "Descriptors": f"{summary.descriptor_count:,} ({peer.descriptor_count:,} on this peer)",
+        "Balance": f"the largest range holds {summary.largest_to_mean:.2f} times the mean",
+        "Load": f"{summary.query_rate:,.1f} range searches/s, {summary.write_rate:,.1f} writes/s",
+        "Outside bounds": f"{summary.outside_bounds_share:.2%} of vectors",
+        "Under-replicated": f"{summary.under_replicated_count} of {summary.range_count} ranges",
+        "Handoffs": f"{summary.handoff_count} in progress",
+    }.items():
+        print_line(f"{label:<18}{value}")
+
+
+def _print_ranges(ranges: list[RingRange]) -> None:
+    if not ranges:
+        return
+    numeric_headers = ("Descriptors", "Searches/s", "Healthy voters", "Learners")
+    rows = [
+        (
+            format_range(entry.start, entry.end),
+            f"{entry.descriptor_count:,}",
+            f"{entry.query_rate:,.1f}",
+            f"{len(entry.healthy_voters)}/{len(entry.voters)}",
+            str(len(entry.learners)),
+            entry.leader or "-",
+            "; ".join(_list_conditions(entry)),
+        )
+        for entry in ranges
+    ]
+    print_line()
+    print_table(("Range", *numeric_headers, "Leader", "Conditions"), rows, numeric_headers)
+
+
+def _list_conditions(entry: RingRange) -> list[str]:
+    conditions = {
+        "no leader": entry.leader is None,
+        "under-replicated": entry.under_replicated,
+        f"unreachable: {', '.join(entry.unreachable)}": entry.unreachable,
+        f"lagging: {', '.join(entry.lagging)}": entry.lagging,
+        "handoff": entry.handoff,
+    }
+    return [text for text, is_present in conditions.items() if is_present]
