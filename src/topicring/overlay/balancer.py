@@ -46,6 +46,7 @@ REPAIR_MERGE_DELAY = 15.0  # Longer than the restart of a peer.
 STALL_TIMEOUT = 15.0
 STALL_DURATION = 45.0
 PLACEMENT_INTERVAL = 8.0
+IDLE_PLANNING_INTERVAL = 4.0  # While the map is unchanged and no action is pending.
 # Peers count for this long after they vanish: they may be between groups, or briefly cut off.
 TRANSIT_WINDOW = 8.0
 SHRINK_WINDOW = 60.0
@@ -126,6 +127,7 @@ class Balancer:
     def __init__(self, manifest: Manifest, rng: random.Random) -> None:
         self._manifest = manifest
         self._rng = rng
+        self._map_revision: int | None = None
         self._samples: deque[_Sample] = deque()
         self._proposed_since: dict[tuple[type, GroupId | None], float] = {}
         self._delay_factor = rng.uniform(1.0, 1.5)
@@ -139,6 +141,10 @@ class Balancer:
         """Return what the group of `own` should do now. Call it about once a second."""
         if not range_map.is_complete or own.load.handoff is not None:
             return None
+        is_unchanged = range_map.revision == self._map_revision and not self._proposed_since
+        if is_unchanged and now < self._samples[-1].time + IDLE_PLANNING_INTERVAL:
+            return None
+        self._map_revision = range_map.revision
         view = RingView(self._manifest, get_current_records(range_map) | {own.group_id: own})
         previous, self._proposed_since = self._proposed_since, {}
         for action, delay in self._propose_actions(view, own, now, leaving_count):

@@ -13,9 +13,13 @@ AUTO_RANGES_PER_MEMBER = 10
 # Beyond the first peers, this share stays learners even in groups of 5, for repair and hot ranges.
 SPARE_SHARE = 0.1
 PEERS_WITHOUT_SPARES = 40
-# A range is split for writes above this many requests a second and this multiple of the mean.
-MIN_HOT_WRITE_RATE = 100.0
+# A range is split for its writes if it has HOT_WRITE_RATIO times the mean, and HOT_WRITE_SHARE of
+# the ring's requests a second, clamped to these two rates. Each such split takes a group from the
+# rest of the ring, whose ranges then grow.
 HOT_WRITE_RATIO = 4.0
+HOT_WRITE_SHARE = 0.4
+MIN_HOT_WRITE_RATE = 100.0
+MAX_HOT_WRITE_RATE = 1000.0
 # A difference of fewer rows is never worth a handoff.
 MIN_EXCESS_ROWS = 250
 
@@ -65,8 +69,11 @@ class RingView:
         self.live_counts = [len(get_live_members(record)) for record in self.records]
 
         write_rates = [record.load.write_rate for record in self.records]
-        mean_write_rate = sum(write_rates) / self.range_count
-        self.write_limit = max(MIN_HOT_WRITE_RATE, HOT_WRITE_RATIO * mean_write_rate)
+        self.write_limit = max(
+            MIN_HOT_WRITE_RATE,
+            min(MAX_HOT_WRITE_RATE, HOT_WRITE_SHARE * sum(write_rates)),
+            HOT_WRITE_RATIO * sum(write_rates) / self.range_count,
+        )
         # A range with half of `write_limit` counts as full, or merges would undo a write split.
         mean_row_count = self.row_count / self.range_count
         self.sizes = [

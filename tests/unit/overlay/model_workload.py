@@ -1,0 +1,113 @@
+"""Rows and traffic for the ring model: a sample of real keys, each standing for many rows."""
+
+import functools
+import math
+from bisect import bisect_left
+
+import numpy as np
+
+from topicring.bench import workload
+from topicring.curve.grid import Grid
+from topicring.curve.hilbert import encode_vectors
+from topicring.curve.interval import DIGEST_BYTES
+
+SURGE_SAMPLE_COUNT = 2000
+# A query visits about 6.5 ranges out of 100, and 9 out of 200.
+FAN_OUT_FACTOR = 0.65
+# Every query on the hot topic visits each range with at least this share of the topic.
+MIN_VISITED_SHARE = 0.05
+
+
+@functools.cache
+def sample_keys(profile, sample_count, seed):
+    """Return ascending keys and their topics. Topic -1 lies in an otherwise empty orthant."""
+    rng = np.random.default_rng(seed)
+    if profile == "uniform":
+        topics = rng.integers(0, 2000, sample_count)
+        vectors = rng.random((sample_count, workload.DIMENSIONS))
+    else:
+        model = workload.build_topic_model(profile)
+        topics = rng.choice(len(model.weights), sample_count, p=model.weights)
+        vectors = rng.normal(model.centers[topics], model.scales[topics])
+    surge = rng.normal(0.95, 0.01, (SURGE_SAMPLE_COUNT, workload.DIMENSIONS))
+    vectors = np.vstack([vectors, surge])
+    if profile == "sphere":
+        vectors /= np.linalg.norm(vectors, axis=1, keepdims=True)
+    grid = Grid(workload.DIMENSIONS, workload.get_bounds(profile))
+    indices = encode_vectors(grid, vectors.astype(np.float32))
+    keys = [index.tobytes() + rng.bytes(DIGEST_BYTES) for index in indices]
+    order = sorted(range(len(keys)), key=keys.__getitem__)
+    return [keys[index] for index in order], np.append(topics, [-1] * SURGE_SAMPLE_COUNT)[order]
+
+
+class ModelWorkload:
+    """Also serves as the table from which `find_edge` takes boundaries."""
+
+    def __init__(self, profile="topics", sample_count=20_000, seed=0):
+        self._keys, self._topics = sample_keys(profile, sample_count, seed)
+        self._rng = np.random.default_rng(seed)
+        self._is_surge = self._topics < 0
+        self._arrival_times = np.full(len(self._keys), math.inf)
+        self._weights = np.zeros(len(self._keys))
+        self._last_arrival_time = 0.0
+        self.query_rate = self.write_rate = self.surge_rate = 0.0
+        self.hot_topic = None  # Receives 30% of the queries.
+        self.advance_to(0.0)
+
+    def start_load(self, now, row_count, rows_per_second, is_sorted=False):
+        """Schedule a bulk load, and return its duration."""
+        indices = self._rng.permutation(np.flatnonzero(~self._is_surge))
+        if is_sorted:
+            indices = indices[np.argsort(self._topics[indices], kind="stable")]
+        self._schedule_rows(indices, now, row_count, rows_per_second)
+        return row_count / rows_per_second
+
+    def start_surge(self, now, duration, writes_per_second):
+        self.surge_rate = writes_per_second
+        indices = self._rng.permutation(np.flatnonzero(self._is_surge))
+        self._schedule_rows(indices, now, duration * writes_per_second, writes_per_second)
+
+    def advance_to(self, now):
+        if now < self._last_arrival_time + 1:
+            weights = np.where(self._arrival_times <= now, self._weights, 0.0)
+            self._rows_below = np.append(0, np.cumsum(weights).round().astype(int))
+
+    def count_rows(self, interval):
+        samples = self._find_samples(interval)
+        return int(self._rows_below[samples.stop] - self._rows_below[samples.start])
+
+    def get_key_at_rank(self, interval, rank):
+        row = self._rows_below[self._find_samples(interval).start] + rank
+        return self._keys[np.searchsorted(self._rows_below, row, side="right") - 1]
+
+    def get_written_keys(self):
+        return [self._keys[index] for index in np.flatnonzero(self._is_surge)]
+
+    def compute_query_rate(self, interval, range_count):
+        rate = self.query_rate * self._compute_row_share(interval)
+        rate *= max(1.0, FAN_OUT_FACTOR * math.sqrt(range_count))
+        if self.hot_topic is None:
+            return rate
+        is_hot = self._topics == self.hot_topic
+        is_visited = is_hot[self._find_samples(interval)].sum() >= MIN_VISITED_SHARE * is_hot.sum()
+        return 0.7 * rate + 0.3 * self.query_rate * bool(is_visited)
+
+    def compute_write_rate(self, interval):
+        surge_share = int(self._is_surge[self._find_samples(interval)].sum()) / SURGE_SAMPLE_COUNT
+        return self.write_rate * self._compute_row_share(interval) + self.surge_rate * surge_share
+
+    def measure_rate(self, rate):
+        """Return what a leader would measure of `rate` in 2 seconds."""
+        return self._rng.poisson(2 * rate) / 2
+
+    def _schedule_rows(self, indices, now, row_count, rows_per_second):
+        end_time = now + row_count / rows_per_second
+        self._arrival_times[indices] = np.linspace(now, end_time, len(indices))
+        self._weights[indices] = row_count / len(indices)
+        self._last_arrival_time = max(self._last_arrival_time, end_time)
+
+    def _compute_row_share(self, interval):
+        return self.count_rows(interval) / max(1, int(self._rows_below[-1]))
+
+    def _find_samples(self, interval):
+        return slice(bisect_left(self._keys, interval.start), bisect_left(self._keys, interval.end))
