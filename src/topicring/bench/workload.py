@@ -10,6 +10,7 @@ Profiles:
 The topic model is fixed; `seed` selects the sample.
 """
 
+import functools
 from collections.abc import Iterator
 from dataclasses import dataclass
 
@@ -48,6 +49,7 @@ def compute_zipf_weights(count: int, exponent: float) -> NDArray[np.float64]:
     return weights
 
 
+@functools.cache
 def build_topic_model(profile: str) -> TopicModel:
     rng = np.random.default_rng(MODEL_SEED)
     hot_count = 1 if profile == "blob" else 100
@@ -75,10 +77,7 @@ def generate_vector_chunks(
         return
     model = build_topic_model(profile)
     # All topics are drawn before any coordinate, so the rows do not depend on chunk_size.
-    topic_chunks = [
-        rng.choice(len(model.weights), size, p=model.weights).astype(np.uint16) for size in sizes
-    ]
-    for topics in topic_chunks:
+    for topics in [_draw_topics(model, size, rng) for size in sizes]:
         yield _sample_topics(profile, model, topics, rng)
 
 
@@ -86,6 +85,11 @@ def generate_vectors(profile: str, count: int, seed: int) -> Vectors:
     """Return `count` vectors. As queries, they hit each topic in proportion to its size."""
     chunks = generate_vector_chunks(profile, count, seed, chunk_size=max(count, 1))
     return next(chunks, np.empty((0, DIMENSIONS), np.float32))
+
+
+def generate_topics(profile: str, count: int, seed: int) -> NDArray[np.uint16]:
+    """Return the topic of each row of `generate_vectors`; arbitrary numbers for `uniform`."""
+    return _draw_topics(build_topic_model(profile), count, np.random.default_rng(seed))
 
 
 def generate_topic_vectors(profile: str, topic: int, count: int, seed: int) -> Vectors:
@@ -97,6 +101,10 @@ def generate_topic_vectors(profile: str, topic: int, count: int, seed: int) -> V
 def format_source(index: int) -> str:
     """Return a unique source address of realistic length (about 60 bytes)."""
     return f"https://data.institute-{index % 4000:04d}.example/datasets/{index:012d}"
+
+
+def _draw_topics(model: TopicModel, count: int, rng: np.random.Generator) -> NDArray[np.uint16]:
+    return rng.choice(len(model.weights), count, p=model.weights).astype(np.uint16)
 
 
 def _sample_topics(

@@ -17,6 +17,8 @@ from topicring.model.ring import MAX_CLOCK_DRIFT
 # The kept samples span at least 7 s, so one of them precedes any lease that is still valid.
 SAMPLE_INTERVAL = 1.0
 SAMPLE_COUNT = 8
+# Limits how far back the remote clock is assumed to have kept running.
+MAX_SAMPLE_AGE = 40.0
 
 _REMOTE_SCALE = 1 / (1 - MAX_CLOCK_DRIFT)
 _LOCAL_SCALE = 1 / (1 + MAX_CLOCK_DRIFT)
@@ -47,6 +49,8 @@ class RemoteClock:
                 largest_offset = offset
             # Strictly before: on a stopped local clock, an equal reading may be a later event.
             if received_at < local_time:
+                if local_time - received_at > MAX_SAMPLE_AGE:
+                    return None
                 age = sent_at * _REMOTE_SCALE - local_time * _LOCAL_SCALE + largest_offset
                 return max(age, 0.0)
         return None

@@ -1,0 +1,111 @@
+"""The untimed requests of a benchmark, which retry through random peers until they succeed."""
+
+import asyncio
+import random
+import re
+import time
+from collections.abc import AsyncIterator
+from typing import TypeVar
+from urllib.parse import quote
+
+import msgspec
+
+from topicring.bench.http_client import CONNECTION_FAILED, TIMED_OUT, HttpClient
+from topicring.bench.settings import BenchmarkError
+from topicring.model.api import (
+    DEFAULT_WRITE_TIMEOUT,
+    MAX_PAGE_SIZE,
+    Descriptor,
+    DescriptorPage,
+    Hit,
+    QueryRequest,
+    QueryResponse,
+)
+from topicring.model.request_id import format_request_id, generate_request_id
+
+T = TypeVar("T")
+
+ATTEMPT_TIMEOUT = DEFAULT_WRITE_TIMEOUT + 5.0
+READ_TIMEOUT = 30.0
+WRITE_TIMEOUT = 300.0
+MIN_RETRY_DELAY = 0.05
+MAX_RETRY_DELAY = 1.0
+
+_ERROR_CODE = re.compile(rb'"code": ?"(\w+)"')
+
+
+def generate_idempotency_key(rng: random.Random) -> str:
+    return format_request_id(generate_request_id(time.time(), rng))
+
+
+def format_write_headers(token: str, idempotency_key: str) -> str:
+    return f"Authorization: Bearer {token}\r\nIdempotency-Key: {idempotency_key}\r\n"
+
+
+def get_failure_cause(status: int, body: bytes) -> str:
+    if status in (CONNECTION_FAILED, TIMED_OUT):
+        return "timeout" if status == TIMED_OUT else "connection_failed"
+    match = _ERROR_CODE.search(body)
+    return match[1].decode() if match else f"http_{status}"
+
+
+def is_retryable(status: int) -> bool:
+    return status == 429 or not 400 <= status < 500
+
+
+def compute_retry_delay(failure_count: int, rng: random.Random) -> float:
+    delay = MIN_RETRY_DELAY * (1 << min(failure_count, 10))
+    return min(delay, MAX_RETRY_DELAY) * rng.uniform(0.5, 1.0)
+
+
+class ExchangeApi:
+    def __init__(self, client: HttpClient, token: str) -> None:
+        self.client = client
+        self._token = token
+        self._rng = random.Random()
+
+    async def read_json(self, path: str, response_type: type[T]) -> T:
+        body = await self._send_until_accepted("GET", path, b"", None, READ_TIMEOUT)
+        return msgspec.json.decode(body, type=response_type)
+
+    async def find_nearest(self, vector: list[float]) -> list[Hit]:
+        request = msgspec.json.encode(QueryRequest(vector=vector, k=1))
+        body = await self._send_until_accepted("POST", "/v1/query", request, None, READ_TIMEOUT)
+        return msgspec.json.decode(body, type=QueryResponse).results
+
+    async def write_json(self, path: str, body: bytes, idempotency_key: str = "") -> bytes:
+        key = idempotency_key or generate_idempotency_key(self._rng)
+        return await self._send_until_accepted("POST", path, body, key, WRITE_TIMEOUT)
+
+    async def list_descriptors(self) -> AsyncIterator[list[Descriptor]]:
+        path = f"/v1/descriptors?limit={MAX_PAGE_SIZE}&timeout_ms=15000"
+        page = await self.read_json(path, DescriptorPage)
+        yield page.descriptors
+        while page.next_cursor is not None:
+            page = await self.read_json(f"{path}&cursor={quote(page.next_cursor)}", DescriptorPage)
+            yield page.descriptors
+
+    async def _send_until_accepted(
+        self, method: str, path: str, body: bytes, key: str | None, timeout: float
+    ) -> bytes:
+        deadline = time.monotonic() + timeout
+        failure_count = 0
+        while True:
+            server = self._rng.choice(self.client.servers)
+            headers = "" if key is None else format_write_headers(self._token, key)
+            request = server.format_request(method, path, body, headers)
+            status, response = await self.client.fetch_response(server, request, ATTEMPT_TIMEOUT)
+            if status == 200:
+                return response
+            cause = get_failure_cause(status, response)
+            if cause == "request_expired":
+                key = generate_idempotency_key(
+                    self._rng
+                )  # Copies with the old key are refused too.
+            if time.monotonic() > deadline or not (
+                is_retryable(status) or cause == "request_expired"
+            ):
+                detail = response[:300].decode(errors="replace")
+                raise BenchmarkError(f"{method} {server.url}{path} failed with {cause} {detail}")
+            await asyncio.sleep(compute_retry_delay(failure_count, self._rng))
+            failure_count += 1

@@ -1,0 +1,74 @@
+"""What the load generator sent and received, as far as the checker needs it.
+
+Times are on the monotonic clock, which all processes of one host share.
+"""
+
+import functools
+import math
+import re
+
+import msgspec
+
+from topicring.bench.workload import Vectors, format_source, generate_vectors
+from topicring.model.api import RegisterRequest
+
+_BLOCK_ROWS = 256
+_WRITE_SOURCE = re.compile(r"https://benchmark\.example/streams/([0-9a-f]{12})/([0-9]{9})")
+
+
+class Write(msgspec.Struct, gc=False):
+    """One descriptor, registered and later deleted. An event that did not happen is at infinity."""
+
+    source: str
+    idempotency_key: str  # Of the registration.
+    registration_sent_at: float
+    id: str | None = None
+    registered_at: float = math.inf
+    deletion_sent_at: float = math.inf
+    deleted_at: float = math.inf
+
+
+class Answer(msgspec.Struct, gc=False):
+    """A response that claims to be complete."""
+
+    vector: list[float]
+    sent_at: float
+    answered_at: float
+    body: bytes
+
+
+class History(msgspec.Struct):
+    writes: list[Write] = msgspec.field(default_factory=list)
+    answers: list[Answer] = msgspec.field(default_factory=list)
+
+
+def format_write_source(stream_id: int, index: int) -> str:
+    """The source determines the vector, so any benchmark instance can check any other's hits."""
+    return f"https://benchmark.example/streams/{stream_id:012x}/{index:09d}"
+
+
+def is_write_source(source: str) -> bool:
+    return _WRITE_SOURCE.fullmatch(source) is not None
+
+
+def derive_write_vector(profile: str, source: str) -> Vectors:
+    _, stream_id, index = source.rsplit("/", 2)
+    block, row = divmod(int(index), _BLOCK_ROWS)
+    vector: Vectors = _generate_block(profile, int(stream_id, 16) << 32 | block)[row]
+    return vector
+
+
+def encode_registration(profile: str, source: str) -> bytes:
+    vector = derive_write_vector(profile, source)
+    return msgspec.json.encode(RegisterRequest(vector.tolist(), source))
+
+
+def parse_loaded_source(source: str) -> int | None:
+    """Return the row index of a bulk-loaded descriptor; None for any other source."""
+    digits = source[-12:]
+    return int(digits) if digits.isdecimal() and source == format_source(int(digits)) else None
+
+
+@functools.lru_cache(maxsize=256)
+def _generate_block(profile: str, seed: int) -> Vectors:
+    return generate_vectors(profile, _BLOCK_ROWS, seed)

@@ -1,0 +1,63 @@
+"""Bulk loading of a profile through the HTTP batch API."""
+
+import asyncio
+from collections.abc import Iterator
+
+import msgspec
+import numpy as np
+from numpy.typing import NDArray
+
+from topicring.bench import workload
+from topicring.bench.api import ExchangeApi
+from topicring.bench.http_client import HttpClient
+from topicring.bench.settings import Settings, Target
+from topicring.model.api import BatchRegisterRequest, RegisterRequest
+
+Batch = tuple[NDArray[np.int64], workload.Vectors]  # Row indices and their vectors.
+
+
+async def load_share(target: Target, settings: Settings, worker_index: int) -> None:
+    """Register every row whose index is `worker_index` modulo the process count."""
+    is_sorted = settings.load_order == "topic"
+    batches = (generate_sorted_batches if is_sorted else generate_batches)(settings, worker_index)
+
+    async def send_batches(api: ExchangeApi) -> None:
+        for batch in batches:
+            await api.write_json("/v1/descriptors/batch", _encode_batch(batch))
+
+    async with HttpClient(target.urls) as client:
+        api = ExchangeApi(client, target.token)
+        await asyncio.gather(*(send_batches(api) for _ in range(settings.load_concurrency)))
+
+
+def generate_batches(settings: Settings, worker_index: int) -> Iterator[Batch]:
+    stride = settings.process_count
+    chunk_size = settings.batch_size * stride
+    chunks = workload.generate_vector_chunks(
+        settings.profile, settings.descriptor_count, settings.data_seed, chunk_size
+    )
+    for number, chunk in enumerate(chunks):
+        rows = np.arange(worker_index, len(chunk), stride, dtype=np.int64)
+        if len(rows):
+            yield number * chunk_size + rows, chunk[rows]
+
+
+def generate_sorted_batches(settings: Settings, worker_index: int) -> Iterator[Batch]:
+    stride = settings.process_count
+    topics = workload.generate_topics(
+        settings.profile, settings.descriptor_count, settings.data_seed
+    )
+    order = np.argsort(topics[worker_index::stride], kind="stable")
+    vectors = np.empty((len(order), workload.DIMENSIONS), np.float32)
+    for indices, batch_vectors in generate_batches(settings, worker_index):
+        vectors[indices // stride] = batch_vectors
+    for start in range(0, len(order), settings.batch_size):
+        rows = order[start : start + settings.batch_size]
+        yield rows * stride + worker_index, vectors[rows]
+
+
+def _encode_batch(batch: Batch) -> bytes:
+    indices, vectors = batch
+    sources = map(workload.format_source, indices.tolist())
+    descriptors = list(map(RegisterRequest, vectors.tolist(), sources))
+    return msgspec.json.encode(BatchRegisterRequest(descriptors))

@@ -1,0 +1,192 @@
+"""The phases of a benchmark: load, settle, measure, check and clean up."""
+
+import asyncio
+import math
+import time
+from collections.abc import Callable, Iterable
+
+import msgspec
+
+from topicring.bench import monitor, workload
+from topicring.bench.api import ExchangeApi
+from topicring.bench.checker import ListingChecker, Violation, check_answers
+from topicring.bench.driver import drive_share
+from topicring.bench.history import History, encode_registration
+from topicring.bench.http_client import HttpClient
+from topicring.bench.loader import load_share
+from topicring.bench.measurements import Load, Measurements, Stage, increment_count, merge_traffic
+from topicring.bench.settings import BenchmarkError, Settings, Target
+from topicring.bench.workers import WorkerPool
+from topicring.model import api as bodies
+
+PREPARATION_TIME = 0.5
+# With `start_at`, stages follow a fixed timetable with this gap, so that instances stay in step.
+STAGE_GAP = 10.0
+PROGRESS_INTERVAL = 10.0
+MAX_VIOLATION_EXAMPLES = 10
+
+
+async def run_benchmark(
+    target: Target, settings: Settings, report_progress: Callable[[str], None]
+) -> Measurements:
+    async with HttpClient(target.urls) as client, WorkerPool(settings.process_count) as workers:
+        api = ExchangeApi(client, target.token)
+        return await _Benchmark(target, settings, api, workers, report_progress).run_phases()
+
+
+class _Benchmark:
+    def __init__(
+        self,
+        target: Target,
+        settings: Settings,
+        api: ExchangeApi,
+        workers: WorkerPool,
+        report_progress: Callable[[str], None],
+    ) -> None:
+        self._target = target
+        self._settings = settings
+        self._api = api
+        self._workers = workers
+        self._report_progress = report_progress
+        self._results = Measurements(settings)
+        self._history = History()
+
+    async def run_phases(self) -> Measurements:
+        settings, results, client = self._settings, self._results, self._api.client
+        await self._verify_manifest()
+        load_seconds = await self._load_profile() if await self._is_load_needed() else None
+
+        self._report_progress("Waiting for the ring to settle")
+        ring, settle_seconds = await monitor.wait_until_settled(self._api, settings)
+        if settle_seconds is None:
+            self._report_progress(f"The ring still changes after {settings.settle_timeout:g} s")
+        results.range_sizes = [entry.descriptor_count for entry in ring.ranges]
+        if load_seconds is not None:
+            results.load = Load(load_seconds, settle_seconds)
+        if settings.idle_duration:
+            self._report_progress("Measuring idle CPU")
+            results.idle_cpu_cores = await monitor.measure_idle_cpu(client, settings.idle_duration)
+
+        if settings.duration:
+            for stage_index in range(len(settings.query_rates)):
+                await self._run_stage(stage_index)
+        statuses = await monitor.read_statuses(client, "?memory=true")
+        results.pss_bytes = {
+            name: status.pss_bytes for name, (_, status) in statuses.items() if status.pss_bytes
+        }
+
+        if settings.check_listing:
+            await self._check_listing()
+        try:
+            await self._delete_written_descriptors()
+        except BenchmarkError as error:
+            self._report_progress(f"Some written descriptors remain in the exchange: {error}")
+        self._report_progress(f"Checking {len(self._history.answers):,} answers by brute force")
+        self._record_violations(check_answers(settings, self._history))
+        results.checked_answer_count = len(self._history.answers)
+        return results
+
+    async def _verify_manifest(self) -> None:
+        exchange = await self._api.read_json("/v1/exchange", bodies.Exchange)
+        metric = workload.get_metric(self._settings.profile)
+        if (exchange.dimensions, exchange.metric) != (workload.DIMENSIONS, metric):
+            raise BenchmarkError(
+                f"profile {self._settings.profile} needs {workload.DIMENSIONS} dimensions and the "
+                f"{metric} metric, but the exchange has {exchange.dimensions} and {exchange.metric}"
+            )
+
+    async def _is_load_needed(self) -> bool:
+        settings = self._settings
+        if settings.load != "auto" or not settings.descriptor_count:
+            return settings.load == "always"
+        chunks = workload.generate_vector_chunks(
+            settings.profile, settings.descriptor_count, settings.data_seed
+        )
+        hits = await self._api.find_nearest(next(chunks)[0].tolist())
+        if not hits:
+            return True
+        count = await self._count_descriptors()
+        has_first_row = (hits[0].source, hits[0].distance) == (workload.format_source(0), 0.0)
+        # The count is gossiped, so it is approximate.
+        if has_first_row and math.isclose(count, settings.descriptor_count, rel_tol=0.05):
+            self._report_progress("The profile is already loaded")
+            return False
+        raise BenchmarkError(
+            f"the exchange holds about {count:,} descriptors, which are not the "
+            f"{settings.descriptor_count:,} of profile {settings.profile} with data seed "
+            f"{settings.data_seed}: use an empty exchange, or --load always to resume a load"
+        )
+
+    async def _count_descriptors(self) -> int:
+        ring = await self._api.read_json("/v1/ring", bodies.Ring)
+        return sum(entry.descriptor_count for entry in ring.ranges)
+
+    async def _load_profile(self) -> float:
+        self._report_progress(f"Loading {self._settings.descriptor_count:,} descriptors")
+        started_at = time.monotonic()
+        loading = self._workers.run_shares(load_share, self._target, self._settings)
+        while (await asyncio.wait([loading], timeout=PROGRESS_INTERVAL))[1]:
+            self._report_progress(f"  about {await self._count_descriptors():,} so far")
+        await loading
+        return time.monotonic() - started_at
+
+    async def _run_stage(self, stage_index: int) -> None:
+        settings = self._settings
+        query_rate = settings.query_rates[stage_index]
+        self._report_progress(
+            f"Sending {query_rate:g} queries/s and {settings.write_rate:g} writes/s "
+            f"for {settings.duration:g} s"
+        )
+        delay = self._compute_start_delay(stage_index) + settings.warmup
+        driving = self._workers.run_shares(
+            drive_share, self._target, settings, stage_index, time.monotonic() + delay
+        )
+        await asyncio.sleep(delay)
+        cpu_cores = await monitor.measure_cpu(self._api.client, settings.duration)
+        shares = await driving
+        traffic = merge_traffic([traffic for traffic, _ in shares])
+        self._results.stages.append(Stage(query_rate, settings.write_rate, traffic, cpu_cores))
+        for _, history in shares:
+            self._history.writes += history.writes
+            self._history.answers += history.answers
+
+    def _compute_start_delay(self, stage_index: int) -> float:
+        settings = self._settings
+        if settings.start_at is None:
+            return PREPARATION_TIME
+        period = settings.warmup + settings.duration + STAGE_GAP
+        delay = settings.start_at + stage_index * period - time.time()
+        if delay < 0:
+            self._report_progress(
+                f"This stage starts {-delay:.1f} s behind the --start-at schedule"
+            )
+        return max(delay, PREPARATION_TIME)
+
+    async def _check_listing(self) -> None:
+        self._report_progress("Comparing the listing with the acknowledged writes")
+        checker = ListingChecker(self._settings, self._history.writes)
+        self._results.listed_descriptor_count = 0
+        async for descriptors in self._api.list_descriptors():
+            self._results.listed_descriptor_count += len(descriptors)
+            self._record_violations(checker.check_page(descriptors))
+        self._record_violations(checker.check_completeness())
+
+    async def _delete_written_descriptors(self) -> None:
+        ids = []
+        for write in self._history.writes:
+            if write.id is None:
+                # Repeating the key returns the id, and keeps a delayed copy from taking effect.
+                body = encode_registration(self._settings.profile, write.source)
+                reply = await self._api.write_json("/v1/descriptors", body, write.idempotency_key)
+                ids.append(msgspec.json.decode(reply, type=bodies.RegisterResponse).id)
+            elif write.deleted_at == math.inf:
+                ids.append(write.id)
+        for start in range(0, len(ids), bodies.MAX_BATCH_SIZE):
+            request = bodies.BatchDeleteRequest(ids[start : start + bodies.MAX_BATCH_SIZE])
+            await self._api.write_json("/v1/descriptors/delete", msgspec.json.encode(request))
+
+    def _record_violations(self, violations: Iterable[Violation]) -> None:
+        for kind, detail in violations:
+            increment_count(self._results.violations, kind)
+            if len(self._results.violation_examples) < MAX_VIOLATION_EXAMPLES:
+                self._results.violation_examples.append(f"{kind}: {detail}")
