@@ -45,7 +45,9 @@ class BatchDecoder(Generic[T]):
     def decode_slices(self, body: bytes) -> Iterator[tuple[int, T]]:
         """Yield each slice with the index of its first item."""
         start = first_index = 0
-        for separators in _find_separators(body):
+        field_count = 1
+        for separators, field_separator_count in _find_separators(body):
+            field_count += field_separator_count
             if first_index + len(separators) >= MAX_BATCH_SIZE:
                 raise TooLargeError(
                     f"{self._field} must have at most {MAX_BATCH_SIZE} items, "
@@ -59,6 +61,8 @@ class BatchDecoder(Generic[T]):
                 start, first_index = item_ends[-1] + 1, first_index + len(item_ends)
         self._check_item_size(len(body) - start, first_index)
         yield first_index, self._decode_slice(body[start:], first_index, min(first_index, 1))
+        if field_count > 1:  # Any other field has been refused as unknown by now.
+            raise InvalidRequestError(f"{self._field} must occur once, got {field_count} times")
 
     def _check_item_size(self, byte_count: int, index: int) -> None:
         if byte_count > MAX_ITEM_BYTES:
@@ -72,12 +76,12 @@ class BatchDecoder(Generic[T]):
         except _DECODE_ERRORS as error:
             raise InvalidRequestError(_describe_failure(error, text, first_index)) from None
         if len(getattr(request, self._field)) < min_item_count:
-            raise InvalidRequestError(f"{self._field} is repeated or has a stray comma")
+            raise InvalidRequestError(f"{self._field} has a stray comma at item {first_index}")
         return request
 
 
-def _find_separators(body: bytes) -> Iterator[list[int]]:
-    """Yield, for each window, the offsets of the commas at nesting depth 2 outside strings.
+def _find_separators(body: bytes) -> Iterator[tuple[list[int], int]]:
+    """Yield, for each window, the offsets of commas between items and the count between fields.
 
     Stops early after a gap that no valid item fills. The offsets need to be right only for valid
     JSON, because every slice is then parsed in full.
@@ -93,11 +97,11 @@ def _find_separators(body: bytes) -> Iterator[list[int]]:
             characters = np.frombuffer(window, np.uint8)[positions]
             is_outside = np.logical_xor.accumulate(characters == ord('"')) == is_in_string
             depths = depth + np.cumsum(_DEPTH_STEPS[characters] * is_outside)
-            commas = offset + positions[is_outside & (depths == 2) & (characters == ord(","))]
+            is_comma = is_outside & (characters == ord(","))
+            separators = (offset + positions[is_comma & (depths == 2)]).tolist()
             is_in_string, depth = not is_outside[-1], int(depths[-1])
-            if len(commas):
-                last_separator = int(commas[-1])
-                yield commas.tolist()
+            last_separator = separators[-1] if separators else last_separator
+            yield separators, int(np.count_nonzero(is_comma & (depths == 1)))
         # A final backslash escapes the first byte after the window.
         offset += len(window) + window.endswith(b"\\")
 

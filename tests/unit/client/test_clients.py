@@ -1,0 +1,207 @@
+"""Both clients over real sockets."""
+
+import asyncio
+import datetime
+import inspect
+import socket
+import ssl
+import subprocess
+import sys
+from concurrent.futures import ThreadPoolExecutor
+
+import numpy as np
+import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.hazmat.primitives.asymmetric import ec
+
+import topicring
+from tests.unit.http.fake_peer import FakePeer, create_intervals, serve_peer
+from topicring import AsyncClient, Client
+from topicring.server.http.server import HttpServer
+
+
+class BlockingAdapter:
+    """Gives `AsyncClient` the interface of `Client`, so that one test covers both."""
+
+    def __init__(self, *arguments, **settings):
+        self._client = AsyncClient(*arguments, **settings)
+        self._runner = asyncio.Runner()
+
+    def __enter__(self):
+        return self
+
+    def __exit__(self, *exception_info):
+        self._runner.run(self._client.__aexit__(*exception_info))
+        self._runner.close()
+
+    def __getattr__(self, name):
+        async def call_method(*arguments, **options):
+            result = getattr(self._client, name)(*arguments, **options)
+            return [item async for item in result] if inspect.isasyncgen(result) else await result
+
+        return lambda *arguments, **options: self._runner.run(call_method(*arguments, **options))
+
+
+@pytest.fixture(params=[Client, BlockingAdapter])
+def client_type(request):
+    return request.param
+
+
+@pytest.fixture
+def client(client_type, server):
+    with client_type(server.url, token=server.token) as client:
+        yield client
+
+
+def test_single_operations(client):
+    vector = np.array([0.1, 0.2, 0.3], np.float32)
+    descriptor_id = client.register(vector, np.str_("a&b=c #é+"), {"year": np.int64(2020)})
+    assert client.get(descriptor_id).vector == vector.tolist()
+    (hit,) = client.query(list(vector), k=np.int64(5)).results
+    assert (hit.id, hit.distance, hit.metadata) == (descriptor_id, 0, {"year": 2020})
+    assert client.query(like=descriptor_id).results == [hit]
+    assert [row.id for row in client.list_descriptors(source="a&b=c #é+")] == [descriptor_id]
+    assert (client.delete(descriptor_id), client.delete(descriptor_id)) == (True, False)
+    with pytest.raises(topicring.NotFoundError):
+        client.get(descriptor_id)
+    assert client.get_exchange().dimensions == 3
+    assert client.get_ring().ranges[0].leader == client.get_status().name
+
+
+def test_bulk_operations_keep_input_order(client):
+    vectors = np.random.default_rng(0).random((1000, 3))
+    ids = client.register_many(vectors, (f"s{row}" for row in range(1000)), batch_size=64)
+    listed = {row.id: row.source for row in client.list_descriptors(page_size=600)}
+    assert list(listed) == sorted(ids)
+    assert [listed[key] for key in ids] == [f"s{row}" for row in range(1000)]
+    assert client.delete_many([*ids, "0" * 96], batch_size=300) == [True] * 1000 + [False]
+    assert client.register_many([], []) == []
+
+
+def test_bad_input_is_refused_before_any_write(client, server):
+    for vector, message in (
+        ([1, np.nan, 3], r"vector\[1\]"),
+        ("123", "numbers"),
+        ([[1]], "numbers"),
+    ):
+        with pytest.raises(topicring.InvalidRequestError, match=message):
+            client.register(vector, "s")
+    with pytest.raises(topicring.InvalidRequestError, match="JSON"):
+        client.register([1, 2, 3], "s", {"value": object()})
+    with pytest.raises(topicring.InvalidRequestError, match="equal lengths"):
+        client.register_many(np.ones((2, 3)), ["s"])
+    with pytest.raises(topicring.InvalidRequestError, match="single str"):
+        client.register_many(np.ones((2, 3)), "ab")
+    with pytest.raises(topicring.BulkWriteError, match="sources has fewer rows"):
+        client.register_many(np.ones((2, 3)), iter(["s"]))
+    with pytest.raises(topicring.InvalidRequestError, match="hexadecimal"):
+        client.delete("../status")
+    with pytest.raises(topicring.InvalidRequestError, match="source"):
+        list(client.list_descriptors(source=""))
+    assert server.coordinator.request_ids == []
+
+
+def test_partial_answer_warns_or_raises(client, server):
+    server.coordinator.missing = create_intervals(2)[:1]
+    with pytest.warns(topicring.PartialResultWarning):
+        answer = client.query([0, 0, 0])
+    with pytest.raises(topicring.PartialResultError) as raised:
+        client.query([0, 0, 0], allow_partial=False)
+    assert raised.value.answer == answer
+
+
+@pytest.mark.parametrize("is_listening", [False, True])
+def test_failover_from_a_closed_or_silent_peer(client_type, server, is_listening):
+    with socket.socket() as failed_peer:
+        failed_peer.bind(("127.0.0.1", 0))
+        if is_listening:
+            failed_peer.listen()
+        url = f"http://127.0.0.1:{failed_peer.getsockname()[1]}"
+        expected_type = (
+            topicring.OutcomeUnknownError if is_listening else topicring.UnavailableError
+        )
+        with client_type(url, server.token) as client, pytest.raises(expected_type):
+            client.register([1, 2, 3], "s", timeout=1)
+        with client_type([url, server.url]) as client:
+            assert client.get_status().name == "peer-0"
+
+
+def test_deletion_with_a_lost_response_stays_unknown(client, server, monkeypatch):
+    descriptor_id = client.register([1, 2, 3], "s")
+    run_operation = HttpServer._run_operation
+
+    async def drop_response(self, operation, request):
+        response = await run_operation(self, operation, request)
+        server.coordinator.error = topicring.RequestExpiredError("too old")
+        request.transport.abort()
+        return response
+
+    monkeypatch.setattr(HttpServer, "_run_operation", drop_response)
+    with pytest.raises(topicring.OutcomeUnknownError):
+        client.delete(descriptor_id)
+    assert server.coordinator.rows == {}
+
+
+def write_self_signed_certificate(path):
+    key = ec.generate_private_key(ec.SECP256R1())
+    name = x509.Name.from_rfc4514_string("CN=localhost")
+    validity = datetime.datetime(2020, 1, 1), datetime.datetime(2120, 1, 1)
+    builder = x509.CertificateBuilder(name, name, key.public_key(), 1, *validity)
+    alternative_name = x509.SubjectAlternativeName([x509.DNSName("localhost")])
+    certificate = builder.add_extension(alternative_name, False).sign(key, hashes.SHA256())
+    pem = serialization.Encoding.PEM
+    key_bytes = key.private_bytes(
+        pem, serialization.PrivateFormat.PKCS8, serialization.NoEncryption()
+    )
+    path.write_bytes(certificate.public_bytes(pem) + key_bytes)
+
+
+def test_https_verifies_the_certificate(client_type, authority, verifier, tmp_path):
+    path = tmp_path / "localhost.pem"
+    write_self_signed_certificate(path)
+    server_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    server_context.load_cert_chain(path)
+    token = authority.issue_token("alice")
+    with serve_peer(FakePeer(authority.manifest), verifier, server_context) as port:
+        url = f"https://localhost:{port}"
+        with client_type(url, token) as client, pytest.raises(topicring.UnavailableError):
+            client.register([1, 2, 3], "s")
+        with client_type(url, token, ssl_context=ssl.create_default_context(cafile=path)) as client:
+            assert client.get(client.register([1, 2, 3], "s")).source == "s"
+
+
+def test_threads_get_their_own_responses(server):
+    with Client(server.url, server.token) as client, ThreadPoolExecutor(8) as executor:
+        sources = [f"s{row}" for row in range(200)]
+        rows = executor.map(lambda source: client.get(client.register([1, 2, 3], source)), sources)
+        assert [row.source for row in rows] == sources
+
+
+async def test_blocking_client_works_inside_an_event_loop(server):
+    with Client(server.url, server.token) as client:
+        assert len(client.register_many([[1, 2, 3]], ["s"])) == 1
+
+
+def test_clients_have_the_same_methods():
+    def get_parameters(client_type):
+        methods = inspect.getmembers(client_type, inspect.isfunction)
+        return {
+            name: inspect.signature(method).parameters
+            for name, method in methods
+            if name == "__init__" or not name.startswith("_")
+        }
+
+    assert get_parameters(Client) == get_parameters(AsyncClient)
+
+
+def test_every_export_resolves():
+    assert [getattr(topicring, name).__name__ for name in topicring.__all__] == topicring.__all__
+
+
+def test_client_and_query_command_load_nothing_of_the_server():
+    code = "from topicring import Client; import sys, topicring.cli.query; print(*sys.modules)"
+    modules = set(subprocess.check_output([sys.executable, "-c", code], text=True).split())
+    assert not modules & {"numba", "numpy", "aiohttp", "asyncio", "rich", "cryptography"}
+    packages = {name.split(".")[1] for name in modules if name.startswith("topicring.")}
+    assert packages == {"cli", "client", "model", "curve"}

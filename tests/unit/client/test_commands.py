@@ -1,0 +1,91 @@
+import json
+
+import pytest
+from click.testing import CliRunner
+
+from tests.unit.http.fake_peer import create_intervals, create_record
+from topicring.cli.main import main
+from topicring.curve.interval import KEY_SPACE
+
+
+@pytest.fixture
+def run_command(server):
+    runner = CliRunner(env={"TOPICRING_URL": server.url, "TOPICRING_TOKEN": server.token})
+    return lambda *arguments: runner.invoke(main, arguments, catch_exceptions=False, color=True)
+
+
+@pytest.mark.parametrize("vector", ["-1,0.5,0", "-1 .5 0", "[-1, 0.5, 0]", "v0=-1, Sea Level=0.5"])
+def test_register_and_query_accept_every_vector_format(run_command, server, vector):
+    result = run_command("register", "--source", "s", "--vector", vector, "--title", "Ice")
+    (hit,) = json.loads(run_command("query", "--vector", vector, "--json").stdout)["results"]
+    assert (hit["distance"], hit["metadata"]) == (0, {"title": "Ice"})
+    assert result.stdout.strip() == hit["id"] == server.register_descriptor([-1, 0.5, 0], "s")
+
+
+def test_query_output_has_no_control_character_from_the_index(run_command, server):
+    title = "é\x1b[2J\x9b\n\u202e"
+    descriptor_id = server.register_descriptor([1, 2, 3], title=title)
+    table = run_command("query", "--like", descriptor_id, "--ids").stdout
+    assert r"é\x1b[2J\x9b\n\u202e" in table
+    assert descriptor_id in table
+    output = run_command("query", "1,2,3", "--json").stdout
+    assert output.strip().isprintable()
+    assert json.loads(output)["results"][0]["metadata"]["title"] == title
+
+
+def test_exit_codes(run_command, server):
+    assert run_command("query", "1,2,3").exit_code == 0
+    failure = run_command("query", "1,2")
+    assert (failure.exit_code, "length 3, got 2" in failure.stderr) == (1, True)
+    for arguments in ("query", "query 1,,3", "query fire=1", "delete", "status --url nonsense"):
+        assert run_command(*arguments.split()).exit_code == 2
+    server.coordinator.missing = create_intervals(2)[1:]
+    partial = run_command("query", "1,2,3", "--json")
+    assert (partial.exit_code, json.loads(partial.stdout)["partial"]) == (3, True)
+    assert "[8, end)" in partial.stderr
+
+
+def test_delete_by_source_spares_other_sources_and_publishers(run_command, server, authority):
+    for vector in ([1, 0, 0], [0, 1, 0]):
+        server.register_descriptor(vector, "s")
+    other_source = server.register_descriptor([1, 0, 0], "s2")
+    other_publisher = server.register_descriptor([1, 0, 0], "s", authority.issue_token("bob"))
+    assert run_command("delete", "--source", "").exit_code == 1
+    assert run_command("delete", "--source", "s", "--token", "nonsense").exit_code == 1
+    assert "Deleted: 2" in run_command("delete", "--source", "s").stdout
+    assert [key.hex() for key in server.coordinator.rows] == [other_source, other_publisher]
+    output = json.loads(run_command("delete", other_source, "--json").stdout)
+    assert output == {"results": [{"id": other_source, "deleted": True}]}
+
+
+def test_status_shows_balance_and_only_unhealthy_ranges(run_command, server):
+    low, high = create_intervals(2)
+    server.peer.set_records(
+        [
+            create_record(0, low, descriptor_count=300, outside_bounds_count=10),
+            create_record(1, high, descriptor_count=100, unreachable_ids=(41,)),
+        ]
+    )
+    output = run_command("status").stdout
+    for expected in ("1.50 times", "2.50%", "1 of 2 ranges", "unreachable: peer-41"):
+        assert expected in output
+    assert "5/5" not in output
+    assert "5/5" in run_command("status", "--ranges").stdout
+    assert json.loads(run_command("status", "--json").stdout)["summary"]["peer_count"] == 12
+
+
+@pytest.mark.parametrize(
+    ("member_count", "load", "unready_reason", "expected_exit_code"),
+    [
+        (5, {}, None, 0),
+        (4, {}, None, 0),
+        (3, {}, None, 1),
+        (6, {"unreachable_ids": (1, 5)}, None, 0),
+        (6, {"unreachable_ids": (1,), "lagging_ids": (2,)}, None, 1),
+        (5, {}, "no lease", 1),
+    ],
+)
+def test_safe_to_stop(run_command, server, member_count, load, unready_reason, expected_exit_code):
+    server.peer.set_records([create_record(0, KEY_SPACE, member_count, **load)])
+    server.peer.unready_reason = unready_reason
+    assert run_command("status", "--safe-to-stop").exit_code == expected_exit_code

@@ -1,0 +1,198 @@
+"""Retry decisions, on scripted replies and a virtual clock. No test here opens a socket."""
+
+import itertools
+import json
+import pickle
+
+import pytest
+
+from topicring.client import bulk, procedures
+from topicring.client.effects import HttpRequest, HttpResponse, TransportFailure
+from topicring.client.errors import BulkWriteError
+from topicring.client.retry import Session
+from topicring.model import errors
+
+URLS = ["https://a.test", "https://b.test"]
+REFUSED = TransportFailure(ConnectionRefusedError(), may_have_arrived=False)
+DISCONNECTED = TransportFailure(ConnectionResetError(), may_have_arrived=True)
+TIMED_OUT = TransportFailure(TimeoutError(), may_have_arrived=True)
+REGISTERED = HttpResponse(200, b'{"id": "ab", "future_field": 1}')
+
+
+def create_error(error_type, retry_after=""):
+    body = json.dumps({"error": {"code": error_type.code, "message": "reason"}}).encode()
+    return HttpResponse(error_type.http_status, body, retry_after)
+
+
+def create_batch_response(*codes):
+    results = [{"id": "ab", "error": code and {"code": code, "message": code}} for code in codes]
+    return HttpResponse(207, json.dumps({"results": results}).encode())
+
+
+class ScriptedShell:
+    """Answers requests with `replies`, and repeats the last of them."""
+
+    def __init__(self, *replies, urls=URLS, **settings):
+        self.now = 0.0
+        self.requests = []
+        self.session = Session(urls, "secret", clock=lambda: self.now, **settings)
+        self._replies = itertools.chain(replies, itertools.repeat(replies[-1]))
+
+    def run_procedure(self, procedure):
+        reply = None
+        try:
+            while True:
+                effect, reply = procedure.send(reply), None
+                if isinstance(effect, HttpRequest):
+                    self.requests.append(effect)
+                    reply = next(self._replies)
+                    self.now += effect.timeout if reply is TIMED_OUT else 0.001
+                else:
+                    self.now += effect
+        except StopIteration as stop:
+            return stop.value
+
+    def register_row(self):
+        return self.run_procedure(
+            procedures.register_descriptor(self.session, [1], "s", None, None)
+        )
+
+    def register_rows(self, row_count, batch_size=10):
+        sources = list(map(str, range(row_count)))
+        write = bulk.plan_registration(
+            self.session, [[1]] * row_count, sources, None, batch_size, None
+        )
+        for procedure in write.plan_batches():
+            self.run_procedure(procedure)
+        return write.collect_results()
+
+    def read_resource(self):
+        return self.run_procedure(procedures.get_resource(self.session, "/v1/ring", dict, None))
+
+
+def test_retries_share_one_key_and_the_next_call_avoids_the_failed_url():
+    shell = ScriptedShell(DISCONNECTED, REGISTERED)
+    assert shell.register_row() == shell.register_row() == "ab"
+    assert [request.url for request in shell.requests] == [URLS[0], URLS[1], URLS[1]]
+    first, retry, second = (request.headers["Idempotency-Key"] for request in shell.requests)
+    assert first == retry != second
+
+
+@pytest.mark.parametrize(
+    "first",
+    [
+        DISCONNECTED,
+        TIMED_OUT,
+        create_error(errors.OutcomeUnknownError),
+        create_error(errors.TopicringError),
+        HttpResponse(503, b"<html>proxy</html>"),
+        HttpResponse(200, b"{"),
+    ],
+)
+@pytest.mark.parametrize(
+    "later",
+    [REFUSED, create_error(errors.UnavailableError), create_error(errors.RequestExpiredError)],
+)
+def test_unknown_outcome_stays_unknown(first, later):
+    with pytest.raises(errors.OutcomeUnknownError):
+        ScriptedShell(first, later).register_row()
+
+
+@pytest.mark.parametrize(
+    ("reply", "expected_type"),
+    [
+        (REFUSED, errors.UnavailableError),
+        (TIMED_OUT, errors.OutcomeUnknownError),
+        (create_error(errors.OverloadedError, "1"), errors.OverloadedError),
+    ],
+)
+def test_all_attempts_fit_one_deadline(reply, expected_type):
+    shell = ScriptedShell(reply, timeout=10)
+    with pytest.raises(expected_type):
+        shell.register_row()
+    assert 6 < shell.now <= 10
+    assert {request.url for request in shell.requests} == set(URLS)
+    assert len(shell.requests) < 40
+    for request in shell.requests:
+        assert int(request.target.partition("timeout_ms=")[2]) < request.timeout * 1000
+
+
+def test_retry_after_is_honoured():
+    shell = ScriptedShell(create_error(errors.OverloadedError, "3"), REGISTERED, urls=URLS[0])
+    shell.register_row()
+    assert 3 < shell.now < 4
+
+
+def test_permanent_refusal_is_not_retried():
+    shell = ScriptedShell(create_error(errors.UnauthenticatedError))
+    with pytest.raises(errors.UnauthenticatedError):
+        shell.register_row()
+    assert len(shell.requests) == 1
+
+
+def test_wrong_url_fails_fast_but_a_restart_is_waited_for():
+    shell = ScriptedShell(*[REFUSED] * 4, REGISTERED, *[REFUSED] * 20, REGISTERED)
+    with pytest.raises(errors.UnavailableError, match="cannot connect"):
+        shell.register_row()
+    assert shell.now < 1
+    assert shell.register_row() == shell.register_row() == "ab"
+
+
+def test_read_sends_no_token_and_is_never_an_unknown_outcome():
+    shell = ScriptedShell(TIMED_OUT, urls="http://a.test")
+    with pytest.raises(errors.UnavailableError):
+        shell.read_resource()
+    assert all("Authorization" not in request.headers for request in shell.requests)
+
+
+@pytest.mark.parametrize("url", ["http://a.test", "http://localhost.test", "http://127.0.0.1.test"])
+def test_token_needs_an_opt_in_for_plain_http_to_another_host(url):
+    shell = ScriptedShell(REGISTERED, urls=url)
+    with pytest.raises(errors.ForbiddenError, match="allow_insecure_token"):
+        shell.register_row()
+    assert shell.requests == []
+    assert ScriptedShell(REGISTERED, urls=url, allow_insecure_token=True).register_row() == "ab"
+    mixed = ScriptedShell(REFUSED, REGISTERED, urls=[url, "http://[::1]:1"])
+    mixed.register_row()
+    assert {request.url for request in mixed.requests} == {"http://[::1]:1"}
+
+
+@pytest.mark.parametrize("urls", [[], "a.test:80", "ftp://a.test", "http://a.test:x", "http://a b"])
+def test_malformed_urls_are_refused(urls):
+    with pytest.raises(errors.InvalidRequestError, match="url"):
+        Session(urls)
+
+
+def test_batch_resends_only_failed_rows_with_the_same_key():
+    shell = ScriptedShell(
+        create_batch_response("overloaded", None, "outcome_unknown"),
+        create_batch_response(None, None),
+    )
+    assert len(shell.register_rows(3)) == 3
+    first, retry = shell.requests
+    assert [row["source"] for row in json.loads(retry.body)["descriptors"]] == ["0", "2"]
+    assert first.headers["Idempotency-Key"] == retry.headers["Idempotency-Key"]
+
+
+def test_bulk_failure_accounts_for_every_row():
+    shell = ScriptedShell(
+        create_batch_response(None, None, None, None),
+        create_batch_response(None, "unavailable", "outcome_unknown", "clock_skew"),
+        create_batch_response("unavailable", "unavailable"),
+        REFUSED,
+    )
+    with pytest.raises(BulkWriteError, match="5 rows saved, 4 refused, 1 unknown") as raised:
+        shell.register_rows(10, batch_size=4)
+    error = pickle.loads(pickle.dumps(raised.value))  # As from a process pool.
+    assert (list(error.saved), list(error.refused), list(error.unknown)) == (
+        [0, 1, 2, 3, 4],
+        [5, 7, 8, 9],
+        [6],
+    )
+
+
+def test_row_refused_after_a_lost_batch_response_is_unknown():
+    shell = ScriptedShell(DISCONNECTED, create_batch_response(None, "request_expired"))
+    with pytest.raises(BulkWriteError) as raised:
+        shell.register_rows(2)
+    assert (list(raised.value.saved), list(raised.value.unknown)) == ([0], [1])

@@ -1,0 +1,160 @@
+"""The real HTTP server on a thread, in front of an in-memory coordinator."""
+
+import asyncio
+import contextlib
+import itertools
+import threading
+from types import SimpleNamespace
+
+import numpy as np
+import uvloop
+
+from topicring.coordinator.admission import Admission
+from topicring.coordinator.coordinator import QueryAnswer
+from topicring.curve.interval import KEY_BYTES, KEY_SPACE, KEY_SPACE_END, Interval
+from topicring.model.batch import DescriptorBatch, build_batch
+from topicring.model.descriptor import decode_payload
+from topicring.model.ring import Member, PeerInfo, RangeLoad, RangeRecord
+from topicring.model.status import PeerStatus
+from topicring.overlay.range_map import RangeMap
+from topicring.replica.messages import RowOutcome
+from topicring.runtime.environment import SystemRuntime
+from topicring.server.http.server import HttpServer
+
+
+class FakeCoordinator:
+    def __init__(self, runtime, dimensions):
+        self.admission = Admission(runtime)
+        self.dimensions = dimensions
+        self.rows = {}
+        self.missing = []
+        self.searched = [KEY_SPACE]
+        self.error = None  # Raised by every call.
+        self.row_errors = []  # One is consumed for each written row; None lets the row through.
+        self.request_ids = []
+        self.timeouts = []
+
+    async def query(self, vector, k, timeout):
+        self._record_call(timeout)
+        hits = sorted(
+            (float(np.linalg.norm(row.vectors[0].astype(float) - vector)), key, row.get_payload(0))
+            for key, row in self.rows.items()
+        )
+        return QueryAnswer(
+            hits=hits[:k],
+            missing=self.missing,
+            peers_contacted=len(self.searched) + 1,
+            ranges_searched=len(self.searched),
+            rounds=1,
+            searched=self.searched,
+        )
+
+    async def register(self, batch, request_id, timeout):
+        self._record_call(timeout, request_id)
+        return [
+            self._take_row_error() or self._store_row(batch.slice(row, row + 1))
+            for row in range(len(batch))
+        ]
+
+    async def delete(self, keys, publisher, request_id, timeout):
+        self._record_call(timeout, request_id)
+        return [self._take_row_error() or self._delete_row(key, publisher) for key in keys]
+
+    async def get_descriptor(self, key, timeout):
+        self._record_call(timeout)
+        return self.rows.get(key) or DescriptorBatch.concatenate([], self.dimensions)
+
+    async def list_descriptors(self, start, limit, publisher, source, timeout):
+        self._record_call(timeout)
+        payloads = {key: decode_payload(row.get_payload(0)) for key, row in self.rows.items()}
+        keys = sorted(
+            key
+            for key, payload in payloads.items()
+            if key >= start
+            and publisher in (None, payload.publisher)
+            and source in (None, payload.source)
+        )
+        page = DescriptorBatch.concatenate(map(self.rows.get, keys[:limit]), self.dimensions)
+        return page, keys[limit] if len(keys) > limit else None
+
+    def _record_call(self, timeout, request_id=None):
+        self.timeouts.append(timeout)
+        if request_id is not None:
+            self.request_ids.append(request_id)
+        if self.error is not None:
+            raise self.error
+
+    def _take_row_error(self):
+        return self.row_errors.pop(0) if self.row_errors else None
+
+    def _store_row(self, row):
+        self.rows[row.get_key(0)] = row
+        return RowOutcome.APPLIED
+
+    def _delete_row(self, key, publisher):
+        if key not in self.rows:
+            return RowOutcome.ABSENT
+        if publisher not in (None, decode_payload(self.rows[key].get_payload(0)).publisher):
+            return RowOutcome.FORBIDDEN
+        del self.rows[key]
+        return RowOutcome.APPLIED
+
+
+class FakePeer:
+    def __init__(self, manifest):
+        self.runtime = SystemRuntime()
+        self.manifest = manifest
+        self.coordinator = FakeCoordinator(self.runtime, manifest.dimensions)
+        self.unready_reason = None
+        self.set_records([create_record(0, KEY_SPACE)])
+        build_batch(manifest, "alice", [[1] * manifest.dimensions], ["load-kernels"])
+
+    def set_records(self, records):
+        range_map = RangeMap()
+        for record in records:
+            range_map.merge(record)
+        self.gossip = SimpleNamespace(range_map=range_map)
+
+    def get_status(self):
+        return PeerStatus(
+            peer=create_peer_info(0),
+            role="leader",
+            unready_reason=self.unready_reason,
+            ring_id=2**62,
+            group_id=1,
+            interval=KEY_SPACE,
+            descriptor_count=len(self.coordinator.rows),
+        )
+
+
+def create_peer_info(number):
+    return PeerInfo(f"peer-{number}", f"peer-{number}.test:1", "host", "region")
+
+
+def create_intervals(count):
+    starts = [(index * 65536 // count).to_bytes(2) + bytes(KEY_BYTES - 2) for index in range(count)]
+    return list(itertools.starmap(Interval, itertools.pairwise([*starts, KEY_SPACE_END])))
+
+
+def create_record(index, interval, member_count=6, **load):
+    """Return the record of group `index + 1`, whose member ids count from `40 * index`."""
+    ids = range(40 * index, 40 * index + member_count)
+    members = tuple(Member(number, create_peer_info(number), number in ids[:5]) for number in ids)
+    return RangeRecord(index + 1, interval, 1, 1, members, 1, 1, ids[0], RangeLoad(**load))
+
+
+@contextlib.contextmanager
+def serve_peer(peer, verifier, ssl_context=None, is_behind_tls_proxy=False):
+    """Yield the loopback port on which `peer` is served."""
+    loop = uvloop.new_event_loop()
+    server = HttpServer(peer, verifier, "127.0.0.1:0", ssl_context, is_behind_tls_proxy)
+    thread = threading.Thread(target=loop.run_forever)
+    thread.start()
+    try:
+        asyncio.run_coroutine_threadsafe(server.start(), loop).result()
+        yield server.port
+    finally:
+        asyncio.run_coroutine_threadsafe(server.close(), loop).result()
+        loop.call_soon_threadsafe(loop.stop)
+        thread.join()
+        loop.close()

@@ -1,0 +1,140 @@
+"""Slow, stalled and malformed clients."""
+
+import contextlib
+import http.client
+import json
+import socket
+import threading
+
+import pytest
+
+from tests.unit.http.test_operations import register_rows
+from topicring.coordinator.admission import Admission
+from topicring.model.api import MAX_BODY_BYTES
+from topicring.model.errors import OverloadedError
+from topicring.server.http import bodies, connections
+
+CONTINUE = b"HTTP/1.1 100 Continue\r\n\r\n"
+
+
+@pytest.fixture
+def open_socket(server):
+    with contextlib.ExitStack() as stack:
+
+        def connect_and_send(data=b""):
+            client = stack.enter_context(socket.create_connection(("127.0.0.1", server.port), 60))
+            client.sendall(data)
+            return client
+
+        yield connect_and_send
+
+
+def build_upload_headers(server, byte_count):
+    return (
+        f"POST /v1/descriptors/batch HTTP/1.1\r\nHost: test\r\nContent-Length: {byte_count}\r\n"
+        f"Authorization: Bearer {server.token}\r\nExpect: 100-continue\r\n\r\n"
+    ).encode()
+
+
+def start_upload(server, open_socket, byte_count):
+    client = open_socket(build_upload_headers(server, byte_count))
+    assert client.recv(len(CONTINUE)) == CONTINUE
+    return client
+
+
+def read_error(client):
+    with http.client.HTTPResponse(client) as response:
+        response.begin()
+        return response.status, json.load(response)["error"]["code"]
+
+
+def is_disconnected(client):
+    try:
+        return client.recv(1) == b""
+    except ConnectionResetError:
+        return True
+
+
+@pytest.mark.parametrize(
+    "data", [b"nonsense\r\n\r\n", b"POST / HTTP/1.1\r\nContent-Length: -1\r\n\r\n"]
+)
+def test_malformed_http_gets_a_json_error(open_socket, data):
+    assert read_error(open_socket(data)) == (400, "invalid_request")
+
+
+def test_overload_is_refused_before_the_body_and_spares_inspection(
+    server, open_socket, monkeypatch
+):
+    def refuse_request(self, body_bytes):
+        raise OverloadedError("full")
+
+    monkeypatch.setattr(Admission, "admit", refuse_request)
+    assert read_error(open_socket(build_upload_headers(server, 1000))) == (429, "overloaded")
+    assert server.send_request("POST", "/v1/query", {}).status == 429
+    for path in ("/livez", "/readyz", "/metrics", "/v1/status", "/v1/ring"):
+        assert server.send_request("GET", path).status == 200
+
+
+def test_stalled_uploads_hold_no_admission(server, open_socket):
+    for _ in range(20):
+        start_upload(server, open_socket, MAX_BODY_BYTES)
+    assert register_rows(server, 2000).status == 200
+
+
+def test_stalled_upload_times_out(server, open_socket, monkeypatch):
+    monkeypatch.setattr(bodies, "STALL_TIMEOUT", 0.05)
+    assert read_error(start_upload(server, open_socket, 1000)) == (400, "invalid_request")
+
+
+@pytest.mark.parametrize(("min_eviction_age", "expected_status"), [(0, 200), (600, 429)])
+def test_full_budget_evicts_only_old_transfers(
+    server, open_socket, monkeypatch, min_eviction_age, expected_status
+):
+    is_full = threading.Event()
+    reserve_bytes = connections.TransferBudget.reserve_bytes
+
+    def observe_reservation(budget, transfer, byte_count):
+        if byte_count == 2_000_000:
+            is_full.set()
+        return reserve_bytes(budget, transfer, byte_count)
+
+    monkeypatch.setattr(connections.TransferBudget, "reserve_bytes", observe_reservation)
+    monkeypatch.setattr(connections, "MAX_TRANSFER_BYTES", 2_000_000)
+    monkeypatch.setattr(connections, "MIN_EVICTION_AGE", min_eviction_age)
+    stalled = start_upload(server, open_socket, 2_000_001)
+    stalled.sendall(b" " * 2_000_000)
+    assert is_full.wait(60)
+    assert server.send_request("POST", "/v1/query", {"vector": [0, 0, 0]}).status == 200
+    # Too large to arrive with its headers, in which case there would be no transfer to refuse.
+    body = {"descriptors": [{"vector": [0, 0, 0], "source": "s" * 2000}] * 900}
+    assert server.send_request("POST", "/v1/descriptors/batch", body).status == expected_status
+    if expected_status == 200:
+        assert is_disconnected(stalled)
+    else:
+        assert server.coordinator.rows == {}
+
+
+def test_client_that_never_reads_is_disconnected(server, open_socket, monkeypatch):
+    register_rows(server, 3000)
+    is_aborted = threading.Event()
+    abort = connections.Connection.abort
+    monkeypatch.setattr(
+        connections.Connection, "abort", lambda self: (abort(self), is_aborted.set())
+    )
+    monkeypatch.setattr(connections, "STALL_TIMEOUT", 0.05)
+    open_socket(b"GET /v1/descriptors?limit=3000 HTTP/1.1\r\nHost: test\r\n\r\n" * 200)
+    assert is_aborted.wait(60)
+    assert server.send_request("GET", "/v1/descriptors").status == 200
+
+
+def test_connection_limit_closes_the_least_recently_used(open_socket, monkeypatch):
+    monkeypatch.setattr(connections, "MAX_CONNECTIONS", 2)
+    request = b"GET /absent HTTP/1.1\r\nHost: test\r\n\r\n"
+    active, idle = open_socket(), open_socket()
+    for client in (idle, active):
+        client.sendall(request)
+        read_error(client)
+    assert read_error(open_socket(request)) == (404, "not_found")
+    assert is_disconnected(idle)
+    active.sendall(request)
+    assert read_error(active) == (404, "not_found")
