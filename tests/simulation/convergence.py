@@ -41,10 +41,14 @@ def _find_group_reason(replicas, expected_voter_count):
     if state.interval is None:
         return "owns no keys"
     members = log.configuration.members
-    if {member.id for member in members} != {each.log.identity.member_id for each in replicas}:
+    live_ids = {replica.log.identity.member_id for replica in replicas}
+    if expected_voter_count < VOTER_COUNT:
+        # A dead voter is removed only for a replacement, and so small an exchange has none.
+        members = [member for member in members if member.id in live_ids or not member.is_voter]
+    if {member.id for member in members} != live_ids:
         names = [member.peer.name for member in members]
         return f"has {len(replicas)} replicas that differ from its members {names}"
     voter_count = sum(member.is_voter for member in members)
     if voter_count != expected_voter_count:
-        return f"has {voter_count} voters, expected {expected_voter_count}"
+        return f"has {voter_count} live voters, expected {expected_voter_count}"
     return None

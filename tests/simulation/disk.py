@@ -26,7 +26,7 @@ class Drive:
         self.image = DiskImage()
         self.mean_latency = mean_latency
         self.is_failing = False  # Writes raise DiskFailedError, and may still take effect.
-        self.synced_commands = []  # (virtual time, command) of every entry that became durable.
+        self.sync_records = []  # (virtual time, bytes) of every command and segment made durable.
         self.watermarks = {}  # By the host's boot count, so a reboot loses the current one.
 
     def wipe(self):
@@ -103,7 +103,7 @@ class SimulatedDisk:
                     )
                 log = log[:kept_count] + entries
             self._drive.update_image(replica=replace(replica, hard_state=hard_state, entries=log))
-            self._drive.synced_commands += [(self._scheduler.now, each.command) for each in entries]
+            self._record_sync(entry.command for entry in entries)
 
         await self._submit("append", write_entries)
 
@@ -155,7 +155,12 @@ class SimulatedDisk:
         return self._drive.image.replica
 
     def _consume_snapshot(self, snapshot):
-        return Snapshot(snapshot.point, tuple(bytes(segment) for segment in snapshot.segments))
+        segments = tuple(bytes(segment) for segment in snapshot.segments)
+        self._record_sync(segments)
+        return Snapshot(snapshot.point, segments)
+
+    def _record_sync(self, chunks):
+        self._drive.sync_records += [(self._scheduler.now, chunk) for chunk in chunks]
 
     def _submit(self, name, apply):
         if self._is_closed:

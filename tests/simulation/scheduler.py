@@ -35,6 +35,7 @@ class Scheduler:
         self._sequence = itertools.count()
         self._rng_counts = collections.Counter()
         self._failure = None
+        self._is_finished = False
         self._progress_time = None
         # Runs the test itself and the simulated hardware; never subject to a fault.
         self.driver = Host(self, "driver").start_process("driver")
@@ -79,7 +80,8 @@ class Scheduler:
         gc.freeze()
         try:
             task = self.driver.spawn(coroutine)
-            self._run_callbacks(task)
+            task.add_done_callback(self._finish_run)
+            self._run_callbacks()
             gc.collect()  # Reports the exceptions that no task retrieved.
             if self._failure is not None:
                 raise self._failure
@@ -91,10 +93,13 @@ class Scheduler:
             if was_collecting:
                 gc.enable()
 
-    def _run_callbacks(self, task):
+    def _finish_run(self, task):
+        self._is_finished = True
+
+    def _run_callbacks(self):
         ready = self.ready
         current = None
-        while self._failure is None and not task.done():
+        while self._failure is None and not self._is_finished:
             if not ready:
                 self._advance_time()
                 continue

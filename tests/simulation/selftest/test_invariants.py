@@ -66,8 +66,8 @@ def test_different_states_at_one_index_are_a_violation():
 
 def test_acknowledgement_needs_three_durable_copies():
     write = Write(MIDDLE, b"payload")
-    copy = SimpleNamespace(synced_commands=[(2.0, b"request" + MIDDLE)])
-    other = SimpleNamespace(synced_commands=[(2.0, b"earlier" + MIDDLE)])
+    copy = SimpleNamespace(sync_records=[(2.0, b"request" + MIDDLE)])
+    other = SimpleNamespace(sync_records=[(2.0, b"earlier" + MIDDLE)])
     check_durability([copy, other, copy, copy], b"request", write, start_time=1.0)
     with pytest.raises(ViolationError, match="2 durable copies"):
         check_durability([copy, other, copy], b"request", write, start_time=1.0)
@@ -90,8 +90,8 @@ def peers():
     ("component", "attribute", "value", "expected_reason"),
     [
         ("log", "applied_index", 4, "unapplied entries"),
-        ("log", "configuration", Configuration(1, build_members(4)), "differ from its members"),
-        ("log", "configuration", Configuration(1, build_members(3, 2)), "2 voters"),
+        ("log", "configuration", Configuration(1, build_members(4, 3)), "differ from its members"),
+        ("log", "configuration", Configuration(1, build_members(3, 2)), "2 live voters"),
         ("state", "interval", LOW, "do not tile"),
         ("state", "outgoing", "frozen", "handoff pending"),
     ],
