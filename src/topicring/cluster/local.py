@@ -28,10 +28,11 @@ class LocalCluster:
         **options: Any,
     ) -> None:
         self._timeout = timeout
+        self._is_temporary = data_dir is None
         path = Path(tempfile.mkdtemp(prefix="topicring-") if data_dir is None else data_dir)
         directory = ClusterDirectory(path)
         self.data_dir = directory.path
-        self._launcher = Launcher(directory, is_temporary=data_dir is None)
+        self._launcher = Launcher(directory, is_temporary=self._is_temporary)
         try:
             self._launcher.start_cluster(peers, options, timeout)
         except BaseException:
@@ -90,6 +91,9 @@ class LocalCluster:
     def close(self) -> None:
         """Stop every peer, and delete a temporary cluster."""
         try:
-            stop_peers(self.peers)
+            if self._is_temporary:
+                stop_peers(self.peers, grace_period=0)
+            else:
+                stop_peers(self.peers)
         finally:
             self._launcher.close()

@@ -2,7 +2,6 @@
 
 import os
 import ssl
-import sys
 import tempfile
 from pathlib import Path
 from typing import Literal
@@ -57,9 +56,9 @@ class Credentials(msgspec.Struct, frozen=True, kw_only=True):
 
     def install_certificate(self, context: ssl.SSLContext) -> None:
         """Make `context` present this certificate on new connections."""
-        # The ssl module reads keys only from a path. On Linux, that path need not be on a disk.
+        # The ssl module reads keys only from a path. A memfd keeps the key off the disk.
         pem = (self.certificate + self.private_key).encode()
-        if sys.platform == "linux":
+        if hasattr(os, "memfd_create"):
             with os.fdopen(os.memfd_create("credentials"), "wb", buffering=0) as file:
                 file.write(pem)
                 context.load_cert_chain(f"/proc/self/fd/{file.fileno()}")

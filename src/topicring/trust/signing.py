@@ -20,7 +20,7 @@ def sign_document(
     document: msgspec.Struct, kind: DocumentKind, exchange_id: str, signing_key: str
 ) -> str:
     payload = {**msgspec.to_builtins(document), "aud": _build_audience(kind, exchange_id)}
-    return jwt.encode(payload, signing_key, _ALGORITHM)
+    return jwt.encode(payload, jwt.Key.load(signing_key, _ALGORITHM), _ALGORITHM)
 
 
 def verify_document(
@@ -34,7 +34,7 @@ def verify_document(
     try:
         payload = jwt.decode(
             signed_document,
-            verification_key,
+            jwt.Key.load(verification_key, _ALGORITHM),
             algorithms=[_ALGORITHM],
             audience=_build_audience(kind, exchange_id),
             options={"verify_exp": False},

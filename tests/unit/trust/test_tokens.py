@@ -46,7 +46,7 @@ def test_forged_tokens_are_refused(authority, verifier):
     authority.revoke(peer_names=["bergen"])
     for forged_token in (
         unsigned_token,
-        jwt.encode(payload, "s" * 32, "HS256"),
+        jwt.encode(payload, jwt.Key.load("s" * 32, "HS256"), "HS256"),
         f"{header}.{unsigned_token.split('.')[1]}.{signature}",
         token[:-8],
         authority.read_signed_revocations().decode(),
