@@ -15,6 +15,9 @@ from topicring.consensus.tracker import GroupTracker
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import COPY_COUNT, Member, MemberId
 
+# The followers can commit without the leader's disk, but its unsynced entries stay in memory.
+_MAX_SYNC_LAG_BYTES = 256 << 20
+
 
 class Leader:
     def __init__(self, local: LocalState, campaign: Campaign, now: float) -> None:
@@ -150,6 +153,7 @@ class Leader:
         follower.is_elector = vote is not None and vote.incarnation == status.incarnation
         if follower.is_elector:
             follower.recovery_index = self.first_index
+            follower.needs_heartbeat = True
         else:
             follower.recovery_index = self._recovery_index = log.last_index + 1
 
@@ -196,6 +200,10 @@ class Leader:
             follower.needs_heartbeat = True
         self._local.trim_index = self.tracker.compute_trim_index(now)
         self.must_step_down |= not self.tracker.has_reachable_majority(now)
+        log = self._local.log
+        self.must_step_down |= (
+            log.count_bytes(log.synced_index, log.commit_index) > _MAX_SYNC_LAG_BYTES
+        )
 
     def _expedite_requests(self, progress: Progress) -> None:
         if progress.pending_requests:

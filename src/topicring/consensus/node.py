@@ -59,6 +59,9 @@ class Node:
         if isinstance(message, Vote):
             if self._campaign is not None:
                 self._campaign.handle_vote(sender_id, message, now)
+        elif isinstance(message, Announcement):
+            if self.leader is not None:
+                self.leader.schedule_heartbeat(sender_id)
         elif message.term == local.term:
             self._handle_current_message(sender_id, message, now)
         elif isinstance(message, Append | VoteRequest):
@@ -141,8 +144,6 @@ class Node:
                 self._handle_append(sender_id, message, now)
             case Status() if self.leader is not None:
                 self.leader.handle_status(sender_id, message, now)
-            case Announcement() if self.leader is not None:
-                self.leader.schedule_heartbeat(sender_id)
             case VoteRequest():
                 self._handle_vote_request(sender_id, message, now)
             case TimeoutNow() if self._can_campaign() and not self.local.is_recovering:

@@ -81,8 +81,10 @@ class GroupTracker:
         )
 
     def has_reachable_majority(self, now: float) -> bool:
+        """An elector counts, because it can finish its recovery without a commit."""
         voter_count = sum(
-            self.is_reachable(voter, now) and rules.is_counted_in_quorum(voter.is_recovering)
+            self.is_reachable(voter, now)
+            and (voter.is_elector or rules.is_counted_in_quorum(voter.is_recovering))
             for voter in self.voters
         )
         return 2 * voter_count > len(self.voters)

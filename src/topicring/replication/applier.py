@@ -25,7 +25,10 @@ class _Proposal:
     future: asyncio.Future[object]
     result: object = None
 
-    def resolve(self) -> None:
+    def is_finished(self) -> bool:
+        return self.index <= self.leader.durable_index or self.future.cancelled()
+
+    def resolve_future(self) -> None:
         if not self.future.done():
             self.future.set_result(self.result)
 
@@ -68,9 +71,9 @@ class Applier:
                 if proposal.needs_copies:
                     self._uncopied.append(proposal)
                 else:
-                    proposal.resolve()
-        while self._uncopied and self._uncopied[0].index <= self._uncopied[0].leader.durable_index:
-            self._uncopied.popleft().resolve()
+                    proposal.resolve_future()
+        while self._uncopied and self._uncopied[0].is_finished():
+            self._uncopied.popleft().resolve_future()
 
     def fail_stale_proposals(self, leader: Leader | None) -> None:
         """Call before `apply_batch`: another leader may have reused the index of a proposal."""

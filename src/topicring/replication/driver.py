@@ -180,10 +180,13 @@ class Driver:
         self._flush()
 
     def _arm_timer(self, now: float) -> None:
-        """A timer that is too early stays: that is cheaper than moving it for every message."""
+        """Postpone the timer only if it would otherwise fire before the next heartbeat arrives."""
         deadline = self._node.get_deadline(now)
         if self._timer is not None:
-            if deadline >= self._timer_deadline:
+            is_imminent = self._timer_deadline < now + self._local.timing.heartbeat_interval
+            if deadline == self._timer_deadline or (
+                deadline > self._timer_deadline and not is_imminent
+            ):
                 return
             self._timer.cancel()
         self._timer_deadline = max(deadline, now)

@@ -1,0 +1,161 @@
+import pytest
+
+from tests.unit.consensus.group import TIMING, Group
+from topicring.consensus.messages import Append, Status
+from topicring.model.ring import MAX_CLOCK_DRIFT
+
+
+def test_commit_waits_for_an_unreachable_lease_holder():
+    group = Group(5, 1).start()
+    group.partition(6)
+    assert TIMING.lease_duration - 0.1 < group.write() < TIMING.lease_duration + 0.1
+    assert group.write() < 0.01
+
+
+def test_lease_wait_allows_for_clock_drift():
+    group = Group(5, 1)
+    group[1].clock_rate, group[6].clock_rate = 1 + MAX_CLOCK_DRIFT, 1 - MAX_CLOCK_DRIFT
+    group.start().partition(6)
+    group.write()
+    assert not group[6].has_lease
+
+
+@pytest.mark.parametrize("method", ["close", "start"])
+def test_leaving_or_restarting_member_surrenders_its_lease(method):
+    group = Group(5, 1).start()
+    getattr(group[6], method)()
+    assert group.write() < 0.02
+
+
+def test_surrender_of_an_earlier_incarnation_is_ignored():
+    group = Group(5, 1).start()
+    delayed = group.intercept_messages(lambda _, __, m: isinstance(m, Status) and m.is_closing)
+    group[6].close()
+    group[6].start()
+    group.run_until(lambda: group[6].has_lease)
+    group.partition(6)
+    group.deliver_messages(delayed)
+    assert group.write() > 3
+
+
+def test_new_leader_honours_the_lease_of_the_deposed_leader():
+    group = Group().start()
+    group.partition(1)
+    group.run_until(lambda: group.leader not in (None, group[1]))
+    assert not group[1].has_lease
+
+
+def test_deposed_leader_cannot_grant_with_replayed_replies():
+    group = Group(5, 1).start()
+    replies = group.intercept_messages(lambda sender, receiver, _: receiver == 1 and sender != 6)
+    group.run_for(0.6)
+    group.partition(1, 6)
+    group[1].paused_until = group.now + 8
+    group.run_for(7.9)
+    group.write()
+    request = group[6].request_read()
+    group.run_for(0.01)
+    group.deliver_messages(replies)
+    assert not group.run_for(5, lambda: group[1].has_lease or group[6].has_lease)
+    assert group[6].local.lease.confirmed_request < request
+
+
+def test_lease_is_unusable_until_the_log_matches_the_grant():
+    group = Group(5, 1).start()
+    group[6].close()
+    group[6].start()
+    delayed = group.intercept_messages(lambda _, receiver, m: receiver == 1 and m.term > 0)
+    group.run_for(0.6)
+    # The request is delivered together with an entry whose bulk append never arrives.
+    group.intercept_messages(lambda _, receiver, m: receiver == 6 and m.previous_index)
+    group[1].propose(bytes(100_000))
+    group.deliver_messages(delayed)
+    group.run_for(0.1)
+    assert group[1].node.leader.tracker.followers[6].grant.is_lease
+    assert not group[6].has_lease
+
+
+def test_lease_survives_the_truncation_of_the_log():
+    group = Group(5, 1).start()
+    group.partition(1, 6)
+    index = group[1].propose()
+    group.run_until(lambda: group[6].log.last_index == index)
+    old_position = group[6].log.last_position
+    group[1].crash()
+    group.heal()
+    assert not group.run_for(10, lambda: not group[6].has_lease)
+    assert group[6].log.last_position == (old_position[0] + 1, index)
+
+
+def test_read_confirmations_are_batched():
+    group = Group(5, 1).start()
+    for server in (group[1], group[6]):
+        message_count = group.counters["messages"]
+        request = max(server.request_read() for _ in range(100))
+        group.run_for(0.02)
+        assert server.local.lease.confirmed_request >= request
+        assert group.counters["messages"] - message_count <= 2 * (2 + 2 * 4)
+
+
+def test_slow_member_loses_its_lease_until_it_is_timely_again():
+    group = Group(5, 1).start()
+    group.get_delays = lambda _, receiver_id, __: [0.7 if receiver_id == 6 else 0.001]
+
+    def measure_writes(count):
+        latencies = []
+        for _ in range(count):
+            latencies.append(group.write())
+            group.run_for(0.2)
+        return latencies
+
+    assert max(measure_writes(10)) > 0.7
+    assert max(measure_writes(150)) < 0.01
+    group.intercept_messages(lambda *_: False)
+    measure_writes(10)
+    assert not group[6].has_lease
+    group.run_until(lambda: group[6].has_lease, timeout=10)
+
+
+def test_slow_disks_delay_no_lease_and_a_minority_of_them_no_write():
+    group = Group(5, 1).start()
+    for member_id in (1, 2, 6):
+        group[member_id].sync_delay = 30.0
+    assert group.write() < 0.01
+    group[3].sync_delay = 30.0
+    index = group[1].propose()
+    assert not group.run_for(20, lambda: not all(server.has_lease for server in group.running))
+    assert group[1].log.commit_index < index
+
+
+def test_idle_group_sends_one_heartbeat_and_one_reply_per_member():
+    group = Group(5, 6).start()
+    group.run_for(2.25)
+    group.counters.clear()
+    assert not group.run_for(10, lambda: not all(server.has_lease for server in group.running))
+    assert group.counters["messages"] == 2 * 10 * (10 / TIMING.heartbeat_interval)
+
+
+def test_write_costs_an_append_a_reply_and_a_commit_notification_per_member():
+    group = Group(5, 6).start()
+    group.run_for(2.1)
+    group.counters.clear()
+    group.write()
+    group.run_for(0.01)
+    assert group.counters["messages"] == 3 * 10
+    assert {server.log.commit_index for server in group.running} == {group[1].log.last_index}
+
+
+def test_heartbeats_overtake_bulk_appends_without_causing_retransmission():
+    group = Group(5, 1).start()
+    bulk_count = 0
+
+    def get_delays(_, __, message):
+        nonlocal bulk_count
+        is_bulk = isinstance(message, Append) and message.previous_index > 0
+        bulk_count += bool(is_bulk and message.entries)
+        return [2.0 if is_bulk and message.commit_index == 2 else 0.001]
+
+    group.get_delays = get_delays
+    assert group.write(bytes(1 << 20)) == pytest.approx(2.0, abs=0.01)
+    assert bulk_count == 5
+    assert all(server.has_lease and server.local.leader_id == 1 for server in group.running)

@@ -1,0 +1,11 @@
+import pytest
+
+from tests.unit.consensus.fuzzer import run_seeds
+
+
+@pytest.mark.parametrize("first_seed", range(0, 240, 60))
+def test_group_is_safe_under_random_faults_and_live_afterwards(first_seed):
+    counters = run_seeds(range(first_seed, first_seed + 60))
+    assert (
+        min(counters[name] for name in ("terms", "rollbacks", "member_changes", "snapshots")) > 20
+    )

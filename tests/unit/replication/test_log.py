@@ -1,0 +1,122 @@
+import asyncio
+
+import pytest
+
+from tests.simulation.network import Partition
+from tests.unit.replication.cluster import run_in_simulation
+from topicring.consensus.errors import NotLeaderError
+from topicring.model.errors import OutcomeUnknownError, UnavailableError
+from topicring.storage.disk import DiskFailedError
+
+
+@run_in_simulation
+async def test_concurrent_proposals_share_writes_and_get_their_own_results(cluster):
+    await cluster.found_group()
+    results = await asyncio.gather(*(cluster[1].propose(b"%d" % each) for each in range(1000)))
+    assert results == list(range(2, 1002))
+    await cluster.wait_until_converged()
+    assert len({time for time, command in cluster[2].drive.synced_commands if command}) <= 2
+
+
+@run_in_simulation
+async def test_follower_refuses_proposals_and_names_the_leader(cluster):
+    await cluster.found_group()
+    with pytest.raises(NotLeaderError):
+        await cluster[2].propose(b"refused")
+    assert cluster[2].log.leader.peer == cluster[1].peer
+
+
+@run_in_simulation
+async def test_proposal_of_a_deposed_leader_has_an_unknown_outcome(cluster):
+    await cluster.found_group()
+    cluster.fabric.add_partition(partition := Partition(frozenset({"p1"})))
+    with pytest.raises(OutcomeUnknownError):
+        await cluster[1].propose(b"truncated")
+    with pytest.raises(UnavailableError):
+        await cluster[1].confirm_read()
+    await (await cluster.wait_for_leader()).propose(b"kept")
+    cluster.fabric.remove_partition(partition)
+    await cluster.wait_until_converged()
+    assert cluster[1].machine.commands == [b"first", b"kept"]
+
+
+@run_in_simulation
+async def test_transfer_and_close_do_not_stall_writes(cluster):
+    await cluster.found_group()
+    async with asyncio.timeout(0.2):
+        await cluster[1].process.run(cluster[1].log.transfer_leadership(2))
+        await cluster[1].process.run(cluster[1].log.close())
+        assert await cluster.wait_for_leader() is cluster[2]
+        await cluster[2].propose(b"second")
+    assert not cluster[1].log.has_lease()
+
+
+@run_in_simulation
+async def test_confirmed_read_sees_the_last_acknowledged_write(cluster):
+    await cluster.found_group()
+    cluster.fabric.add_partition(partition := Partition(frozenset({"p5"})))
+    await cluster[1].propose(b"second")
+    with pytest.raises(UnavailableError):
+        await cluster[5].confirm_read()
+    cluster.fabric.remove_partition(partition)
+    await cluster.wait_until(lambda: cluster[5].log.leader)
+    async with asyncio.timeout(0.05):
+        await asyncio.gather(*(server.confirm_read() for server in cluster.servers * 10))
+    assert cluster[5].log.last_index == cluster[1].log.last_index
+
+
+@run_in_simulation
+async def test_second_clock_refuses_a_lease_whose_clock_stopped(cluster):
+    await cluster.found_group()
+    holder, reader = cluster[5], cluster[4]
+    await reader.check_lease_of(holder)
+    await asyncio.sleep(3)
+    assert await reader.check_lease_of(holder)
+    assert not await holder.check_lease_of(holder)
+
+    cluster.fabric.add_partition(Partition(frozenset({"p5"}), frozenset({"p1"})))
+    holder.host.pause(stop_clock=True)
+    await cluster[1].propose(b"missed")
+    holder.host.resume()
+    assert not await reader.check_lease_of(holder)
+    assert holder.log.has_lease()
+
+
+@run_in_simulation
+async def test_local_clock_is_enough_on_a_single_host(cluster):
+    await cluster.found_group(is_single_host=True)
+    assert await cluster[5].check_lease_of(cluster[5])
+
+
+@run_in_simulation
+async def test_disk_failure_stops_the_member_and_surrenders_its_lease(cluster):
+    await cluster.found_group()
+    cluster[3].drive.is_failing = True
+    await cluster[1].propose(b"second")
+    await cluster.wait_until(lambda: cluster[3].failures)
+    async with asyncio.timeout(0.1):
+        await cluster[1].propose(b"third")
+    assert isinstance(cluster[3].failures.pop(), DiskFailedError)
+    assert not cluster[3].log.has_lease()
+    assert not cluster[1].log.get_member_health(3).is_caught_up
+
+
+@run_in_simulation
+async def test_failure_of_the_state_machine_stops_the_member(cluster):
+    await cluster.found_group()
+    cluster[1].machine.apply_entry = lambda _: 1 / 0
+    with pytest.raises(OutcomeUnknownError):
+        await cluster[1].propose(b"second")
+    assert isinstance(cluster[1].failures.pop(), ZeroDivisionError)
+    assert not (cluster[1].log.is_leader or cluster[1].log.has_lease())
+
+
+@run_in_simulation
+async def test_leader_learns_a_new_address_and_the_read_rate(cluster):
+    await cluster.found_group()
+    cluster[3].port += 1
+    await cluster[3].restart()
+    cluster[3].log.read_rate = 42.0
+    await cluster.wait_until_converged(timeout=1.0)
+    health = cluster[1].log.get_member_health(3)
+    assert (health.peer, health.read_rate, health.is_caught_up) == (cluster[3].peer, 42.0, True)
