@@ -84,7 +84,8 @@ class Server:
         return self.process.run(call_holder())
 
     async def _open_log(self, open_replica):
-        runtime, disk = SimulatedRuntime(self.process), SimulatedDisk(self.drive, self.process)
+        runtime = SimulatedRuntime(self.process)
+        disk = self.disk = SimulatedDisk(self.drive, self.process)
         network = SimulatedNetwork(self._fabric, self.process, self.peer.address)
         self.endpoint = Endpoint(runtime, network, self.peer, Manifest(exchange_id="test"))
         self.endpoint.register(CHECK_LEASE, lambda _, sender: self.log.check_lease(sender))

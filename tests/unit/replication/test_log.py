@@ -1,4 +1,5 @@
 import asyncio
+from unittest import mock
 
 import pytest
 
@@ -12,10 +13,11 @@ from topicring.storage.disk import DiskFailedError
 @run_in_simulation
 async def test_concurrent_proposals_share_writes_and_get_their_own_results(cluster):
     await cluster.found_group()
+    append = cluster[2].disk.append = mock.Mock(wraps=cluster[2].disk.append)
     results = await asyncio.gather(*(cluster[1].propose(b"%d" % each) for each in range(1000)))
     assert results == list(range(2, 1002))
     await cluster.wait_until_converged()
-    assert len({time for time, command in cluster[2].drive.synced_commands if command}) <= 2
+    assert append.call_count <= 2
 
 
 @run_in_simulation
