@@ -175,9 +175,13 @@ class Link:
             return
         if self.is_finishing:
             self.close("the link was idle")
-        elif self._idle_sent_at < self._used_at or now > self._idle_sent_at + IDLE_REPEAT_INTERVAL:
-            self._idle_sent_at = now
-            self.send_control(frames.IDLE)
+            return
+        if self._idle_sent_at > self._used_at:
+            if now < self._idle_sent_at + IDLE_REPEAT_INTERVAL:
+                return
+            self.start_probe()  # The other side keeps the link warm, or else it is gone.
+        self._idle_sent_at = now
+        self.send_control(frames.IDLE)
 
     def fail(self, reason: str) -> None:
         if not self.is_closed:

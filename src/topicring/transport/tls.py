@@ -7,6 +7,7 @@ a handshake nor release the buffers that one large frame has grown (journal/peer
 import asyncio
 import logging
 import ssl
+import time
 from collections.abc import Callable
 from typing import Any, cast
 
@@ -19,6 +20,8 @@ logger = logging.getLogger(__name__)
 
 # The largest TLS record. A memory BIO never shrinks, so data passes through in slices of this size.
 RECORD_BYTES = 16384
+# A frame sent this soon after another shares a write with the rest of its loop iteration.
+COALESCING_WINDOW = 0.0005
 HANDSHAKE_TIMEOUT = 10.0
 MAX_HANDSHAKE_BYTES = 1 << 16
 MAX_QUEUED_HANDSHAKES = 2048
@@ -121,20 +124,23 @@ class _TlsConnection(asyncio.Protocol):
         self._receiver: Receiver | None = None
         self._reader: FrameReader | None = None
         self._is_closed = False
+        self._coalesced = bytearray()
+        self._coalesce_until = 0.0
 
     def send_frame(self, frame: bytes) -> None:
-        if self._is_closed or self._transport.is_closing():
-            return
         data = LENGTH.pack(len(frame)) + frame
-        if len(data) <= RECORD_BYTES:
-            self._tls.write(data)
-            self._transport.write(self._outgoing.read())
-            return
-        records = []
-        for chunk in _split_into_records(data):
-            self._tls.write(chunk)
-            records.append(self._outgoing.read())
-        self._transport.writelines(records)
+        now = time.monotonic()
+        if len(self._coalesced) + len(data) > RECORD_BYTES:
+            self._flush_frames()
+            self._encrypt_data(data)
+        elif self._coalesced:
+            self._coalesced += data
+        elif now < self._coalesce_until:
+            self._coalesced += data
+            asyncio.get_running_loop().call_soon(self._flush_frames)
+        else:
+            self._encrypt_data(data)
+        self._coalesce_until = now + COALESCING_WINDOW
 
     def get_queued_bytes(self) -> int:
         return 0 if self._is_closed else self._transport.get_write_buffer_size()
@@ -144,6 +150,7 @@ class _TlsConnection(asyncio.Protocol):
         if self._is_closed:
             return
         loop = asyncio.get_running_loop()
+        self._flush_frames()
         self._transport.close()
         if self.get_queued_bytes():
             loop.call_later(FLUSH_TIMEOUT, self._transport.abort)
@@ -175,6 +182,24 @@ class _TlsConnection(asyncio.Protocol):
         else:
             for chunk in _split_into_records(data):
                 self._decrypt_data(chunk)
+
+    def _flush_frames(self) -> None:
+        if self._coalesced:
+            self._encrypt_data(bytes(self._coalesced))
+            self._coalesced.clear()
+
+    def _encrypt_data(self, data: bytes) -> None:
+        if self._is_closed or self._transport.is_closing():
+            return
+        if len(data) <= RECORD_BYTES:
+            self._tls.write(data)
+            self._transport.write(self._outgoing.read())
+            return
+        records = []
+        for chunk in _split_into_records(data):
+            self._tls.write(chunk)
+            records.append(self._outgoing.read())
+        self._transport.writelines(records)
 
     def _decrypt_data(self, data: bytes | memoryview) -> None:
         incoming = self._incoming

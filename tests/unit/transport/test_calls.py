@@ -1,0 +1,131 @@
+import asyncio
+
+import pytest
+
+from tests.unit.transport.support import BULK_ECHO, ECHO, SLEEP, simulate
+from topicring.model.errors import ForbiddenError, OverloadedError, UnavailableError
+from topicring.transport.dispatch import MAX_RUNNING_HANDLERS
+from topicring.transport.link import MAX_PENDING_CALLS
+from topicring.transport.method import Method, NoReplyError, NotSentError
+
+
+@simulate
+async def test_one_link_serves_both_directions_and_bulk_has_its_own(fabric, a, b):
+    assert await a.call(b, ECHO, b"there") == b"there"
+    assert await b.call(a, SLEEP, 0.5) == 0.5
+    assert len(a.network.connections) == 1
+    assert await b.call(a, BULK_ECHO, b"bulk") == b"bulk"
+    assert len(a.network.connections) == 2
+
+
+@simulate
+async def test_messages_arrive_in_order_across_the_dial(fabric, a, b):
+    for number in range(50):
+        await a.send(b, number)
+        await asyncio.sleep(0.003)
+    await asyncio.sleep(1)
+    assert b.received == list(range(50))
+
+
+@simulate
+async def test_local_call_uses_no_network_and_runs_later(fabric, a, b):
+    async def call_self():
+        future = a.endpoint.call(a.peer, ECHO, b"self", 1.0)
+        assert a.received == []
+        return await future
+
+    for _ in range(2):
+        assert await a.run_function(call_self) == b"self"
+        a.received.clear()
+        await asyncio.sleep(1000)
+    assert fabric.frame_count == 0
+
+
+@simulate
+async def test_errors_cross_by_code(fabric, a, b):
+    def refuse_request(request, sender):
+        raise ForbiddenError(f"not for {sender.peer.name}")
+
+    async def refuse_later(request, sender):
+        refuse_request(request, sender)
+
+    for number, handler in [(8, refuse_request), (9, refuse_later)]:
+        method = Method(number, bytes, bytes)
+        with pytest.raises(UnavailableError, match="no handler"):
+            await a.call(b, method)
+        b.endpoint.register(method, handler)
+        with pytest.raises(ForbiddenError, match="not for a"):
+            await a.call(b, method)
+
+
+@simulate
+async def test_each_call_times_out_at_its_own_deadline(fabric, a, b):
+    await a.call(b)
+    started_at = a.host.get_time()
+    calls = {timeout: a.call(b, SLEEP, 10.0, timeout) for timeout in (3.0, 0.5, 1.5)}
+    for timeout in sorted(calls):
+        with pytest.raises(NoReplyError, match="timed out"):
+            await calls[timeout]
+        assert a.host.get_time() - started_at == pytest.approx(timeout, abs=0.01)
+        assert a.endpoint.is_suspected(b.peer)
+        await asyncio.sleep(0.1)
+        assert not a.endpoint.is_suspected(b.peer)
+    assert a.endpoint.get_pending_count(b.peer) == 0
+
+
+@simulate
+async def test_cancelled_and_abandoned_calls_end_silently(fabric, a, b):
+    def start_calls():
+        a.endpoint.call(b.peer, SLEEP, 0.5, 2.0).cancel()
+        a.endpoint.call(b.peer, SLEEP, 5.0, 1.0)
+
+    await a.call(b)
+    await a.run_function(start_calls)
+    assert a.endpoint.get_pending_count(b.peer) == 2
+    await asyncio.sleep(10)
+    assert a.endpoint.get_pending_count(b.peer) == 0
+
+
+@simulate
+async def test_handler_runs_at_most_once_when_frames_repeat_and_reorder(fabric, a, b):
+    await a.call(b, SLEEP, 0.0)
+    fabric.conditions.frame_duplication_rate = fabric.conditions.frame_reordering_rate = 0.3
+    requests = [b"%03d" % number for number in range(200)]
+    replies = await asyncio.gather(*(a.call(b, ECHO, request, 5.0) for request in requests))
+    assert replies == sorted(b.received) == requests
+
+
+@simulate
+async def test_pending_calls_and_running_handlers_are_bounded(fabric, a, b):
+    def start_calls():
+        for _ in range(max(MAX_PENDING_CALLS, MAX_RUNNING_HANDLERS)):
+            a.endpoint.call(b.peer, SLEEP, 60.0, 1.0)
+
+    await a.call(b)
+    await a.run_function(start_calls)
+    with pytest.raises(NotSentError, match="full"):
+        await a.call(b)
+    await asyncio.sleep(2)
+    with pytest.raises(OverloadedError):
+        await a.call(b, SLEEP, 0.0)
+    assert await a.call(b, ECHO, b"other method") == b"other method"
+
+
+@simulate
+async def test_send_queue_is_bounded(fabric, a, b):
+    await a.call(b)
+    b.process.pause()
+    calls = [a.call(b, ECHO, bytes(12 << 20)) for _ in range(4)]
+    errors = await asyncio.gather(*calls, return_exceptions=True)
+    assert list(map(type, errors)) == [NoReplyError] * 3 + [NotSentError]
+
+
+@simulate
+async def test_close_fails_calls_on_both_sides(fabric, a, b):
+    await a.call(b)
+    calls = [a.call(b, SLEEP, 50.0, 60.0), b.call(a, SLEEP, 50.0, 60.0)]
+    await asyncio.sleep(1)
+    await a.run_function(a.endpoint.close)
+    errors = await asyncio.gather(*calls, a.call(b), return_exceptions=True)
+    assert list(map(type, errors)) == [NoReplyError, NoReplyError, NotSentError]
+    assert fabric.scheduler.now < 2

@@ -1,0 +1,152 @@
+import asyncio
+
+import pytest
+
+from tests.unit.transport.support import DELAY, SLEEP, simulate, start_node
+from topicring.model.manifest import Manifest
+from topicring.transport.channel import MAX_BACKOFF
+from topicring.transport.endpoint import IncompatiblePeerError
+from topicring.transport.frames import FINISH, IDLE
+from topicring.transport.method import NotSentError
+from topicring.transport.warmer import MIN_DIAL_PAUSE, WARM_DURATION
+
+
+@simulate
+async def test_backoff_notices_a_restart_within_a_second(fabric, a, b):
+    b.process.kill()
+    for _ in range(100):
+        with pytest.raises(NotSentError, match="refused"):
+            await a.call(b)
+        await asyncio.sleep(0.1)
+    assert a.endpoint.is_suspected(b.peer)
+    b = await start_node(fabric, "b")
+    await asyncio.sleep(MAX_BACKOFF * 1.02)
+    await a.call(b)
+    assert not a.endpoint.is_suspected(b.peer)
+
+
+@simulate
+async def test_new_address_is_dialed_while_the_old_one_hangs(fabric, a, b):
+    b.host.power_off()
+    with pytest.raises(NotSentError, match="no link"):
+        await a.call(b, timeout=0.5)
+    moved = await start_node(fabric, "b", address="elsewhere:1")
+    assert await a.call(moved, timeout=0.5) == b"ping"
+
+
+@simulate
+async def test_black_holed_link_is_replaced_under_one_way_traffic(fabric, a, b):
+    await a.call(b)
+    next(iter(a.network.connections)).drop_all_traffic()
+    for number in range(20):
+        await a.send(b, number)
+        await asyncio.sleep(0.5)
+    assert b.received[-3:] == [17, 18, 19]
+    assert await b.call(a) == b"ping"
+    await asyncio.sleep(1000)
+    assert not b.network.connections
+
+
+@simulate
+async def test_simultaneous_dials_converge_on_one_link(fabric, a, b):
+    await asyncio.gather(a.call(b), b.call(a))
+    assert len(a.network.connections) == 2
+    for _ in range(200):
+        await asyncio.gather(a.call(b), b.call(a), asyncio.sleep(1))
+    assert len(a.network.connections) == 1
+
+
+@simulate
+async def test_call_that_races_with_an_idle_close_succeeds(fabric, a, b):
+    async def wait_for_frame(kind):
+        is_sent = asyncio.Event()
+        for connection in [*a.network.connections, *b.network.connections]:
+            receiver = connection._receiver
+
+            def observe_frame(frame, handle_frame=receiver.handle_frame):
+                handle_frame(frame)
+                if frame[0] == kind:
+                    is_sent.set()
+
+            receiver.handle_frame = observe_frame
+        await is_sent.wait()
+
+    for kind in (IDLE, FINISH):
+        await a.call(b)
+        await wait_for_frame(kind)
+        assert await asyncio.gather(a.call(b, SLEEP, 1.0), b.call(a, SLEEP, 1.0)) == [1.0, 1.0]
+        await asyncio.sleep(300)
+        assert not a.network.connections
+        assert not a.endpoint.is_suspected(b.peer)
+        assert not b.endpoint.is_suspected(a.peer)
+
+
+@simulate
+async def test_warm_links_are_paced_measured_and_lapse(fabric, a, b):
+    others = [await start_node(fabric, f"peer-{index}") for index in range(20)]
+    for other in others:
+        await a.run_function(a.endpoint.warm_link, other.peer)
+    await asyncio.sleep(5 * MIN_DIAL_PAUSE)
+    assert 1 <= len(a.network.connections) <= 5
+    await asyncio.sleep(WARM_DURATION - 10)
+    for other in others:
+        assert a.endpoint.is_connected(other.peer)
+        assert a.endpoint.get_round_trip(other.peer) == pytest.approx(2 * DELAY, rel=0.25)
+    await asyncio.sleep(200)
+    assert not a.network.connections
+
+
+@simulate
+async def test_warm_link_on_one_host_carries_no_pings(fabric, a, b):
+    neighbor = await start_node(fabric, "neighbor", host=a.host)
+    await a.run_function(a.endpoint.warm_link, neighbor.peer)
+    await asyncio.sleep(WARM_DURATION - 10)
+    assert a.endpoint.is_connected(neighbor.peer)
+    assert fabric.frame_count == 3  # Two hellos, and the neighbor's IDLE.
+
+
+@simulate
+async def test_call_reaches_only_the_named_peer(fabric, a, b):
+    b.process.kill()
+    successor = await start_node(fabric, "c", address=b.peer.address)
+    with pytest.raises(NotSentError, match="is c, not b"):
+        await a.call(b)
+    assert successor.received == []
+
+
+@simulate
+async def test_identify_reports_the_peer_or_what_differs(fabric, a, b):
+    def identify_node(node):
+        return a.run_function(a.endpoint.identify, node.peer.address, 1.0)
+
+    await b.run_function(b.endpoint.set_ring_id, 7)
+    hello = await identify_node(b)
+    assert (hello.peer, hello.ring_id) == (b.peer, 7)
+    assert (await identify_node(a)).peer == a.peer
+    await a.run_function(a.endpoint.set_ring_id, 8)
+    with pytest.raises(IncompatiblePeerError, match="ring id 7, not 8"):
+        await identify_node(b)
+    with pytest.raises(IncompatiblePeerError, match="manifest"):
+        await identify_node(await start_node(fabric, "c", manifest=Manifest(exchange_id="other")))
+    await asyncio.sleep(1)
+    assert not a.network.connections and not b.network.connections
+
+
+@simulate
+async def test_open_link_closes_when_ring_ids_diverge(fabric, a, b):
+    await a.call(b)
+    await a.run_function(a.endpoint.set_ring_id, 1)
+    await b.run_function(b.endpoint.set_ring_id, 2)
+    await asyncio.sleep(1)
+    with pytest.raises(NotSentError, match="ring id"):
+        await a.call(b)
+
+
+@simulate
+async def test_revoked_peer_is_disconnected_and_refused(fabric, a, b):
+    await a.call(b)
+    await b.run_function(b.endpoint.set_revoked_names, frozenset({"a"}))
+    await asyncio.sleep(1)
+    for caller, callee in [(a, b), (b, a)]:
+        with pytest.raises(NotSentError, match="a is revoked"):
+            await caller.call(callee)

@@ -1,0 +1,119 @@
+"""Endpoints over real loopback sockets."""
+
+import asyncio
+import contextlib
+import random
+import socket
+import ssl
+import tempfile
+from pathlib import Path
+
+import pytest
+import uvloop
+
+from tests.unit.transport.support import ECHO, MANIFEST, NOTIFY, SLEEP, register_methods
+from topicring.model.ring import PeerInfo
+from topicring.runtime.environment import SystemRuntime
+from topicring.transport.address import parse_address
+from topicring.transport.endpoint import Endpoint
+from topicring.transport.frames import LENGTH, MAX_FRAME_BYTES
+from topicring.transport.method import NoReplyError, NotSentError
+from topicring.transport.tls import RECORD_BYTES, TlsNetwork
+from topicring.trust.authority import Authority
+
+
+@contextlib.asynccontextmanager
+async def open_endpoint(credentials):
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        address = f"127.0.0.1:{probe.getsockname()[1]}"
+    contexts = credentials.create_server_context(), credentials.create_client_context()
+    local = PeerInfo(credentials.name, address, "host", "region")
+    endpoint = Endpoint(SystemRuntime(), TlsNetwork(address, *contexts), local, MANIFEST)
+    endpoint.received = register_methods(endpoint)
+    await endpoint.start()
+    try:
+        yield endpoint
+    finally:
+        await endpoint.close()
+
+
+def use_real_endpoints(test):
+    """Run `test(authority, a, b)` on both event loops, and fail on any unhandled exception."""
+
+    async def run_scenario(authority):
+        failures = []
+        asyncio.get_running_loop().set_exception_handler(lambda _, info: failures.append(info))
+        async with (
+            open_endpoint(authority.issue_peer("a")) as a,
+            open_endpoint(authority.issue_peer("b")) as b,
+        ):
+            await test(authority, a, b)
+        await asyncio.sleep(0.01)
+        assert failures == []
+
+    @pytest.mark.parametrize("library", [uvloop, asyncio])
+    def run_test(library, tmp_path):
+        library.run(run_scenario(Authority.create(tmp_path / "exchange", MANIFEST)))
+
+    return run_test
+
+
+@use_real_endpoints
+async def test_frames_of_all_sizes_round_trip(authority, a, b):
+    rng = random.Random(1)
+    sizes = [0, *range(RECORD_BYTES - 30, RECORD_BYTES - 20), 3 << 20, 1, 100_000, 7]
+    requests = [rng.randbytes(size) for size in sizes]
+    assert await asyncio.gather(*(a.call(b.local, ECHO, data, 30) for data in requests)) == requests
+
+
+@use_real_endpoints
+async def test_burst_of_handshakes_completes(authority, a, b):
+    hellos = await asyncio.gather(*(a.identify(b.local.address, 30) for _ in range(40)))
+    assert {hello.peer for hello in hellos} == {b.local}
+
+
+@use_real_endpoints
+async def test_close_flushes_messages_and_fails_calls(authority, a, b):
+    pending = a.call(b.local, SLEEP, 60.0, 30)
+    await a.call(b.local, ECHO, b"", 30)
+    b.send(a.local, NOTIFY, 1)
+    await b.close()
+    with pytest.raises(NoReplyError, match="closed"):
+        await pending
+    assert a.received == [1]
+
+
+@use_real_endpoints
+async def test_certificate_of_another_authority_is_refused(authority, a, b):
+    with tempfile.TemporaryDirectory() as directory:
+        credentials = Authority.create(Path(directory), MANIFEST).issue_peer("c")
+    async with open_endpoint(credentials) as foreign:
+        for caller, callee in [(a, foreign), (foreign, a)]:
+            with pytest.raises(NotSentError, match="certificate"):
+                await caller.call(callee.local, ECHO, b"", 30)
+
+
+@use_real_endpoints
+async def test_invalid_streams_are_disconnected(authority, a, b):
+    without_certificate = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    without_certificate.check_hostname, without_certificate.verify_mode = False, ssl.CERT_NONE
+    for context in [None, without_certificate, authority.issue_peer("c").create_client_context()]:
+        reader, writer = await asyncio.open_connection(*parse_address(b.local.address), ssl=context)
+        writer.write(LENGTH.pack(MAX_FRAME_BYTES + 1) + bytes(10))
+        with contextlib.suppress(ssl.SSLError, ConnectionError):
+            await asyncio.wait_for(reader.read(), 5)
+        writer.close()
+    assert await a.call(b.local, ECHO, b"alive", 30) == b"alive"
+
+
+@use_real_endpoints
+async def test_malformed_address_is_not_sent(authority, a, b):
+    with pytest.raises(NotSentError, match="HOST:PORT"):
+        await a.identify("no-port", 30)
+
+
+def test_context_that_skips_verification_is_refused():
+    with pytest.raises(ValueError, match="CERT_REQUIRED"):
+        TlsNetwork(
+            None, ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+        )
