@@ -1,0 +1,56 @@
+"""CPU and elapsed time of the storage operations, in the system's temporary directory."""
+
+import random
+import tempfile
+import time
+from pathlib import Path
+
+import uvloop
+
+from topicring.bench.workload import format_source, generate_vectors
+from topicring.consensus.state import Configuration, Entry, HardState, SnapshotPoint
+from topicring.model.batch import build_batch, sort_unique_keys
+from topicring.model.manifest import Manifest
+from topicring.storage.disk import Identity, Snapshot
+from topicring.storage.sqlite_disk import SqliteDisk
+
+ROW_COUNT = 125_000
+
+
+def build_segments():
+    vectors = generate_vectors("topics", ROW_COUNT, 1)
+    sources = [format_source(index) for index in range(ROW_COUNT)]
+    batch = build_batch(Manifest(exchange_id="bench"), "publisher", vectors, sources, None)
+    return [part.encode() for part in batch.take(sort_unique_keys(batch.keys)[0]).split(1 << 20)]
+
+
+async def measure_operations(label, operations):
+    cpu_start, start, count = time.process_time(), time.monotonic(), 0
+    for operation in operations:
+        await operation
+        count += 1
+    cpu, elapsed = time.process_time() - cpu_start, time.monotonic() - start
+    print(f"{label}: {cpu / count * 1e3:.3f} ms CPU, {elapsed / count * 1e3:.2f} ms elapsed")
+
+
+async def run_benchmark(directory):
+    disk = SqliteDisk(directory / "data", directory / "watermark")
+    configuration = Configuration(0, ())
+    await disk.create(
+        Identity(1, 1, 1), HardState(), Snapshot(SnapshotPoint(0, 0, configuration), [])
+    )
+    for size, indices in [(300, range(1, 1001)), (1 << 20, range(1001, 1031))]:
+        command = random.randbytes(size)
+        appends = (disk.append(HardState(1), [Entry(index, 1, command)]) for index in indices)
+        await measure_operations(f"append of {size} bytes", appends)
+    snapshot = Snapshot(SnapshotPoint(1030, 1, configuration), build_segments())
+    await measure_operations("snapshot", [disk.save_snapshot(snapshot, keep_later_entries=True)])
+    await disk.close()
+    stored_bytes = sum(path.stat().st_size for path in directory.glob("data/*/*"))
+    raw_bytes = sum(map(len, snapshot.segments))
+    print(f"bytes per row: {raw_bytes / ROW_COUNT:.0f} raw, {stored_bytes / ROW_COUNT:.0f} stored")
+
+
+if __name__ == "__main__":
+    with tempfile.TemporaryDirectory() as name:
+        uvloop.run(run_benchmark(Path(name)))
