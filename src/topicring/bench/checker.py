@@ -173,4 +173,5 @@ def _generate_loaded_chunks(settings: Settings) -> Iterator[Vectors]:
 
 def _compute_fingerprints(vectors: Vectors) -> NDArray[np.uint32]:
     """Odd weights make any change of a single coordinate change the fingerprint."""
-    return vectors.view(np.uint32) @ np.arange(1, 2 * DIMENSIONS, 2, dtype=np.uint32)
+    weights = np.arange(1, 2 * DIMENSIONS, 2, dtype=np.uint32)
+    return np.asarray(vectors.view(np.uint32) @ weights, np.uint32)
