@@ -28,10 +28,10 @@ VARIANTS = {
     "split-merge": (
         (Merge, Split, Donate),
         {"policy.ranges.compute_excess_spill": lambda *_: Spill({}, math.inf)}
-        | {"policy.ranges.MAX_PIECE_COUNT": 2, "balancer.TRIGGER_RATIO": 1.5},
+        | {"policy.ranges.MAX_PIECE_COUNT": 2, "policy.history.TRIGGER_RATIO": 1.5},
     ),
-    "eager": (ALL_ACTIONS, {"balancer.LOADING_GROWTH": math.inf}),
-    "deferred": (ALL_ACTIONS, {"balancer.LOADING_TRIGGER_RATIO": 1e9}),
+    "eager": (ALL_ACTIONS, {"policy.history.LOADING_GROWTH": math.inf}),
+    "deferred": (ALL_ACTIONS, {"policy.history.LOADING_TRIGGER_RATIO": 1e9}),
 }
 
 

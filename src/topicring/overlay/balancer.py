@@ -6,15 +6,17 @@ Maps are seconds stale, so an action is taken only after the plan has contained 
 
 import math
 import random
-from collections import Counter, deque
-from collections.abc import Iterator
+from collections import Counter
+from collections.abc import Container, Iterator
 from dataclasses import dataclass
-from typing import Literal, NamedTuple
+from typing import Literal
 
 from topicring.model.manifest import Manifest
 from topicring.model.ring import VOTER_COUNT, GroupId, PeerInfo, RangeRecord
 from topicring.overlay.placement import find_spreading_learner, get_live_members
+from topicring.overlay.policy.history import RingHistory
 from topicring.overlay.policy.members import (
+    PREFERENCE_PROBABILITY,
     MemberQuotas,
     choose_range,
     find_placement_recipients,
@@ -22,8 +24,7 @@ from topicring.overlay.policy.members import (
 )
 from topicring.overlay.policy.ranges import (
     LOADING_TRIGGER_RATIO,
-    TRIGGER_RATIO,
-    RangePlan,
+    RangeLimits,
     compute_excess_spill,
     is_oversized,
     is_write_hot,
@@ -37,26 +38,21 @@ from topicring.overlay.range_map import RangeMap
 # Seconds for which the plan must contain an action.
 SHIFT_DELAY = 1.0
 SPLIT_DELAY = 1.0
+GROWTH_DELAY_PER_RANGE = 0.15
+MAX_GROWTH_DELAY = 3.0
 MERGE_DELAY = 2.5
 REPAIR_DELAY = 1.5
 DONATION_DELAY = 4.0
 WRITE_SPLIT_DELAY = 6.0  # The measured rate needs this long to reflect the previous split.
 REPAIR_MERGE_DELAY = 15.0  # Longer than the restart of a peer.
-# A group that has not done its part for this long is left out of the plan for STALL_DURATION.
-STALL_TIMEOUT = 15.0
-STALL_DURATION = 45.0
+
 PLACEMENT_INTERVAL = 8.0
 IDLE_PLANNING_INTERVAL = 4.0  # While the map is unchanged and no action is pending.
-# Peers count for this long after they vanish: they may be between groups, or briefly cut off.
-TRANSIT_WINDOW = 8.0
-SHRINK_WINDOW = 60.0
-# The ring is loading while its row count grows by this factor within TRANSIT_WINDOW.
-LOADING_GROWTH = 1.02
-RANGE_COUNT_TOLERANCE = 1.03
 # Half the width of a cut's window, in which the shortest key prefix becomes the boundary.
 SHIFT_WINDOW = 0.07  # Of the mean size.
 SPLIT_WINDOW = 0.12  # Of the share that is handed over.
-REJOIN_PROBABILITY = 0.9
+URGENT_SPLIT_RATIO = 1.5
+FULL_GROUP_RATIO = 3  # An empty group of this many times the group size splits without delay.
 
 Side = Literal["low", "high"]
 
@@ -99,28 +95,31 @@ Action = Shift | Merge | Split | Donate
 Proposals = Iterator[tuple[Action, float]]
 
 
-class _Sample(NamedTuple):
-    time: float
-    peer_count: int
-    row_count: int
-
-
 def choose_group(
-    manifest: Manifest, range_map: RangeMap, peer: PeerInfo, rng: random.Random
+    manifest: Manifest,
+    range_map: RangeMap,
+    peer: PeerInfo,
+    rng: random.Random,
+    avoided_ids: Container[GroupId] = (),
 ) -> RangeRecord | None:
-    """Return the group that `peer` should ask for admission; None if the map is empty."""
+    """Return the group that `peer` should ask for admission; None if the map is empty.
+
+    `avoided_ids` are groups that recently failed to admit it. They are chosen only as a last resort.
+    """
     records = get_current_records(range_map)
     if not records:
         return None
-    if rng.random() < REJOIN_PROBABILITY:
-        for record in records.values():
-            if any(member.peer.name == peer.name for member in record.members):
+    if rng.random() < PREFERENCE_PROBABILITY:
+        for group_id, record in records.items():
+            is_listed = any(member.peer.name == peer.name for member in record.members)
+            if is_listed and group_id not in avoided_ids:
                 return record
     view = RingView(manifest, records)
     # If a merge released this peer, then the rest of its group is missing from the map too.
     range_count = compute_range_count(manifest, view.peer_count + view.group_size)
-    plan = plan_ranges(view, range_count, view.range_count, LOADING_TRIGGER_RATIO)
-    return view.records[choose_range(view, plan, peer, rng)]
+    limits = RangeLimits(range_count, view.range_count, LOADING_TRIGGER_RATIO)
+    plan = plan_ranges(view, limits, avoided_ids)
+    return view.records[choose_range(view, plan, peer, rng, avoided_ids)]
 
 
 class Balancer:
@@ -128,12 +127,12 @@ class Balancer:
         self._manifest = manifest
         self._rng = rng
         self._map_revision: int | None = None
-        self._samples: deque[_Sample] = deque()
+        self._planned_at = -math.inf
+        self._history = RingHistory()
         self._proposed_since: dict[tuple[type, GroupId | None], float] = {}
         self._delay_factor = rng.uniform(1.0, 1.5)
-        self._assigned_since: dict[tuple[GroupId, int, int], float] = {}
         self._last_recipient: tuple[GroupId, tuple[int, ...]] | None = None
-        self._next_placement_check = -math.inf
+        self._next_placement_check: float | None = None
 
     def plan_action(
         self, own: RangeRecord, range_map: RangeMap, now: float, leaving_count: int
@@ -142,9 +141,9 @@ class Balancer:
         if not range_map.is_complete or own.load.handoff is not None:
             return None
         is_unchanged = range_map.revision == self._map_revision and not self._proposed_since
-        if is_unchanged and now < self._samples[-1].time + IDLE_PLANNING_INTERVAL:
+        if is_unchanged and now < self._planned_at + IDLE_PLANNING_INTERVAL:
             return None
-        self._map_revision = range_map.revision
+        self._map_revision, self._planned_at = range_map.revision, now
         view = RingView(self._manifest, get_current_records(range_map) | {own.group_id: own})
         previous, self._proposed_since = self._proposed_since, {}
         for action, delay in self._propose_actions(view, own, now, leaving_count):
@@ -163,18 +162,18 @@ class Balancer:
         self, view: RingView, own: RangeRecord, now: float, leaving_count: int
     ) -> Proposals:
         index = view.records.index(own)
-        min_range_count, max_range_count, trigger_ratio = self._update_limits(view, now)
-        stalled_ids = self._get_stalled_ids(now)
-        plan = plan_ranges(view, min_range_count, max_range_count, trigger_ratio, stalled_ids)
+        limits = self._history.update_limits(view, now)
+        stalled_ids = self._history.get_stalled_ids()
+        plan = plan_ranges(view, limits, stalled_ids)
         quotas = MemberQuotas(view, plan)
         donations = plan_donations(view, plan, quotas, stalled_ids)
-        self._track_assignments(view, plan, donations, now)
+        self._history.track_assignments(view, plan, {donor for donor, _ in donations}, now)
 
         yield from _propose_repair_merge(view, index, donations, leaving_count)
         for (donor, recipient), count in donations.items():
             if donor == index and self._can_donate_to(view.records[recipient]):
                 is_repair = view.live_counts[recipient] < VOTER_COUNT
-                delay = REPAIR_DELAY if is_repair else DONATION_DELAY
+                delay = DONATION_DELAY if view.has_data and not is_repair else REPAIR_DELAY
                 yield Donate(view.records[recipient], count), delay
                 if is_repair:
                     return
@@ -182,50 +181,19 @@ class Balancer:
             yield Merge(view.records[plan.merge_targets[index]]), MERGE_DELAY
         elif plan.piece_counts[index] > 1:
             yield from _propose_split(view, index, plan.piece_counts[index])
-        elif is_oversized(view, view.sizes[index], trigger_ratio):
+        elif is_oversized(view, view.sizes[index], limits.trigger_ratio):
             yield from _propose_shift(view, index)
         elif view.live_counts[index] > quotas.for_load[index]:
             yield from self._propose_placement(view, index, now)
-
-    def _update_limits(self, view: RingView, now: float) -> tuple[int, int, float]:
-        """Record `view`. Return the lowest and highest range count, and the trigger ratio."""
-        samples = self._samples
-        samples.append(_Sample(now, view.peer_count, view.row_count))
-        while samples[0].time < now - SHRINK_WINDOW:
-            samples.popleft()
-        recent = [sample for sample in samples if sample.time >= now - TRANSIT_WINDOW]
-        lowest, highest = (
-            compute_range_count(self._manifest, max(sample.peer_count for sample in window))
-            for window in (recent, samples)
-        )
-        is_loading = view.row_count > LOADING_GROWTH * recent[0].row_count
-        trigger_ratio = LOADING_TRIGGER_RATIO if is_loading else TRIGGER_RATIO
-        return lowest, int(RANGE_COUNT_TOLERANCE * highest), trigger_ratio
-
-    def _get_stalled_ids(self, now: float) -> set[GroupId]:
-        assignments = self._assigned_since.items()
-        return {key[0] for key, since in assignments if now - since > STALL_TIMEOUT}
-
-    def _track_assignments(
-        self, view: RingView, plan: RangePlan, donations: Counter[tuple[int, int]], now: float
-    ) -> None:
-        """Time the groups that should act: the record of a dead group looks like any other."""
-        actors = {donor for donor, _ in donations}.union(plan.merge_targets)
-        previous, self._assigned_since = self._assigned_since, {}
-        for index, record in enumerate(view.records):
-            key = record.group_id, record.generation, record.configuration_index
-            since = previous.get(key, now)
-            is_assigned = index in actors or plan.piece_counts[index] > 1
-            is_stalled = STALL_TIMEOUT < now - since < STALL_TIMEOUT + STALL_DURATION
-            if is_assigned or is_stalled:
-                self._assigned_since[key] = since
 
     def _can_donate_to(self, target: RangeRecord) -> bool:
         """Return False until `target` has published again since the last donation to it."""
         return self._last_recipient != (target.group_id, target.version)
 
     def _propose_placement(self, view: RingView, index: int, now: float) -> Proposals:
-        if now < self._next_placement_check or now - self._samples[0].time < DONATION_DELAY:
+        if self._next_placement_check is None:
+            self._next_placement_check = now + DONATION_DELAY
+        if now < self._next_placement_check:
             return
         self._next_placement_check = now + PLACEMENT_INTERVAL * self._rng.uniform(0.5, 1.5)
         recipients = find_placement_recipients(view, index)
@@ -261,7 +229,15 @@ def _propose_split(view: RingView, index: int, piece_count: int) -> Proposals:
     if is_write_hot(view, index):
         yield Split(Cut("high", *window, "writes"), member_count), WRITE_SPLIT_DELAY
         return
-    delay = SPLIT_DELAY if view.has_data else 0.0
+    if view.has_data:
+        # Until the split, new learners copy rows that they will discard.
+        is_urgent = is_oversized(view, view.sizes[index], URGENT_SPLIT_RATIO)
+        delay = 0.0 if is_urgent else SPLIT_DELAY
+    elif len(members) >= FULL_GROUP_RATIO * view.group_size:
+        delay = 0.0
+    else:
+        # Member counts change quickly, and the more groups compete, the more would split in excess.
+        delay = min(MAX_GROWTH_DELAY, GROWTH_DELAY_PER_RANGE * (view.range_count - 1))
     if find_spreading_learner(members, record.leader_id):
         delay = DONATION_DELAY  # Only learners leave, so the voters should be spread first.
     yield Split(Cut("high", *window, "rows"), member_count), delay

@@ -21,15 +21,24 @@ class RangeMap:
     def __init__(self) -> None:
         self.layout_version = 0  # Rises when the route intervals change.
         self.revision = 0  # Rises with every change.
-        self.gaps: Sequence[Interval] = [KEY_SPACE]
         self._routes: list[Route] = []
         self._starts: list[bytes] = []
-        self._newest_records: dict[GroupId, RangeRecord] = {}
+        self._gaps: list[Interval] | None = None
+        self._group_records: dict[GroupId, dict[bytes, RangeRecord]] = {}  # By route start.
 
     @property
     def routes(self) -> Sequence[Route]:
         """In key order. A new layout gets a new list, so indices into this one stay valid."""
         return self._routes
+
+    @property
+    def gaps(self) -> Sequence[Interval]:
+        """The intervals for which no record is known, in key order."""
+        if self._gaps is None:
+            ends = [KEY_SPACE_START, *(route.interval.end for route in self._routes)]
+            pairs = zip(ends, [*self._starts, KEY_SPACE_END], strict=True)
+            self._gaps = [Interval(end, start) for end, start in pairs if end < start]
+        return self._gaps
 
     @property
     def is_complete(self) -> bool:
@@ -56,7 +65,9 @@ class RangeMap:
 
     def get_record(self, group_id: GroupId | None) -> RangeRecord | None:
         """Return the newest record of `group_id` that still has a route."""
-        return None if group_id is None else self._newest_records.get(group_id)
+        if group_id is None or group_id not in self._group_records:
+            return None
+        return max(self._group_records[group_id].values(), key=lambda record: record.generation)
 
     def get_neighbours(self, interval: Interval) -> list[RangeRecord]:
         """Return the records of the nearest routes below and above `interval`."""
@@ -72,15 +83,13 @@ class RangeMap:
         new_routes = _overlay_record(old_routes, record)
         if new_routes is None:
             return False
-        if _get_layout(old_routes) == _get_layout(new_routes):
-            self._routes[first:stop] = new_routes
-        else:
-            self._set_layout(self._routes[:first] + new_routes + self._routes[stop:])
-        if len(old_routes) == 1 and old_routes[0].record is self.get_record(record.group_id):
-            self._newest_records[record.group_id] = record
-        else:
-            records = sorted(self.get_records(), key=lambda known: known.generation)
-            self._newest_records = {known.group_id: known for known in records}
+        if _get_layout(old_routes) != _get_layout(new_routes):
+            self._routes = self._routes.copy()
+            self._starts[first:stop] = [route.interval.start for route in new_routes]
+            self._gaps = None
+            self.layout_version += 1
+        self._routes[first:stop] = new_routes
+        self._index_routes(old_routes, new_routes)
         self.revision += 1
         return True
 
@@ -89,6 +98,16 @@ class RangeMap:
         if first and interval.start < self._routes[first - 1].interval.end:
             first -= 1
         return first, bisect_left(self._starts, interval.end)
+
+    def _index_routes(self, old_routes: list[Route], new_routes: list[Route]) -> None:
+        for route in old_routes:
+            records = self._group_records[route.record.group_id]
+            del records[route.interval.start]
+            if not records:
+                del self._group_records[route.record.group_id]
+        for route in new_routes:
+            records = self._group_records.setdefault(route.record.group_id, {})
+            records[route.interval.start] = route.record
 
     def _inherit_load(self, record: RangeRecord) -> RangeRecord:
         """Complete a follower's record with the figures that only a leader measures."""
@@ -99,14 +118,6 @@ class RangeMap:
             known.load, descriptor_count=record.load.descriptor_count, handoff=record.load.handoff
         )
         return replace(record, load=load)
-
-    def _set_layout(self, routes: list[Route]) -> None:
-        self._routes = routes
-        self._starts = [route.interval.start for route in routes]
-        ends = [KEY_SPACE_START, *(route.interval.end for route in routes)]
-        pairs = zip(ends, [*self._starts, KEY_SPACE_END], strict=True)
-        self.gaps = [Interval(end, start) for end, start in pairs if end < start]
-        self.layout_version += 1
 
 
 def _get_layout(routes: list[Route]) -> list[Interval]:

@@ -184,6 +184,8 @@ class RingModel:
 
     def _balance_group(self, group):
         states, range_map = self._get_states(group), self._get_map(group.map_age_ticks)
+        if range_map.get_record(group.id) is None:
+            return
         leaving_count = sum(state.is_leaving and state.member.is_voter for state in states)
         action = group.balancer.plan_action(group.record, range_map, self.now, leaving_count)
         if not isinstance(action, self.enabled_actions):

@@ -20,7 +20,9 @@ MIN_MEAN_QUERY_RATE = 4.0
 # Member counts, relative to the mean group.
 MIN_MEMBER_RATIO = 0.8
 MAX_MEMBER_RATIO = 2
-MAX_EMPTY_MEMBER_RATIO = 1.1  # Evening out costs nothing while there is no data to copy.
+MAX_EMPTY_MEMBER_RATIO = 1.35  # Evening out costs nothing while there is no data to copy.
+# A joining peer follows a preference at most this often: the preferred group may be dead.
+PREFERENCE_PROBABILITY = 0.85
 
 
 class MemberQuotas:
@@ -30,7 +32,7 @@ class MemberQuotas:
         range_count = view.range_count + sum(plan.piece_counts) - len(plan.piece_counts)
         mean_count = view.peer_count / (range_count - len(plan.merge_targets))
         lowest = max(VOTER_COUNT, round(MIN_MEMBER_RATIO * min(mean_count, view.group_size)))
-        highest = MAX_MEMBER_RATIO * view.group_size
+        highest = round(MAX_MEMBER_RATIO * max(mean_count, view.group_size))
         rates = [record.load.query_rate for record in view.records]
         mean_rate = max(MIN_MEAN_QUERY_RATE, sum(rates) / max(1, view.peer_count))
         pieces = plan.piece_counts
@@ -105,16 +107,27 @@ def find_placement_recipients(view: RingView, donor: int) -> list[int]:
     ]
 
 
-def choose_range(view: RingView, plan: RangePlan, peer: PeerInfo, rng: random.Random) -> int:
+def choose_range(
+    view: RingView,
+    plan: RangePlan,
+    peer: PeerInfo,
+    rng: random.Random,
+    avoided_ids: Container[GroupId],
+) -> int:
     """Return the index of the range that `peer` should join.
 
     No choice is certain, so that concurrent joiners disperse, and a retry avoids a dead group.
     """
     quotas = MemberQuotas(view, plan)
-    indices = [index for index in range(len(view.records)) if index not in plan.merge_targets]
+    indices = [
+        index
+        for index, record in enumerate(view.records)
+        if index not in plan.merge_targets and record.group_id not in avoided_ids
+    ] or list(range(len(view.records)))
     weights = {
         index: 2.0 ** min(3, quotas.even[index] - view.live_counts[index]) for index in indices
     }
+    draw = rng.random()
     # A merge releases a whole group at once, of which only the missing number should respond.
     for required, joiner_count in (
         (quotas.for_repair, 1),
@@ -123,7 +136,7 @@ def choose_range(view: RingView, plan: RangePlan, peer: PeerInfo, rng: random.Ra
     ):
         deficits = {index: required[index] - view.live_counts[index] for index in indices}
         positive = {index: float(deficit) for index, deficit in deficits.items() if deficit > 0}
-        if rng.random() < min(0.95, sum(positive.values()) / joiner_count):
+        if draw < min(PREFERENCE_PROBABILITY, sum(positive.values()) / joiner_count):
             weights = positive
             break
     for index in weights:

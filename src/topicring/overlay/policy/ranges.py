@@ -22,6 +22,15 @@ LOADING_TRIGGER_RATIO = 2.0
 MAX_PIECE_COUNT = 4
 # Bounds the search for free capacity around a merge candidate.
 MAX_MERGE_DISTANCE = 8
+# Merges stop at this share of the range count, in case the splits that they supply do not follow.
+MIN_RANGE_SHARE = 0.8
+
+
+@dataclass(frozen=True)
+class RangeLimits:
+    min_count: int
+    max_count: int
+    trigger_ratio: float
 
 
 @dataclass
@@ -75,26 +84,22 @@ def compute_excess_spill(view: RingView, index: int, piece_count: int = 1) -> Sp
     return compute_spill(view, index, excess, len(view.sizes))
 
 
-def plan_ranges(
-    view: RingView,
-    min_range_count: int,
-    max_range_count: int,
-    trigger_ratio: float,
-    stalled_ids: Container[GroupId] = (),
-) -> RangePlan:
-    """Plan the splits and merges that balance the ring within the given range counts."""
+def plan_ranges(view: RingView, limits: RangeLimits, stalled_ids: Container[GroupId]) -> RangePlan:
+    """Plan the splits and merges that balance the ring, without the groups of `stalled_ids`."""
     plan = RangePlan([1] * len(view.records))
     available = [
         index
         for index, record in enumerate(view.records)
         if view.is_idle(index) and record.group_id not in stalled_ids
     ]
-    _add_pieces(view, plan, stalled_ids, min_range_count - view.range_count)
+    _add_pieces(view, plan, stalled_ids, limits.min_count - view.range_count)
     merges = _find_merges(view, plan, available)
-    for _ in range(view.range_count - max_range_count):
+    for _ in range(view.range_count - limits.max_count):
         if merge := next(merges, None):
             plan.merge_targets[merge[1]] = merge[2]
-    for saving, index in sorted(_find_splits(view, plan, available, trigger_ratio), reverse=True):
+    splits = sorted(_find_splits(view, plan, available, limits.trigger_ratio), reverse=True)
+    pair_count = max(0, view.range_count - int(MIN_RANGE_SHARE * limits.max_count))
+    for saving, index in splits[:pair_count]:
         merge = next(merges, None)
         if merge is None or merge[0] >= saving:
             break

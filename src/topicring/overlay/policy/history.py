@@ -1,0 +1,76 @@
+"""What one leader remembers of earlier maps: recent totals, and groups that fail to act."""
+
+from collections import deque
+from collections.abc import Container
+from typing import NamedTuple
+
+from topicring.model.ring import GroupId
+from topicring.overlay.policy.ranges import (
+    LOADING_TRIGGER_RATIO,
+    TRIGGER_RATIO,
+    RangeLimits,
+    RangePlan,
+)
+from topicring.overlay.policy.view import RingView, compute_range_count
+
+# Peers count for this long after they vanish: they may be between groups, or briefly cut off.
+TRANSIT_WINDOW = 8.0
+SHRINK_WINDOW = 60.0
+RANGE_COUNT_TOLERANCE = 1.03
+# The ring is loading while its row count grows by this factor within TRANSIT_WINDOW.
+LOADING_GROWTH = 1.02
+# A group that has not done its part for this long is left out of the plan for STALL_DURATION.
+STALL_TIMEOUT = 15.0
+STALL_DURATION = 45.0
+
+
+class _Sample(NamedTuple):
+    time: float
+    live_count: int
+    member_count: int
+    row_count: int
+
+
+class RingHistory:
+    def __init__(self) -> None:
+        self._samples: deque[_Sample] = deque()
+        # Seconds that a group has had a part in the plan, by (id, generation, configuration index).
+        self._waiting_times: dict[tuple[GroupId, int, int], float] = {}
+        self._tracked_at = 0.0
+
+    def update_limits(self, view: RingView, now: float) -> RangeLimits:
+        """Record `view`, and return the limits for its plan."""
+        samples = self._samples
+        member_count = view.peer_count + view.unreachable_count
+        samples.append(_Sample(now, view.peer_count, member_count, view.row_count))
+        while samples[0].time < now - SHRINK_WINDOW:
+            samples.popleft()
+        recent = [sample for sample in samples if sample.time >= now - TRANSIT_WINDOW]
+        min_count = compute_range_count(view.manifest, max(each.live_count for each in recent))
+        max_count = compute_range_count(view.manifest, max(each.member_count for each in samples))
+        is_loading = view.row_count > LOADING_GROWTH * recent[0].row_count
+        trigger_ratio = LOADING_TRIGGER_RATIO if is_loading else TRIGGER_RATIO
+        return RangeLimits(min_count, int(RANGE_COUNT_TOLERANCE * max_count), trigger_ratio)
+
+    def get_stalled_ids(self) -> set[GroupId]:
+        return {key[0] for key, seconds in self._waiting_times.items() if seconds > STALL_TIMEOUT}
+
+    def track_assignments(
+        self, view: RingView, plan: RangePlan, donors: Container[int], now: float
+    ) -> None:
+        """Time the groups that should act: the record of a dead group looks like any other."""
+        elapsed, self._tracked_at = now - self._tracked_at, now
+        previous, self._waiting_times = self._waiting_times, {}
+        for index, record in enumerate(view.records):
+            key = record.group_id, record.generation, record.configuration_index
+            seconds = previous.get(key, -elapsed) + elapsed
+            is_splitting = plan.piece_counts[index] > 1
+            is_assigned = is_splitting or index in donors or index in plan.merge_targets
+            is_stalled = previous.get(key, 0.0) > STALL_TIMEOUT
+            if is_splitting and view.is_merging:
+                seconds = previous.get(key, 0.0)  # It may be waiting for the members of that merge.
+            if is_stalled:
+                if seconds < STALL_TIMEOUT + STALL_DURATION:
+                    self._waiting_times[key] = seconds
+            elif is_assigned and view.is_idle(index):
+                self._waiting_times[key] = seconds
