@@ -1,0 +1,55 @@
+import pytest
+
+from topicring.model.descriptor import (
+    MAX_PAYLOAD_BYTES,
+    Payload,
+    decode_payload,
+    encode_metadata,
+    encode_payload,
+    parse_id,
+    validate_publisher,
+    validate_source,
+)
+from topicring.model.errors import InvalidRequestError
+
+
+@pytest.mark.parametrize("source", [" a ", '"\\', "é" * 1024, "\u00a0\u200d\u2028", "<b>=1</b>"])
+def test_valid_source_is_kept_verbatim(source):
+    assert validate_source(source) == source.encode()
+    payload = encode_payload("alice", source, encode_metadata({"title": "é"}))
+    assert decode_payload(payload) == Payload("alice", source, {"title": "é"})
+
+
+@pytest.mark.parametrize("source", ["", None, 1, "é" * 1024 + "a", "a\n", "\x7f", "\x85", "\ud800"])
+def test_invalid_source_is_refused(source):
+    with pytest.raises(InvalidRequestError, match=r"^source must .* got"):
+        validate_source(source)
+
+
+@pytest.mark.parametrize("name", ["", "a b", 'a"', "a,b", "-a", "a\n", "é", "a" * 65, None])
+def test_invalid_publisher_is_refused(name):
+    with pytest.raises(InvalidRequestError, match=r"^publisher must .* got"):
+        validate_publisher(name)
+
+
+@pytest.mark.parametrize("metadata", [[], "title", {"a": "x" * 1017}, {"a": object()}])
+def test_invalid_metadata_is_refused(metadata):
+    with pytest.raises(InvalidRequestError, match=r"^metadata must .* got"):
+        encode_metadata(metadata)
+
+
+def test_largest_payload_is_within_the_limit():
+    metadata = encode_metadata({"a": "x" * 1016})
+    assert len(metadata) == 1024
+    assert len(encode_payload("a" * 64, '"' * 2048, metadata)) <= MAX_PAYLOAD_BYTES
+
+
+def test_payload_has_a_fixed_field_order():
+    assert encode_payload("a", "b") == b'{"publisher":"a","source":"b","metadata":{}}'
+
+
+def test_parse_id_accepts_only_96_hexadecimal_digits():
+    assert parse_id("aB" * 48) == b"\xab" * 48
+    for text in ("ab" * 47, "ab" * 49, "ab" * 47 + "  ", "zz" * 48, "ab" * 48 + "\n", None):
+        with pytest.raises(InvalidRequestError, match="id must be 96 hexadecimal digits"):
+            parse_id(text)
