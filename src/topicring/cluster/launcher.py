@@ -12,15 +12,14 @@ from topicring.cluster.fork_server import ForkServer, describe_log
 from topicring.cluster.options import ClusterOptions, check_options_match, create_state
 from topicring.cluster.ports import PortReservations
 from topicring.cluster.provisioning import TOPICRING_COMMAND, list_ports, provision_peers
-from topicring.cluster.readiness import wait_until_listening, wait_until_ready
+from topicring.cluster.readiness import wait_until_admitted, wait_until_listening, wait_until_ready
 from topicring.cluster.state import ClusterDirectory, ClusterPeer, ClusterState
 from topicring.model.errors import InvalidRequestError, TopicringError
 from topicring.server.pid_file import find_process, wait_for_exit
 from topicring.trust.authority import Authority
 
 _STOP_TIMEOUT = 30.0
-# The founders form one group. Further peers start afterwards, and join.
-_MAX_FOUNDER_COUNT = 20
+_FIRST_BATCH_SIZE = 20  # These peers found the ring, as one group.
 
 
 class Launcher:
@@ -60,7 +59,7 @@ class Launcher:
                     f"no peer in {self._directory.path} is running; run `topicring cluster up`"
                 )
             peers = self._provision_peers(peer_count, seeds)
-            self._start_peers(peers, deadline)
+            self._join_peers(peers, len(seeds), deadline)
             self._wait_until_ready(peers, deadline)
             return peers
 
@@ -93,14 +92,29 @@ class Launcher:
         self.state = create_state(self._directory, peer_count, options)
         try:
             peers = self._provision_peers(peer_count, [])
-            if not self.state.settings.seeds:
-                self._found_ring(peers[:_MAX_FOUNDER_COUNT], deadline)
+            founders = [] if self.state.settings.seeds else peers[:_FIRST_BATCH_SIZE]
+            if founders:
+                self._found_ring(founders, deadline)
         except BaseException:
             # No client has seen the token yet, so there is no data to keep. The logs remain.
             self.close()
             self._directory.delete_cluster(self.state)
             raise
-        self._start_peers(peers, deadline)
+        self._directory.save_state(self.state)
+        self._join_peers(peers[len(founders) :], len(founders), deadline)
+
+    def _join_peers(self, peers: list[ClusterPeer], member_count: int, deadline: float) -> None:
+        """Start new `peers` in batches, each of which at most doubles the ring.
+
+        A full group admits nobody until it has split, so more peers would only spend CPU on
+        refused attempts (journal/local-launcher.md).
+        """
+        while peers:
+            batch_size = max(member_count, _FIRST_BATCH_SIZE)
+            batch, peers = peers[:batch_size], peers[batch_size:]
+            self._start_peers(batch, deadline)
+            wait_until_admitted(batch, deadline)
+            member_count += len(batch)
 
     def _provision_peers(self, peer_count: int, seeds: Sequence[str]) -> list[ClusterPeer]:
         peers = provision_peers(self._directory, self.state, peer_count, self._reservations, seeds)

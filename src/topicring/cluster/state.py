@@ -79,6 +79,8 @@ class ClusterDirectory:
         return state
 
     def save_state(self, state: ClusterState) -> None:
+        # Peers that have not been started are left out: a reader must never signal pid 0.
+        state = msgspec.structs.replace(state, peers=[peer for peer in state.peers if peer.pid])
         write_private_file(self.state_path, msgspec.json.format(msgspec.json.encode(state)))
 
     @contextmanager
