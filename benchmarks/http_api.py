@@ -5,6 +5,7 @@ Run from the repository root: python -m benchmarks.http_api
 
 import asyncio
 import collections
+import gc
 import json
 import multiprocessing
 import socket
@@ -103,6 +104,7 @@ async def record_iterations(durations):
 
 async def run_benchmark():
     ports = await start_servers()
+    gc.freeze()  # As a peer does once it has loaded its modules.
     figures = collections.defaultdict(list)
     for _ in range(REPEAT_COUNT):
         for name, port in ports.items():

@@ -24,7 +24,11 @@ def query_nearest(
 ) -> Procedure[api.QueryResponse]:
     values = None if vector is None else convert_vector(vector)
     body = encode_body(api.QueryRequest(values, like, k, explain))
-    return Call(session, timeout).send_request("POST", "/v1/query", body, api.QueryResponse)
+    call = Call(session, timeout)
+    answer = yield from call.send_request("POST", "/v1/query", body, api.QueryResponse)
+    if answer.partial:  # It may be this peer that is cut off, rather than the ranges.
+        call.avoid_peer()
+    return answer
 
 
 def check_answer(answer: api.QueryResponse, allow_partial: bool) -> api.QueryResponse:

@@ -124,6 +124,7 @@ class Call:
         if len(self._urls) > 1:  # A silent peer must leave time to ask another.
             self._attempt_timeout = min(self._attempt_timeout, timeout / 2)
         self._deadline = session.clock() + timeout
+        self._url = self._urls[0]  # Of the last attempt.
         self._failure_count = 0
         self._backoff = MIN_BACKOFF
         self._retry_after = 0.0
@@ -150,10 +151,14 @@ class Call:
             if isinstance(failure, OutcomeUnknownError):
                 self.unknown_outcome = failure
             if is_retryable(failure):
-                session.selector.record_failure(request.url, session.clock())
+                self.avoid_peer()
                 if (yield from self.wait_for_retry()):
                     continue
             raise merge_errors(self.unknown_outcome, failure)
+
+    def avoid_peer(self) -> None:
+        """Make later attempts and calls prefer another URL than that of the last attempt."""
+        self._session.selector.record_failure(self._url, self._session.clock())
 
     def wait_for_retry(self) -> Procedure[bool]:
         """Back off if a round of URLs has failed. Return whether to make another attempt."""
@@ -178,8 +183,8 @@ class Call:
         timeout = max(min(self._attempt_timeout, self._deadline - now), 0.001)
         peer_timeout = min(self._peer_timeout, timeout - min(RESPONSE_MARGIN, timeout / 4))
         target += f"{'&' if '?' in target else '?'}timeout_ms={math.ceil(peer_timeout * 1000)}"
-        url = self._session.selector.choose_url(self._urls, now, self._should_rotate)
-        return HttpRequest(url, method, target, self._headers, body, timeout)
+        self._url = self._session.selector.choose_url(self._urls, now, self._should_rotate)
+        return HttpRequest(self._url, method, target, self._headers, body, timeout)
 
     def _decode_reply(self, url: str, reply: Reply, response_type: type[T]) -> T:
         if isinstance(reply, TransportFailure) and not reply.may_have_arrived:

@@ -117,6 +117,15 @@ def test_all_attempts_fit_one_deadline(reply, expected_type):
         assert int(request.target.partition("timeout_ms=")[2]) < request.timeout * 1000
 
 
+def test_query_after_a_partial_answer_goes_to_another_peer():
+    stats = {"peers_contacted": 1, "ranges_searched": 1, "rounds": 1}
+    answer = {"results": [], "partial": True, "missing_ranges": [], "stats": stats}
+    shell = ScriptedShell(HttpResponse(200, json.dumps(answer).encode()))
+    for _ in URLS:
+        shell.run_procedure(procedures.query_nearest(shell.session, [1], None, 1, False, None))
+    assert [request.url for request in shell.requests] == URLS
+
+
 def test_retry_after_is_honoured():
     shell = ScriptedShell(create_error(errors.OverloadedError, "3"), REGISTERED, urls=URLS[0])
     shell.register_row()

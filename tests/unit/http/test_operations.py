@@ -110,6 +110,7 @@ def test_listing_pages_and_filters(server, monkeypatch):
 
 
 def test_timeout_and_idempotency_key_reach_the_coordinator(server):
+    server.peer.runtime.get_time = lambda: 100.0
     request_id = generate_request_id(1234.5, random.Random(1))
     key = format_request_id(request_id)
     assert (uuid.UUID(key).version, get_issue_time(request_id)) == (7, 1234.5)

@@ -20,7 +20,6 @@ from topicring.model.errors import (
 )
 from topicring.model.manifest import Manifest
 from topicring.model.vectors import canonicalize_vector
-from topicring.runtime.environment import Runtime
 from topicring.server.http.cursor import decode_cursor, encode_cursor
 from topicring.server.http.decoding import (
     SLICE_ITEM_COUNT,
@@ -44,10 +43,7 @@ _QUERY_DECODER = msgspec.json.Decoder(api.QueryRequest)
 
 
 class ReadHandlers:
-    def __init__(
-        self, runtime: Runtime, manifest: Manifest, coordinator: Coordinator, metrics: Metrics
-    ) -> None:
-        self._runtime = runtime
+    def __init__(self, manifest: Manifest, coordinator: Coordinator, metrics: Metrics) -> None:
         self._manifest = manifest
         self._coordinator = coordinator
         self._metrics = metrics
@@ -80,20 +76,16 @@ class ReadHandlers:
     async def _answer_query(self, call: Call) -> web.Response:
         """Return the exact k nearest descriptors."""
         query = decode_body(_QUERY_DECODER, call.body)
-        timeout = call.timeout
         if query.vector is not None and query.like is None:
             manifest = self._manifest
             vector = canonicalize_vector(query.vector, manifest.dimensions, manifest.metric)
         elif query.like is not None and query.vector is None:
-            deadline = self._runtime.get_time() + timeout
-            vector = (
-                (await self._fetch_row(parse_id(query.like, "like"), timeout)).vectors[0].copy()
-            )
-            timeout = max(deadline - self._runtime.get_time(), 0.001)
+            row = await self._fetch_row(parse_id(query.like, "like"), call.get_timeout())
+            vector = row.vectors[0]
         else:
             given = "neither" if query.like is None else "both"
             raise InvalidRequestError(f"a query needs either vector or like, got {given}")
-        answer = await self._coordinator.query(vector, query.k, timeout)
+        answer = await self._coordinator.query(vector, query.k, call.get_timeout())
         searched = list(map(describe_interval, answer.searched)) if query.explain else None
         stats = api.QueryStats(
             answer.peers_contacted, answer.ranges_searched, answer.rounds, searched
@@ -103,7 +95,7 @@ class ReadHandlers:
 
     async def _get_descriptor(self, call: Call) -> web.Response:
         """Return one descriptor."""
-        row = await self._fetch_row(parse_id(call.get_path_id()), call.timeout)
+        row = await self._fetch_row(parse_id(call.get_path_id()), call.get_timeout())
         return build_response(encode_descriptors(row))
 
     async def _list_descriptors(self, call: Call) -> web.Response:
@@ -116,7 +108,7 @@ class ReadHandlers:
         limit = parse_integer(call.parameters, "limit", api.DEFAULT_PAGE_SIZE)
         start = KEY_SPACE_START if cursor is None else decode_cursor(cursor, publisher, source)
         rows, next_start = await self._coordinator.list_descriptors(
-            start, limit, publisher, source, call.timeout
+            start, limit, publisher, source, call.get_timeout()
         )
         chunks: list[bytes] = []
         for offset in range(0, len(rows), SLICE_ITEM_COUNT):

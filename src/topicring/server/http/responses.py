@@ -1,5 +1,6 @@
 """Response bodies. Stored payloads are JSON objects, so they are spliced in without parsing."""
 
+from binascii import hexlify
 from collections.abc import Sequence
 
 import msgspec
@@ -39,14 +40,12 @@ def encode_query_response(
     hits: Sequence[tuple[float, bytes, bytes]], missing: Sequence[Interval], stats: QueryStats
 ) -> bytes:
     """Return the JSON of a `QueryResponse`."""
-    # One msgspec call formats all distances several times faster than `repr` does.
-    distances = encode_json([hit[0] for hit in hits])[1:-1].split(b",")
-    results = [
-        b'{"id":"%b","distance":%b,%b' % (key.hex().encode(), distance, payload[1:])
-        for (_, key, payload), distance in zip(hits, distances, strict=False)
-    ]
+    parts: list[bytes] = []
+    for distance, key, payload in hits:
+        parts += b'{"id":"', hexlify(key), b'","distance":', encode_json(distance)
+        parts += b",", payload[1:], b","
     return b'{"results":[%b],"partial":%b,"missing_ranges":%b,"stats":%b}' % (
-        b",".join(results),
+        b"".join(parts[:-1]),
         b"true" if missing else b"false",
         encode_json([describe_interval(interval) for interval in missing]),
         encode_json(stats),

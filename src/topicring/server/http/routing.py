@@ -8,6 +8,7 @@ import msgspec
 from aiohttp import web
 
 from topicring.model.api import MAX_ITEM_BYTES
+from topicring.runtime.environment import Runtime
 from topicring.trust.tokens import Claims
 
 
@@ -17,9 +18,14 @@ class Call(msgspec.Struct, gc=False):
     body: bytes
     parameters: Mapping[str, str]
     path: str
-    timeout: float
+    runtime: Runtime
+    deadline: float
     claims: Claims | None
     request_id: bytes  # Empty for a read.
+
+    def get_timeout(self) -> float:
+        """Return the seconds that remain of `timeout_ms`."""
+        return max(self.deadline - self.runtime.get_time(), 0.001)
 
     def get_claims(self) -> Claims:
         if self.claims is None:

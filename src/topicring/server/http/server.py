@@ -60,7 +60,7 @@ class HttpServer:
         self._metrics = metrics = Metrics(peer)
         self._budget = TransferBudget(peer.runtime)
         self._operations = [
-            *ReadHandlers(peer.runtime, peer.manifest, peer.coordinator, metrics).list_operations(),
+            *ReadHandlers(peer.manifest, peer.coordinator, metrics).list_operations(),
             *WriteHandlers(peer.manifest, peer.coordinator, metrics).list_operations(),
             *InspectionHandlers(peer, metrics).list_operations(),
             Operation("openapi", "GET", "/openapi.json", self._get_openapi, "local", dict),
@@ -119,7 +119,8 @@ class HttpServer:
             parameters = parse_parameters(request, operation.parameters)
             timeout = parse_integer(parameters, "timeout_ms", int(timeout * 1000)) / 1000
         body = await self._receive_body(operation, request) if operation.request_type else b""
-        call = Call(body, parameters, request.path, timeout, claims, request_id)
+        deadline = self._runtime.get_time() + timeout
+        call = Call(body, parameters, request.path, self._runtime, deadline, claims, request_id)
         if is_write or operation.kind == "read":
             with self._admission.admit(len(body)):
                 response = await operation.handler(call)

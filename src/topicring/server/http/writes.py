@@ -6,7 +6,7 @@ from collections.abc import Sequence
 import msgspec
 from aiohttp import web
 
-from topicring.coordinator.coordinator import Coordinator
+from topicring.coordinator.coordinator import Coordinator, RowResult
 from topicring.curve.interval import KEY_BYTES
 from topicring.model import api
 from topicring.model.batch import DescriptorBatch, build_batch
@@ -39,8 +39,6 @@ _REGISTER_DECODER = msgspec.json.Decoder(api.RegisterRequest)
 _BATCH_REGISTER_DECODER = BatchDecoder(api.BatchRegisterRequest, "descriptors")
 _BATCH_DELETE_DECODER = BatchDecoder(api.BatchDeleteRequest, "ids")
 _FORBIDDEN_MESSAGE = "only the descriptor's publisher or an administrator can delete it"
-
-Outcome = RowOutcome | TopicringError
 
 
 class WriteHandlers:
@@ -94,7 +92,7 @@ class WriteHandlers:
     async def _register_descriptor(self, call: Call) -> web.Response:
         """Register a descriptor, or replace its metadata."""
         batch = self._build_batch(call, [decode_body(_REGISTER_DECODER, call.body)], None)
-        (outcome,) = await self._coordinator.register(batch, call.request_id, call.timeout)
+        (outcome,) = await self._coordinator.register(batch, call.request_id, call.get_timeout())
         if isinstance(outcome, TopicringError):
             raise outcome
         return build_response(encode_json(api.RegisterResponse(batch.get_key(0).hex())))
@@ -109,7 +107,7 @@ class WriteHandlers:
             await self._yield_to_loop()
         batch = DescriptorBatch.concatenate(slices, self._manifest.dimensions)
         del slices
-        outcomes = await self._coordinator.register(batch, call.request_id, call.timeout)
+        outcomes = await self._coordinator.register(batch, call.request_id, call.get_timeout())
         return await self._report_outcomes(batch.keys.tobytes(), outcomes, is_deletion=False)
 
     async def _delete_descriptor(self, call: Call) -> web.Response:
@@ -159,15 +157,17 @@ class WriteHandlers:
         except TopicringError as error:
             raise type(error)(f"{field_prefix}{error}") from None
 
-    async def _delete_keys(self, call: Call, keys: list[bytes]) -> list[Outcome]:
+    async def _delete_keys(self, call: Call, keys: list[bytes]) -> list[RowResult]:
         claims = call.get_claims()
         publisher = None if claims.is_administrator else claims.publisher
-        outcomes = await self._coordinator.delete(keys, publisher, call.request_id, call.timeout)
+        outcomes = await self._coordinator.delete(
+            keys, publisher, call.request_id, call.get_timeout()
+        )
         forbidden = ForbiddenError(_FORBIDDEN_MESSAGE)
         return [forbidden if outcome == RowOutcome.FORBIDDEN else outcome for outcome in outcomes]
 
     async def _report_outcomes(
-        self, keys: bytes, outcomes: Sequence[Outcome], is_deletion: bool
+        self, keys: bytes, outcomes: Sequence[RowResult], is_deletion: bool
     ) -> web.Response:
         chunks = []
         status = 200
