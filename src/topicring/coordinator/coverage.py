@@ -1,6 +1,6 @@
 """The coverage proof: an answer is exact once every key is answered for or beyond the radius."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from topicring.curve.geometry import Geometry
 from topicring.curve.grid import Grid
@@ -34,8 +34,8 @@ class Coverage:
     def add_answer(self, interval: Interval) -> None:
         self._answered.add(interval)
 
-    def find_uncovered(self, partition: Geometry, radius: float) -> list[Interval]:
-        """Return the unanswered intervals that may hold a hit within `radius`, nearest first.
+    def find_uncovered(self, partition: Geometry, radius: float) -> Iterator[Interval]:
+        """Yield the unanswered intervals that may hold a hit within `radius`, nearest first.
 
         An empty result proves the answer exact. Any result of `build_partition` gives a valid
         proof, because it spans the key space and a bound depends on the interval alone.
@@ -45,7 +45,6 @@ class Coverage:
             # A memoryview creates Python numbers only for the few elements that are read.
             self._bounds, self._order = bounds.data, bounds.argsort(kind="stable").data
             self._partition = partition
-        uncovered = []
         for index in self._order:
             # A descriptor at exactly `radius` can still win the tie by its key.
             if self._bounds[index] > radius:
@@ -53,8 +52,7 @@ class Coverage:
             interval = partition.intervals[index]
             for part in self._answered.find_gaps(interval):
                 if part is interval or self._compute_part_bound(partition, part) <= radius:
-                    uncovered.append(part)
-        return uncovered
+                    yield part
 
     def _compute_part_bound(self, partition: Geometry, part: Interval) -> float:
         if part not in self._part_bounds:

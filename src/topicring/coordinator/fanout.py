@@ -31,7 +31,7 @@ class ReadPlan(Protocol[Request, Reply]):
     method: Method[Request, Reply | Redirect]
 
     def find_needed(self) -> list[Interval]:
-        """Return the disjoint intervals that still need a reply. The read ends when empty."""
+        """Return the disjoint intervals that need a reply next. An empty list ends the read."""
 
     def select_batch(self, unasked: list[Interval], is_round_over: bool) -> Sequence[Interval]:
         """Return the intervals of `unasked` to request now."""

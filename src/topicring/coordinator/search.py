@@ -1,7 +1,8 @@
 """The exact top-k search: the home range gives a radius, then every range within it is asked."""
 
+import itertools
 import math
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 import msgspec
 
@@ -17,6 +18,7 @@ from topicring.replica.messages import SEARCH, SearchReply, SearchRequest
 
 # Until there are k hits, each round asks this many times as many ranges as the last.
 WIDENING_FACTOR = 4
+MAX_BATCH_SIZE = 1024
 
 Hit = tuple[float, bytes, bytes]  # (distance, key, payload)
 
@@ -35,9 +37,9 @@ async def run_search(
 ) -> QueryAnswer:
     plan = SearchPlan(context, vector, k)
     fanout = Fanout(context, plan, hedging, timeout)
-    missing = await fanout.run()
-    if missing:
-        missing = list(IntervalSet(missing))
+    missing = []
+    if await fanout.run():
+        missing = list(IntervalSet(plan.find_uncovered()))
         if not plan.searched:
             raise UnavailableError(f"ranges {missing} are unreachable: {fanout.last_failure}")
     return QueryAnswer(
@@ -65,8 +67,13 @@ class SearchPlan:
         self._radius = math.inf
         self._batch_size = 1
 
-    def find_needed(self) -> list[Interval]:
+    def find_uncovered(self) -> Iterator[Interval]:
         return self._coverage.find_uncovered(self._context.get_partition(), self._radius)
+
+    def find_needed(self) -> list[Interval]:
+        # Without a radius every range is uncovered; the earlier batches and the next one suffice.
+        limit = 2 * self._batch_size if self._radius == math.inf else None
+        return list(itertools.islice(self.find_uncovered(), limit))
 
     def select_batch(self, unasked: list[Interval], is_round_over: bool) -> Sequence[Interval]:
         if self._radius < math.inf:
@@ -74,7 +81,7 @@ class SearchPlan:
         if not (is_round_over and unasked):
             return ()
         batch = unasked[: self._batch_size]
-        self._batch_size *= WIDENING_FACTOR
+        self._batch_size = min(WIDENING_FACTOR * self._batch_size, MAX_BATCH_SIZE)
         return batch
 
     def build_request(
