@@ -1,0 +1,28 @@
+# Admission control at the coordinator
+
+## Problem
+
+An overloaded peer must refuse requests before it spends work on them, but must accept a burst that
+it can clear in a moment. An idle peer must not wake up to measure its load: a 50 ms timer in each of
+1,000 processes is 20,000 wake-ups a second.
+
+## Options
+
+These were only reasoned about. The chosen one is tested for its behaviour in virtual time; its
+constants have not been tuned under real overload.
+
+| Option | Assessment |
+|---|---|
+| A fixed limit on requests in flight | Needed to bound memory. It must be high, because queries near a dead range each wait for their deadline, so it reacts late to a lack of CPU. |
+| Refuse everything while the loop lag exceeds a threshold | One large batch or one pause would refuse the next requests, and the peer would alternate between all and nothing. |
+| Limit by request latency | Latency also rises with a distant or dead range, where refusing other requests helps nobody. |
+| Measure lag with `call_soon` | Needs no timer, but misses the time that the process waits for a core. |
+| **Fixed limits, and a request limit that follows persistent lag** | Chosen. The timer runs only while requests are in flight, and a request that ends within 50 ms cancels it before it fires. |
+
+Small bodies are exempt from the byte limit, or two large batches would lock out every query.
+
+## Known limit
+
+Lag shows only the coordinator's own lack of CPU. If a few replicas are saturated and the coordinators
+are not, the load on them is bounded only by deadlines, by the transport's queue limits and by the
+hedging budget.
