@@ -104,17 +104,17 @@ def choose_group(
 ) -> RangeRecord | None:
     """Return the group that `peer` should ask for admission; None if the map is empty.
 
-    `avoided_ids` are groups that recently failed to admit it. They are chosen only as a last resort.
+    `avoided_ids` are groups that recently failed to admit it. They are a last resort.
     """
     records = get_current_records(range_map)
     if not records:
         return None
-    if rng.random() < PREFERENCE_PROBABILITY:
-        for group_id, record in records.items():
-            is_listed = any(member.peer.name == peer.name for member in record.members)
-            if is_listed and group_id not in avoided_ids:
-                return record
     view = RingView(manifest, records)
+    if rng.random() < PREFERENCE_PROBABILITY:
+        for record in view.records:
+            is_listed = any(member.peer.name == peer.name for member in record.members)
+            if is_listed and record.group_id not in avoided_ids:
+                return record
     # If a merge released this peer, then the rest of its group is missing from the map too.
     range_count = compute_range_count(manifest, view.peer_count + view.group_size)
     limits = RangeLimits(range_count, view.range_count, LOADING_TRIGGER_RATIO)

@@ -59,13 +59,26 @@ def test_tiny_data_set_moves_nothing():
     assert not model.action_counts
 
 
-def test_flash_crowd_moves_only_learners(loaded_model):
-    loaded_model.workload.query_rate, loaded_model.workload.hot_topic = 400, 50
-    imbalance = loaded_model.compute_query_imbalance()
+def test_flash_crowd_moves_only_learners():
+    model = build_model(160, group_size=8)
+    load_rows(model, 1_500_000)
+    model.action_counts.clear()
+    model.workload.query_rate, model.workload.hot_topic = 500, 50
+    imbalance = model.compute_query_imbalance()
+    assert model.run_until_settled() < 60
+    assert model.compute_query_imbalance() < 2 < imbalance
+    assert max(len(group.members) for group in model.ranges) <= 2 * 8 + 1
+    assert set(model.action_counts) == {"Donate"}
+
+
+def test_flash_crowd_shares_scarce_learners_evenly(loaded_model):
+    workload, ranges = loaded_model.workload, loaded_model.ranges
+    workload.query_rate, workload.hot_topic = 400, 50
     assert loaded_model.run_until_settled() < 60
-    assert loaded_model.compute_query_imbalance() < 0.6 * imbalance
-    # Twice the mean group of 120 peers in 22 ranges.
-    assert max(len(group.members) for group in loaded_model.ranges) == 11
+    hot = [each for each in ranges if workload.compute_query_rate(each.interval, len(ranges)) > 120]
+    counts = [len(group.members) for group in hot]
+    assert min(counts) >= 10 or all(len(each.members) == 5 for each in ranges if each not in hot)
+    assert max(counts) - min(counts) <= 2
     assert set(loaded_model.action_counts) == {"Donate"}
 
 

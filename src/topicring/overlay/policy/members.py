@@ -71,16 +71,21 @@ def plan_donations(
     def fill_quotas(required: Sequence[int], floors: Sequence[int]) -> None:
         heap = [(quotas.retained[i] - counts[i], i) for i in donors if counts[i] > floors[i]]
         heapq.heapify(heap)
-        recipients = [i for i, count in enumerate(counts) if count < required[i]]
-        for recipient in sorted(recipients, key=lambda index: counts[index] - required[index]):
-            is_merging = recipient in plan.merge_targets
-            while heap and counts[recipient] < (VOTER_COUNT if is_merging else required[recipient]):
-                priority, donor = heapq.heappop(heap)
-                donations[donor, recipient] += 1
-                counts[recipient] += 1
-                counts[donor] -= 1
-                if counts[donor] > floors[donor]:
-                    heapq.heappush(heap, (priority + 1, donor))
+        # If learners are scarce, the groups that are furthest below their quota get them.
+        vacancies = sorted(
+            (count / quota, index)
+            for index, quota in enumerate(required)
+            for count in range(counts[index], VOTER_COUNT if index in plan.merge_targets else quota)
+        )
+        for _, recipient in vacancies:
+            if not heap:
+                break
+            priority, donor = heapq.heappop(heap)
+            donations[donor, recipient] += 1
+            counts[recipient] += 1
+            counts[donor] -= 1
+            if counts[donor] > floors[donor]:
+                heapq.heappush(heap, (priority + 1, donor))
 
     fill_quotas(quotas.for_repair, floors=quotas.for_repair)
     fill_quotas(quotas.for_split, floors=quotas.for_split)
