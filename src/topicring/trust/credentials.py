@@ -69,6 +69,8 @@ class Credentials(msgspec.Struct, frozen=True, kw_only=True):
 
     def _configure_context(self, context: ssl.SSLContext) -> ssl.SSLContext:
         context.minimum_version = ssl.TLSVersion.TLSv1_3
+        # The default key exchange, X25519, triples the handshake's CPU on Debian's OpenSSL 3.0.
+        context.set_ecdh_curve("prime256v1")
         # Certificates name peers, not hosts; the endpoint compares the name after the handshake.
         context.check_hostname = False
         context.verify_mode = ssl.CERT_REQUIRED
