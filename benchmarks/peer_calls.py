@@ -1,6 +1,5 @@
 """CPU per call and memory per link of the peer transport, with both ends in this process."""
 
-import asyncio
 import socket
 import tempfile
 import time

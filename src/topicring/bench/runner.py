@@ -11,7 +11,7 @@ from topicring.bench import monitor, workload
 from topicring.bench.api import ExchangeApi
 from topicring.bench.checker import ListingChecker, Violation, check_answers
 from topicring.bench.driver import drive_share
-from topicring.bench.history import History, encode_registration
+from topicring.bench.history import History, Write, encode_registration
 from topicring.bench.http_client import HttpClient
 from topicring.bench.loader import load_share
 from topicring.bench.measurements import Load, Measurements, Stage, increment_count, merge_traffic
@@ -23,6 +23,7 @@ PREPARATION_TIME = 0.5
 # With `start_at`, stages follow a fixed timetable with this gap, so that instances stay in step.
 STAGE_GAP = 10.0
 PROGRESS_INTERVAL = 10.0
+CLEANUP_CONCURRENCY = 64
 MAX_VIOLATION_EXAMPLES = 10
 
 
@@ -172,18 +173,23 @@ class _Benchmark:
         self._record_violations(checker.check_completeness())
 
     async def _delete_written_descriptors(self) -> None:
-        ids = []
-        for write in self._history.writes:
-            if write.id is None:
-                # Repeating the key returns the id, and keeps a delayed copy from taking effect.
-                body = encode_registration(self._settings.profile, write.source)
-                reply = await self._api.write_json("/v1/descriptors", body, write.idempotency_key)
-                ids.append(msgspec.json.decode(reply, type=bodies.RegisterResponse).id)
-            elif write.deleted_at == math.inf:
-                ids.append(write.id)
+        remaining = (write for write in self._history.writes if write.deleted_at == math.inf)
+        ids: list[str] = []
+
+        async def collect_ids() -> None:
+            for write in remaining:
+                ids.append(write.id or await self._repeat_registration(write))
+
+        await asyncio.gather(*(collect_ids() for _ in range(CLEANUP_CONCURRENCY)))
         for start in range(0, len(ids), bodies.MAX_BATCH_SIZE):
             request = bodies.BatchDeleteRequest(ids[start : start + bodies.MAX_BATCH_SIZE])
             await self._api.write_json("/v1/descriptors/delete", msgspec.json.encode(request))
+
+    async def _repeat_registration(self, write: Write) -> str:
+        """Return the id. Repeating the key also keeps a delayed copy from taking effect later."""
+        body = encode_registration(self._settings.profile, write.source)
+        reply = await self._api.write_json("/v1/descriptors", body, write.idempotency_key)
+        return msgspec.json.decode(reply, type=bodies.RegisterResponse).id
 
     def _record_violations(self, violations: Iterable[Violation]) -> None:
         for kind, detail in violations:
