@@ -9,7 +9,8 @@ def perform_handshake(server_context, client_context):
     to_server, to_client = ssl.MemoryBIO(), ssl.MemoryBIO()
     server = server_context.wrap_bio(to_server, to_client, server_side=True)
     client = client_context.wrap_bio(to_client, to_server)
-    for side in (client, server):
+    # A client that first offers another key exchange group needs a second round trip.
+    for side in (client, server) * 2:
         with suppress(ssl.SSLWantReadError):
             side.do_handshake()
     client.do_handshake()
