@@ -124,7 +124,7 @@ def test_failover_from_a_closed_or_silent_peer(client_type, server, is_listening
         with client_type(url, server.token) as client, pytest.raises(expected_type):
             client.register([1, 2, 3], "s", timeout=1)
         with client_type([url, server.url]) as client:
-            assert client.get_status().name == "peer-0"
+            assert client.get_status(timeout=4).name == "peer-0"
 
 
 def test_deletion_with_a_lost_response_stays_unknown(client, server, monkeypatch):

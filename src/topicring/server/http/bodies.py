@@ -18,7 +18,9 @@ def check_body_size(byte_count: int, max_bytes: int) -> None:
         raise TooLargeError(f"body must be at most {max_bytes} bytes, got {byte_count}")
 
 
-async def receive_body(request: web.BaseRequest, max_bytes: int, budget: TransferBudget) -> bytes:
+async def receive_body(
+    request: web.BaseRequest, max_bytes: int, budget: TransferBudget
+) -> bytearray:
     body = bytearray()
     with budget.open_transfer(request) as transfer:
         try:
@@ -34,7 +36,7 @@ async def receive_body(request: web.BaseRequest, max_bytes: int, budget: Transfe
             raise InvalidRequestError(
                 f"body is incomplete after {len(body)} bytes: {type(error).__name__}"
             ) from None
-    return bytes(body)
+    return body
 
 
 async def send_large_response(

@@ -23,7 +23,7 @@ _IS_STRUCTURAL = bytes(byte in b'"[]{},' for byte in range(256))
 _DEPTH_STEPS = np.array([(byte in b"[{") - (byte in b"]}") for byte in range(256)], np.int8)
 
 
-def decode_body(decoder: msgspec.json.Decoder[T], body: bytes) -> T:
+def decode_body(decoder: msgspec.json.Decoder[T], body: bytes | bytearray) -> T:
     try:
         return decoder.decode(body)
     except _DECODE_ERRORS as error:
@@ -42,7 +42,7 @@ class BatchDecoder(Generic[T]):
         self._field = field
         self._prefix = b'{"%b":[' % field.encode()
 
-    def decode_slices(self, body: bytes) -> Iterator[tuple[int, T]]:
+    def decode_slices(self, body: bytes | bytearray) -> Iterator[tuple[int, T]]:
         """Yield each slice with the index of its first item."""
         start = first_index = 0
         field_count = 1
@@ -68,7 +68,7 @@ class BatchDecoder(Generic[T]):
         if byte_count > MAX_ITEM_BYTES:
             raise TooLargeError(f"{self._field}[{index}] must be at most {MAX_ITEM_BYTES} bytes")
 
-    def _decode_slice(self, text: bytes, first_index: int, min_item_count: int) -> T:
+    def _decode_slice(self, text: bytes | bytearray, first_index: int, min_item_count: int) -> T:
         if first_index:
             text = self._prefix + text
         try:
@@ -80,7 +80,7 @@ class BatchDecoder(Generic[T]):
         return request
 
 
-def _find_separators(body: bytes) -> Iterator[tuple[list[int], int]]:
+def _find_separators(body: bytes | bytearray) -> Iterator[tuple[list[int], int]]:
     """Yield, for each window, the offsets of commas between items and the count between fields.
 
     Stops early after a gap that no valid item fills. The offsets need to be right only for valid
@@ -110,7 +110,7 @@ class _NonFiniteLiteral(str):
     """NaN or Infinity, which are not JSON, but which many encoders write."""
 
 
-def _describe_failure(error: Exception, text: bytes, first_index: int) -> str:
+def _describe_failure(error: Exception, text: bytes | bytearray, first_index: int) -> str:
     """Parse `text` again, leniently, for the value that msgspec's message leaves out."""
     reason, _, location = str(error).partition(" - at `$")
     error_path = location.removesuffix("`")

@@ -15,7 +15,7 @@ from topicring.trust.tokens import Claims
 class Call(msgspec.Struct, gc=False):
     """A request that has been routed, authenticated, admitted and received."""
 
-    body: bytes
+    body: bytes | bytearray
     parameters: Mapping[str, str]
     path: str
     runtime: Runtime

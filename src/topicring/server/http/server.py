@@ -135,7 +135,9 @@ class HttpServer:
             )
         return response
 
-    async def _receive_body(self, operation: Operation, request: web.BaseRequest) -> bytes:
+    async def _receive_body(
+        self, operation: Operation, request: web.BaseRequest
+    ) -> bytes | bytearray:
         if request.content.is_eof():  # The body arrived with the headers.
             body = request.content.read_nowait()
             check_body_size(len(body), operation.max_body_bytes)
