@@ -1,0 +1,1 @@
+"""Descriptor files: reading and writing them, and `import`, `export` and `sync`."""

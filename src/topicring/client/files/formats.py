@@ -1,0 +1,51 @@
+"""The file formats, and the types that their readers share."""
+
+from collections.abc import Callable
+from dataclasses import dataclass
+from pathlib import Path
+from typing import Literal
+
+from topicring.model.errors import InvalidRequestError
+
+FileFormat = Literal["csv", "tsv", "jsonl", "parquet"]
+# Receives the name of the current phase, its completed amount, and its total if that is known.
+ProgressCallback = Callable[[str, int, int | None], None]
+
+BATCH_ROW_COUNT = 10_000
+
+_FORMATS_BY_SUFFIX: dict[str, FileFormat] = {
+    ".csv": "csv",
+    ".tsv": "tsv",
+    ".tab": "tsv",
+    ".jsonl": "jsonl",
+    ".ndjson": "jsonl",
+    ".parquet": "parquet",
+    ".pq": "parquet",
+}
+
+
+@dataclass(frozen=True)
+class ReadOptions:
+    file_format: FileFormat
+    metadata_columns: tuple[str, ...] = ()
+    encoding: str = "utf-8-sig"
+    decimal_separator: str | None = None
+
+
+class InvalidFileError(InvalidRequestError):
+    """A file cannot be read, or has invalid rows. Nothing was written."""
+
+
+class CellError(Exception):
+    """One cell is invalid. The reader adds the row number, and continues with the next row."""
+
+    def __init__(self, column: str, reason: object) -> None:
+        super().__init__(f"column {column!r}: {reason}")
+
+
+def get_file_format(path: Path) -> FileFormat | None:
+    return _FORMATS_BY_SUFFIX.get(path.suffix.lower())
+
+
+def ignore_progress(phase: str, completed: int, total: int | None) -> None:
+    """The default ProgressCallback."""

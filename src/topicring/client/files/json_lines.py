@@ -1,0 +1,28 @@
+"""The reader of JSON Lines. Each line is an object, whose keys are that row's columns."""
+
+import functools
+from collections.abc import Iterator
+from typing import Any
+
+import msgspec
+
+from topicring.client.files.columns import Record
+from topicring.client.files.formats import InvalidFileError
+from topicring.client.files.records import TextRecordReader
+
+_OBJECT_DECODER = msgspec.json.Decoder(dict[str, Any])
+
+
+class JsonLinesReader(TextRecordReader):
+    def read_records(self) -> Iterator[Record]:
+        resolve_layout = functools.lru_cache(maxsize=256)(self._resolve_layout)
+        for row_number, line in enumerate(self._read_lines(), 1):
+            if line.isspace():
+                continue
+            try:
+                fields = _OBJECT_DECODER.decode(line)
+                yield row_number, resolve_layout(tuple(fields)), tuple(fields.values())
+            except (msgspec.DecodeError, RecursionError) as error:
+                yield row_number, None, f"expected one JSON object on each line: {error}"
+            except InvalidFileError as error:
+                yield row_number, None, str(error)

@@ -1,0 +1,95 @@
+"""Coordinates written as text, with one decimal separator for the whole file."""
+
+import re
+import reprlib
+from decimal import Decimal
+
+import msgspec
+
+from topicring.client.files.formats import CellError, InvalidFileError
+
+SEPARATOR_NAMES = {".": "point", ",": "comma"}
+
+_NUMBER_PATTERN = re.compile(r"[+-]?(?=[.,]?[0-9])[0-9]*(?:([.,])[0-9]*)?(?:[eE][+-]?[0-9]+)?")
+_GROUPED_INTEGER_PATTERN = re.compile(r"[+-]?[1-9][0-9]{0,2}[.,][0-9]{3}")
+_LIST_DECODER = msgspec.json.Decoder(list[float])
+
+
+class NumberParser:
+    """Takes the decimal separator from the first number that has one, and refuses the other.
+
+    "1,234" could also be an integer with a thousands separator. Unless the separator is `declared`
+    or is the `conventional` one of the file's dialect, another number must rule that out.
+    """
+
+    def __init__(self, declared: str | None, conventional: str) -> None:
+        self._separator = declared
+        self._conventional = conventional
+        self._origin = "--decimal"
+        self._is_confirmed = declared is not None
+
+    def parse_plain_numbers(self, cells: list[str]) -> list[float] | None:
+        """The fast path for a row of JSON numbers. Return None if it needs `parse_number`."""
+        if self._is_confirmed and self._separator == ",":
+            text = "\0".join(cells)
+            if "." in text:
+                return None
+            text = text.replace(",", ".").replace("\0", ",")
+        else:
+            text = ",".join(cells)
+            if not self._is_confirmed and "." in text:
+                return None
+        values = parse_json_list(f"[{text}]")
+        return values if values is not None and len(values) == len(cells) else None
+
+    def parse_number(self, cell: object, row_number: int, column: str) -> float:
+        if isinstance(cell, Decimal):
+            return float(cell)
+        if isinstance(cell, int | float) and not isinstance(cell, bool):
+            return cell
+        text = cell.strip().replace("\N{MINUS SIGN}", "-") if isinstance(cell, str) else ""
+        if not (match := _NUMBER_PATTERN.fullmatch(text)):
+            hint = " without units or thousands separators" if re.search("[0-9]", text) else ""
+            actual = "an empty cell" if cell in (None, "") else reprlib.repr(cell)
+            raise CellError(column, f"expected a finite number{hint}, got {actual}")
+        if separator := match[1]:
+            self._check_separator(separator, text, row_number, column)
+        return float(text.replace(",", "."))
+
+    def check_ambiguity(self) -> None:
+        """Call after the last row."""
+        if self._separator is not None and not self._is_confirmed:
+            name = SEPARATOR_NAMES[self._separator]
+            raise InvalidFileError(
+                f"the {name} in {self._origin} may be a decimal or a thousands separator; "
+                f"pass --decimal {name}, or save the file without thousands separators"
+            )
+
+    def _check_separator(self, separator: str, text: str, row_number: int, column: str) -> None:
+        if self._separator is None:
+            self._separator = separator
+            self._origin = f"{reprlib.repr(text)} (row {row_number}, column {column!r})"
+        if separator != self._separator:
+            raise CellError(
+                column,
+                f"{reprlib.repr(text)} has a {SEPARATOR_NAMES[separator]}, but {self._origin} "
+                f"sets a decimal {SEPARATOR_NAMES[self._separator]}; "
+                "use one decimal separator and no thousands separators",
+            )
+        if separator == self._conventional or not _GROUPED_INTEGER_PATTERN.fullmatch(text):
+            self._is_confirmed = True
+
+
+def parse_json_list(text: str) -> list[float] | None:
+    try:
+        return _LIST_DECODER.decode(text)
+    except msgspec.DecodeError:
+        return None
+
+
+def split_list(text: str) -> list[str]:
+    """Split a list as NumPy, PostgreSQL or a person writes it: "[1. 2.]", "{1,2}", "0,5; 2"."""
+    text = text.strip()
+    if text[:1] + text[-1:] in ("[]", "()", "{}"):
+        text = text[1:-1]
+    return text.split(next((delimiter for delimiter in ";," if delimiter in text), None))

@@ -1,0 +1,75 @@
+"""The interface of a format's reader, and the line reading that the text formats share."""
+
+import io
+from abc import ABC, abstractmethod
+from collections.abc import Iterator, Sequence
+from typing import BinaryIO
+
+from topicring.client.files.columns import Layout, Record, resolve_layout
+from topicring.client.files.formats import InvalidFileError, ReadOptions
+from topicring.model import api
+
+MAX_LINE_LENGTH = 4 << 20
+
+
+class RecordReader(ABC):
+    """Splits a file into rows of cells, without interpreting the cells."""
+
+    has_text_cells = False  # Every cell is a string, with the escape of `spreadsheet.py`.
+    conventional_decimal_separator = "."
+    title_row_count = 0
+    may_end_mid_row = False  # Valid once every record has been read.
+
+    def __init__(self, stream: BinaryIO, exchange: api.Exchange, options: ReadOptions) -> None:
+        self._stream = stream
+        self._exchange = exchange
+        self._options = options
+
+    @abstractmethod
+    def read_records(self) -> Iterator[Record]:
+        """Yield the rows that are not empty."""
+
+    @abstractmethod
+    def get_progress(self) -> tuple[int, int | None]:
+        """Return the completed amount and, if it is known, the total."""
+
+    def _resolve_layout(self, names: Sequence[str]) -> Layout:
+        return resolve_layout(names, self._exchange, self._options.metadata_columns)
+
+
+class TextRecordReader(RecordReader):
+    def __init__(self, stream: BinaryIO, exchange: api.Exchange, options: ReadOptions) -> None:
+        super().__init__(stream, exchange, options)
+        self._byte_count = _measure_stream(stream)
+        self._text = io.TextIOWrapper(stream, options.encoding, newline="")
+        self._has_final_line_break = True
+
+    def get_progress(self) -> tuple[int, int | None]:
+        return (0 if self._byte_count is None else self._stream.tell()), self._byte_count
+
+    def _read_lines(self) -> Iterator[str]:
+        line_number, last_line = 1, "\n"
+        try:
+            while line := self._text.readline(MAX_LINE_LENGTH + 1):
+                if len(line) > MAX_LINE_LENGTH:
+                    raise InvalidFileError(
+                        f"line {line_number} is longer than {MAX_LINE_LENGTH:,} characters"
+                    )
+                yield line
+                line_number, last_line = line_number + 1, line
+        except UnicodeError as error:
+            raise InvalidFileError(
+                f"the text encoding is not {self._options.encoding.removesuffix('-sig')} at or "
+                f"after line {line_number} ({error}); save the file as UTF-8, or pass its "
+                "--encoding, such as cp1252 or utf-16"
+            ) from None
+        self._has_final_line_break = last_line.endswith(("\n", "\r"))
+
+
+def _measure_stream(stream: BinaryIO) -> int | None:
+    if not stream.seekable():
+        return None
+    position = stream.tell()
+    byte_count = stream.seek(0, io.SEEK_END)
+    stream.seek(position)
+    return byte_count
