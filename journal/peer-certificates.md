@@ -5,30 +5,35 @@
 Every link between peers is mutual TLS, and each peer keeps a link to every range. With 1,000 peers and 100
 ranges that is about 100,000 handshakes after a start, so their CPU cost matters.
 
-## Key type
+## Handshake cost
 
-CPU milliseconds for one TLS 1.3 mutual handshake, both sides together, over memory buffers in one process.
-Each cell is three interleaved runs of 80 handshakes on a shared 32-core machine.
+Median CPU milliseconds for one mutual handshake, both sides together, over memory buffers in one process. All
+options were interleaved, 100 handshakes each, on a shared 32-core machine. Timing the options one after another
+had failed: the machine's speed varied by 60% between runs, more than most options differ.
 
-| Key | CAs | OpenSSL 3.0.19 (Python 3.11) | OpenSSL 3.6.5 (Python 3.13) |
-|---|---|---|---|
-| **P-256** | **1** | 8.94, 6.16, 6.08 | 1.61, 1.58, 1.68 |
-| Ed25519 | 1 | 7.82, 8.25, 5.91 | 1.84, 1.85, 1.86 |
-| RSA-2048 | 1 | 7.26, 7.13, 6.96 | 2.61, 2.44, 2.48 |
-| P-256 | 2 | 8.46, 6.00, 5.99 | 1.29, 1.38, 1.36 |
-| Ed25519 | 2 | 5.82, 5.87, 5.44 | 1.47, 1.48, 1.46 |
-| RSA-2048 | 2 | 6.03, 6.01, 9.68 | 2.52, 2.40, 2.57 |
+| Certificate key | Key exchange | Other | Debian's OpenSSL 3.0.19 | OpenSSL 3.6.5 |
+|---|---|---|---|---|
+| P-256 | default | | 9.96 | 1.79 |
+| Ed25519 | default | | 9.88 | 1.99 |
+| RSA-2048 | default | | 10.44 | 2.19 |
+| P-256 | default | two CAs | 9.09 | 1.51 |
+| Ed25519 | default | two CAs | 9.17 | 1.61 |
+| RSA-2048 | default | two CAs | 9.80 | 1.99 |
+| P-256 | default | TLS 1.2 | 9.57 | 1.43 |
+| P-256 | default | no verification (as a bound) | 8.92 | 1.37 |
+| **P-256** | **P-256** | | **3.25** | **1.68** |
 
-An earlier set on OpenSSL 3.0 was slower throughout, but steadier: P-256 10.07, 9.65, 10.03; Ed25519 10.25,
-9.73, 9.92; RSA-2048 10.94, 10.42, 10.77; P-256 with the default two session tickets 10.76, 10.82, 10.93.
-
-- On OpenSSL 3.0, P-256 and Ed25519 differ by less than the noise. On 3.6, P-256 is 12% cheaper, so it was
-  chosen. The OpenSSL version matters far more than the key type: nearly a factor of 4.
-- Session tickets cost about 8%, and peers never resume a session, so they are off.
+- The first guess was that OpenSSL 3.0 spends its time parsing certificates. It was wrong: neither the key type
+  nor dropping verification changed much. Timing each flight showed 1.5 ms in the ClientHello, before any
+  certificate. The cost was the default key exchange, X25519, which is slow in this build.
+- The P-256 key exchange alone cut the start of 150 peers on 4 cores from 44.5 s to 30.9 s, and their CPU from
+  117 s to 71 s (one run each). It gives up the post-quantum hybrid that newer OpenSSL versions choose; the
+  traffic is a public index.
 - With one CA, OpenSSL finds the issuer in the trust store and sends it after the peer's certificate. Separate
-  CAs for the server and client roles prevent that. The guess was that halving the certificates to parse would
-  save 40% on OpenSSL 3.0. It saved 2 to 5% there and 17% on 3.6, which does not justify two certificates for
-  each peer.
+  CAs for the server and client roles prevent that, and save 0.3 to 0.9 ms. That needs two certificates for each
+  peer, and was not built.
+- Session tickets cost about 0.9 ms on OpenSSL 3.0 (10.76, 10.82, 10.93 against 10.07, 9.65, 10.03). Peers never
+  resume a session, so they are off.
 
 ## Reasoned, not measured
 
