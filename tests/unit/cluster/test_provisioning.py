@@ -1,4 +1,5 @@
 import itertools
+import os
 import shutil
 from contextlib import closing
 
@@ -22,8 +23,14 @@ def define_cluster(directory, peer_count, **options):
     state = create_state(directory, peer_count, options)
     with closing(PortReservations()) as reservations:
         state.peers = provision_peers(directory, state, peer_count, reservations, [])
+    state.peers[0].pid = os.getpid()  # Marks the first peer as started.
     directory.save_state(state)
     return state
+
+
+def test_only_started_peers_are_saved(directory):
+    state = define_cluster(directory, 3)
+    assert directory.load_state().peers == state.peers[:1]
 
 
 @pytest.mark.parametrize("peer_count", [3, 40])
