@@ -97,6 +97,11 @@ class Endpoint:
         has_link = remote is not None and remote.channels[False].link is not None
         return has_link or peer.name == self.local.name
 
+    def get_connected_peers(self) -> list[PeerInfo]:
+        """Return the other listening peers that have an open link, as their hellos gave them."""
+        peers = dict.fromkeys(link.peer for link in self._pool.get_links())
+        return [peer for peer in peers if peer.address and peer.name != self.local.name]
+
     def is_suspected(self, peer: PeerInfo) -> bool:
         """Return whether a dial, call or link failed recently, with nothing received since."""
         remote = self._remotes.get(peer.name)

@@ -54,7 +54,6 @@ class Roster:
         self._replica = replica
         self._log = replica.log
         self._joiners: dict[MemberId, Member] = {}
-        self._moved_peers: dict[MemberId, PeerInfo] = {}
         self._leave_expiries: dict[MemberId, float] = {}
         self._has_joiners = Signal()
         # Held from reading the configuration until its successor is applied.
@@ -109,8 +108,6 @@ class Roster:
         member = self._log.configuration.get_member(request.member_id)
         if member is None:
             return Standing.REMOVED
-        if member.peer != request.peer:
-            self._moved_peers[member.id] = request.peer
         if not request.is_leaving:
             return Standing.MEMBER
         self._leave_expiries[member.id] = self._context.runtime.get_time() + LEAVE_REQUEST_LIFETIME
@@ -159,12 +156,15 @@ class Roster:
 
     def _add_requested_changes(self, members: tuple[Member, ...]) -> tuple[Member, ...]:
         joiners, self._joiners = self._joiners, {}
-        moved_peers, self._moved_peers = self._moved_peers, {}
         configuration = self._log.configuration
         return (
-            *(msgspec.structs.replace(m, peer=moved_peers.get(m.id, m.peer)) for m in members),
+            *map(self._update_address, members),
             *(m for m in joiners.values() if configuration.get_member(m.id) is None),
         )
+
+    def _update_address(self, member: Member) -> Member:
+        peer = self._log.get_member_health(member.id).peer
+        return msgspec.structs.replace(member, peer=peer or member.peer)
 
     async def _change_members(self, members: Sequence[Member], command: bytes = b"") -> None:
         await self._log.change_members(tuple(members), command)

@@ -9,6 +9,7 @@ from topicring.model.errors import TopicringError, UnavailableError
 from topicring.model.ring import COPY_COUNT, GroupId, MemberId, generate_id
 from topicring.overlay.gossip import Gossip
 from topicring.overlay.membership.joiner import Joiner
+from topicring.overlay.membership.locator import Locator
 from topicring.overlay.membership.messages import Dismissal, FoundRequest
 from topicring.overlay.membership.tenure import Tenure
 from topicring.replica.context import ReplicaContext
@@ -39,6 +40,7 @@ class Membership:
         self._gossip = gossip
         self._service = service
         self._joiner = Joiner(context, gossip.range_map, self._report_fatal_error)
+        self._locator = Locator(context, gossip.range_map)
         self._fatal_error: asyncio.Future[TopicringError] = asyncio.Future()
         self._tasks = TaskSet()
         self._changed = Signal()
@@ -185,7 +187,7 @@ class Membership:
         if stored is None:
             return
         self._context.endpoint.set_ring_id(stored.identity.ring_id)
-        tenure = Tenure(self._context, self._gossip, stored)
+        tenure = Tenure(self._context, self._gossip, self._locator, stored)
         await tenure.replica.start()
         self.tenure, self._service.replica = tenure, tenure.replica
         self._joiner.is_address_verified = True

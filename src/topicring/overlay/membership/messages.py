@@ -37,7 +37,6 @@ class JoinReply(msgspec.Struct, array_like=True, tag=1):
 class StandingRequest(msgspec.Struct, array_like=True):
     group_id: GroupId
     member_id: MemberId
-    peer: PeerInfo
     is_leaving: bool
 
 
@@ -63,6 +62,11 @@ class RecordReply(msgspec.Struct, array_like=True, tag=1):
     record: RangeRecord | None  # As of a moment after the request was sent.
 
 
+class LocateReply(msgspec.Struct, array_like=True):
+    peers: list[PeerInfo]  # The requested peers to which the replier has a link.
+    referrals: list[PeerInfo]  # Other peers to ask, so that members with different seeds meet.
+
+
 OFFER_MEMBERSHIP: Method[OfferRequest, MemberId] = Method(50, OfferRequest, MemberId)
 FOUND_GROUP: Method[FoundRequest, bool] = Method(51, FoundRequest, bool)
 JOIN_GROUP: Method[JoinRequest, JoinReply | Redirect] = Method(
@@ -75,3 +79,4 @@ DISMISS_MEMBER: Method[Dismissal, None] = Method(54, Dismissal, None)
 GET_FRESH_RECORD: Method[GroupId, RecordReply | Redirect] = Method(
     55, GroupId, RecordReply | Redirect
 )
+LOCATE_PEERS: Method[list[str], LocateReply] = Method(69, list[str], LocateReply)

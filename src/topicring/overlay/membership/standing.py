@@ -26,7 +26,7 @@ async def fetch_standing(
 ) -> Standing | None:
     """Return None if nobody can tell."""
     group_id, member_id = replica.identity.group_id, replica.identity.member_id
-    request = StandingRequest(group_id, member_id, context.endpoint.local, is_leaving)
+    request = StandingRequest(group_id, member_id, is_leaving)
     group = GroupCaller(context, group_id, replica.log.configuration.members)
     try:
         return (await group.call(GET_STANDING, request, CALL_TIMEOUT)).standing

@@ -5,6 +5,7 @@ import asyncio
 from topicring.model.ring import GroupId
 from topicring.overlay.gossip import Gossip
 from topicring.overlay.leadership.leader import Leader
+from topicring.overlay.membership.locator import Locator
 from topicring.overlay.membership.messages import DISMISS_MEMBER, Dismissal, Standing
 from topicring.overlay.membership.standing import fetch_standing
 from topicring.replica.context import ReplicaContext
@@ -19,11 +20,14 @@ MAX_LEAVE_REFUSALS = 10
 
 
 class Tenure:
-    def __init__(self, context: ReplicaContext, gossip: Gossip, stored: StoredReplica) -> None:
+    def __init__(
+        self, context: ReplicaContext, gossip: Gossip, locator: Locator, stored: StoredReplica
+    ) -> None:
         self.replica = Replica(context, stored, self._end_tenure)
         self.leader: Leader | None = None  # Set while this member leads.
         self._context = context
         self._gossip = gossip
+        self._locator = locator
         self._tasks = TaskSet()
         self._outcome: Dismissal | Exception | None = None
 
@@ -109,6 +113,7 @@ class Tenure:
         while True:
             await asyncio.sleep(SILENCE_CHECK_PERIOD * self._context.runtime.rng.uniform(1, 1.5))
             if self.replica.log.get_leader_silence() >= SILENCE_CHECK_PERIOD:
+                await self._locator.connect_members(self.replica)
                 await self._check_standing(is_leaving=False)
 
     async def _check_standing(self, is_leaving: bool) -> Standing | None:

@@ -103,6 +103,10 @@ class HandoffDriver:
         if phase is None:
             # The source ends a committed handoff only after Activate, which makes Cancel a no-op.
             await self._propose_step(steps.Cancel(handoff.id))
+        elif phase is SourcePhase.COMMITTED and incoming.phase is steps.TargetPhase.SEALED:
+            # Before Adopt, a split's target has no record from which the source could learn its
+            # current members and addresses.
+            await self._propose_step(steps.Adopt(handoff.id))
         elif phase is SourcePhase.RELEASED:
             await self._propose_step(steps.Activate(handoff.id))
 
