@@ -1,19 +1,14 @@
 """Runs a range of seeds, or replays one: `python -m tests.simulation --help`."""
 
-import collections
 import functools
-import multiprocessing
 import sys
-import time
-import traceback
-from concurrent.futures import ProcessPoolExecutor
 
 import click
 
+from tests.simulation.campaign import run_campaign
 from tests.simulation.faults import FAULT_NAMES
 from tests.simulation.run import run_scenario
 from tests.simulation.scenario import generate_scenario
-from tests.simulation.scheduler import SimulationError
 
 
 def parse_seeds(context, parameter, text):
@@ -33,29 +28,8 @@ def parse_faults(context, parameter, text):
     return names
 
 
-def run_seed(overrides, is_logging, has_traceback, seed):
-    """Return the text to print for `seed`, and its counters, which are None if it failed."""
-    scenario = generate_scenario(seed, **overrides)
-    start_time = time.process_time()
-    try:
-        report = run_scenario(scenario, sys.stdout if is_logging else None)
-    except SimulationError as error:
-        detail = traceback.format_exc() if has_traceback else ""
-        return f"{detail}FAIL {str(error).splitlines()[0]}", None
-    return (
-        f"ok   seed={seed} peers={scenario.peer_count} ranges={report.range_count} "
-        f"virtual={report.virtual_seconds:.0f}s cpu={time.process_time() - start_time:.1f}s "
-        f"callbacks={report.callback_count} idle={report.idle_bytes_per_peer_second:.0f}B/s "
-        f"digest={report.digest}"
-    ), report.counters
-
-
-def run_seeds(run, seeds, job_count):
-    if job_count == 1:
-        yield from map(run, seeds)
-        return
-    with ProcessPoolExecutor(job_count, multiprocessing.get_context("fork")) as executor:
-        yield from executor.map(run, seeds)
+def run_seed(overrides, is_logging, seed):
+    return run_scenario(generate_scenario(seed, **overrides), sys.stdout if is_logging else None)
 
 
 @click.command()
@@ -64,25 +38,17 @@ def run_seeds(run, seeds, job_count):
 @click.option("--log", "is_logging", is_flag=True, help="Print the log, in virtual time.")
 @click.option("--peers", "peer_count", type=click.IntRange(3), help="Initial peer count.")
 @click.option("--rows", "initial_row_count", type=click.IntRange(0), help="Initial descriptors.")
-@click.option("--duration", type=click.FloatRange(0), help="Virtual seconds of load and faults.")
+@click.option("--duration", type=click.FloatRange(1), help="Virtual seconds of load and faults.")
 @click.option("--rate", "request_rate", type=click.FloatRange(0.001), help="Requests a second.")
 @click.option("--faults", callback=parse_faults, help="Comma-separated fault names, or 'none'.")
 @click.option("--churn", "hourly_churn", type=click.FloatRange(0), help="0.5 is 50% an hour.")
+@click.option("--restored", "is_restored", is_flag=True, help="Skip the growth of the ring.")
+@click.option("--extra-faults", callback=parse_faults, help="Faults to add to the seed's own.")
 def main(seeds, job_count, is_logging, **options):
     """Simulate an exchange under faults. The seed determines each option that is not given."""
     overrides = {name: value for name, value in options.items() if value is not None}
-    run = functools.partial(run_seed, overrides, is_logging, len(seeds) == 1)
-    totals, failed_seeds = collections.Counter(), []
-    for seed, (text, counters) in zip(seeds, run_seeds(run, seeds, job_count), strict=True):
-        click.echo(text)
-        if counters is None:
-            failed_seeds.append(seed)
-        else:
-            totals += counters
-    click.echo(" ".join(f"{name}={count}" for name, count in sorted(totals.items())))
-    click.echo(f"{len(seeds) - len(failed_seeds)} of {len(seeds)} seeds passed")
-    if failed_seeds:
-        raise click.ClickException(f"seeds {failed_seeds} failed; replay with --seeds N --log")
+    run = functools.partial(run_seed, overrides, is_logging)
+    run_campaign(run, seeds, job_count, "--seeds N --log")
 
 
 if __name__ == "__main__":

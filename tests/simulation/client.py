@@ -59,6 +59,11 @@ class CheckedClient:
 
         return WriteRequest(request_id, writes, send, self._exchange.scheduler.now)
 
+    def create_update(self, key):
+        """Return a request that changes a descriptor's metadata, or restores a deleted one."""
+        publisher, source = self.origins[key]
+        return self.create_registration(publisher, [self.history.get_vector(key)], [source])
+
     def create_deletion(self, keys, publisher):
         request_id = self._generate_request_id()
         writes = [self.history.add_write(key, None) for key in keys]

@@ -17,7 +17,7 @@ def find_unconverged_reason(peers):
         replica = peer.membership.replica
         groups[replica.log.identity.group_id].append(replica)
     for group_id, replicas in groups.items():
-        if reason := _find_group_reason(replicas, min(VOTER_COUNT, len(peers))):
+        if reason := _find_group_reason(replicas, peers):
             return f"group {group_id:x} {reason}"
     intervals = sorted(replicas[0].state.interval for replicas in groups.values())
     starts = [interval.start for interval in intervals]
@@ -31,7 +31,8 @@ def find_unconverged_reason(peers):
     return None
 
 
-def _find_group_reason(replicas, expected_voter_count):
+def _find_group_reason(replicas, peers):
+    expected_voter_count = min(VOTER_COUNT, len(peers))
     log, state = replicas[0].log, replicas[0].state
     indices = [replica.log.applied_index for replica in replicas]
     if any(replica.log.last_index != min(indices) for replica in replicas):
@@ -44,10 +45,13 @@ def _find_group_reason(replicas, expected_voter_count):
     live_ids = {replica.log.identity.member_id for replica in replicas}
     if expected_voter_count < VOTER_COUNT:
         # A dead voter is removed only for a replacement, and so small an exchange has none.
-        members = [member for member in members if member.id in live_ids or not member.is_voter]
+        members = [member for member in members if member.peer.name in peers or not member.is_voter]
     if {member.id for member in members} != live_ids:
         names = [member.peer.name for member in members]
         return f"has {len(replicas)} replicas that differ from its members {names}"
+    for member in members:
+        if member.peer != peers[member.peer.name].endpoint.local:
+            return f"lists {member.peer.name} at the outdated address {member.peer.address}"
     voter_count = sum(member.is_voter for member in members)
     if voter_count != expected_voter_count:
         return f"has {voter_count} live voters, expected {expected_voter_count}"

@@ -5,6 +5,8 @@ import contextlib
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 
+import msgspec
+
 from topicring.storage.disk import CorruptDataError, DiskFailedError, Snapshot, StoredReplica
 
 _READ_OPERATIONS = ("load", "read_value", "close")
@@ -26,7 +28,7 @@ class Drive:
         self.image = DiskImage()
         self.mean_latency = mean_latency
         self.is_failing = False  # Writes raise DiskFailedError, and may still take effect.
-        self.sync_records = []  # (virtual time, bytes) of every command and segment made durable.
+        self.sync_records = []  # (virtual time, bytes) of each durable command and request record.
         self.watermarks = {}  # By the host's boot count, so a reboot loses the current one.
 
     def wipe(self):
@@ -156,7 +158,11 @@ class SimulatedDisk:
 
     def _consume_snapshot(self, snapshot):
         segments = tuple(bytes(segment) for segment in snapshot.segments)
-        self._record_sync(segments)
+        for segment in segments:
+            # A snapshot proves that it holds a write only by that write's deduplication record.
+            with contextlib.suppress(msgspec.DecodeError):
+                records = msgspec.msgpack.decode(segment, type=dict[bytes, bytes])
+                self._record_sync(key + record for key, record in records.items())
         return Snapshot(snapshot.point, segments)
 
     def _record_sync(self, chunks):

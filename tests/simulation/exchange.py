@@ -5,15 +5,20 @@ import collections
 import itertools
 
 from tests.simulation.convergence import find_unconverged_reason
+from tests.simulation.disk import SimulatedDisk
 from tests.simulation.history import ViolationError
 from tests.simulation.host import Host
 from tests.simulation.invariants import OwnershipMonitor
 from tests.simulation.network import Fabric, SimulatedNetwork
 from tests.simulation.node import Node
 from tests.simulation.runtime import SimulatedRuntime
+from topicring.curve.interval import KEY_BYTES, KEY_SPACE_END, KEY_SPACE_START, Interval
 from topicring.model.manifest import Manifest
-from topicring.model.ring import MAX_CLOCK_DRIFT, PeerInfo
+from topicring.model.ring import MAX_CLOCK_DRIFT, VOTER_COUNT, Member, PeerInfo, generate_id
 from topicring.overlay.founding import found_ring
+from topicring.replica.state import RangeState
+from topicring.replication.startup import create_founder
+from topicring.storage.disk import Identity
 from topicring.transport.endpoint import Endpoint
 
 _SEED_COUNT = 3
@@ -33,6 +38,7 @@ class Exchange:
         self.fabric = Fabric(scheduler)
         self.monitor = OwnershipMonitor()
         self.counters = collections.Counter()
+        self.traffic = {}
         self.hosts = []
         self.nodes = {}  # By name, without the retired ones.
         self.drives = []  # With those of retired nodes.
@@ -49,13 +55,28 @@ class Exchange:
         process.kill()
         await self._wait_for_nodes(lambda node: node.is_ready, "is not ready after founding")
 
+    async def restore_ring(self, group_sizes):
+        """Start from the disks of an empty ring with equal ranges, and skip its growth."""
+        ring_id = generate_id(self._rng)
+        range_count = len(group_sizes)
+        starts = [
+            ((index << 16) // range_count).to_bytes(2).ljust(KEY_BYTES, b"\0")
+            for index in range(1, range_count)
+        ]
+        boundaries = itertools.pairwise([KEY_SPACE_START, *starts, KEY_SPACE_END])
+        await asyncio.gather(
+            *(
+                self._store_group(ring_id, Interval(start, end), size)
+                for (start, end), size in zip(boundaries, group_sizes, strict=True)
+            )
+        )
+        for node in self.nodes.values():
+            node.start()
+        await self.wait_until_converged()
+
     def add_node(self):
         """Start a new peer, which joins by itself."""
-        index = next(self._node_indices)
-        if index % self.scenario.peers_per_host == 0:
-            self._add_host()
-        node = self.nodes[f"p{index}"] = Node(self, f"p{index}", self.hosts[-1])
-        self.drives.append(node.drive)
+        node = self._create_node()
         node.start()
         return node
 
@@ -81,14 +102,19 @@ class Exchange:
             lambda: find_unconverged_reason({name: node.peer for name, node in self.nodes.items()})
         )
 
-    async def wait_until_resolved(self, find_problem):
+    async def wait_until(self, condition, poll_interval=_POLL_INTERVAL):
+        await self.wait_until_resolved(
+            lambda: None if condition() else "the script's condition is false", poll_interval
+        )
+
+    async def wait_until_resolved(self, find_problem, poll_interval=_POLL_INTERVAL):
         """Wait until `find_problem` returns None, or fail with its text at the timeout."""
         timeout = self.scenario.convergence_timeout
         deadline = self.scheduler.now + timeout
         while (problem := find_problem()) is not None:
             if self.scheduler.now > deadline:
                 raise ViolationError(f"no convergence within {timeout} s: {problem}")
-            await asyncio.sleep(_POLL_INTERVAL)
+            await asyncio.sleep(poll_interval)
 
     async def _wait_for_nodes(self, condition, problem):
         def find_problem():
@@ -101,12 +127,39 @@ class Exchange:
         nodes = self.nodes.values()
         return [node.address for node in nodes if node.drive.image.replica and node is not excluded]
 
+    def _create_node(self):
+        index = next(self._node_indices)
+        if index % self.scenario.peers_per_host == 0:
+            self._add_host()
+        node = self.nodes[f"p{index}"] = Node(self, f"p{index}", self.hosts[-1])
+        self.drives.append(node.drive)
+        return node
+
     def _add_host(self):
         index = len(self.hosts)
         region = f"region{index % self.scenario.region_count}"
         # The extremes are the likeliest to expose a missing drift allowance.
         drift = 0.99 * MAX_CLOCK_DRIFT * self._rng.choice((-1, 1, self._rng.uniform(-1, 1)))
         self.hosts.append(Host(self.scheduler, f"host{index}", region, drift))
+
+    async def _store_group(self, ring_id, interval, size):
+        state = RangeState(self.manifest)
+        state.interval, state.generation = interval, 1
+        segments = list(state.capture_snapshot())
+        group_id = generate_id(self._rng)
+        nodes = [self._create_node() for _ in range(size)]
+        members = [
+            Member(generate_id(self._rng), node.info, is_voter=index < VOTER_COUNT)
+            for index, node in enumerate(nodes)
+        ]
+        for node, member in zip(nodes, members, strict=True):
+            process = node.host.start_process(node.name)
+            disk, identity = (
+                SimulatedDisk(node.drive, process),
+                Identity(ring_id, group_id, member.id),
+            )
+            await process.run(create_founder(disk, identity, members, segments))
+            process.kill()
 
     async def _bootstrap(self, process, addresses):
         runtime = SimulatedRuntime(process)

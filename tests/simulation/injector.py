@@ -86,7 +86,7 @@ class FaultInjector:
         nodes = self.exchange.get_group_nodes(group_id)
         self.rng.shuffle(nodes)
         if self.rng.random() < 0.5:
-            nodes.sort(key=lambda node: not node.peer or node.peer.get_status().role != "leader")
+            nodes.sort(key=lambda node: not node.is_leader)
         return nodes[: self.rng.choice((1, 1, 1, 2, 2, 2, 3, len(nodes)))]
 
     def _handle_handoff_step(self, group_id):

@@ -97,7 +97,7 @@ def check_durability(drives, request_id, write, start_time):
 
 def _has_synced(drive, request_id, write, start_time):
     # The current image would not do: while the acknowledgement was in transit, a copy may have
-    # been compacted, handed over or destroyed. A snapshot matches by its deduplication record.
+    # been compacted, handed over or destroyed.
     for sync_time, chunk in reversed(drive.sync_records):
         if sync_time < start_time:
             break

@@ -34,12 +34,24 @@ class Node:
         return f"{self.name}.invalid:{self.port}"
 
     @property
+    def info(self):
+        return PeerInfo(self.name, self.address, self.host.name, self.host.region)
+
+    @property
     def is_running(self):
         return self.process is not None and self.process.is_alive
 
     @property
     def is_ready(self):
         return self.peer is not None and self.peer.get_status().unready_reason is None
+
+    @property
+    def replica(self):
+        return self.peer and self.peer.membership.replica
+
+    @property
+    def is_leader(self):
+        return self.replica is not None and self.replica.log.is_leader
 
     @property
     def stored_identity(self):
@@ -93,7 +105,7 @@ class Node:
             self.network,
             SimulatedDisk(self.drive, self.process),
             self._exchange.manifest,
-            PeerInfo(self.name, self.address, self.host.name, self.host.region),
+            self.info,
             self.seeds,
         )
         self.process.after_callback = _create_observer(peer, self._exchange.monitor)

@@ -1,6 +1,7 @@
 """One simulation: found a ring, load it under faults, stop the faults, and check the result."""
 
 import asyncio
+import contextlib
 import itertools
 import logging
 from collections import Counter
@@ -13,6 +14,7 @@ from tests.simulation.logs import capture_logs
 from tests.simulation.scheduler import Scheduler
 from tests.simulation.workload import Workload
 from topicring.model.ring import COPY_COUNT
+from topicring.overlay.balancer import compute_range_count
 
 logger = logging.getLogger(__name__)
 
@@ -26,30 +28,37 @@ class Report:
     digest: str
     virtual_seconds: float
     callback_count: int
+    peer_count: int
     range_count: int
-    idle_bytes_per_peer_second: float  # Frame payloads sent, without TLS and TCP overhead.
+    # By phase, the bytes that a peer sends each second, without TLS and TCP overhead.
+    traffic: dict
     counters: Counter
 
 
-def run_scenario(scenario, log_stream=None):
-    """Return the run's report, or raise `SimulationError`."""
+def run_scenario(scenario, log_stream=None, script=None):
+    """Run `script(exchange)`, by default random faults. Raises `SimulationError` on a failure."""
     scheduler = Scheduler(scenario.seed)
     exchange = Exchange(scheduler, scenario)
     with capture_logs(scheduler, log_stream):
-        idle_traffic = scheduler.run(_run_phases(exchange))
+        logger.info("%s", scenario)
+        scheduler.run((script or run_random_faults)(exchange))
     return Report(
         digest=scheduler.compute_digest(),
         virtual_seconds=scheduler.now,
         callback_count=scheduler.callback_count,
+        peer_count=len(exchange.nodes),
         range_count=len(exchange.monitor.get_owning_states()),
-        idle_bytes_per_peer_second=idle_traffic,
+        traffic=exchange.traffic,
         counters=exchange.counters,
     )
 
 
-async def _run_phases(exchange):
+async def start_ring(exchange):
     scenario = exchange.scenario
-    logger.info("%s", scenario)
+    if scenario.is_restored:
+        count = compute_range_count(exchange.manifest, scenario.peer_count)
+        await exchange.restore_ring([(scenario.peer_count + i) // count for i in range(count)])
+        return
     founder_count = round(scenario.founder_fraction * min(scenario.peer_count, _MAX_FOUNDERS))
     founder_count = max(founder_count, COPY_COUNT)
     await exchange.found(founder_count)
@@ -58,21 +67,30 @@ async def _run_phases(exchange):
     if scenario.hourly_churn:
         await exchange.wait_until_converged()  # The churn rate refers to the full ring.
 
+
+async def run_random_faults(exchange):
+    await start_ring(exchange)
+    async with apply_load(exchange):
+        await _measure_traffic(exchange, "loaded", exchange.scenario.duration)
+    await _measure_traffic(exchange, "idle", _IDLE_DURATION)
+
+
+@contextlib.asynccontextmanager
+async def apply_load(exchange):
+    """Run the workload and the scenario's faults during the block, then check the final state."""
     workload, injector = Workload(exchange), FaultInjector(exchange)
     history = workload.client.history
     exchange.scheduler.driver.spawn(_audit_groups(exchange.monitor, history))
     workload.start()
     injector.start()
-    await asyncio.sleep(scenario.duration)
+    yield workload
     await asyncio.gather(injector.stop(), workload.stop())
 
     await exchange.wait_until_converged()
     logger.info("converged")
     await workload.check_service()
-    idle_traffic = await _measure_idle_traffic(exchange)
     for state in exchange.monitor.get_owning_states():
         check_stored_rows(history, state)
-    return idle_traffic
 
 
 async def _audit_groups(monitor, history):
@@ -83,7 +101,8 @@ async def _audit_groups(monitor, history):
         check_stored_rows(history, states[audit_index % len(states)])
 
 
-async def _measure_idle_traffic(exchange):
+async def _measure_traffic(exchange, phase, duration):
     initial_byte_count = exchange.fabric.byte_count
-    await asyncio.sleep(_IDLE_DURATION)
-    return (exchange.fabric.byte_count - initial_byte_count) / len(exchange.nodes) / _IDLE_DURATION
+    await asyncio.sleep(duration)
+    byte_count = exchange.fabric.byte_count - initial_byte_count
+    exchange.traffic[phase] = byte_count / len(exchange.nodes) / duration

@@ -8,7 +8,7 @@ from tests.simulation.faults import DEFAULT_FAULTS
 
 @dataclass(frozen=True)
 class Scenario:
-    seed: int
+    seed: int | str
     peer_count: int
     founder_fraction: float  # The other peers join. At least 3 peers are founders.
     peers_per_host: int
@@ -22,10 +22,12 @@ class Scenario:
     faults: tuple
     mean_fault_gap: float
     hourly_churn: float = 0.0  # The fraction of peers that join, leave or die for good each hour.
+    is_restored: bool = False  # Start from the disks of a ring that has already split.
+    is_key_set_fixed: bool = False  # Only the initial rows are updated, deleted and restored.
     convergence_timeout: float = 600.0
 
 
-def generate_scenario(seed, **overrides):
+def generate_scenario(seed, extra_faults=(), **overrides):
     rng = random.Random(f"{seed}/scenario")
     # Each seed enables a subset of the faults: with all enabled, frequent ones mask the rare ones.
     fault_probability = rng.choice((0.15, 0.4, 0.8))
@@ -43,5 +45,26 @@ def generate_scenario(seed, **overrides):
         duration=rng.choice((30.0, 60.0, 90.0)),
         faults=tuple(name for name in DEFAULT_FAULTS if rng.random() < fault_probability),
         mean_fault_gap=rng.choice((1.0, 3.0, 8.0)),
+    )
+    scenario = replace(scenario, **overrides)
+    return replace(scenario, faults=(*scenario.faults, *extra_faults))
+
+
+def build_plain_scenario(**overrides):
+    """Return a scenario for a script: by default one region, no faults and no random requests."""
+    scenario = Scenario(
+        seed=0,
+        peer_count=5,
+        founder_fraction=0.0,
+        peers_per_host=1,
+        region_count=1,
+        dimensions=2,
+        metric="l2",
+        group_size="auto",
+        initial_row_count=300,
+        request_rate=0.0,
+        duration=0.0,
+        faults=(),
+        mean_fault_gap=1.0,
     )
     return replace(scenario, **overrides)

@@ -28,12 +28,17 @@ class Workload:
         self._recent_keys = collections.deque(maxlen=8)
         self._requests = []
         self._tasks = TaskSet()
+        self._initial_load = None
         self._active_count = 0
         self._is_stopping = False
 
     def start(self):
-        self._start_operation(self._load_initial_rows)
-        self._tasks.spawn(self._generate_operations())
+        self._initial_load = self._start_operation(self._load_initial_rows)
+        if self._exchange.scenario.request_rate:
+            self._tasks.spawn(self._generate_operations())
+
+    async def wait_for_initial_rows(self):
+        await self._initial_load
 
     async def stop(self):
         self._is_stopping = True
@@ -56,10 +61,9 @@ class Workload:
             start = next_start
 
     async def _generate_operations(self):
+        insertions = {self._register_row: 15, self._register_batch: 3, self._register_surge: 0.2}
         weights = {
-            self._register_row: 15,
-            self._register_batch: 3,
-            self._register_surge: 0.2,
+            **({} if self._exchange.scenario.is_key_set_fixed else insertions),
             self._register_again: 12,
             self._delete_rows: 10,
             self._delete_as_other_publisher: 1,
@@ -81,7 +85,7 @@ class Workload:
             self._active_count -= 1
 
         self._active_count += 1
-        self._tasks.spawn(run_operation())
+        return self._tasks.spawn(run_operation())
 
     async def _load_initial_rows(self):
         for remaining in range(self._exchange.scenario.initial_row_count, 0, -_MAX_BATCH_ROWS):
@@ -98,11 +102,7 @@ class Workload:
         await self._write(self._create_new_rows(self._rng.randint(100, _MAX_BATCH_ROWS)))
 
     async def _register_again(self):
-        """Update a descriptor's metadata, or restore a deleted descriptor."""
-        key = self._choose_key()
-        publisher, source = self.client.origins[key]
-        vector = self._history.get_vector(key)
-        await self._write(self.client.create_registration(publisher, [vector], [source]))
+        await self._write(self.client.create_update(self._choose_key()))
 
     async def _delete_rows(self):
         key_count = self._rng.choice((1, 1, 1, 10))

@@ -78,6 +78,7 @@ def peers():
     peers = {
         f"p{index}": SimpleNamespace(
             get_status=lambda: SimpleNamespace(unready_reason=None),
+            endpoint=SimpleNamespace(local=build_members(3)[index].peer),
             membership=SimpleNamespace(replica=build_replica(1, 5, KEY_SPACE, index)),
         )
         for index in range(3)
@@ -99,6 +100,20 @@ def peers():
 def test_unconverged_ring_is_detected(peers, component, attribute, value, expected_reason):
     setattr(getattr(peers["p0"].membership.replica, component), attribute, value)
     assert expected_reason in find_unconverged_reason(peers)
+
+
+def test_outdated_address_is_detected(peers):
+    peers["p1"].endpoint.local = PeerInfo("p1", "p1:7001", "", "")
+    assert "outdated address" in find_unconverged_reason(peers)
+
+
+def test_dead_voter_may_remain_only_if_its_peer_has_not_rejoined(peers):
+    log = peers["p0"].membership.replica.log
+    log.configuration = Configuration(1, build_members(4))
+    assert find_unconverged_reason(peers) is None
+    superseded = Member(3, peers["p0"].endpoint.local, is_voter=True)
+    log.configuration = Configuration(1, (superseded, *build_members(3)))
+    assert "differ from its members" in find_unconverged_reason(peers)
 
 
 def test_unequal_replicas_are_a_violation(peers):

@@ -1,0 +1,131 @@
+"""An exchange under load returns to full service by itself after its peers change."""
+
+import asyncio
+
+import pytest
+
+from tests.simulation.run import apply_load, run_scenario, start_ring
+from tests.simulation.scenario import build_plain_scenario
+from tests.simulation.script import define_script_test, run_script
+from topicring.model.ring import COPY_COUNT
+from topicring.replica.handoff import steps
+
+
+def restart_at_new_addresses(nodes):
+    for node in nodes:
+        node.kill()
+        node.port += 1
+    for node in nodes:
+        node.start()
+
+
+@pytest.mark.parametrize(
+    ("group_sizes", "moved_count"), [([5], 3), ([5], 5), ([5, 5, 5, 5], 5), ([5, 5, 5, 5], 20)]
+)
+def test_peers_restart_at_new_addresses_at_once(group_sizes, moved_count):
+    async def move_peers(controller):
+        restart_at_new_addresses(list(controller.exchange.nodes.values())[:moved_count])
+
+    run_script(move_peers, group_sizes, convergence_timeout=60.0)
+
+
+@pytest.mark.parametrize("step_type", [steps.Seal, steps.Commit, steps.Release])
+@pytest.mark.parametrize("party", ["source", "target"])
+def test_group_restarts_at_new_addresses_during_a_split(party, step_type):
+    async def move_group(controller):
+        handoff = await controller.begin_handoff("split", *controller.get_group_ids())
+        await controller.wait_for_step(step_type)
+        restart_at_new_addresses(controller.get_voters(getattr(handoff, party).group_id))
+
+    run_script(move_group, [10], convergence_timeout=60.0)
+
+
+@pytest.mark.parametrize("is_concurrent", [False, True])
+def test_exchange_shrinks_to_three_peers_and_grows_again(is_concurrent, seed=0):
+    async def shrink_and_grow(exchange):
+        await start_ring(exchange)
+        async with apply_load(exchange) as workload:
+            nodes = list(exchange.nodes.values())
+            exchange.scheduler.create_rng("departures").shuffle(nodes)
+            async with asyncio.timeout(300.0):
+                if is_concurrent:
+                    await asyncio.gather(*(node.leave() for node in nodes[COPY_COUNT:]))
+                else:
+                    for node in nodes[COPY_COUNT:]:
+                        await node.leave()
+                await nodes[0].leave()  # Refused.
+            assert len(exchange.nodes) == COPY_COUNT
+            await workload.check_service()
+            for _ in nodes[COPY_COUNT:]:
+                exchange.add_node()
+            await exchange.wait_until(lambda: len(exchange.monitor.get_owning_states()) == 3)
+
+    scenario = build_plain_scenario(seed=seed, peer_count=16, is_restored=True, request_rate=2.0)
+    assert run_scenario(scenario, script=shrink_and_grow).range_count == 3
+
+
+def test_peers_join_at_once():
+    async def add_peers(exchange):
+        await exchange.found(COPY_COUNT)
+        async with apply_load(exchange):
+            for _ in range(47):
+                exchange.add_node()
+            await exchange.wait_until(lambda: len(exchange.monitor.get_owning_states()) >= 8)
+
+    scenario = build_plain_scenario(peer_count=50, request_rate=5.0, convergence_timeout=120.0)
+    assert run_scenario(scenario, script=add_peers).peer_count == 50
+
+
+@define_script_test(6, request_rate=1.0)
+async def test_peer_returns_after_its_removal(controller):
+    exchange, [group_id] = controller.exchange, controller.get_group_ids()
+    node = controller.get_voters(group_id)[0]
+    identity = node.stored_identity
+    node.kill()
+    await exchange.wait_until(lambda: node not in exchange.get_group_nodes(group_id))
+    node.start()
+    await exchange.wait_until(lambda: node.is_ready)
+    assert node.stored_identity != identity
+
+
+@pytest.mark.parametrize("is_dissolution_forgotten", [False, True])
+def test_peer_returns_after_its_group_dissolved(is_dissolution_forgotten):
+    async def merge_without_member(controller):
+        source_id, target_id = controller.get_group_ids()
+        *others, node = controller.get_voters(source_id)
+        node.kill()
+        await controller.complete_handoff("merge", source_id, target_id)
+        await asyncio.sleep(5.0)
+        if is_dissolution_forgotten:
+            for other in others:
+                await other.stop()
+                other.start()
+        node.start()
+        await controller.exchange.wait_until(lambda: node.is_ready)
+        assert node.stored_identity.group_id == target_id
+
+    run_script(merge_without_member, [5, 5], request_rate=1.0)
+
+
+def test_settled_ring_moves_nothing_under_steady_traffic(seed=0):
+    async def apply_steady_traffic(exchange):
+        def get_layout():
+            groups = exchange.monitor.groups.values()
+            return exchange.counters["handoff_steps"], [view.members for view in groups]
+
+        await start_ring(exchange)
+        async with apply_load(exchange):
+            await asyncio.sleep(90.0)
+            layout = get_layout()
+            await asyncio.sleep(120.0)
+            assert get_layout() == layout
+
+    scenario = build_plain_scenario(
+        seed=seed,
+        peer_count=22,
+        is_restored=True,
+        initial_row_count=4000,
+        request_rate=5.0,
+        is_key_set_fixed=True,
+    )
+    assert run_scenario(scenario, script=apply_steady_traffic).counters["handoff_steps"] > 0

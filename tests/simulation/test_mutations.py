@@ -1,0 +1,108 @@
+"""The simulator can fail: with one safety rule removed, its checkers report a broken promise."""
+
+import functools
+
+import pytest
+
+from tests.simulation import test_scenarios as scenarios
+from tests.simulation.scheduler import SimulationError
+from topicring.coordinator.search import SearchPlan
+from topicring.replica.handoff.steps import SourcePhase
+from topicring.replica.reads import find_readable_part, scan_table
+from topicring.replica.state import RangeState
+
+STALE_READ = "has stale or unwritten value"
+
+
+def ignore_freeze(state, get_writable_interval=RangeState.writable_interval.fget):
+    is_frozen = state.outgoing and state.outgoing.phase is SourcePhase.FROZEN
+    return state.interval if is_frozen else get_writable_interval(state)
+
+
+def ignore_answered_interval(plan, interval, reply, accept_reply=SearchPlan.accept_reply):
+    reply.interval = interval
+    accept_reply(plan, interval, reply)
+
+
+def bind_rollback_scenario(has_watermark):
+    scenario = scenarios.test_rolled_back_voter_forms_no_quorum_with_lagging_voters
+    return functools.partial(scenario, has_watermark)
+
+
+# The attribute, its replacement, a scenario that passes unmutated, and the expected violation.
+MUTATIONS = {
+    "lease_wait": (
+        "topicring.consensus.rules.limit_commit_by_leases",
+        lambda index, *_: index,
+        scenarios.test_write_waits_for_the_lease_of_an_isolated_reader,
+        STALE_READ,
+    ),
+    "second_clock": (
+        "topicring.consensus.rules.is_lease_valid_on_second_clock",
+        lambda *_: True,
+        scenarios.test_reader_whose_clock_stopped_refuses,
+        STALE_READ,
+    ),
+    "third_disk": (
+        "topicring.consensus.rules.get_copied_index",
+        lambda members: max(progress.synced_index for progress in members),
+        scenarios.test_acknowledgement_waits_for_a_slow_third_disk,
+        "2 durable copies",
+    ),
+    "freeze": (
+        "topicring.replica.state.RangeState.writable_interval",
+        property(ignore_freeze),
+        scenarios.test_write_after_the_seal_reaches_the_target,
+        STALE_READ,
+    ),
+    "pending_release": (
+        "topicring.replica.service.find_readable_part",
+        lambda state, _, requested: find_readable_part(state, (), requested),
+        scenarios.test_reader_honours_a_release_that_it_has_not_applied,
+        STALE_READ,
+    ),
+    "pending_write": (
+        "topicring.replica.service.scan_table",
+        lambda state, _, *args: scan_table(state, (), *args),
+        scenarios.test_reads_are_fresh_before_the_first_commit_of_a_new_leader,
+        STALE_READ,
+    ),
+    "deduplication": (
+        "topicring.replica.history.RequestHistory.record_outcomes",
+        lambda *_: None,
+        scenarios.test_repeated_registration_does_not_undo_a_deletion_after_a_merge,
+        STALE_READ,
+    ),
+    "deduplication_handoff": (
+        "topicring.replica.handoff.copier.filter_records",
+        lambda *_: (),
+        scenarios.test_repeated_registration_does_not_undo_a_deletion_after_a_merge,
+        STALE_READ,
+    ),
+    "coverage": (
+        "topicring.coordinator.search.SearchPlan.accept_reply",
+        ignore_answered_interval,
+        scenarios.test_query_routed_by_an_outdated_map_covers_the_moved_keys,
+        "is missing",
+    ),
+    "watermark": (
+        "topicring.replication.watermark.is_rolled_back",
+        lambda *_: False,
+        bind_rollback_scenario(has_watermark=True),
+        STALE_READ,
+    ),
+    "recovery": (
+        "topicring.replication.startup.needs_recovery",
+        lambda _: False,
+        bind_rollback_scenario(has_watermark=False),
+        STALE_READ,
+    ),
+}
+
+
+@pytest.mark.parametrize("rule", MUTATIONS)
+def test_checkers_detect_a_removed_rule(rule, monkeypatch):
+    attribute, replacement, run_scenario, expected_violation = MUTATIONS[rule]
+    monkeypatch.setattr(attribute, replacement)
+    with pytest.raises(SimulationError, match=f"ViolationError: .*{expected_violation}"):
+        run_scenario()
