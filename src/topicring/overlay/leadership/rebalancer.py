@@ -77,7 +77,7 @@ class Rebalancer:
             case Donate(target=target, member_count=member_count):
                 if learners := choose_donated_members(states, member_count, target):
                     await self._roster.remove_learners(learners)
-                    await self._roster.dismiss_members(learners, target.group_id)
+                    self._roster.dismiss_members(learners, target.group_id)
 
     def _find_edge(self, own: RangeRecord, cut: Cut) -> Interval | None:
         replica = self._replica

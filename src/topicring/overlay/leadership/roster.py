@@ -124,11 +124,10 @@ class Roster:
                 raise UnavailableError("a learner was promoted before its removal")
             await self._change_members([m for m in members if m.id not in removed_ids], command)
 
-    async def dismiss_members(
+    def dismiss_members(
         self, removed: Sequence[Member], next_group_id: GroupId | None = None
     ) -> None:
-        """Tell `removed` members to delete their copies, once 3 other disks hold everything."""
-        await self._replica.propose(None, CHANGE_TIMEOUT)
+        """Tell `removed` members to delete their copies."""
         for member in removed:
             dismissal = Dismissal(self._replica.identity.group_id, member.id, next_group_id)
             self._context.endpoint.send(member.peer, DISMISS_MEMBER, dismissal)
@@ -151,7 +150,7 @@ class Roster:
                 return False
             await self._change_members(planned)
         if removed := [m for m in members if self._log.configuration.get_member(m.id) is None]:
-            await self.dismiss_members(removed)
+            self.dismiss_members(removed)
         return True
 
     def _add_requested_changes(self, members: tuple[Member, ...]) -> tuple[Member, ...]:
@@ -167,9 +166,14 @@ class Roster:
         return msgspec.structs.replace(member, peer=peer or member.peer)
 
     async def _change_members(self, members: Sequence[Member], command: bytes = b"") -> None:
+        """Return once `members` is applied, and any removed member's copy is redundant."""
+        removed_ids = {m.id for m in self._log.configuration.members} - {m.id for m in members}
         await self._log.change_members(tuple(members), command)
         voters = [member.peer.name for member in members if member.is_voter]
         logger.info("voters are %s, with %d learners", ",".join(voters), len(members) - len(voters))
+        if removed_ids:
+            # With fewer than 5 voters, a learner may have held the third copy of a write.
+            await self._replica.propose(None, CHANGE_TIMEOUT)
 
     def _is_only_group(self) -> bool:
         state = self._replica.state
