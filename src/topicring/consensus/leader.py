@@ -45,6 +45,8 @@ class Leader:
         self._update_members(rules.get_inherited_lease_expiry(campaign.lease_horizons), now)
 
     def get_deadline(self) -> float:
+        if self._sender.bulk_queue:
+            return -math.inf
         return min(self._heartbeat_deadline, self._commit_deadline, self._transfer_deadline)
 
     def is_caught_up(self, progress: Progress, now: float) -> bool:
@@ -123,6 +125,7 @@ class Leader:
             for voter in self.tracker.voters:
                 self.schedule_heartbeat(voter.member.id)
         self._serve_followers(confirmed_round, has_committed, now)
+        self._sender.send_bulk_entries()
         if self.successor_id is not None:
             self._advance_transfer(self.successor_id, now)
 
@@ -237,7 +240,8 @@ class Leader:
             progress.confirmed_request = None
         elif progress.grant is not None and progress.grant.request == request.number:
             return None  # The request stays, and yields a lease once the member has caught up.
-        progress.grant = Grant(request.number, self._local.log.last_index, is_lease)
+        index = rules.get_grant_index(self._local.log.commit_index, self.first_index)
+        progress.grant = Grant(request.number, index, is_lease)
         return progress.grant
 
     def _serve_followers(self, confirmed_round: int, has_committed: bool, now: float) -> None:

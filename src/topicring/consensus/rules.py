@@ -116,6 +116,11 @@ def get_lease_holder_ids(log: EntryLog) -> set[MemberId]:
     return committed_ids & {member.id for member in log.configuration.members}
 
 
+def get_grant_index(commit_index: int, first_index_of_term: int) -> int:
+    """A new leader does not know which inherited entries are committed, so it names them all."""
+    return max(commit_index, first_index_of_term)
+
+
 def is_grant_usable(grant_index: int, match_index: int) -> bool:
     """`match_index` is verified against the granting leader; the log's length is not enough."""
     return match_index >= grant_index

@@ -9,9 +9,11 @@ from topicring.consensus.local import LocalState
 from topicring.consensus.messages import Append, Status
 from topicring.consensus.progress import Progress
 from topicring.consensus.state import Entry
+from topicring.model.ring import MemberId
 
 _MAX_BATCH_BYTES = 1 << 20
 _MIN_BULK_BYTES = 64 << 10
+_MAX_BULK_BYTES_PER_CALL = 4 << 20
 _MEMBER_WINDOW_BYTES = 8 << 20
 _GROUP_WINDOW_BYTES = 96 << 20
 _MAX_UNSYNCED_BYTES = 64 << 20  # Bounds the memory of a member whose disk is slow.
@@ -22,6 +24,7 @@ class AppendSender:
         self._local = local
         self._window_bytes = _MEMBER_WINDOW_BYTES
         self.round = 0
+        self.bulk_queue: dict[MemberId, Progress] = {}
 
     def set_member_count(self, member_count: int) -> None:
         self._window_bytes = min(_MEMBER_WINDOW_BYTES, _GROUP_WINDOW_BYTES // member_count)
@@ -42,27 +45,29 @@ class AppendSender:
         return follower.next_index <= self._local.log.base_index
 
     def send_entries(self, follower: Progress) -> bool:
-        """Fill the window. Return whether a message went out on the heartbeat connection."""
+        """Send a small batch, which is also a heartbeat, and return True; queue a large one."""
+        if not self._can_send_entries(follower):
+            return False
         log = self._local.log
-        has_sent_heartbeat = False
-        while log.base_index < follower.next_index <= log.last_index:
-            previous_index = follower.next_index - 1
-            if not self._is_window_open(follower):
-                break
-            entries = log.get_batch(previous_index, _MAX_BATCH_BYTES)
-            last_index = entries[-1].index
-            # A small append follows unacknowledged bulk ones on their connection, to stay in order.
-            is_bulk = (
-                follower.bulk_index > follower.appended_index
-                or log.count_bytes(previous_index, last_index) >= _MIN_BULK_BYTES
-            )
-            self._send_append(follower, previous_index, entries, needs_reply=True, is_bulk=is_bulk)
-            follower.next_index = last_index + 1
-            if is_bulk:
-                follower.bulk_index = last_index
-            else:
-                has_sent_heartbeat = True
-        return has_sent_heartbeat
+        # A small append follows unacknowledged bulk ones on their connection, to stay in order.
+        if (
+            follower.bulk_index > follower.appended_index
+            or log.count_bytes(follower.next_index - 1, log.last_index) >= _MIN_BULK_BYTES
+        ):
+            self.bulk_queue[follower.member.id] = follower
+            return False
+        self._send_batch(follower, is_bulk=False)
+        return True
+
+    def send_bulk_entries(self) -> None:
+        """Serve the queue round-robin, up to a byte limit that keeps the event loop responsive."""
+        byte_count = 0
+        while self.bulk_queue and byte_count < _MAX_BULK_BYTES_PER_CALL:
+            follower = self.bulk_queue.pop(next(iter(self.bulk_queue)))
+            if self._can_send_entries(follower):
+                byte_count += self._send_batch(follower, is_bulk=True)
+                follower.bulk_index = follower.next_index - 1
+                self.bulk_queue[follower.member.id] = follower
 
     def send_heartbeat(self, follower: Progress, needs_reply: bool) -> None:
         previous_index = max(follower.next_index - 1, self._local.log.base_index)
@@ -73,11 +78,21 @@ class AppendSender:
             previous_index = 0
         self._send_append(follower, previous_index, (), needs_reply=needs_reply, is_bulk=False)
 
-    def _is_window_open(self, follower: Progress) -> bool:
+    def _can_send_entries(self, follower: Progress) -> bool:
         log = self._local.log
+        if not log.base_index < follower.next_index <= log.last_index:
+            return False
         in_flight_bytes = log.count_bytes(follower.window_index, follower.next_index - 1)
         unsynced_bytes = log.count_bytes(follower.synced_index, follower.appended_index)
         return in_flight_bytes < self._window_bytes and unsynced_bytes < _MAX_UNSYNCED_BYTES
+
+    def _send_batch(self, follower: Progress, *, is_bulk: bool) -> int:
+        """Return the size of the batch in bytes."""
+        log, previous_index = self._local.log, follower.next_index - 1
+        entries = log.get_batch(previous_index, _MAX_BATCH_BYTES)
+        self._send_append(follower, previous_index, entries, needs_reply=True, is_bulk=is_bulk)
+        follower.next_index += len(entries)
+        return log.count_bytes(previous_index, entries[-1].index)
 
     def _send_append(
         self,

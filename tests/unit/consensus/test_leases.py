@@ -62,17 +62,45 @@ def test_deposed_leader_cannot_grant_with_replayed_replies():
 
 def test_lease_is_unusable_until_the_log_matches_the_grant():
     group = Group(5, 1).start()
-    group[6].close()
+    group.run_for(0.1)
+    group[4].close()
+    group[5].close()
+    group.intercept_messages(lambda _, receiver, __: receiver not in (1, 6))
     group[6].start()
-    delayed = group.intercept_messages(lambda _, receiver, m: receiver == 1 and m.term > 0)
-    group.run_for(0.6)
-    # The request is delivered together with an entry whose bulk append never arrives.
+    group.run_for(0.01)
+    # One round confirms the pending request and commits an entry that member 6 never receives.
     group.intercept_messages(lambda _, receiver, m: receiver == 6 and m.previous_index)
-    group[1].propose(bytes(100_000))
-    group.deliver_messages(delayed)
+    group.write(bytes(100_000))
     group.run_for(0.1)
     assert group[1].node.leader.tracker.followers[6].grant.is_lease
     assert not group[6].has_lease
+
+
+def test_new_leader_grants_safely_before_it_knows_the_commit_index():
+    group = Group(5, 1).start()
+    group.run_for(0.1)
+    group[6].close()
+    group.intercept_messages(lambda sender, _, m: sender == 1 and not m.entries)
+    group.write()
+    group[1].crash()
+    group[6].start()
+    group.intercept_messages(
+        lambda _, receiver, m: receiver == 6 and isinstance(m, Append) and m.entries
+    )
+    group.run_until(lambda: group[6].local.leader_id)
+    leader = group[group[6].local.leader_id]
+    request = group[6].request_read()
+    group.run_for(0.1)
+    grant = leader.node.leader.tracker.followers[6].grant
+    assert leader.log.commit_index < group.checker.commit_index <= grant.index
+    assert group[6].local.lease.confirmed_request < request
+
+
+def test_leases_are_renewed_while_the_log_is_seconds_ahead_of_the_commit_index():
+    group = Group(5, 1).start()
+    group.intercept_messages(lambda sender, _, m: sender == 1 and m.previous_index)
+    group[1].propose(bytes(1 << 20))
+    assert not group.run_for(10, lambda: not all(server.has_lease for server in group.running))
 
 
 def test_lease_survives_the_truncation_of_the_log():

@@ -61,6 +61,10 @@ MUTATIONS = {
         lambda _: range(1000),
         membership.test_member_drops_its_lease_on_appending_its_removal,
     ),
+    "get_grant_index": (
+        lambda commit_index, _: commit_index,
+        leases.test_new_leader_grants_safely_before_it_knows_the_commit_index,
+    ),
     "is_grant_usable": (allow_all, leases.test_lease_is_unusable_until_the_log_matches_the_grant),
 }
 
