@@ -11,6 +11,8 @@ from collections.abc import Container, Iterator
 from dataclasses import dataclass
 from typing import Literal
 
+from msgspec.structs import replace
+
 from topicring.model.manifest import Manifest
 from topicring.model.ring import VOTER_COUNT, GroupId, PeerInfo, RangeRecord
 from topicring.overlay.placement import find_spreading_learner, get_live_members
@@ -25,10 +27,10 @@ from topicring.overlay.policy.members import (
 from topicring.overlay.policy.ranges import (
     LOADING_TRIGGER_RATIO,
     RangeLimits,
-    compute_excess_spill,
     is_oversized,
     is_write_hot,
     plan_ranges,
+    plan_shift,
 )
 from topicring.overlay.policy.view import RingView, get_current_records
 from topicring.overlay.policy.view import compute_group_size as compute_group_size
@@ -129,7 +131,7 @@ class Balancer:
         self._map_revision: int | None = None
         self._planned_at = -math.inf
         self._history = RingHistory()
-        self._proposed_since: dict[tuple[type, GroupId | None], float] = {}
+        self._proposed_since: dict[type, float] = {}
         self._delay_factor = rng.uniform(1.0, 1.5)
         self._last_recipient: tuple[GroupId, tuple[int, ...]] | None = None
         self._next_placement_check: float | None = None
@@ -144,13 +146,18 @@ class Balancer:
         if is_unchanged and now < self._planned_at + IDLE_PLANNING_INTERVAL:
             return None
         self._map_revision, self._planned_at = range_map.revision, now
+        if gossiped := range_map.get_record(own.group_id):
+            # A fresher rate differs only by noise, and would give a plan that no other leader has.
+            own = replace(own, load=replace(own.load, query_rate=gossiped.load.query_rate))
         view = RingView(self._manifest, get_current_records(range_map) | {own.group_id: own})
         previous, self._proposed_since = self._proposed_since, {}
         for action, delay in self._propose_actions(view, own, now, leaving_count):
-            key = type(action), action.target.group_id if isinstance(action, Donate) else None
+            key = type(action)
             since = self._proposed_since[key] = previous.get(key, now)
             if now - since >= delay * self._delay_factor:
-                self._proposed_since.pop(key)
+                # Actions of lower priority were not evaluated, and keep their start times.
+                self._proposed_since = previous | self._proposed_since
+                del self._proposed_since[key]
                 # Jitter separates two groups that refuse each other's concurrent handoffs.
                 self._delay_factor = self._rng.uniform(0.75, 1.5)
                 if isinstance(action, Donate):
@@ -244,12 +251,12 @@ def _propose_split(view: RingView, index: int, piece_count: int) -> Proposals:
 
 
 def _propose_shift(view: RingView, index: int) -> Proposals:
-    spill = compute_excess_spill(view, index)
-    target = index + spill.direction
-    if target not in view.get_neighbours(index) or not view.is_idle(target):
+    if not (neighbours := view.get_neighbours(index)):
+        return
+    target, row_count = plan_shift(view, index)
+    if target not in neighbours or not view.is_idle(target):
         return
     size, margin = view.sizes[index], SHIFT_WINDOW * view.mean_size
-    row_count = max(spill.row_counts[spill.direction], 1.5 * margin)
     side: Side = "low" if target < index else "high"
     cut = Cut(side, (row_count - margin) / size, (row_count + margin) / size, "rows")
     yield Shift(view.records[target], cut), SHIFT_DELAY

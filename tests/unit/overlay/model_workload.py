@@ -9,7 +9,7 @@ import numpy as np
 from topicring.bench import workload
 from topicring.curve.grid import Grid
 from topicring.curve.hilbert import encode_vectors
-from topicring.curve.interval import DIGEST_BYTES
+from topicring.curve.interval import DIGEST_BYTES, KEY_BYTES
 
 SURGE_SAMPLE_COUNT = 2000
 # A query visits about 6.5 ranges out of 100, and 9 out of 200.
@@ -78,7 +78,10 @@ class ModelWorkload:
 
     def get_key_at_rank(self, interval, rank):
         row = self._rows_below[self._find_samples(interval).start] + rank
-        return self._keys[np.searchsorted(self._rows_below, row, side="right") - 1]
+        index = np.searchsorted(self._rows_below, row, side="right") - 1
+        # The rows of one sample have consecutive keys.
+        offset = int(row - self._rows_below[index])
+        return (int.from_bytes(self._keys[index]) + offset).to_bytes(KEY_BYTES)
 
     def get_written_keys(self):
         return [self._keys[index] for index in np.flatnonzero(self._is_surge)]

@@ -136,7 +136,9 @@ class RingModel:
     def _update_group(self, group):
         """Take a configuration step and publish. Return whether the gossiped record changed."""
         states, leader_id = self._get_states(group), self._find_leader(group)
-        if leader_id and states != group.settled_states:
+        if leader_id is None:
+            return False
+        if states != group.settled_states:
             if members := placement.plan_members(states, leader_id, len(self.groups) == 1):
                 self._set_members(group, members)
             else:

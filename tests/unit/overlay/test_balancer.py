@@ -10,6 +10,7 @@ from tests.unit.overlay.builders import build_interval, build_map, build_member,
 from topicring.model.manifest import Manifest
 from topicring.model.ring import HandoffSummary
 from topicring.overlay.balancer import (
+    SHIFT_WINDOW,
     Balancer,
     Donate,
     Merge,
@@ -19,6 +20,8 @@ from topicring.overlay.balancer import (
     compute_group_size,
     compute_range_count,
 )
+from topicring.overlay.policy.ranges import TRIGGER_RATIO, plan_shift
+from topicring.overlay.policy.view import RingView
 
 MANIFEST = Manifest(exchange_id="test")
 
@@ -86,6 +89,22 @@ def test_oversized_range_shifts_toward_free_capacity():
     shift = actions[1][0]
     assert (shift.target, shift.cut.side) == (records[2], "high")
     assert shift.cut.min_fraction < 3_200 / 14_000 < shift.cut.max_fraction
+
+
+def test_shifts_terminate_wherever_the_boundaries_fall_in_their_windows():
+    rng = random.Random(1)
+    for _ in range(500):
+        records = build_ring(rng.choices([3_000, 9_500, 10_500, 11_500, 12_000, 13_000], k=14))
+        view = RingView(MANIFEST, {record.group_id: record for record in records})
+        sizes, shift_count, offset = view.sizes, 0, rng.choice([-1, 0, 1])
+        while max(sizes) > TRIGGER_RATIO * view.mean_size:
+            source = sizes.index(max(sizes))
+            target, row_count = plan_shift(view, source)
+            row_count += offset * SHIFT_WINDOW * view.mean_size
+            sizes[source] -= row_count
+            sizes[target] += row_count
+            shift_count += 1
+            assert shift_count < 200
 
 
 def test_distant_capacity_is_reached_by_a_merge_and_a_split():

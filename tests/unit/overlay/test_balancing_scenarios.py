@@ -100,12 +100,14 @@ def test_groups_are_repaired_after_failures(loaded_model):
         assert sum(each.is_voter and each.peer.name in live_names for each in group.members) == 5
 
 
-def test_dead_group_does_not_block_balancing():
+@pytest.mark.parametrize("select", [min, max], ids=["oversized", "small"])
+def test_dead_group_does_not_block_balancing(select):
     model = build_model(120)
-    dead = max(model.ranges, key=lambda group: group.interval)
+    dead = select(model.ranges, key=lambda group: group.interval)
     for member in dead.members:
         model.kill_peer(member.peer.name)
     load_rows(model, 1_500_000)
+    assert len(model.ranges) >= 20
     counts = [model.workload.count_rows(each.interval) for each in model.ranges if each is not dead]
     assert max(counts) <= 1.25 * 1_500_000 / len(model.ranges)
 

@@ -13,8 +13,8 @@ from topicring.overlay.policy.view import RingView
 
 # Queries per member, relative to the mean of the ring. A group requests learners above the first
 # ratio, and donates only while it stays below the second.
-HOT_QUERY_RATIO = 1.6
-DONOR_QUERY_RATIO = 1.15
+HOT_QUERY_RATIO = 1.5
+DONOR_QUERY_RATIO = 1.2
 # A mean of fewer queries a second per peer counts as this many, so that noise moves no learner.
 MIN_MEAN_QUERY_RATE = 4.0
 # Member counts, relative to the mean group.
@@ -40,18 +40,20 @@ class MemberQuotas:
         self.for_repair = [VOTER_COUNT] * len(pieces)
         self.for_split = [VOTER_COUNT * min(count, 2) for count in pieces]
 
-        def compute_query_quotas(ratio: float) -> list[int]:
+        def compute_query_quotas(ratio: float, deviations: int) -> list[int]:
+            # A measured rate is uncertain by about its square root.
+            bounds = [rate + deviations * math.sqrt(rate) for rate in rates]
             return [
                 max(
                     lowest,
                     min(highest, math.ceil(rate / (ratio * mean_rate))),
                     VOTER_COUNT * min(count, MAX_PIECE_COUNT),
                 )
-                for rate, count in zip(rates, pieces, strict=True)
+                for rate, count in zip(bounds, pieces, strict=True)
             ]
 
-        self.for_load = compute_query_quotas(HOT_QUERY_RATIO)
-        self.retained = compute_query_quotas(DONOR_QUERY_RATIO)
+        self.for_load = compute_query_quotas(HOT_QUERY_RATIO, deviations=-1)
+        self.retained = compute_query_quotas(DONOR_QUERY_RATIO, deviations=1)
         self.even = [math.ceil(mean_count * count) for count in pieces]
         limit = highest if view.has_data else math.ceil(MAX_EMPTY_MEMBER_RATIO * mean_count)
         self.limits = [
@@ -119,32 +121,34 @@ def choose_range(
     rng: random.Random,
     avoided_ids: Container[GroupId],
 ) -> int:
-    """Return the index of the range that `peer` should join.
-
-    No choice is certain, so that concurrent joiners disperse, and a retry avoids a dead group.
-    """
-    quotas = MemberQuotas(view, plan)
+    """Return the index of the range that `peer` should join, at random so that joiners disperse."""
     indices = [
         index
         for index, record in enumerate(view.records)
         if index not in plan.merge_targets and record.group_id not in avoided_ids
-    ] or list(range(len(view.records)))
-    weights = {
-        index: 2.0 ** min(3, quotas.even[index] - view.live_counts[index]) for index in indices
-    }
-    draw = rng.random()
+    ]
+    weights = _weigh_needs(view, MemberQuotas(view, plan), indices or range(len(view.records)), rng)
+    for index in weights:
+        spread = Spread(get_live_members(view.records[index]))
+        weights[index] *= 8 ** spread.compute_gain(peer) / (1 + sum(spread.count_colocated(peer)))
+    return rng.choices(list(weights), list(weights.values()))[0]
+
+
+def _weigh_needs(
+    view: RingView, quotas: MemberQuotas, indices: Sequence[int], rng: random.Random
+) -> dict[int, float]:
+    """Return weights for those of `indices` that miss the most urgent quota, or the rest."""
+    counts = view.live_counts
+    weights = {index: 2.0 ** min(3, quotas.even[index] - counts[index]) for index in indices}
     # A merge releases a whole group at once, of which only the missing number should respond.
     for required, joiner_count in (
         (quotas.for_repair, 1),
         (quotas.for_split, view.group_size),
         (quotas.for_load, view.group_size),
     ):
-        deficits = {index: required[index] - view.live_counts[index] for index in indices}
-        positive = {index: float(deficit) for index, deficit in deficits.items() if deficit > 0}
-        if draw < min(PREFERENCE_PROBABILITY, sum(positive.values()) / joiner_count):
-            weights = positive
-            break
-    for index in weights:
-        spread = Spread(get_live_members(view.records[index]))
-        weights[index] *= 8 ** spread.compute_gain(peer) / (1 + sum(spread.count_colocated(peer)))
-    return rng.choices(list(weights), list(weights.values()))[0]
+        deficits = {i: float(required[i] - counts[i]) for i in weights if counts[i] < required[i]}
+        probability = min(PREFERENCE_PROBABILITY, sum(deficits.values()) / joiner_count)
+        weights = {index: weight for index, weight in weights.items() if index not in deficits}
+        if not weights or rng.random() < probability:
+            return deficits
+    return weights

@@ -16,6 +16,7 @@ from topicring.overlay.policy.view import MIN_EXCESS_ROWS, RingView
 # Sizes relative to the mean. A range acts above TRIGGER_RATIO, and fills others to FILL_RATIO.
 TRIGGER_RATIO = 1.2
 FILL_RATIO = 1.08
+MIN_SHIFT_RATIO = (TRIGGER_RATIO - 1) / 2
 # During a bulk load, finer balance would be obsolete before it was reached.
 LOADING_TRIGGER_RATIO = 2.0
 # The most pieces for which one range requests members and merges at a time.
@@ -39,10 +40,6 @@ class Spill:
 
     row_counts: dict[int, float]  # By direction: -1 toward lower keys, 1 toward higher keys.
     cost: float  # Rows times the boundaries that they cross; infinite if they do not fit.
-
-    @property
-    def direction(self) -> int:
-        return max(self.row_counts, key=self.row_counts.__getitem__)
 
 
 @dataclass
@@ -84,6 +81,29 @@ def compute_excess_spill(view: RingView, index: int, piece_count: int = 1) -> Sp
     return compute_spill(view, index, excess, len(view.sizes))
 
 
+def plan_shift(view: RingView, index: int) -> tuple[int, float]:
+    """Return the neighbour to which the oversized range `index` should shift, and the row count.
+
+    Rows move only into a neighbour's own free capacity, or toward the side of the boundary that
+    holds less than its share of the ring. Both run out, so shifts cannot pass rows back and forth.
+    """
+    sizes, mean_size = view.sizes, view.mean_size
+    min_count = MIN_SHIFT_RATIO * mean_size
+    limits = {
+        direction: max(len(side) * mean_size - sum(side), FILL_RATIO * mean_size - side[0])
+        for direction, side in ((-1, sizes[:index][::-1]), (1, sizes[index + 1 :]))
+        if side
+    }
+    row_counts = compute_excess_spill(view, index).row_counts
+    if min(limits.values()) >= min_count:
+        direction = max(limits, key=row_counts.__getitem__)
+        row_count = row_counts[direction]
+    else:
+        direction = max(limits, key=limits.__getitem__)
+        row_count = sum(row_counts.values())
+    return index + direction, max(min_count, min(row_count, limits[direction]))
+
+
 def plan_ranges(view: RingView, limits: RangeLimits, stalled_ids: Container[GroupId]) -> RangePlan:
     """Plan the splits and merges that balance the ring, without the groups of `stalled_ids`."""
     plan = RangePlan([1] * len(view.records))
@@ -101,7 +121,7 @@ def plan_ranges(view: RingView, limits: RangeLimits, stalled_ids: Container[Grou
     pair_count = max(0, view.range_count - int(MIN_RANGE_SHARE * limits.max_count))
     for saving, index in splits[:pair_count]:
         merge = next(merges, None)
-        if merge is None or merge[0] >= saving:
+        if merge is None or merge[0] > saving:
             break
         plan.merge_targets[merge[1]] = merge[2]
         plan.piece_counts[index] += 1
