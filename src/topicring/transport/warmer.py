@@ -16,6 +16,8 @@ REDIAL_INTERVAL = 5.0
 DIAL_PAUSE_FACTOR = 4.0
 MIN_DIAL_PAUSE = 0.1
 MAX_DIAL_WAIT = 0.25
+# A check visits every warm link, which is too costly to repeat after each dial.
+DIALS_PER_CHECK = 8
 
 
 @dataclass(slots=True)
@@ -53,15 +55,12 @@ class LinkWarmer:
             now = self._runtime.get_time()
             if unconnected := self._check_links(now):
                 # Peers that have not failed go first, so that a dead region delays no other.
-                await self._dial_peer(
-                    min(
-                        unconnected,
-                        key=lambda warm: (
-                            warm.remote.health.is_suspected(now),
-                            warm.next_dial_time,
-                        ),
-                    )
+                unconnected.sort(
+                    key=lambda warm: (warm.remote.health.is_suspected(now), warm.next_dial_time)
                 )
+                for warm in unconnected[:DIALS_PER_CHECK]:
+                    if warm.remote.channels[False].link is None:
+                        await self._dial_peer(warm)
                 continue
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(CHECK_INTERVAL):
