@@ -41,8 +41,6 @@ def run_seed(overrides, is_logging, seed):
 @click.option("--duration", type=click.FloatRange(1), help="Virtual seconds of load and faults.")
 @click.option("--rate", "request_rate", type=click.FloatRange(0.001), help="Requests a second.")
 @click.option("--faults", callback=parse_faults, help="Comma-separated fault names, or 'none'.")
-@click.option("--churn", "hourly_churn", type=click.FloatRange(0), help="0.5 is 50% an hour.")
-@click.option("--restored", "is_restored", is_flag=True, help="Skip the growth of the ring.")
 @click.option("--extra-faults", callback=parse_faults, help="Faults to add to the seed's own.")
 def main(seeds, job_count, is_logging, **options):
     """Simulate an exchange under faults. The seed determines each option that is not given."""

@@ -3,6 +3,7 @@
 import asyncio
 import collections
 import itertools
+import logging
 
 from tests.simulation.convergence import find_unconverged_reason
 from tests.simulation.disk import SimulatedDisk
@@ -20,6 +21,8 @@ from topicring.replica.state import RangeState
 from topicring.replication.startup import create_founder
 from topicring.storage.disk import Identity
 from topicring.transport.endpoint import Endpoint
+
+logger = logging.getLogger(__name__)
 
 _SEED_COUNT = 3
 _POLL_INTERVAL = 0.5
@@ -114,6 +117,7 @@ class Exchange:
         while (problem := find_problem()) is not None:
             if self.scheduler.now > deadline:
                 raise ViolationError(f"no convergence within {timeout} s: {problem}")
+            logger.debug("waiting: %s", problem)
             await asyncio.sleep(poll_interval)
 
     async def _wait_for_nodes(self, condition, problem):

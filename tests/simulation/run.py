@@ -64,8 +64,6 @@ async def start_ring(exchange):
     await exchange.found(founder_count)
     for _ in range(scenario.peer_count - founder_count):
         exchange.add_node()
-    if scenario.hourly_churn:
-        await exchange.wait_until_converged()  # The churn rate refers to the full ring.
 
 
 async def run_random_faults(exchange):

@@ -14,9 +14,8 @@ from tests.simulation.host import Host
 from tests.simulation.loop import Handle
 
 # Garbage is collected at fixed callback counts, so that finalizers run at repeatable times.
-_CALLBACKS_PER_COLLECTION = 100_000
-_CALLBACKS_PER_FULL_COLLECTION = 100 * _CALLBACKS_PER_COLLECTION
-_CALLBACKS_PER_PROGRESS_CHECK = 10 * _CALLBACKS_PER_COLLECTION
+_CALLBACKS_PER_COLLECTION = 1_000_000
+_CALLBACKS_PER_FULL_COLLECTION = 30 * _CALLBACKS_PER_COLLECTION
 
 
 class SimulationError(Exception):
@@ -144,8 +143,6 @@ class Scheduler:
                 self.ready.append(handle)
 
     def _check_progress(self):
-        if self.callback_count % _CALLBACKS_PER_PROGRESS_CHECK:
-            return
         if self._progress_time == self.now:
             self.record_failure(self.current_process, "livelock: virtual time does not advance")
         self._progress_time = self.now

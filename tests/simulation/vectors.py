@@ -6,7 +6,8 @@ _TOPIC_WEIGHTS = (16, 4, 2, 1, 1)
 
 
 class VectorSource:
-    def __init__(self, manifest, rng):
+    def __init__(self, manifest, rng, uniform_fraction):
+        self._uniform_fraction = uniform_fraction
         self._manifest = manifest
         self._rng = rng
         self._axes = range(manifest.dimensions)
@@ -19,7 +20,9 @@ class VectorSource:
         rng = self._rng
         [center] = rng.choices(self._topics, _TOPIC_WEIGHTS)
         [kind] = rng.choices(("topic", "identical", "lattice", "outlier"), (70, 10, 17, 3))
-        if kind == "topic":
+        if self._uniform_fraction and rng.random() < self._uniform_fraction:
+            values = [rng.uniform(*self._manifest.bounds) for _ in self._axes]
+        elif kind == "topic":
             values = [rng.gauss(coordinate, 0.05) for coordinate in center]
         elif kind == "identical":
             values = center

@@ -23,7 +23,9 @@ class Workload:
         self._exchange = exchange
         self._history = self.client.history
         self._rng = exchange.scheduler.create_rng("workload")
-        self._vectors = VectorSource(exchange.manifest, self._rng)
+        self._vectors = VectorSource(
+            exchange.manifest, self._rng, exchange.scenario.uniform_fraction
+        )
         self._source_numbers = itertools.count()
         self._recent_keys = collections.deque(maxlen=8)
         self._requests = []
