@@ -1,0 +1,50 @@
+# Failure detection: split votes, stalls and slow members
+
+Leases of 3.5 s leave room for an election timeout of only 1.2 to 1.6 s, which is under three
+heartbeats. That invites split votes on a WAN and needless elections on a busy host. Figures are in
+virtual time, from the harness in `tests/unit/consensus/`.
+
+## Split votes
+
+500 leader crashes at a 165 ms round trip:
+
+| Option | Split votes | Lease gaps | Longest write stall |
+|---|---|---|---|
+| Random timeouts and pre-vote | 94 | 94 | 5.77 s |
+| **A pre-candidate that hears a higher-ranked one waits one heartbeat** | 0 | 0 | 3.94 s |
+
+The rank is (last term, last index, member id). A pre-candidate waits once per campaign, so a member
+that can send but not receive cannot block elections. Fixed timeout slots by voter position were
+only reasoned about: each dead or outdated voter ahead in the order wastes a slot.
+
+## Stalls
+
+About every second, each of 5 voters pauses with probability 0.5, for an exponentially distributed
+time with a mean of 0.3 s. Over 6,000 s:
+
+| Option | Changes of leader |
+|---|---|
+| Fixed timeouts | 96 |
+| **Timeouts extended by twice the largest recent delay, up to 2 s** | 15 |
+
+The extension does not prevent the first long stall of a quiet leader from causing an election. Its
+cost is that a real crash just after a stall is detected up to 2 s later, and then leases lapse.
+
+## Slow members
+
+Every lease holder is on the path of every write. Lag is timed from when the voter majority had the
+entry, so a slow leader or uniformly slow disks make nobody late. Two simpler policies were rejected
+on paper. Refusing renewal only while a member is overdue renews a slow member between sparse writes.
+A fixed penalty after one late append punishes a member that has just returned from a partition. A
+decaying score with two thresholds does neither. In `test_leases.py`, a member behind a 0.7 s link
+delays the first writes by 0.7 s, and after the tenth none by more than 10 ms.
+
+A member that is late by less than 0.4 s keeps its lease, and slows every write by that much.
+
+## Retransmission
+
+No timeout suits both a 100-byte append and 8 MiB on a saturated host, so there is none. A heartbeat
+names the last entry sent, on the connection that carried it, and a rejection rewinds the stream.
+
+Appends are encoded once per follower. A command is opaque bytes, so encoding it is one copy, and
+splicing a pre-encoded body after a per-follower header would be the same copy. Not measured.

@@ -1,0 +1,70 @@
+# Read leases: failover time, and leases under bulk load
+
+Virtual-time figures come from the harness in `tests/unit/consensus/`: 5 voters, 2 learners, a
+165 ms round trip, 500 seeds, and the leader of an idle group crashed at a random time.
+
+## How long a new leader waits
+
+Two goals conflict. A lease must outlast an election, or queries see a gap when a leader dies. A
+dead member's lease blocks writes, and the stall should be under 4 s.
+
+The first design had a new leader assume a full lease from its election, so the stall was detection
+plus election plus lease. But every earlier lease was confirmed by a majority, which includes one of
+the new leader's voters. If each vote says how long ago its voter last heard a leader, the wait
+counts from the crash.
+
+| Wait counted from | Lease | Stall, median / maximum | Runs with a lease gap |
+|---|---|---|---|
+| The election | 3.5 s | 5.19 / 5.57 s | 0 |
+| The voters' last heartbeat | 2.5 s | 2.64 / 2.90 s | 500 |
+| The voters' last heartbeat | 3.0 s | 3.16 / 3.42 s | 314 |
+| **The voters' last heartbeat** | **3.5 s** | **3.68 / 3.94 s** | **0** |
+| The voters' last heartbeat | 4.0 s | 4.20 / 4.46 s | 0 |
+
+The margin is thin: one split vote causes a gap ([failure detection](failure-detection.md)), and by
+the same arithmetic so would a TLS handshake during the election. Members therefore keep links to
+voters on other hosts open.
+
+A piggybacked grant is 1 s old on arrival. Sending each grant as soon as it is confirmed would gain
+up to 0.5 s of margin for 50% more idle messages. This was only reasoned about.
+
+## Which index a grant names
+
+Setup: 30 real processes with TLS and SQLite on tmpfs, pinned to 2 cores of a machine busy with other
+work (load average 25 to 190 on 32 cores), with 13 proposals of 1.2 MB in flight for 12 s. The
+group committed 3 to 6 MB/s. No run had an election, but members lost their leases for seconds.
+
+The first guess was that the leader stalled its own loop by encrypting up to 96 MiB in one
+iteration. Limiting that to 4 MiB did not help. The cause was that a grant named the leader's last
+index, which was about 3 s ahead of the followers, so a lease expired before it became usable.
+
+| Grant names | 4 MiB per iteration | Members that lost a lease, in 3 runs | Leader's peak RSS |
+|---|---|---|---|
+| Last index | no | 9, 2, 7 | 171 MiB |
+| Last index | yes | 2, 2, 29 | 156-158 MiB |
+| Commit index | no | 0, 0, 0 | 171 MiB |
+| **Commit index** | **yes** | **0, 0, 0** | **156-158 MiB** |
+
+The commit index is enough, because from the grant on no commit passes the holder. A new leader does
+not know the commit index, so it names the first index of its term. The limit per iteration stayed,
+since it bounds the time for which the leader answers no query.
+
+## Holes closed by reasoning
+
+- **Incarnations cannot be counters**, because a rolled-back disk reuses them. They are random. The
+  leader accepts a different one only if it echoes a round that began after the known one replied.
+  Without this, a delayed surrender cancels the wait for a newer lease.
+- **A removed member must drop its lease when it appends the removal.** Its acknowledgement lets the
+  removal commit, and it may never learn of that commit.
+- **Truncation needs no rule.** It removes no committed entry, and the new leader waits for the
+  holder. But unmatched grants must be dropped with the term, or the reported remaining lease would
+  be too short.
+- **The second clock needs a margin for drift**, because a new leader waits for the remaining lease
+  as the holder's own clock measured it.
+
+## Messages per write
+
+A voter has two things to report: the append, for the lease wait, and the fsync, for the majority.
+Holding the reply for up to 5 ms merges them. In a group of 10 with a 1 ms fsync, a write takes 27
+messages instead of 31. The cost is 5 ms per write while one voter's disk is slower than that.
+Learners report their fsync with their next reply.
