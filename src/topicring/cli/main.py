@@ -21,6 +21,7 @@ _COMMANDS = {
     "cluster": "cluster:manage_cluster",
     "serve": "serve:serve_peer",
     "leave": "leave:leave_exchange",
+    "recover": "recover:recover_ranges",
     "init": "admin:create_exchange",
     "issue-peer": "admin:issue_peer",
     "issue-token": "admin:issue_token",

@@ -7,7 +7,7 @@ from collections.abc import Iterable, Sequence
 
 from topicring.curve.interval import Interval
 from topicring.model.errors import TopicringError
-from topicring.model.ring import GroupId, Member, RangeLoad, RangeRecord
+from topicring.model.ring import GroupId, Member, PeerInfo, RangeLoad, RangeRecord
 from topicring.overlay.dissemination.broadcast import is_significant_change
 from topicring.overlay.dissemination.messages import SharedValue
 from topicring.overlay.dissemination.partners import CONTACT_COUNT, Partners
@@ -63,6 +63,11 @@ class Gossip:
         self._published_at = -math.inf
         self._previous_count = 0
         self._is_final_count_due = False
+
+    @property
+    def contacts(self) -> Sequence[PeerInfo]:
+        """A sample of the ring's peers that survives a restart."""
+        return self._store.contacts
 
     async def start(self) -> None:
         await self._store.load_state()

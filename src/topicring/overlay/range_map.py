@@ -1,7 +1,7 @@
 """A peer's cache of which group holds which keys. For each key, the highest version wins."""
 
 from bisect import bisect_left, bisect_right
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import msgspec
 from msgspec.structs import replace
@@ -25,6 +25,7 @@ class RangeMap:
         self._starts: list[bytes] = []
         self._gaps: list[Interval] | None = None
         self._group_records: dict[GroupId, dict[bytes, RangeRecord]] = {}  # By route start.
+        self._is_excluded: Callable[[RangeRecord], bool] = lambda _: False
 
     @property
     def routes(self) -> Sequence[Route]:
@@ -77,6 +78,8 @@ class RangeMap:
 
     def merge(self, record: RangeRecord) -> bool:
         """Route to `record` the keys for which it is the newest. Return whether there are any."""
+        if self._is_excluded(record):
+            return False
         record = self._inherit_load(record)
         first, stop = self._find_overlap(record.interval)
         old_routes = self._routes[first:stop]
@@ -92,6 +95,16 @@ class RangeMap:
         self._index_routes(old_routes, new_routes)
         self.revision += 1
         return True
+
+    def exclude_records(self, is_excluded: Callable[[RangeRecord], bool]) -> None:
+        """Remove the routes of all matching records, and refuse such records from now on."""
+        self._is_excluded = is_excluded
+        self._index_routes([route for route in self._routes if is_excluded(route.record)], [])
+        self._routes = [route for route in self._routes if not is_excluded(route.record)]
+        self._starts = [route.interval.start for route in self._routes]
+        self._gaps = None
+        self.layout_version += 1
+        self.revision += 1
 
     def _find_overlap(self, interval: Interval) -> tuple[int, int]:
         first = bisect_right(self._starts, interval.start)

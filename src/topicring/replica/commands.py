@@ -1,4 +1,4 @@
-"""The commands in a group's log: writes and handoff steps."""
+"""The commands in a group's log: writes, handoff steps and takeovers."""
 
 from dataclasses import dataclass
 
@@ -8,10 +8,22 @@ from numpy.typing import NDArray
 
 from topicring.curve.interval import Interval, increment_key
 from topicring.model.batch import DescriptorBatch, decode_keys
+from topicring.model.ring import GroupId
 from topicring.replica.handoff.steps import SourceStep, TargetStep
 from topicring.replica.messages import Deletion, Registration
 
-Command = Registration | Deletion | SourceStep | TargetStep
+
+class Takeover(msgspec.Struct, array_like=True, tag=30):
+    """Part of a recovery: sets the group's interval, and ends its handoff with a dead group."""
+
+    previous_generation: int
+    generation: int
+    interval: Interval
+    dead_ids: tuple[GroupId, ...]
+    request_floor: bytes
+
+
+Command = Registration | Deletion | SourceStep | TargetStep | Takeover
 
 _decoder: msgspec.msgpack.Decoder[Command] = msgspec.msgpack.Decoder(Command)
 
@@ -33,7 +45,7 @@ class Write:
         return Interval(self.keys[0].tobytes(), increment_key(self.keys[-1].tobytes()))
 
 
-DecodedCommand = Write | SourceStep | TargetStep
+DecodedCommand = Write | SourceStep | TargetStep | Takeover
 
 
 def decode_write(write: Registration | Deletion, dimensions: int) -> Write:

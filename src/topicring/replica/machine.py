@@ -4,11 +4,12 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 
 from topicring.consensus.state import Entry
 from topicring.model.manifest import Manifest
-from topicring.replica.commands import DecodedCommand, Write, decode_command
+from topicring.replica.commands import DecodedCommand, Takeover, Write, decode_command
 from topicring.replica.directory import Directory
 from topicring.replica.handoff.steps import Release, SourceStep
 from topicring.replica.handoff.transitions import apply_source_step, apply_target_step
 from topicring.replica.state import RangeState
+from topicring.replica.takeover import apply_takeover
 
 
 class RangeMachine:
@@ -37,18 +38,12 @@ class RangeMachine:
     def apply_entry(self, entry: Entry) -> object:
         if not entry.command:
             return None
-        result = self._apply_command(self.pending.pop(entry.index), entry.index)
+        command = self.pending.pop(entry.index)
+        if self.captured_writes is not None and isinstance(command, Write):
+            self.captured_writes.append(command)
+        result = apply_command(self.state, command, entry.index)
         self._on_command()
         return result
-
-    def _apply_command(self, command: DecodedCommand, index: int) -> object:
-        if isinstance(command, Write):
-            if self.captured_writes is not None:
-                self.captured_writes.append(command)
-            return self.state.apply_write(command)
-        if isinstance(command, SourceStep):
-            return apply_source_step(self.state, command, index)
-        return apply_target_step(self.state, command)
 
     def capture_snapshot(self) -> Iterator[bytes]:
         return self.state.capture_snapshot()
@@ -59,3 +54,13 @@ class RangeMachine:
     def install_state(self, state: RangeState) -> None:
         self.state = state
         self.pending.clear()
+
+
+def apply_command(state: RangeState, command: DecodedCommand, index: int) -> object:
+    if isinstance(command, Write):
+        return state.apply_write(command)
+    if isinstance(command, Takeover):
+        return apply_takeover(state, command)
+    if isinstance(command, SourceStep):
+        return apply_source_step(state, command, index)
+    return apply_target_step(state, command)

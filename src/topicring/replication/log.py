@@ -54,6 +54,15 @@ class ReplicatedLog(Driver):
         return self._log.last_index
 
     @property
+    def last_position(self) -> tuple[int, int]:
+        return self._log.last_position
+
+    @property
+    def latest_configuration(self) -> Configuration:
+        """The last appended configuration, which may be uncommitted."""
+        return self._log.configuration
+
+    @property
     def configuration(self) -> Configuration:
         """The applied configuration; for a new learner, the one that admitted it."""
         return self._applier.configuration
@@ -74,6 +83,11 @@ class ReplicatedLog(Driver):
     @read_rate.setter
     def read_rate(self, rate: float) -> None:
         self._local.read_rate = rate
+
+    def get_electorate(self) -> tuple[MemberId, ...]:
+        """Return the voters that could elect this member; none if it cannot campaign."""
+        can_campaign = self._local.get_own_voter() is not None and self._log.last_index > 0
+        return tuple(self._local.get_voter_ids()) if can_campaign else ()
 
     def get_leader_silence(self) -> float:
         if self._node.leader is not None:

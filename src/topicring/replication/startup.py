@@ -1,4 +1,4 @@
-"""The three ways to obtain a stored replica: restart, found a group, or join one."""
+"""The ways to obtain a stored replica: restart, found a group, or join one."""
 
 import dataclasses
 import logging
@@ -49,6 +49,17 @@ async def create_founder(
         raise ValueError(f"members of group {identity.group_id} must include a voter")
     point = SnapshotPoint(1, 1, Configuration(1, tuple(members)))
     return await _create_replica(disk, identity, Snapshot(point, tuple(segments)))
+
+
+async def replace_with_founder(
+    disk: Disk, identity: Identity, founder: Member, segments: Iterable[bytes]
+) -> StoredReplica | None:
+    """Replace the stored replica by a group of one. After a crash, one of the two is usable."""
+    # A watermark of either identity would quarantine the replica of the other.
+    disk.write_watermark(b"")
+    point = SnapshotPoint(1, 1, Configuration(1, (founder,)))
+    await disk.create(identity, HardState(point.term), Snapshot(point, segments))
+    return await load_replica(disk)
 
 
 async def create_learner(

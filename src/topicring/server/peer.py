@@ -13,6 +13,8 @@ from topicring.model.status import PeerStatus, Role
 from topicring.overlay.gossip import Gossip
 from topicring.overlay.membership.lifecycle import Membership
 from topicring.overlay.membership.service import MembershipService
+from topicring.overlay.recovery.procedure import RecoveryProcedure
+from topicring.overlay.recovery.service import RecoveryService
 from topicring.replica.context import Counters, ReplicaContext
 from topicring.replica.handoff.service import HandoffService
 from topicring.replica.service import ReplicaService
@@ -51,14 +53,17 @@ class Peer:
         )
         replicas = ReplicaService(self._context)
         self.membership = Membership(self._context, self.gossip, replicas)
-        HandoffService(endpoint, replicas)
+        self.recovery = RecoveryProcedure(self._context, self.gossip, self.membership.fences)
+        HandoffService(endpoint, replicas, self.membership.fences.covers)
+        RecoveryService(self._context, self.gossip.range_map, self.membership)
         MembershipService(endpoint, self.membership, replicas)
 
     async def start(self) -> None:
         """Load the disk and listen. Joining continues in the background."""
         # The stored replica fixes the ring id before any seed can offer another.
-        await self.membership.start()
+        stored = await self.membership.load_stored_replica()
         await self.gossip.start()
+        await self.membership.start(stored)
         await self.endpoint.start()
         self.coordinator.start()
 
@@ -118,6 +123,8 @@ class Peer:
             return f"the disk failed: {self.membership.disk_error}"
         if self.endpoint.ring_id is None:
             return "no ring is known: waiting for bootstrap, or for a --join address to answer"
+        if self.membership.fenced_replica:
+            return "fenced by a recovery: if this persists, run `topicring recover` again"
         if replica is None:
             return "joining a group"
         if replica.state.interval is None:

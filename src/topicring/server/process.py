@@ -14,7 +14,7 @@ from topicring.model.errors import TopicringError
 from topicring.model.ring import PeerInfo
 from topicring.runtime.environment import SystemRuntime
 from topicring.runtime.tasks import TaskSet
-from topicring.server.control import ControlServer
+from topicring.server.control import CommandHandler, ControlServer
 from topicring.server.http.server import HttpServer
 from topicring.server.logs import configure_logging
 from topicring.server.peer import Peer
@@ -120,7 +120,12 @@ class _PeerProcess:
             self._stop_requested.set()
             return os.getpid()
 
-        return ControlServer(self._settings.data_directory, {"leave": leave_exchange})
+        handlers: dict[str, CommandHandler] = {
+            "leave": leave_exchange,
+            "preview-recovery": lambda _: peer.recovery.preview_recovery(),
+            "recover": lambda arguments: peer.recovery.recover_ranges(arguments.get("plan_id", "")),
+        }
+        return ControlServer(self._settings.data_directory, handlers)
 
     def _reload_certificates(self) -> None:
         for context in (self._peer_contexts, self._https_context):

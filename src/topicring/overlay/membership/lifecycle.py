@@ -6,17 +6,18 @@ from collections import deque
 
 from topicring.curve.interval import KEY_SPACE
 from topicring.model.errors import TopicringError, UnavailableError
-from topicring.model.ring import COPY_COUNT, GroupId, MemberId, generate_id
+from topicring.model.ring import COPY_COUNT, GroupId, Member, MemberId, generate_id
 from topicring.overlay.gossip import Gossip
 from topicring.overlay.membership.joiner import Joiner
 from topicring.overlay.membership.locator import Locator
 from topicring.overlay.membership.messages import Dismissal, FoundRequest
 from topicring.overlay.membership.tenure import Tenure
+from topicring.overlay.recovery.fences import FenceSet
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import Replica
 from topicring.replica.service import ReplicaService
 from topicring.replica.state import RangeState
-from topicring.replication.startup import create_founder, load_replica
+from topicring.replication.startup import create_founder, load_replica, replace_with_founder
 from topicring.runtime.tasks import Signal, TaskSet
 from topicring.storage.disk import DiskFailedError, Identity, StoredReplica
 
@@ -26,6 +27,7 @@ OFFER_LIFETIME = 20.0
 FIRST_JOIN_DELAY = 0.1
 MAX_JOIN_DELAY = 2.0
 DISK_RETRY_DELAY = 20.0
+RECOVERY_CHECK_PERIOD = 0.5
 # A disk that cannot take this much more would fail again at the next write.
 DISK_PROBE_BYTES = 2 << 20
 
@@ -33,6 +35,9 @@ DISK_PROBE_BYTES = 2 << 20
 class Membership:
     def __init__(self, context: ReplicaContext, gossip: Gossip, service: ReplicaService) -> None:
         self.tenure: Tenure | None = None
+        self.fences = FenceSet(context.endpoint, gossip, self._handle_new_fence)
+        # Closed, but still on disk: a recovery may need it until its keys have a new owner.
+        self.fenced_replica: Replica | None = None
         self.disk_error: DiskFailedError | None = None
         # Lets a member that missed the end of its group learn of it from any other.
         self.dissolved_group_ids: deque[GroupId] = deque(maxlen=16)
@@ -47,6 +52,7 @@ class Membership:
         self._offered_id: MemberId | None = None
         self._offer_expiry = 0.0
         self._founding: tuple[FoundRequest, MemberId] | None = None
+        self._recovered_state: RangeState | None = None
         self._is_leaving = False
         self._has_left = False
 
@@ -54,8 +60,19 @@ class Membership:
     def replica(self) -> Replica | None:
         return self._service.replica
 
-    async def start(self) -> None:
-        await self._open_replica(await load_replica(self._context.disk))
+    async def load_stored_replica(self) -> StoredReplica | None:
+        if stored := await load_replica(self._context.disk):
+            self._context.endpoint.set_ring_id(stored.identity.ring_id)
+        return stored
+
+    async def start(self, stored: StoredReplica | None) -> None:
+        """Call after gossip has loaded its contacts and fences."""
+        if stored:
+            changes = (entry.members for entry in reversed(stored.entries) if entry.members)
+            await self.fences.fetch_fences(
+                next(changes, stored.snapshot.point.configuration.members)
+            )
+        await self._open_replica(stored)
         self._tasks.spawn(self._run())
 
     async def close(self) -> None:
@@ -109,13 +126,42 @@ class Membership:
         if self._service.get_replica(request.group_id) is None:
             raise UnavailableError(f"peer {self._context.endpoint.local.name} withdrew its offer")
 
+    async def found_recovered_group(self, state: RangeState, replaced: Replica | None) -> None:
+        """Become the only member of a new group with `state`, in place of a fenced replica."""
+        await self._changed.wait_until(lambda: replaced is None or self.replica is not replaced)
+        if self.fenced_replica is replaced and not (self.tenure or self.disk_error):
+            self._recovered_state = state
+            self._changed.notify()
+            try:
+                await self._changed.wait_until(
+                    lambda: self._recovered_state is None or self.tenure or self.disk_error
+                )
+            finally:
+                self._recovered_state = None
+        if self.replica is None or self.replica.state.generation != state.generation:
+            raise UnavailableError(f"peer {self._context.endpoint.local.name} cannot found a group")
+
+    def _has_duties(self) -> bool:
+        return bool(
+            self.tenure
+            or self.fenced_replica
+            or self.disk_error
+            or self._founding
+            or self._recovered_state
+        )
+
     async def _run(self) -> None:
-        while self.tenure or self.disk_error or self._founding or not self._is_leaving:
+        while self._has_duties() or not self._is_leaving:
+            self._changed.notify()
             try:
                 if self.disk_error:
                     await self._reopen_disk()
                 elif self.tenure:
                     await self._hold_membership(self.tenure)
+                elif self._recovered_state:
+                    await self._create_recovered_group(self._recovered_state)
+                elif self.fenced_replica:
+                    await self._hold_fenced_replica(self.fenced_replica)
                 elif self._founding:
                     await self._create_group(*self._founding)
                 else:
@@ -132,23 +178,46 @@ class Membership:
         if not self._fatal_error.done():
             self._fatal_error.set_result(error)
 
+    def _handle_new_fence(self) -> None:
+        if self.tenure:
+            self.tenure.replica.changed.notify()
+
     async def _hold_membership(self, tenure: Tenure) -> None:
         try:
             dismissal = await tenure.run()
+            if tenure.is_fenced:
+                self.fenced_replica = tenure.replica
         finally:
             await self._close_replica()
+        if self.fenced_replica:
+            return
         logger.info("left group %x", dismissal.group_id)
         if dismissal.member_id is None:
             self.dissolved_group_ids.append(dismissal.group_id)
         self._joiner.next_group_id = dismissal.next_group_id
-        await self._context.disk.delete()
+        if tenure.is_group_gone and self.fences.fences:
+            # After a recovery, other owners of all keys do not prove that this copy is redundant.
+            await self._context.disk.quarantine()
+        else:
+            await self._context.disk.delete()
+
+    async def _hold_fenced_replica(self, replica: Replica) -> None:
+        if all(map(self.fences.is_finished, self.fences.find_covering(replica))):
+            logger.warning("quarantining the replica of fenced group %x", replica.identity.group_id)
+            self.fenced_replica = None
+            await self._context.disk.quarantine()
+            owners = self._gossip.range_map.get_records(replica.state.interval or KEY_SPACE)
+            smallest = min(owners, key=lambda record: len(record.members), default=None)
+            self._joiner.next_group_id = smallest.group_id if smallest else None
+        else:
+            await self._changed.wait_for(lambda: self._recovered_state, RECOVERY_CHECK_PERIOD)
 
     async def _find_group(self) -> None:
         runtime = self._context.runtime
         delay = FIRST_JOIN_DELAY
 
         def is_finished() -> bool:
-            return bool(self.tenure or self._founding or self._is_leaving)
+            return self._has_duties() or self._is_leaving
 
         while not is_finished():
             if self._offered_id is None or runtime.get_time() > self._offer_expiry:
@@ -173,6 +242,19 @@ class Membership:
             self._founding = None
             self._changed.notify()
 
+    async def _create_recovered_group(self, state: RangeState) -> None:
+        endpoint, rng = self._context.endpoint, self._context.runtime.rng
+        if endpoint.ring_id is not None:
+            founder = Member(generate_id(rng), endpoint.local, is_voter=True)
+            identity = Identity(endpoint.ring_id, generate_id(rng), founder.id)
+            self.fenced_replica = None
+            await self._open_replica(
+                await replace_with_founder(
+                    self._context.disk, identity, founder, state.capture_snapshot()
+                )
+            )
+        self._recovered_state = None
+
     async def _reopen_disk(self) -> None:
         """Continue from what the disk holds, as a restart would."""
         await asyncio.sleep(DISK_RETRY_DELAY)
@@ -187,8 +269,12 @@ class Membership:
         if stored is None:
             return
         self._context.endpoint.set_ring_id(stored.identity.ring_id)
-        tenure = Tenure(self._context, self._gossip, self._locator, stored)
+        tenure = Tenure(self._context, self._gossip, self._locator, self.fences, stored)
         await tenure.replica.start()
+        if tenure.is_fenced:
+            self.fenced_replica = tenure.replica
+            await tenure.replica.close()  # Stops the log before it has sent a message.
+            return
         self.tenure, self._service.replica = tenure, tenure.replica
         self._joiner.is_address_verified = True
         logger.info("member %x of group %x", stored.identity.member_id, stored.identity.group_id)

@@ -44,6 +44,7 @@ class Standing(enum.IntEnum):
     MEMBER = 0
     IRREPLACEABLE = 1  # A member without which the exchange would have fewer than 3 peers.
     REMOVED = 2  # The member's data is committed elsewhere.
+    GROUP_GONE = 3  # The result of a sweep: other groups own every key.
 
 
 class StandingReply(msgspec.Struct, array_like=True, tag=1):

@@ -39,7 +39,7 @@ async def fetch_standing(
     is_on_map = range_map.get_record(group_id) is not None
     if is_cut_off() and range_map.is_complete and not is_on_map:
         is_gone = await _is_group_gone(context, range_map, group_id)
-        return Standing.REMOVED if is_gone and is_cut_off() else None
+        return Standing.GROUP_GONE if is_gone and is_cut_off() else None
     return None
 
 

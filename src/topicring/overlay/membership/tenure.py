@@ -8,6 +8,7 @@ from topicring.overlay.leadership.leader import Leader
 from topicring.overlay.membership.locator import Locator
 from topicring.overlay.membership.messages import DISMISS_MEMBER, Dismissal, Standing
 from topicring.overlay.membership.standing import fetch_standing
+from topicring.overlay.recovery.fences import FenceSet
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import Replica
 from topicring.runtime.tasks import TaskSet
@@ -21,15 +22,26 @@ MAX_LEAVE_REFUSALS = 10
 
 class Tenure:
     def __init__(
-        self, context: ReplicaContext, gossip: Gossip, locator: Locator, stored: StoredReplica
+        self,
+        context: ReplicaContext,
+        gossip: Gossip,
+        locator: Locator,
+        fences: FenceSet,
+        stored: StoredReplica,
     ) -> None:
         self.replica = Replica(context, stored, self._end_tenure)
         self.leader: Leader | None = None  # Set while this member leads.
+        self.is_group_gone = False  # Set if a sweep of the ring ended the membership.
         self._context = context
+        self._fences = fences
         self._gossip = gossip
         self._locator = locator
         self._tasks = TaskSet()
         self._outcome: Dismissal | Exception | None = None
+
+    @property
+    def is_fenced(self) -> bool:
+        return bool(self._fences.find_covering(self.replica))
 
     async def run(self) -> Dismissal:
         """Follow the started replica until the membership ends. Raises if the replica fails."""
@@ -71,6 +83,9 @@ class Tenure:
     async def _follow_replica(self) -> None:
         """Act on the replica's state, then wait until it changes."""
         replica, log = self.replica, self.replica.log
+        if self.is_fenced:
+            self._end_tenure(Dismissal(replica.identity.group_id, replica.identity.member_id))
+            return
         observed = self._observe_replica()
         self._gossip.set_local_group(replica.identity.group_id, log.configuration.members)
         if replica.is_dissolved:
@@ -89,6 +104,7 @@ class Tenure:
         state, log = self.replica.state, self.replica.log
         return (
             self._outcome,
+            self.is_fenced,
             log.term,
             log.is_leader,
             log.configuration.index,
@@ -119,6 +135,7 @@ class Tenure:
     async def _check_standing(self, is_leaving: bool) -> Standing | None:
         replica = self.replica
         standing = await fetch_standing(self._context, self._gossip.range_map, replica, is_leaving)
-        if standing is Standing.REMOVED:
+        if standing in (Standing.REMOVED, Standing.GROUP_GONE):
+            self.is_group_gone = standing is Standing.GROUP_GONE
             self._end_tenure(Dismissal(replica.identity.group_id, replica.identity.member_id))
         return standing

@@ -1,6 +1,9 @@
 """Answers the other group of a handoff."""
 
-from topicring.model.ring import VOTER_COUNT
+from collections.abc import Callable
+
+from topicring.curve.interval import Interval
+from topicring.model.ring import VOTER_COUNT, GroupId
 from topicring.replica.handoff.messages import (
     GET_PHASE,
     PROPOSE_STEP,
@@ -10,7 +13,7 @@ from topicring.replica.handoff.messages import (
     StepReply,
     StepRequest,
 )
-from topicring.replica.handoff.steps import Seal
+from topicring.replica.handoff.steps import Reserve, Seal
 from topicring.replica.messages import Redirect
 from topicring.replica.service import ReplicaService
 from topicring.transport.endpoint import Endpoint
@@ -18,7 +21,13 @@ from topicring.transport.method import Sender
 
 
 class HandoffService:
-    def __init__(self, endpoint: Endpoint, service: ReplicaService) -> None:
+    def __init__(
+        self,
+        endpoint: Endpoint,
+        service: ReplicaService,
+        is_fenced: Callable[[GroupId, int, Interval], bool],
+    ) -> None:
+        self._is_fenced = is_fenced
         self._service = service
         endpoint.register(PROPOSE_STEP, self._handle_step)
         endpoint.register(GET_PHASE, self._handle_phase)
@@ -27,6 +36,12 @@ class HandoffService:
         replica = self._service.get_replica(request.group_id)
         if replica is None or not replica.log.is_leader:
             return self._service.redirect_to_leader(request.group_id)
+        if isinstance(request.step, Reserve):
+            handoff = request.step.handoff
+            if self._is_fenced(
+                handoff.source.group_id, handoff.source.generation, handoff.interval
+            ):
+                return StepReply(False, replica.build_record())
         voter_count = sum(member.is_voter for member in replica.log.configuration.members)
         if isinstance(request.step, Seal) and voter_count < VOTER_COUNT:
             return StepReply(False, replica.build_record())

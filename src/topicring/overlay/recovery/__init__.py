@@ -1,0 +1,1 @@
+"""Restores, on an operator's command, the ranges whose groups have lost their majority."""

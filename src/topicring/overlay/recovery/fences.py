@@ -1,0 +1,102 @@
+"""The recoveries that this peer knows of: a grow-only set, which gossip spreads and stores."""
+
+import contextlib
+from collections.abc import Callable, Iterable, Sequence
+
+import msgspec
+
+from topicring.curve.interval import Interval
+from topicring.curve.interval_set import IntervalSet
+from topicring.model.errors import TopicringError
+from topicring.model.ring import GroupId, Member, PeerInfo
+from topicring.overlay.gossip import Gossip
+from topicring.overlay.recovery.messages import EXCHANGE_FENCES, Fence
+from topicring.replica.replica import Replica
+from topicring.runtime.tasks import Signal, TaskSet
+from topicring.transport.endpoint import Endpoint
+from topicring.transport.method import Sender
+
+VALUE_NAME = "fences-v1"  # The suffix is the format version.
+# The longest delay of a restart. Covers a handshake and a call between distant regions.
+FETCH_TIMEOUT = 1.0
+FETCH_CONTACT_COUNT = 3
+
+
+class FenceSet:
+    def __init__(self, endpoint: Endpoint, gossip: Gossip, on_change: Callable[[], None]) -> None:
+        self.fences: list[Fence] = []
+        self._endpoint = endpoint
+        self._gossip = gossip
+        self._on_change = on_change
+        endpoint.register(EXCHANGE_FENCES, self._handle_exchange)
+        gossip.watch_value(VALUE_NAME, self._accept_value)
+
+    def covers(self, group_id: GroupId, generation: int, interval: Interval | None) -> bool:
+        return any(fence.covers(group_id, generation, interval) for fence in self.fences)
+
+    def find_covering(self, replica: Replica) -> list[Fence]:
+        group = replica.identity.group_id, replica.state.generation, replica.state.interval
+        return [fence for fence in self.fences if fence.covers(*group)]
+
+    def is_finished(self, fence: Fence) -> bool:
+        """Whether the range map shows a new owner for every interval of `fence`."""
+        recovered = IntervalSet(
+            route.interval
+            for route in self._gossip.range_map.routes
+            if route.record.generation >= fence.generation
+        )
+        return not any(map(recovered.find_gaps, fence.intervals))
+
+    def add_fences(self, fences: Iterable[Fence]) -> None:
+        if not (added := [fence for fence in fences if fence not in self.fences]):
+            return
+        self.fences = self.fences + added
+        self._gossip.range_map.exclude_records(
+            lambda record: self.covers(record.group_id, record.generation, record.interval)
+        )
+        # A union has a higher version than each of its parts, so gossip converges on the union.
+        version = sum(fence.generation for fence in self.fences)
+        self._gossip.share_value(VALUE_NAME, version, msgspec.msgpack.encode(self.fences))
+        self._on_change()
+
+    async def exchange_fences(self, peer: PeerInfo, timeout: float) -> bool:
+        """Return whether `peer` answered."""
+        with contextlib.suppress(TopicringError):
+            self.add_fences(await self._endpoint.call(peer, EXCHANGE_FENCES, self.fences, timeout))
+            return True
+        return False
+
+    async def fetch_fences(self, members: Sequence[Member]) -> None:
+        """Learn of the recoveries that ran while this peer, one of `members`, was down."""
+        member_names = {member.peer.name for member in members}
+        contacts = [peer for peer in self._gossip.contacts if peer.name not in member_names]
+        pending = [m.peer for m in members if m.peer.name != self._endpoint.local.name]
+        pending += contacts[:FETCH_CONTACT_COUNT]
+        tasks, changed = TaskSet(), Signal()
+
+        async def ask_peer(peer: PeerInfo) -> None:
+            has_answered = await self.exchange_fences(peer, FETCH_TIMEOUT)
+            # Another member may have missed the recovery too, so only a contact ends the wait.
+            if has_answered and peer in contacts:
+                pending.clear()
+            elif peer in pending:
+                pending.remove(peer)
+            changed.notify()
+
+        for peer in pending:
+            tasks.spawn(ask_peer(peer))
+        try:
+            await changed.wait_for(lambda: not pending, FETCH_TIMEOUT)
+        finally:
+            await tasks.close()
+
+    def _handle_exchange(self, fences: list[Fence], _: Sender) -> list[Fence]:
+        self.add_fences(fences)
+        return self.fences
+
+    def _accept_value(self, version: int, value: bytes) -> bool:
+        try:
+            self.add_fences(msgspec.msgpack.decode(value, type=list[Fence]))
+        except msgspec.DecodeError:
+            return False
+        return True

@@ -1,0 +1,476 @@
+"""`topicring recover` on simulated exchanges that have lost the majority of a group."""
+
+import asyncio
+import itertools
+import os
+import sys
+
+import pytest
+
+from tests.simulation.exchange import Exchange
+from tests.simulation.logs import capture_logs
+from tests.simulation.loop import ProcessKilledError
+from tests.simulation.network import Partition
+from tests.simulation.scenario import generate_scenario
+from tests.simulation.scheduler import Scheduler
+from tests.simulation.workload import Workload
+from topicring.curve.interval import KEY_SPACE, KEY_SPACE_START, Interval
+from topicring.model.errors import OutcomeUnknownError, UnavailableError
+from topicring.overlay.gossip import Gossip
+from topicring.overlay.leadership.rebalancer import Rebalancer
+from topicring.replica.handoff.steps import SourcePhase, TargetPhase
+
+# If set, the number of seeds for a long run, which also covers every handoff case.
+SEED_COUNT = int(os.environ.get("TOPICRING_RECOVERY_SEEDS", "0"))
+# Longer than the time after which no member of a dead group names a leader.
+LEADER_LOSS_DELAY = 10.0
+
+
+class Harness:
+    """An exchange whose ranges move only when a test requests it."""
+
+    def __init__(self, seed, monkeypatch):
+        self.scheduler = Scheduler(seed)
+        scenario = generate_scenario(
+            seed, peers_per_host=1, group_size=5, metric="l2", faults=(), convergence_timeout=200.0
+        )
+        self.exchange = Exchange(self.scheduler, scenario)
+        self.workload = Workload(self.exchange)
+        self.client = self.workload.client
+        self.is_balancing = True
+        self._rng = self.scheduler.create_rng("recovery")
+        self._requested_handoffs = {}
+        self._dead_ids = []
+        balance_group, monitor = Rebalancer._balance_group, self.exchange.monitor
+        observe_replica = monitor.observe_replica
+
+        async def balance_on_request(rebalancer, own):
+            if request := self._requested_handoffs.pop(own.group_id, None):
+                await rebalancer._hand_over(own, *request)
+            elif self.is_balancing:
+                await balance_group(rebalancer, own)
+
+        def observe_live_replica(replica):
+            if replica.identity.group_id not in self._dead_ids:
+                observe_replica(replica)
+
+        monkeypatch.setattr(Rebalancer, "_balance_group", balance_on_request)
+        monitor.observe_replica = observe_live_replica
+
+    def run_test(self, test):
+        with capture_logs(self.scheduler, sys.stdout):
+            self.scheduler.run(test())
+
+    async def start_groups(self, group_count, founder_count=5):
+        """Return the nodes of each group, in key order."""
+        await self.exchange.found(founder_count)
+        await self.register_rows(200)
+        for _ in range(group_count - 1):
+            await self.add_group()
+        self.is_balancing = False
+        await self.wait_until_settled()
+        return self.get_groups()
+
+    async def add_group(self):
+        expected_count = len(self.get_groups()) + 1
+        self.add_nodes(5)
+        await self.wait_until(lambda: len(self.get_groups()) == expected_count)
+        await self.exchange.wait_until_converged()
+
+    async def wait_until_settled(self):
+        await asyncio.sleep(16)  # Gossip stores the contacts of every peer.
+        await self.exchange.wait_until_converged()
+
+    def add_nodes(self, count):
+        return [self.exchange.add_node() for _ in range(count)]
+
+    def get_groups(self):
+        groups = {}
+        for node in self.exchange.nodes.values():
+            if node.peer and (replica := get_replica(node)) and replica.state.interval:
+                groups.setdefault(replica.identity.group_id, []).append(node)
+        return sorted(groups.values(), key=lambda nodes: get_replica(nodes[0]).state.interval)
+
+    def create_registration(self, row_count):
+        dimensions = range(self.exchange.manifest.dimensions)
+        vectors = [[self._rng.random() for _ in dimensions] for _ in range(row_count)]
+        return self.client.create_registration("alpha", vectors, ["source"] * row_count)
+
+    async def register_rows(self, row_count):
+        assert await self.client.send_write(self.create_registration(row_count))
+
+    def request_handoff(self, source, target, is_merge=False):
+        """Move half of the rows of `source`, or all of them, to the adjacent `target`."""
+        own, record = (get_replica(nodes[-1]).build_record() for nodes in (source, target))
+        keys = get_keys(source[-1], own.interval)
+        start, middle, end = own.interval.start, keys[len(keys) // 2], own.interval.end
+        edge = Interval(middle, end) if record.interval.start == end else Interval(start, middle)
+        self._requested_handoffs[own.group_id] = record, own.interval if is_merge else edge
+
+    def lose_nodes(self, nodes):
+        """Remove a majority of one group, and exempt that group from the single-owner check."""
+        group_id = nodes[0].stored_identity.group_id
+        self._dead_ids.append(group_id)
+        self.exchange.monitor.groups.pop(group_id, None)
+        for node in nodes:
+            node.retire()
+
+    def return_nodes(self, nodes):
+        for node in nodes:
+            self.exchange.nodes[node.name] = node
+            node.start()
+
+    async def recover_ranges(self, node):
+        await asyncio.sleep(LEADER_LOSS_DELAY)
+        report = await preview_recovery(node)
+        await execute_plan(node, report)
+        return report.takeovers
+
+    async def wait_until(self, condition):
+        await self.exchange.wait_until_resolved(lambda: None if condition() else "a test condition")
+
+    async def check_nothing_is_lost(self):
+        await self.wait_until_settled()
+        await self.workload.check_service()
+
+    def list_stored_keys(self):
+        return [key for nodes in self.get_groups() for key in get_keys(nodes[0])]
+
+
+@pytest.fixture(params=range(SEED_COUNT or 1))
+def harness(request, monkeypatch):
+    return Harness(request.param, monkeypatch)
+
+
+def get_replica(node):
+    return node.peer.membership.replica
+
+
+def get_keys(node, interval=KEY_SPACE):
+    rows = get_replica(node).state.table.scan(interval, 10_000)
+    return [rows.get_key(index) for index in range(len(rows))]
+
+
+def sort_leader_last(nodes):
+    return sorted(nodes, key=lambda node: get_replica(node).log.is_leader)
+
+
+def preview_recovery(node):
+    return node.process.run(node.peer.recovery.preview_recovery())
+
+
+def execute_plan(node, report):
+    return node.process.run(node.peer.recovery.recover_ranges(report.plan_id))
+
+
+def test_recovery_is_refused_while_a_majority_is_reachable(harness):
+    @harness.run_test
+    async def run_steps():
+        [nodes] = await harness.start_groups(1)
+        nodes = sort_leader_last(nodes)
+        for node in nodes[3:]:
+            node.kill()
+        # Without fsyncs, the remaining majority cannot finish an election.
+        for node in nodes[:3]:
+            node.drive.mean_latency = 10_000.0
+        await asyncio.sleep(LEADER_LOSS_DELAY)
+        with pytest.raises(UnavailableError, match="can still elect"):
+            await preview_recovery(nodes[0])
+
+
+def test_a_plan_is_refused_once_the_majority_has_returned(harness):
+    @harness.run_test
+    async def run_steps():
+        [nodes] = await harness.start_groups(1)
+        harness.lose_nodes(nodes[2:])
+        await asyncio.sleep(LEADER_LOSS_DELAY)
+        report = await preview_recovery(nodes[0])
+        harness.return_nodes(nodes[2:])
+        await harness.exchange.wait_until_converged()
+        with pytest.raises(UnavailableError, match="has changed since the survey"):
+            await execute_plan(nodes[0], report)
+        assert (await preview_recovery(nodes[0])).takeovers == []
+        await harness.check_nothing_is_lost()
+
+
+def test_three_peers_that_lose_two_serve_reads_and_then_writes(harness):
+    @harness.run_test
+    async def run_steps():
+        [[survivor, *lost]] = await harness.start_groups(1, founder_count=3)
+        harness.lose_nodes(lost)
+        # After a restart without a leader, every write is appended but unapplied.
+        survivor.kill()
+        survivor.start()
+        await harness.wait_until(lambda: survivor.peer)
+        assert get_keys(survivor) == []
+        [takeover] = await harness.recover_ranges(survivor)
+        assert takeover.descriptor_count == 200
+        await harness.wait_until(lambda: survivor.is_ready)
+        assert await harness.client.list_page(KEY_SPACE_START, 500) is None
+        assert not await harness.client.send_write(harness.create_registration(1))
+        harness.add_nodes(2)
+        await harness.check_nothing_is_lost()
+
+
+def test_the_most_advanced_copy_wins_under_load(harness):
+    @harness.run_test
+    async def run_steps():
+        nodes, neighbours = await harness.start_groups(2)
+        stale, current, *lost = sort_leader_last(nodes)
+        stale.kill()
+        harness.workload.start()
+        await asyncio.sleep(10)
+        assert await harness.client.send_write(harness.create_registration(50), node=current)
+        harness.lose_nodes(lost)
+        stale.start()
+        [takeover] = await harness.recover_ranges(neighbours[0])
+        assert takeover.peer == current.name
+        harness.add_nodes(3)
+        harness.is_balancing = True
+        await harness.workload.stop()
+        await harness.check_nothing_is_lost()
+
+
+@pytest.mark.parametrize("is_map_lost", [False, True])
+def test_a_returning_majority_never_opens_its_replicas(harness, is_map_lost):
+    @harness.run_test
+    async def run_steps():
+        lost, neighbours = await harness.start_groups(2)
+        old_id, expected_keys = lost[0].stored_identity.group_id, get_keys(neighbours[0])
+        harness.lose_nodes(lost)
+        if is_map_lost:  # No peer remembers the id of the lost group.
+            for node in neighbours:
+                node.kill()
+            harness.return_nodes(neighbours)
+        [takeover] = await harness.recover_ranges(neighbours[0])
+        assert takeover.empty_ranges
+        assert not takeover.is_new_group
+
+        opened_ids = []
+        harness.exchange.monitor.observe_replica = lambda r: opened_ids.append(r.identity.group_id)
+        harness.return_nodes(lost)
+        await harness.exchange.wait_until_converged()
+        assert old_id not in opened_ids
+        assert harness.list_stored_keys() == expected_keys
+
+
+def test_a_partitioned_majority_is_fenced_when_the_partition_ends(harness):
+    @harness.run_test
+    async def run_steps():
+        [nodes] = await harness.start_groups(1)
+        harness.exchange.monitor.observe_replica = lambda _: None
+        partition = Partition(frozenset(node.name for node in nodes[2:]))
+        harness.exchange.fabric.add_partition(partition)
+        await harness.recover_ranges(nodes[0])
+        expected_keys = sorted(harness.client.history.keys)
+        # The documented limit: the majority was not lost, and acknowledges writes that will be.
+        assert await harness.client.send_write(harness.create_registration(5), node=nodes[4])
+        harness.exchange.fabric.remove_partition(partition)
+        await harness.wait_until_settled()
+        assert harness.list_stored_keys() == expected_keys
+
+
+def test_a_ring_without_any_copy_restarts_empty(harness):
+    @harness.run_test
+    async def run_steps():
+        [nodes] = await harness.start_groups(1)
+        harness.lose_nodes(nodes)
+        nodes[0].drive.corrupt()
+        harness.return_nodes(nodes[:1])
+        [takeover] = await harness.recover_ranges(nodes[0])
+        assert takeover.empty_ranges == [str(KEY_SPACE)]
+        harness.add_nodes(2)
+        await harness.wait_until_settled()
+        await harness.register_rows(3)
+        await harness.exchange.wait_until_converged()
+        assert len(harness.list_stored_keys()) == 3
+
+
+@pytest.mark.parametrize("has_grown", [False, True])
+def test_a_stale_survivor_takes_exactly_the_unowned_keys(harness, has_grown):
+    @harness.run_test
+    async def run_steps():
+        nodes, neighbours = await harness.start_groups(2)
+        stale, *lost = sort_leader_last(nodes)
+        stale_keys = get_keys(stale)
+        stale.kill()
+        harness.request_handoff(*((neighbours, lost) if has_grown else (lost, neighbours)))
+        generation = get_replica(lost[0]).state.generation
+        await harness.wait_until(lambda: get_replica(lost[0]).state.generation > generation)
+        await asyncio.sleep(5)
+        expected_keys = sorted({*stale_keys, *get_keys(neighbours[0])})
+        harness.lose_nodes(lost)
+        stale.start()
+        [takeover] = await harness.recover_ranges(stale)
+        assert bool(takeover.empty_ranges) == has_grown
+        harness.add_nodes(4)
+        harness.is_balancing = True
+        await harness.wait_until_settled()
+        assert harness.list_stored_keys() == expected_keys
+
+
+def test_adjacent_dead_groups_each_keep_their_copy(harness):
+    @harness.run_test
+    async def run_steps():
+        groups = await harness.start_groups(2)
+        for nodes in groups:
+            harness.lose_nodes(nodes[2:])
+        assert len(await harness.recover_ranges(groups[0][0])) == 2
+        for nodes in groups:
+            harness.return_nodes(nodes[2:])
+        harness.is_balancing = True
+        await harness.check_nothing_is_lost()
+
+
+PHASES = [
+    TargetPhase.RESERVED,
+    TargetPhase.SEALED,
+    SourcePhase.COMMITTED,
+    TargetPhase.ADOPTED,
+    SourcePhase.RELEASED,
+]
+ALL_HANDOFF_CASES = list(
+    itertools.product(["shift", "merge", "split"], PHASES, ["source", "target"], [0, 1])
+)
+QUICK_HANDOFF_CASES = [
+    ("shift", TargetPhase.RESERVED, "source", 0),
+    ("split", TargetPhase.SEALED, "source", 0),
+    ("split", SourcePhase.COMMITTED, "target", 1),
+    ("split", TargetPhase.ADOPTED, "source", 1),
+    ("split", SourcePhase.RELEASED, "target", 1),
+]
+
+
+@pytest.mark.parametrize(
+    ("kind", "phase", "dead_role", "survivor_count"),
+    ALL_HANDOFF_CASES if SEED_COUNT else QUICK_HANDOFF_CASES,
+    ids=lambda value: getattr(value, "name", None),
+)
+def test_a_group_dies_during_a_handoff(harness, kind, phase, dead_role, survivor_count):
+    @harness.run_test
+    async def run_steps():
+        groups = await harness.start_groups(1 if kind == "split" else 2)
+        monitor, lost, handoffs = harness.exchange.monitor, [], []
+
+        def get_nodes(party):
+            nodes = harness.exchange.nodes.values()
+            return [n for n in nodes if n.stored_identity.group_id == party.group_id]
+
+        def lose_group_at_phase(group_id):
+            state = monitor.groups[group_id].state
+            progress = state.outgoing or state.incoming
+            if not lost and progress and progress.phase is phase:
+                nodes = get_nodes(getattr(progress.handoff, dead_role))
+                handoffs.append(progress.handoff)
+                lost.extend(nodes[survivor_count:] or nodes)
+                harness.scheduler.call_later(0, harness.lose_nodes, lost)
+
+        monitor.handoff_listeners.append(lose_group_at_phase)
+        if kind == "split":
+            harness.is_balancing = True
+            harness.add_nodes(5)
+        else:
+            harness.request_handoff(*groups, is_merge=kind == "merge")
+        await harness.wait_until(lambda: lost)
+        harness.is_balancing = False
+        await asyncio.sleep(30)  # A source aborts an uncommitted handoff by itself.
+
+        live = get_nodes(handoffs[0].target if dead_role == "source" else handoffs[0].source)
+        state = get_replica(live[0]).state
+        expected_keys = get_keys(live[0])
+        if state.incoming and state.incoming.phase is TargetPhase.RESERVED:
+            expected_keys = [key for key in expected_keys if key not in handoffs[0].interval]
+        await harness.recover_ranges(live[0])
+        harness.return_nodes(lost)
+        harness.is_balancing = True
+        if survivor_count:
+            await harness.check_nothing_is_lost()
+        else:
+            await harness.exchange.wait_until_converged()
+            assert harness.list_stored_keys() == expected_keys
+
+
+def test_the_survey_finds_a_merged_source_that_is_on_no_map(harness, monkeypatch):
+    monkeypatch.setattr(Gossip, "contacts", ())
+
+    @harness.run_test
+    async def run_steps():
+        source, target, others = await harness.start_groups(3)
+        expected_keys = get_keys(source[0]) + get_keys(others[0])
+        leader = get_replica(sort_leader_last(source)[-1])
+        harness.request_handoff(source, target, is_merge=True)
+        while leader.state.interval:
+            await asyncio.sleep(0.0001)
+        harness.lose_nodes(target)
+        await harness.recover_ranges(others[0])
+        await harness.exchange.wait_until_converged()
+        assert harness.list_stored_keys() == expected_keys
+
+
+@pytest.mark.parametrize("delay", [0.0, 2.0, 3.5] if SEED_COUNT else [2.0])
+def test_two_operators_create_one_group(harness, delay):
+    @harness.run_test
+    async def run_steps():
+        nodes, neighbours = await harness.start_groups(2)
+        harness.lose_nodes(nodes[2:])
+        await asyncio.sleep(LEADER_LOSS_DELAY)
+        report = await preview_recovery(nodes[0])
+
+        async def try_recovery(node, start_delay):
+            await asyncio.sleep(start_delay)
+            try:
+                await execute_plan(node, report)
+            except (UnavailableError, OutcomeUnknownError):
+                return False
+            return True
+
+        results = await asyncio.gather(
+            try_recovery(nodes[0], 0), try_recovery(neighbours[0], delay)
+        )
+        assert sorted(results) == [False, True]
+        harness.return_nodes(nodes[2:])
+        harness.is_balancing = True
+        await harness.check_nothing_is_lost()
+
+
+@pytest.mark.parametrize("step", ["fence", "takeover"])
+def test_a_recovery_is_repeated_after_a_crash_of_all_peers(harness, step):
+    @harness.run_test
+    async def run_steps():
+        [nodes] = await harness.start_groups(1)
+        survivors, lost = nodes[:2], nodes[2:]
+        harness.lose_nodes(lost)
+        await asyncio.sleep(LEADER_LOSS_DELAY)
+        execution = execute_plan(survivors[0], await preview_recovery(survivors[0]))
+        await harness.wait_until(lambda: all(n.peer.membership.fenced_replica for n in survivors))
+        # The founder clears its watermark just before it replaces its replica.
+        while step == "takeover" and not any(b"" in n.drive.watermarks.values() for n in survivors):
+            await asyncio.sleep(0.0001)
+        for node in survivors:
+            node.kill()
+        with pytest.raises(ProcessKilledError):
+            await execution
+        harness.return_nodes(survivors)
+        await harness.recover_ranges(survivors[1])
+        harness.return_nodes(lost)
+        await harness.check_nothing_is_lost()
+
+
+def test_a_duplicate_of_a_lost_registration_cannot_undo_a_later_deletion(harness):
+    @harness.run_test
+    async def run_steps():
+        [nodes] = await harness.start_groups(1)
+        stale, *lost = sort_leader_last(nodes)
+        stale.kill()
+        registration = harness.create_registration(1)
+        assert await harness.client.send_write(registration, node=lost[0])
+        harness.lose_nodes(lost)
+        stale.start()
+        await harness.recover_ranges(stale)
+        harness.add_nodes(2)
+        await harness.wait_until_settled()
+        key = registration.writes[0].key
+        deletion = harness.client.create_deletion([key], "alpha")
+        await stale.process.run(deletion.send(stale.peer.coordinator, 10.0))
+        assert not await harness.client.send_write(registration)
+        assert key not in get_keys(stale)
