@@ -27,10 +27,11 @@ VARIANTS = {
     "shifts": ((Shift, Donate), {"policy.ranges._find_splits": lambda *_: ()}),
     "split-merge": (
         (Merge, Split, Donate),
-        {"policy.ranges.compute_excess_spill": lambda *_: Spill({}, math.inf)}
+        {"policy.ranges.compute_excess_spill": lambda *_: Spill({-1: 0, 1: 0}, math.inf)}
         | {"policy.ranges.MAX_PIECE_COUNT": 2, "policy.history.TRIGGER_RATIO": 1.5},
     ),
     "eager": (ALL_ACTIONS, {"policy.history.LOADING_GROWTH": math.inf}),
+    "triple-groups": (ALL_ACTIONS, {"policy.members.MAX_MEMBER_RATIO": 3}),
     "deferred": (ALL_ACTIONS, {"policy.history.LOADING_TRIGGER_RATIO": 1e9}),
 }
 

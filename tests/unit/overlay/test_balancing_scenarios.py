@@ -90,6 +90,16 @@ def test_write_surge_is_spread(loaded_model):
     assert loaded_model.run_until_settled() < 60
 
 
+def test_write_surge_near_the_limit_of_a_small_ring_settles():
+    model = build_model(40)
+    load_rows(model, 500_000)
+    model.workload.start_surge(model.now, duration=60, writes_per_second=1000)
+    model.run_for(120)
+    model.action_counts.clear()
+    model.run_for(200)
+    assert not model.action_counts
+
+
 def test_groups_are_repaired_after_failures(loaded_model):
     for group in loaded_model.ranges[::2]:
         for member in group.members[:2]:

@@ -16,7 +16,8 @@ from topicring.overlay.policy.view import RingView, compute_range_count
 # Peers count for this long after they vanish: they may be between groups, or briefly cut off.
 TRANSIT_WINDOW = 8.0
 SHRINK_WINDOW = 60.0
-RANGE_COUNT_TOLERANCE = 1.03
+# Ranges merge only if the ring would have too many even with this many times its peers.
+SHRINK_MARGIN = 1.019
 # The ring is loading while its row count grows by this factor within TRANSIT_WINDOW.
 LOADING_GROWTH = 1.02
 # A group that has not done its part for this long is left out of the plan for STALL_DURATION.
@@ -47,10 +48,11 @@ class RingHistory:
             samples.popleft()
         recent = [sample for sample in samples if sample.time >= now - TRANSIT_WINDOW]
         min_count = compute_range_count(view.manifest, max(each.live_count for each in recent))
-        max_count = compute_range_count(view.manifest, max(each.member_count for each in samples))
+        peak_count = max(each.member_count for each in samples)
+        max_count = compute_range_count(view.manifest, int(SHRINK_MARGIN * peak_count))
         is_loading = view.row_count > LOADING_GROWTH * recent[0].row_count
         trigger_ratio = LOADING_TRIGGER_RATIO if is_loading else TRIGGER_RATIO
-        return RangeLimits(min_count, int(RANGE_COUNT_TOLERANCE * max_count), trigger_ratio)
+        return RangeLimits(min_count, max_count, trigger_ratio)
 
     def get_stalled_ids(self) -> set[GroupId]:
         return {key[0] for key, seconds in self._waiting_times.items() if seconds > STALL_TIMEOUT}

@@ -19,6 +19,9 @@ FILL_RATIO = 1.08
 MIN_SHIFT_RATIO = (TRIGGER_RATIO - 1) / 2
 # During a bulk load, finer balance would be obsolete before it was reached.
 LOADING_TRIGGER_RATIO = 2.0
+# A write rate must exceed its limit by this factor to cause a merge, so that it still exceeds the
+# limit when the members of that merge arrive.
+WRITE_MERGE_MARGIN = 1.25
 # The most pieces for which one range requests members and merges at a time.
 MAX_PIECE_COUNT = 4
 # Bounds the search for free capacity around a merge candidate.
@@ -52,9 +55,9 @@ def is_oversized(view: RingView, size: float, trigger_ratio: float) -> bool:
     return size > max(trigger_ratio * view.mean_size, view.mean_size + MIN_EXCESS_ROWS)
 
 
-def is_write_hot(view: RingView, index: int) -> bool:
+def is_write_hot(view: RingView, index: int, margin: float = 1.0) -> bool:
     load = view.records[index].load
-    return load.write_rate > view.write_limit and load.descriptor_count > MIN_EXCESS_ROWS
+    return load.write_rate > margin * view.write_limit and load.descriptor_count > MIN_EXCESS_ROWS
 
 
 def compute_spill(view: RingView, index: int, row_count: float, max_distance: int) -> Spill:
@@ -151,7 +154,7 @@ def _find_splits(
     """Yield (rows saved over shifting, index) for each further piece that a range could use."""
     for index in available:
         size = view.sizes[index]
-        if is_write_hot(view, index) and plan.piece_counts[index] == 1:
+        if is_write_hot(view, index, WRITE_MERGE_MARGIN) and plan.piece_counts[index] == 1:
             yield math.inf, index
         elif is_oversized(view, size, trigger_ratio):
             for piece_count in range(plan.piece_counts[index], MAX_PIECE_COUNT):

@@ -17,7 +17,7 @@ PEERS_WITHOUT_SPARES = 40
 # the ring's requests a second, clamped to these two rates. Each such split takes a group from the
 # rest of the ring, whose ranges then grow.
 HOT_WRITE_RATIO = 4.0
-HOT_WRITE_SHARE = 0.4
+HOT_WRITE_SHARE = 0.33
 MIN_HOT_WRITE_RATE = 100.0
 MAX_HOT_WRITE_RATE = 1000.0
 # A difference of fewer rows is never worth a handoff.
@@ -76,10 +76,9 @@ class RingView:
             min(MAX_HOT_WRITE_RATE, HOT_WRITE_SHARE * sum(write_rates)),
             HOT_WRITE_RATIO * sum(write_rates) / self.range_count,
         )
-        # A range with half of `write_limit` counts as full, or merges would undo a write split.
         mean_row_count = self.row_count / self.range_count
         self.sizes = [
-            max(row_counts[record.group_id], mean_row_count * min(1, 2 * rate / self.write_limit))
+            max(row_counts[record.group_id], mean_row_count * self._compute_write_size(rate))
             for record, rate in zip(self.records, write_rates, strict=True)
         ]
         padding = sum(self.sizes) - sum(row_counts.values())
@@ -101,6 +100,13 @@ class RingView:
         if index + 1 < len(records) and records[index + 1].interval.start == interval.end:
             neighbours.append(index + 1)
         return neighbours
+
+    def _compute_write_size(self, write_rate: float) -> float:
+        """Return the share of the mean size that a range counts as, however few rows it has.
+
+        It rises from 0 at a third of `write_limit` to 1 at half, or merges would undo write splits.
+        """
+        return min(1.0, max(0.0, 6 * write_rate / self.write_limit - 2))
 
 
 def _project_handoffs(records: dict[GroupId, RangeRecord]) -> tuple[dict[GroupId, float], int]:
