@@ -1,15 +1,38 @@
-"""A block's transposed float32 vectors, and the filter that selects rows for the exact check."""
+"""A block's quantised vectors, and the filter that selects its rows for the exact check.
+
+A coordinate's *code* is the nearest of evenly spaced points across the block's own box, so an
+outlier coarsens one block only. Let x' be the point that the codes of x denote, D the box's
+diagonal, and `error` the largest |x - x'| in the block plus 2^-18 D.
+
+The filter passes every row within r of the query q. By the triangle inequality such a row has
+|x' - q| <= r + error - 2^-18 D. The filter computes x' - q in float32 as `offset + code * step`.
+On each axis both terms are at most the box's extent plus |x' - q|, so the rounding errors have a
+norm below 2^-21 (D + r + error). The margin in `error` absorbs the first part. _SCORE_MARGIN
+absorbs the rest, the rounding of up to 32 squares and sums (below 2^-18), and all float64 rounding.
+
+The unit of these float32 values is `error` plus the distance from q to the box. Every term is then
+below 2^19 and the limit is at least 1, so nothing overflows and an underflow is negligible.
+"""
+
+import math
 
 import numpy as np
 from numpy.typing import NDArray
 
 from topicring.curve.jit import compile_kernel
 
-BLOCK_ROWS = 128
-AXES_PER_WORD = 1
+BLOCK_ROWS = 256
+BRANCH_BLOCKS = 32
+# 8 also works. It passes fewer rows to the exact check, which may pay if blocks span distant
+# clusters, but costs 8 more bytes a row and measured no faster: journal/search-kernel.md.
+CODE_BITS = 4
+AXES_PER_WORD = 32 // CODE_BITS
 
-# Above 1 by more than the relative rounding error of 32 squared float32 differences.
-SCORE_LIMIT = np.float32(1 + 2.0**-16)
+_MAX_CODE = (1 << CODE_BITS) - 1
+_ROUNDING_MARGIN = 2.0**-18
+_SCORE_MARGIN = 1 + 2.0**-16
+# Far below the smallest float32, and avoids a division by zero.
+_MIN_ERROR = 1e-100
 
 
 @compile_kernel()
@@ -19,29 +42,83 @@ def encode_block(
     box: NDArray[np.float32],
     codes: NDArray[np.uint32],
 ) -> float:
-    """Store `coordinates[axis, :row_count]` in `codes`, and return the error of doing so."""
-    values = codes.view(np.float32)
+    """Quantise `coordinates[axis, :row_count]` into the zeroed `codes`, and return `error`.
+
+    A word holds AXES_PER_WORD codes of one row, and consecutive words hold consecutive rows.
+    """
+    square_errors = np.zeros(BLOCK_ROWS, np.float64)
+    square_diagonal = 0.0
     for axis in range(len(coordinates)):
+        low = np.float64(box[2 * axis])
+        extent = box[2 * axis + 1] - low
+        square_diagonal += extent * extent
+        step, inverse_step = extent / _MAX_CODE, _MAX_CODE / max(extent, _MIN_ERROR)
+        first_word, shift = axis // AXES_PER_WORD * BLOCK_ROWS, axis % AXES_PER_WORD * CODE_BITS
         for index in range(row_count):
-            values[axis * BLOCK_ROWS + index] = coordinates[axis, index]
-    return 0.0
+            position = coordinates[axis, index] - low
+            code = np.int32(position * inverse_step + 0.5)
+            codes[np.uint64(first_word + index)] |= code << shift
+            square_errors[index] += (position - code * step) * (position - code * step)
+    square_error = 0.0
+    for index in range(row_count):
+        square_error = max(square_error, square_errors[index])
+    return math.sqrt(square_error) + _ROUNDING_MARGIN * math.sqrt(square_diagonal) + _MIN_ERROR
 
 
-@compile_kernel(fastmath={"contract"})
-def score_block(
-    codes: NDArray[np.uint32],
-    box: NDArray[np.float32],
+@compile_kernel(forceinline=True)
+def compute_coefficients(
     query: NDArray[np.float64],
-    reach: float,
-    scores: NDArray[np.float32],
+    boxes: NDArray[np.float32],
+    block_count: int,
+    scales: NDArray[np.float64],
+    coefficients: NDArray[np.float32],
 ) -> None:
-    """Give every row within the Euclidean distance `reach` a score of at most SCORE_LIMIT."""
-    values = codes.view(np.float32)
-    scale = np.float32(1 / max(reach, 1e-38))
+    """Compute each axis's offset and step for a branch's blocks. `scales` are the inverse units."""
+    for axis in range(len(query)):
+        coordinate = query[axis]
+        for block in range(block_count):
+            low = np.float64(boxes[np.uint64(2 * axis * block_count + block)])
+            high = np.float64(boxes[np.uint64((2 * axis + 1) * block_count + block)])
+            scale, index = scales[block], 2 * axis * BRANCH_BLOCKS + block
+            coefficients[np.uint64(index)] = (low - coordinate) * scale
+            coefficients[np.uint64(index + BRANCH_BLOCKS)] = (high - low) * scale * (1 / _MAX_CODE)
+
+
+@compile_kernel(fastmath={"contract"}, forceinline=True)
+def filter_block(
+    codes: NDArray[np.uint32],
+    block: int,
+    coefficients: NDArray[np.float32],
+    limit: float,
+    scores: NDArray[np.float32],
+    candidates: NDArray[np.int64],
+    candidate_count: int,
+) -> int:
+    """Append the tree positions of the rows that pass to `candidates`; return the new count.
+
+    `limit` is r + error in the block's unit. `coefficients` is zero beyond the last axis.
+    """
     for index in range(BLOCK_ROWS):
         scores[index] = 0
-    for axis in range(len(query)):
-        coordinate = np.float32(query[axis])
+    for word in range(codes.shape[1] // BLOCK_ROWS):
+        first = 2 * word * AXES_PER_WORD * BRANCH_BLOCKS + block % BRANCH_BLOCKS
         for index in range(BLOCK_ROWS):
-            difference = (values[np.uint64(axis * BLOCK_ROWS + index)] - coordinate) * scale
-            scores[index] += difference * difference
+            packed = codes[block, np.uint64(word * BLOCK_ROWS + index)]
+            score = scores[index]
+            for lane in range(AXES_PER_WORD):
+                offset = coefficients[np.uint64(first + 2 * lane * BRANCH_BLOCKS)]
+                step = coefficients[np.uint64(first + (2 * lane + 1) * BRANCH_BLOCKS)]
+                code = np.float32(np.int32((packed >> (lane * CODE_BITS)) & _MAX_CODE))
+                difference = offset + code * step
+                score += difference * difference
+            scores[index] = score
+    score_limit = np.float32(limit * limit * _SCORE_MARGIN)
+    start, stop = np.int32(BLOCK_ROWS), np.int32(0)
+    for index in range(BLOCK_ROWS):
+        is_match = scores[index] <= score_limit
+        start = min(start, np.int32(index) if is_match else np.int32(BLOCK_ROWS))
+        stop = max(stop, np.int32(index + 1) if is_match else np.int32(0))
+    for index in range(start, stop):
+        candidates[np.uint64(candidate_count)] = block * BLOCK_ROWS + index
+        candidate_count += scores[np.uint64(index)] <= score_limit
+    return candidate_count

@@ -15,13 +15,12 @@ from numpy.typing import NDArray
 
 from topicring.curve.interval import KEY_BYTES
 from topicring.curve.jit import compile_kernel
-from topicring.index.block import AXES_PER_WORD, BLOCK_ROWS
+from topicring.index.block import AXES_PER_WORD, BLOCK_ROWS, BRANCH_BLOCKS
 
 Bytes = NDArray[np.uint8]
 Rows = NDArray[np.int64]
 
 KEY_WORDS = KEY_BYTES // 8
-BRANCH_BLOCKS = 32
 BRANCH_ROWS = BRANCH_BLOCKS * BLOCK_ROWS
 CACHE_LINE_BYTES = 64
 RECORD_HEADER_BYTES = 3
@@ -42,6 +41,7 @@ class Columns(structref.StructRefProxy):  # type: ignore[misc]
     keys: NDArray[np.uint64]  # The keys' bytes, viewed as words.
     vectors: NDArray[np.float32]
     checksums: NDArray[np.uint32]
+    source_hashes: Bytes  # Lets a scan for one source skip most records.
     bloom_filter: NDArray[np.uint64]
 
     branch_count: int
@@ -69,6 +69,7 @@ _COLUMNS_TYPE = _ColumnsType(
         ("keys", types.uint64[:, ::1]),
         ("vectors", types.float32[:, ::1]),
         ("checksums", types.uint32[::1]),
+        ("source_hashes", types.uint8[::1]),
         ("bloom_filter", types.uint64[::1]),
         ("branch_count", types.int64),
         ("tree_rows", types.uint32[::1]),
@@ -100,6 +101,7 @@ def compute_column_offsets(row_count: int, dimensions: int, payload_bytes: int) 
         -(-row_count // BLOOM_ROWS_PER_WORD) * 8,
         min(row_count, MAX_TEMPLATE_COUNT) * 4,
         (row_count + 1) * 4,
+        row_count,
         row_count * RECORD_HEADER_BYTES + payload_bytes,
     )
     offsets = np.empty(len(sizes) + 1, np.int64)
@@ -132,7 +134,8 @@ def create_columns(
     columns.bloom_filter = memory[offsets[8] : offsets[9]].view(np.uint64)
     columns.template_rows = memory[offsets[9] : offsets[10]].view(np.uint32)
     columns.record_offsets = memory[offsets[10] : offsets[11]].view(np.uint32)
-    columns.records = memory[offsets[11] :]
+    columns.source_hashes = memory[offsets[11] : offsets[12]]
+    columns.records = memory[offsets[12] :]
     return columns
 
 

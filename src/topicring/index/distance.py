@@ -33,7 +33,7 @@ def convert_to_euclidean(distance: float, is_cosine: bool) -> float:
     return math.sqrt(2 * distance) if is_cosine else distance
 
 
-@compile_kernel()
+@compile_kernel(forceinline=True)
 def compute_distance(
     query: NDArray[np.float64], vectors: Vectors, row: int, is_cosine: bool
 ) -> float:
@@ -44,7 +44,7 @@ def compute_distance(
     return _convert_to_distance(square_sum, is_cosine)
 
 
-@compile_kernel()
+@compile_kernel(forceinline=True)
 def compute_box_distances(
     query: NDArray[np.float64],
     boxes: NDArray[np.float32],

@@ -1,4 +1,4 @@
-"""The best rows of a search so far: a max-heap by (distance, key)."""
+"""The best rows of a search: a heap within one segment, and a sorted array across segments."""
 
 from typing import Any
 
@@ -11,12 +11,11 @@ from topicring.index.columns import KEY_WORDS, Bytes, Columns
 from topicring.index.keys import compare_keys, swap_bytes
 from topicring.index.records import copy_payload, get_payload_length
 
-Hit = tuple[float, int, int]  # (distance, segment index, row)
 Hits = NDArray[Any]
 
-_HIT_DTYPE = np.dtype([("distance", np.float64), ("segment", np.int64), ("row", np.int64)])
-# The segment index of a placeholder, which sorts after every row at the same distance.
-_NO_SEGMENT = -1
+HIT_DTYPE = np.dtype([("distance", np.float64), ("row", np.int64), ("segment", np.int64)], True)
+# The row of a placeholder, which sorts after every real row at the same distance.
+_NO_ROW = 1 << 62
 
 # MessagePack type codes.
 _ARRAY_32, _ARRAY_OF_THREE, _FLOAT_64, _BIN_8, _BIN_16 = 0xDD, 0x93, 0xCB, 0xC4, 0xC5
@@ -25,67 +24,64 @@ _HIT_HEADER_BYTES = 15 + KEY_BYTES
 
 
 @compile_kernel()
-def create_hits(k: int, radius: float) -> Hits:
-    """Return a heap of `k` placeholders at `radius`, so that its root is always the limit."""
-    hits = np.empty(k, _HIT_DTYPE)
-    for index in range(k):
-        _set_hit(hits, index, (radius, _NO_SEGMENT, 0))
-    return hits
-
-
-@compile_kernel(forceinline=True)
-def get_hit(hits: Hits, index: int) -> Hit:
-    return hits[index].distance, hits[index].segment, hits[index].row
-
-
-@compile_kernel(forceinline=True)
-def _set_hit(hits: Hits, index: int, hit: Hit) -> None:
-    hits[index].distance, hits[index].segment, hits[index].row = hit
+def reset_heap(heap: Hits, radius: float, segment: int) -> None:
+    """Fill the max-heap with placeholders at `radius`, so that its root is always the limit."""
+    for index in range(len(heap)):
+        heap[index].distance, heap[index].row, heap[index].segment = radius, _NO_ROW, segment
 
 
 @compile_kernel()
-def _is_key_before(segments: list[Columns], left: Hit, right: Hit) -> bool:
-    if left[1] == _NO_SEGMENT or right[1] == _NO_SEGMENT:
-        return left[1] != _NO_SEGMENT
-    if left[1] == right[1]:
-        return left[2] < right[2]
-    return compare_keys(segments[left[1]].keys, left[2], segments[right[1]].keys, right[2]) < 0
+def is_before(distance: float, row: int, other_distance: float, other_row: int) -> bool:
+    """Compare two rows of one segment, where row order is key order."""
+    return (distance < other_distance) | ((distance == other_distance) & (row < other_row))
 
 
 @compile_kernel(forceinline=True)
-def is_hit_before(segments: list[Columns], left: Hit, right: Hit) -> bool:
-    return _is_key_before(segments, left, right) if left[0] == right[0] else left[0] < right[0]
-
-
-@compile_kernel()
-def replace_root(segments: list[Columns], hits: Hits, heap_size: int, hit: Hit) -> None:
+def replace_root(heap: Hits, heap_size: int, distance: float, row: int) -> None:
     index = 0
     while 2 * index + 1 < heap_size:
-        child = 2 * index + 1
-        sibling = min(child + 1, heap_size - 1)
-        child += is_hit_before(segments, get_hit(hits, child), get_hit(hits, sibling))
-        if not is_hit_before(segments, hit, get_hit(hits, child)):
+        left, right = heap[2 * index + 1], heap[min(2 * index + 2, heap_size - 1)]
+        child = 2 * index + 1 + is_before(left.distance, left.row, right.distance, right.row)
+        if not is_before(distance, row, heap[child].distance, heap[child].row):
             break
-        _set_hit(hits, index, get_hit(hits, child))
+        heap[index].distance, heap[index].row = heap[child].distance, heap[child].row
         index = child
-    _set_hit(hits, index, hit)
+    heap[index].distance, heap[index].row = distance, row
 
 
 @compile_kernel()
-def sort_hits(segments: list[Columns], hits: Hits) -> Hits:
-    """Heapsort `hits` in place and return the part without placeholders."""
+def sort_heap(heap: Hits) -> int:
+    """Sort `heap` in place, and return the number of hits before its placeholders."""
     hit_count = 0
-    for index in range(len(hits)):
-        hit_count += hits[index].segment != _NO_SEGMENT
-    if hit_count:
-        for heap_size in range(len(hits) - 1, 0, -1):
-            last = get_hit(hits, 0)
-            replace_root(segments, hits, heap_size, get_hit(hits, heap_size))
-            _set_hit(hits, heap_size, last)
-    return hits[:hit_count]
+    for index in range(len(heap)):
+        hit_count += heap[index].row != _NO_ROW
+    for last in range(len(heap) - 1 if hit_count else 0, 0, -1):
+        distance, row = heap[0].distance, heap[0].row
+        replace_root(heap, last, heap[last].distance, heap[last].row)
+        heap[last].distance, heap[last].row = distance, row
+    return hit_count
 
 
-@compile_kernel(forceinline=True)
+@compile_kernel()
+def merge_hits(segments: list[Columns], left: Hits, right: Hits, k: int) -> Hits:
+    """Return the first `k` of two sorted arrays, by (distance, key)."""
+    merged = np.empty(min(k, len(left) + len(right)), HIT_DTYPE)
+    left_count = 0
+    for index in range(len(merged)):
+        right_count = index - left_count
+        is_left = left_count < len(left)
+        if is_left and right_count < len(right):
+            hit, other = left[left_count], right[right_count]
+            is_left = hit.distance < other.distance
+            if hit.distance == other.distance:
+                keys, other_keys = segments[hit.segment].keys, segments[other.segment].keys
+                is_left = compare_keys(keys, hit.row, other_keys, other.row) < 0
+        merged[index] = left[left_count] if is_left else right[right_count]
+        left_count += is_left
+    return merged
+
+
+@compile_kernel()
 def _write_integer(output: Bytes, offset: int, value: int | np.uint64, byte_count: int) -> int:
     for index in range(byte_count):
         output[np.uint64(offset + index)] = np.uint64(value) >> np.uint64(

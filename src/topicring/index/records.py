@@ -5,6 +5,8 @@ The first payload of each publisher in a segment is stored whole and becomes a *
 suffix length) and then the payload without the prefix and suffix that it shares with the template.
 """
 
+from typing import Any
+
 import numpy as np
 
 from topicring.curve.jit import compile_kernel
@@ -14,7 +16,7 @@ _MAX_SHARED_BYTES = 255
 _COMMA = ord(",")  # A payload's first comma ends its publisher field.
 
 
-@compile_kernel()
+@compile_kernel(forceinline=True)
 def copy_bytes(source: Bytes, start: int, stop: int, target: Bytes, offset: int) -> int:
     """Copy `source[start:stop]` to `offset`, ascending, and return the offset after the copy."""
     for index in range(stop - start):
@@ -23,16 +25,17 @@ def copy_bytes(source: Bytes, start: int, stop: int, target: Bytes, offset: int)
     return offset + stop - start
 
 
-@compile_kernel()
-def _locate_parts(columns: Columns, row: int) -> tuple[tuple[int, int], ...]:
+@compile_kernel(forceinline=True)
+def _locate_parts(columns: Columns, row: int) -> tuple[tuple[Any, Any], ...]:
     """Return the (start, stop) in `records` of a payload's prefix, middle and suffix."""
     records, offsets = columns.records, columns.record_offsets
     start = offsets[row]
     template = columns.template_rows[records[start]] - 1
-    prefix_start, suffix_stop = offsets[template] + RECORD_HEADER_BYTES, offsets[template + 1] + 0
+    prefix_start = offsets[template] + RECORD_HEADER_BYTES
+    suffix_stop = np.int64(offsets[template + 1])
     return (
         (prefix_start, prefix_start + records[start + 1]),
-        (start + RECORD_HEADER_BYTES, offsets[row + 1] + 0),
+        (start + RECORD_HEADER_BYTES, np.int64(offsets[row + 1])),
         (suffix_stop - records[start + 2], suffix_stop),
     )
 
@@ -88,7 +91,7 @@ def compress_record(columns: Columns, row: int, stop: int) -> None:
     records, offsets, templates = columns.records, columns.record_offsets, columns.template_rows
     header = offsets[row]
     start = header + RECORD_HEADER_BYTES
-    template_index = _hash_publisher(records, start, stop) % len(templates)
+    template_index = hash_field(records, start, stop)[0] % len(templates)
     template = templates[template_index] - 1
     prefix = suffix = 0
     if template < 0:
@@ -111,11 +114,11 @@ def compress_record(columns: Columns, row: int, stop: int) -> None:
     offsets[row + 1] = copy_bytes(records, start + prefix, stop - suffix, records, start)
 
 
-@compile_kernel()
-def _hash_publisher(records: Bytes, start: int, stop: int) -> int:
+@compile_kernel(forceinline=True)
+def hash_field(payloads: Bytes, start: int, stop: int) -> tuple[int, int]:
+    """Return a one-byte hash of the bytes before the next comma, and the offset after the comma."""
     state = 0
-    for offset in range(start, stop):
-        if records[np.uint64(offset)] == _COMMA:
-            break
-        state = 31 * state + records[np.uint64(offset)]
-    return state & 0x7FFFFFFF
+    while start < stop and payloads[np.uint64(start)] != _COMMA:
+        state = (31 * state + payloads[np.uint64(start)]) & 0xFF
+        start += 1
+    return state, start + 1

@@ -32,6 +32,7 @@ from topicring.index.records import (
     find_publisher_end,
     get_payload_length,
     has_bytes_at,
+    hash_field,
 )
 from topicring.model.batch import Keys
 from topicring.model.vectors import Vectors
@@ -41,7 +42,7 @@ OUTCOME_ABSENT = 1
 OUTCOME_FORBIDDEN = 2
 
 
-@compile_kernel()
+@compile_kernel(forceinline=True)
 def _copy_row(
     keys: KeyWords,
     vectors: Vectors,
@@ -82,17 +83,19 @@ def write_rows(
             is_inside &= (bounds[0] <= vectors[row, axis]) & (vectors[row, axis] <= bounds[1])
         target.states[row] = INSIDE_BOUNDS if is_inside else OUTSIDE_BOUNDS
 
-        start, stop = offsets[row] + 0, offsets[row + 1] + 0
+        start, stop = offsets[row], offsets[row + 1]
         checksum = hash_key(words, row)
         for offset in range(start, stop):
             checksum = (checksum ^ payload_bytes[np.uint64(offset)]) * HASH_MULTIPLIER
         target.checksums[row] = checksum >> np.uint64(32)
+        source_start = hash_field(payload_bytes, start, stop)[1]
+        target.source_hashes[row] = hash_field(payload_bytes, source_start, stop)[0]
         offset = target.record_offsets[row] + RECORD_HEADER_BYTES
         compress_record(target, row, copy_bytes(payload_bytes, start, stop, target.records, offset))
     _fill_bloom_filter(target)
 
 
-@compile_kernel()
+@compile_kernel(forceinline=True)
 def _create_cursor(keys: KeyWords, source_index: int, row: int) -> tuple[np.uint64, ...]:
     """Return a tuple that sorts by the key of `row` and ends with `source_index` and `row`."""
     return (
@@ -137,6 +140,7 @@ def merge_rows(
                 source.keys, source.vectors, int(row), target.keys, target.vectors, target_row
             )
             target.checksums[target_row] = source.checksums[row]
+            target.source_hashes[target_row] = source.source_hashes[row]
             offset = target.record_offsets[target_row] + RECORD_HEADER_BYTES
             compress_record(
                 target, target_row, copy_payload(source, int(row), target.records, offset)
@@ -154,7 +158,7 @@ def delete_rows(segments: list[Columns], keys: Keys, payload_prefix: bytes) -> B
         for index, row in enumerate(find_rows(columns, keys)):
             if row == ABSENT_ROW or columns.states[row] == DELETED:
                 continue
-            if len(payload_prefix) == 0 or has_bytes_at(columns, row, row - row, payload_prefix):
+            if len(payload_prefix) == 0 or has_bytes_at(columns, row, 0, payload_prefix):
                 columns.states[row] = DELETED
                 columns.live_count[0] -= 1
                 outcomes[index] = OUTCOME_DELETED
@@ -168,15 +172,22 @@ def filter_rows(
     columns: Columns, start: int, stop: int, limit: int, payload_prefix: bytes, source_field: bytes
 ) -> Rows:
     """Return the first `limit` live rows in `start:stop` that match. An empty filter matches."""
-    states = columns.states
+    states, records, offsets = columns.states, columns.records, columns.record_offsets
+    publisher_hash = hash_field(np.frombuffer(payload_prefix, np.uint8), 0, len(payload_prefix))[0]
+    source_hash = hash_field(np.frombuffer(source_field, np.uint8), 1, len(source_field))[0]
+    template_index = publisher_hash % len(columns.template_rows)
+    source_hashes = columns.source_hashes
     rows = np.empty(min(limit, stop - start), np.int64)
     row_count = 0
     for row in range(start, stop):
         if row_count == limit:
             break
-        if states[row] == DELETED:
+        if states[row] == DELETED or (len(source_field) and source_hashes[row] != source_hash):
             continue
-        if len(payload_prefix) and not has_bytes_at(columns, row, row - row, payload_prefix):
+        if len(payload_prefix) and not (
+            records[offsets[row]] == template_index
+            and has_bytes_at(columns, row, 0, payload_prefix)
+        ):
             continue
         if len(source_field):
             position = len(payload_prefix) or find_publisher_end(columns, row)
@@ -196,9 +207,9 @@ def read_rows(
     for index, row in enumerate(rows):
         _copy_row(columns.keys, columns.vectors, row, keys, vectors, index)
         offsets[index + 1] = offsets[index] + get_payload_length(columns, row)
-    payloads = np.empty(offsets[-1] + 0, np.uint8)
+    payloads = np.empty(offsets[-1], np.uint8)
     for index, row in enumerate(rows):
-        copy_payload(columns, row, payloads, offsets[index] + 0)
+        copy_payload(columns, row, payloads, offsets[index])
     return payloads
 
 

@@ -5,14 +5,21 @@ and only the remaining *candidates* are compared by their exact distance.
 """
 
 import heapq
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from topicring.curve.jit import compile_kernel
-from topicring.index.block import BLOCK_ROWS, SCORE_LIMIT, score_block
-from topicring.index.columns import BRANCH_BLOCKS, DELETED, Bytes, Columns, Rows, get_sibling_boxes
+from topicring.index.block import BLOCK_ROWS, BRANCH_BLOCKS, compute_coefficients, filter_block
+from topicring.index.columns import (
+    CACHE_LINE_BYTES,
+    DELETED,
+    Bytes,
+    Columns,
+    Rows,
+    get_sibling_boxes,
+)
 from topicring.index.distance import (
     compute_box_distances,
     compute_distance,
@@ -20,13 +27,14 @@ from topicring.index.distance import (
     decode_query,
 )
 from topicring.index.hits import (
+    HIT_DTYPE,
     Hits,
-    create_hits,
     encode_hits,
-    get_hit,
-    is_hit_before,
+    is_before,
+    merge_hits,
     replace_root,
-    sort_hits,
+    reset_heap,
+    sort_heap,
 )
 from topicring.index.keys import find_boundary_row
 from topicring.model.manifest import MAX_DIMENSIONS
@@ -38,10 +46,11 @@ _CANDIDATE_BATCH_SIZE = 32
 class _Search(NamedTuple):
     query: NDArray[np.float64]
     is_cosine: bool
-    hits: Hits
+    heap: Hits
     # Scratch space.
     block_distances: NDArray[np.float64]
-    box: NDArray[np.float32]
+    scales: NDArray[np.float64]
+    coefficients: NDArray[np.float32]
     scores: NDArray[np.float32]
     candidates: Rows
 
@@ -57,105 +66,124 @@ def search_segments(
     is_cosine: bool,
 ) -> Bytes | None:
     """Return the `k` nearest rows within `radius` and `start <= key < end`, encoded, or None."""
+    heap = np.empty(k, HIT_DTYPE)
     search = _Search(
         decode_query(vector),
         is_cosine,
-        create_hits(k, radius),
+        heap,
         np.empty(BRANCH_BLOCKS, np.float64),
-        np.empty(2 * MAX_DIMENSIONS, np.float32),
+        np.empty(BRANCH_BLOCKS, np.float64),
+        np.zeros(2 * MAX_DIMENSIONS * BRANCH_BLOCKS, np.float32),
         np.empty(BLOCK_ROWS, np.float32),
         np.empty(_CANDIDATE_BATCH_SIZE + BLOCK_ROWS, np.int64),
     )
-    branches = []
+    hits = heap[:0]
     for segment, columns in enumerate(segments):
-        start_row, stop_row = find_boundary_row(columns, start), find_boundary_row(columns, end)
-        distances = np.empty(columns.branch_count, np.float64)
-        compute_box_distances(search.query, columns.boxes, len(distances), is_cosine, distances)
-        spans = columns.row_spans
-        for branch, distance in enumerate(distances):
-            if distance <= radius and spans[branch, 0] < stop_row and spans[branch, 1] >= start_row:
-                branches.append((distance, segment, branch, start_row, stop_row))
-    heapq.heapify(branches)
-    while branches and branches[0][0] <= get_hit(search.hits, 0)[0]:
-        distance, segment, branch, start_row, stop_row = heapq.heappop(branches)
-        best_case = (distance, segment, segments[segment].row_spans[branch, 0] + 0)
-        if is_hit_before(segments, best_case, get_hit(search.hits, 0)):
-            _search_branch(search, segments, segment, branch, start_row, stop_row)
-    hits = sort_hits(segments, search.hits)
+        reset_heap(heap, hits[-1].distance if len(hits) == k else radius, segment)
+        span = find_boundary_row(columns, start), find_boundary_row(columns, end)
+        _search_segment(search, columns, span)
+        hit_count = sort_heap(heap)
+        if hit_count:
+            hits = merge_hits(segments, hits, heap[:hit_count], k)
     return encode_hits(segments, hits) if len(hits) else None
 
 
 @compile_kernel()
-def _search_branch(
-    search: _Search,
-    segments: list[Columns],
-    segment: int,
-    branch: int,
-    start_row: int,
-    stop_row: int,
-) -> None:
-    query, is_cosine, hits, distances, box, scores, candidates = search
-    columns = segments[segment]
+def _can_improve(
+    worst: Any, distance: float, low_row: int, high_row: int, span: tuple[int, int]
+) -> bool:
+    """Return whether a node at `distance` may hold a row of `span` that sorts before `worst`."""
+    overlaps_span = low_row < span[1] and high_row >= span[0]
+    return overlaps_span and is_before(distance, max(low_row, span[0]), worst.distance, worst.row)
+
+
+@compile_kernel()
+def _search_segment(search: _Search, columns: Columns, span: tuple[int, int]) -> None:
+    heap, spans = search.heap, columns.row_spans
+    distances = np.empty(columns.branch_count, np.float64)
+    compute_box_distances(search.query, columns.boxes, len(distances), search.is_cosine, distances)
+    branches = [
+        (distance, branch)
+        for branch, distance in enumerate(distances)
+        if distance <= heap[0].distance
+    ]
+    heapq.heapify(branches)
+    while branches and branches[0][0] <= heap[0].distance:
+        distance, branch = heapq.heappop(branches)
+        if _can_improve(heap[0], distance, spans[branch, 0], spans[branch, 1], span):
+            _search_branch(search, columns, span, branch)
+
+
+@compile_kernel()
+def _search_branch(search: _Search, columns: Columns, span: tuple[int, int], branch: int) -> None:
+    query, is_cosine, heap, distances, scales, coefficients, scores, candidates = search
     codes, errors, spans = columns.codes, columns.code_errors, columns.row_spans
-    first_block, row_count = branch * BRANCH_BLOCKS, len(columns.states)
+    first_block = branch * BRANCH_BLOCKS
     first_node = columns.branch_count + first_block
     block_count = min(BRANCH_BLOCKS, len(codes) - first_block)
     boxes = get_sibling_boxes(columns.boxes, len(query), first_node, block_count)
     compute_box_distances(query, boxes, block_count, is_cosine, distances)
     nearest = 0
     for sibling in range(block_count):
+        unit = convert_to_euclidean(distances[sibling], is_cosine) + errors[first_block + sibling]
+        scales[sibling] = 1 / unit
         if distances[sibling] < distances[nearest]:
             nearest = sibling
-    candidate_count = 0
+    compute_coefficients(query, boxes, block_count, scales, coefficients)
+    scores[0] = _prefetch_blocks(codes, first_block, block_count, distances, heap[0].distance)
+    count = 0
     for step in range(BRANCH_BLOCKS):
-        sibling = nearest ^ step  # The nearest block, then ever larger subtrees around it.
-        limit = get_hit(hits, 0)
-        if sibling >= block_count or distances[sibling] > limit[0]:
-            continue
+        sibling = nearest ^ step  # The nearest block, then ever more distant subtrees.
         block, node = first_block + sibling, first_node + sibling
-        if not is_hit_before(segments, (distances[sibling], segment, spans[node, 0] + 0), limit):
-            continue
-        for edge in range(2 * len(query)):
-            box[edge] = boxes[np.uint64(edge * block_count + sibling)]
-        reach = convert_to_euclidean(limit[0], is_cosine) + errors[block]
-        score_block(codes[block], box, query, reach, scores)
-        match_count = 0
-        for index in range(BLOCK_ROWS):
-            match_count += scores[index] <= SCORE_LIMIT
-        if match_count == 0:
-            continue
-        for index in range(min(BLOCK_ROWS, row_count - block * BLOCK_ROWS)):
-            candidates[np.uint64(candidate_count)] = block * BLOCK_ROWS + index
-            candidate_count += scores[index] <= SCORE_LIMIT
-        if candidate_count >= _CANDIDATE_BATCH_SIZE:
-            _check_candidates(
-                search, segments, segment, candidates[:candidate_count], start_row, stop_row
-            )
-            candidate_count = 0
-    if candidate_count:
-        _check_candidates(
-            search, segments, segment, candidates[:candidate_count], start_row, stop_row
-        )
-
-
-@compile_kernel()
-def _check_candidates(
-    search: _Search,
-    segments: list[Columns],
-    segment: int,
-    candidates: Rows,
-    start_row: int,
-    stop_row: int,
-) -> None:
-    columns = segments[segment]
-    tree_rows, vectors, states = columns.tree_rows, columns.vectors, columns.states
-    query, hits = search.query, search.hits
-    for position in candidates:
-        row = tree_rows[position] + 0
-        hit = (compute_distance(query, vectors, row, search.is_cosine), segment, row)
-        if (
-            is_hit_before(segments, hit, get_hit(hits, 0))
-            and start_row <= row < stop_row
-            and states[row] != DELETED
+        if sibling >= block_count or not _can_improve(
+            heap[0], distances[sibling], spans[node, 0], spans[node, 1], span
         ):
-            replace_root(segments, hits, len(hits), hit)
+            continue
+        radius = convert_to_euclidean(heap[0].distance, is_cosine)
+        limit = (radius + errors[block]) * scales[sibling]
+        count = filter_block(codes, block, coefficients, limit, scores, candidates, count)
+        if count >= _CANDIDATE_BATCH_SIZE:
+            _check_candidates(search, columns, span, count)
+            count = 0
+    if count:
+        _check_candidates(search, columns, span, count)
+
+
+@compile_kernel(forceinline=True)
+def _prefetch_blocks(
+    codes: NDArray[np.uint32],
+    first_block: int,
+    block_count: int,
+    distances: NDArray[np.float64],
+    radius: float,
+) -> int:
+    """Read each cache line of the blocks within `radius`, so that the misses overlap.
+
+    numba has no prefetch instruction. The caller stores the result, or the reads would be removed.
+    """
+    total = 0
+    for sibling in range(block_count):
+        if distances[sibling] <= radius:
+            for word in range(codes.shape[1] // BLOCK_ROWS):
+                for index in range(0, BLOCK_ROWS, CACHE_LINE_BYTES // 4):
+                    total += codes[first_block + sibling, np.uint64(word * BLOCK_ROWS + index)]
+    return total
+
+
+@compile_kernel(forceinline=True)
+def _check_candidates(
+    search: _Search, columns: Columns, span: tuple[int, int], candidate_count: int
+) -> None:
+    tree_rows, vectors, states = columns.tree_rows, columns.vectors, columns.states
+    query, heap, candidates = search.query, search.heap, search.candidates
+    row_count = 0
+    for index in range(candidate_count):  # No branch depends on a read that may miss the cache.
+        if candidates[index] < len(tree_rows):  # The last block may be partly empty.
+            row = tree_rows[np.uint64(candidates[index])]
+            search.scores[0] = vectors[row, 0]  # A prefetch.
+            candidates[np.uint64(row_count)] = row
+            row_count += (span[0] <= row) & (row < span[1]) & (states[row] != DELETED)
+    for index in range(row_count):
+        distance = compute_distance(query, vectors, candidates[index], search.is_cosine)
+        if is_before(distance, candidates[index], heap[0].distance, heap[0].row):
+            replace_root(heap, len(heap), distance, candidates[index])

@@ -68,7 +68,7 @@ class Segment:
         return segment
 
     def build_tree(self) -> None:
-        order_rows(self.columns)
+        order_rows(self.columns, allocate_memory(8 * len(self.states)).view(np.int64))
         encode_nodes(self.columns)
 
     @property

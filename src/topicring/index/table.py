@@ -210,6 +210,7 @@ class DescriptorTable:
 
     def _set_segments(self, segments: list[Segment]) -> None:
         self._segments = [segment for segment in segments if segment.live_count]
+        # The largest segment is searched first, and gives the others a small radius.
         self._segments.sort(key=lambda segment: -len(segment.states))
         self._columns = list_columns(self._segments)
 

@@ -4,24 +4,31 @@ import numpy as np
 from numpy.typing import NDArray
 
 from topicring.curve.jit import compile_kernel
-from topicring.index.block import BLOCK_ROWS, encode_block
-from topicring.index.columns import BRANCH_BLOCKS, BRANCH_ROWS, Columns, get_sibling_boxes
+from topicring.index.block import BLOCK_ROWS, BRANCH_BLOCKS, encode_block
+from topicring.index.columns import BRANCH_ROWS, Columns, get_sibling_boxes
 from topicring.index.keys import HASH_MULTIPLIER
 from topicring.model.vectors import Vectors
 
 _VARIANCE_SAMPLE_ROWS = 128
+_MAX_OUTLIER_DEPTH = 16
 _MAX_TREE_DEPTH = 64
+# Adds 4 to the exponent of an entry's float32: an outlier is 16 times as distant as the median row.
+_OUTLIER_ENTRY_GAP = 4 << (23 + 32)
 
 
 @compile_kernel(nogil=True)
-def order_rows(columns: Columns) -> None:
-    """Fill `tree_rows` by splitting near the median, on a branch or block boundary."""
+def order_rows(columns: Columns, entries: NDArray[np.int64]) -> None:
+    """Fill `tree_rows` by splitting near the median, on a branch or block boundary.
+
+    `entries` is scratch space for one element a row.
+    """
     vectors, tree_rows = columns.vectors, columns.tree_rows
     for row in range(len(tree_rows)):
         tree_rows[row] = row
-    entries = np.empty(len(tree_rows), np.int64)
     stops = np.empty(_MAX_TREE_DEPTH, np.int64)  # The ends of the subtrees that contain `start`.
     stops[0] = len(tree_rows)
+    may_have_outliers = np.empty(_MAX_TREE_DEPTH, np.uint8)
+    may_have_outliers[0] = True
     start = depth = 0
     while depth >= 0:
         rows = tree_rows[start : stops[depth]]
@@ -29,19 +36,57 @@ def order_rows(columns: Columns) -> None:
             start = stops[depth]
             depth -= 1
             continue
-        unit = BRANCH_ROWS if len(rows) > BRANCH_ROWS else BLOCK_ROWS
-        low_count = (len(rows) + unit) // (2 * unit) * unit
+        low_count = (
+            _split_outliers(vectors, rows, entries[: len(rows)]) if may_have_outliers[depth] else 0
+        )
+        # Both sides of an outlier split are tested again, in case there are several scales.
+        may_have_outliers[depth] = may_have_outliers[depth + 1] = (
+            low_count > 0 and depth < _MAX_OUTLIER_DEPTH
+        )
         depth += 1
+        if low_count == 0:
+            unit = BRANCH_ROWS if len(rows) > BRANCH_ROWS else BLOCK_ROWS
+            low_count = (len(rows) + unit) // (2 * unit) * unit
+            axis = _choose_axis(vectors, rows, depth % vectors.shape[1])
+            _split_rows(vectors, rows, axis, low_count, entries[: len(rows)])
         stops[depth] = start + low_count
-        axis = _choose_axis(vectors, rows, depth % vectors.shape[1])
-        _split_rows(vectors, rows, axis, low_count, entries[: len(rows)])
+
+
+@compile_kernel()
+def _split_outliers(vectors: Vectors, rows: NDArray[np.uint32], entries: NDArray[np.int64]) -> int:
+    """Move outliers to blocks at the end; return the number of rows before those, or 0 if none.
+
+    Median splits would spread outliers over all blocks, and make every block's codes useless.
+    """
+    first, middle, last = rows[len(rows) // 4], rows[len(rows) // 2], rows[3 * len(rows) // 4]
+    center = np.empty(vectors.shape[1], np.float32)
+    for axis in range(len(center)):
+        low = min(vectors[first, axis], vectors[last, axis])
+        high = max(vectors[first, axis], vectors[last, axis])
+        center[axis] = min(max(vectors[middle, axis], low), high)
+    for index in range(len(rows)):
+        distance = np.float32(0)
+        for axis in range(len(center)):
+            distance = max(distance, abs(vectors[rows[index], axis] - center[axis]))
+        entries[index] = (np.int64(np.float32(distance).view(np.int32)) << 32) | rows[index]
+    _partition_entries(entries, len(rows) // 2)
+    median = inlier_count = 0
+    for index in range(len(rows) // 2):
+        median = max(median, entries[index])
+    for index in range(len(rows)):
+        inlier_count += entries[index] - median < _OUTLIER_ENTRY_GAP
+    if inlier_count == len(rows):
+        return 0
+    inlier_count -= inlier_count % BLOCK_ROWS
+    _partition_rows(rows, entries, inlier_count)
+    return inlier_count
 
 
 @compile_kernel()
 def _choose_axis(vectors: Vectors, rows: NDArray[np.uint32], default_axis: int) -> int:
     """Return the axis with the highest variance in a sample of `rows`."""
-    stride = len(rows) // min(len(rows), _VARIANCE_SAMPLE_ROWS)
     sample_count = min(len(rows), _VARIANCE_SAMPLE_ROWS)
+    stride = len(rows) // sample_count
     best_axis, best_variance = default_axis, 0.0
     for axis in range(vectors.shape[1]):
         origin = np.float64(vectors[rows[0], axis])
@@ -72,6 +117,12 @@ def _split_rows(
         bits = np.int64(np.float32(vectors[rows[index], axis]).view(np.int32))
         ordered_bits = bits ^ ((bits >> 31) & 0x7FFFFFFF)
         entries[index] = (ordered_bits << 32) | rows[index]
+    _partition_rows(rows, entries, low_count)
+
+
+@compile_kernel()
+def _partition_rows(rows: NDArray[np.uint32], entries: NDArray[np.int64], low_count: int) -> None:
+    """Put the rows of the `low_count` lowest entries first. An entry is value << 32 | row."""
     _partition_entries(entries, low_count)
     for index in range(len(rows)):
         rows[index] = entries[index] & 0xFFFFFFFF

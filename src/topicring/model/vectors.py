@@ -1,5 +1,6 @@
 """Validation and the canonical float32 form of vectors. NumPy only: the client imports this."""
 
+import math
 import numbers
 import reprlib
 from collections.abc import Sequence
@@ -22,16 +23,12 @@ _POSITIVE_ZERO = np.float32(0.0)
 
 def canonicalize_vector(values: object, dimensions: int, metric: Metric) -> Vectors:
     """Return the stored form of one vector, with shape (dimensions,)."""
-    array = _convert_valid_array(values)
-    if array is None or array.shape != (dimensions,):
-        array = _convert_coordinates(values, dimensions)
-    vector = _round_coordinates(array)
+    vector = _round_coordinates(_convert_vector(values, dimensions))
     if metric == "l2":
         return vector
     if not vector.any():
         raise InvalidRequestError(
-            "vector must not be zero in float32 with the cosine metric, "
-            f"got {reprlib.repr(array.tolist())}"
+            f"vector must not be zero in float32 with the cosine metric, got {reprlib.repr(values)}"
         )
     return _normalize_vectors(vector)
 
@@ -58,6 +55,20 @@ def _canonicalize_rows(values: object, dimensions: int, metric: Metric) -> Vecto
         except InvalidRequestError as error:
             raise InvalidRequestError(f"row {index}: {error}") from None
     return vectors
+
+
+def _convert_vector(values: object, dimensions: int) -> NDArray[Any]:
+    if isinstance(values, list) and len(values) == dimensions:
+        # Every query takes this path, on which the norm is a cheaper test than a NumPy reduction.
+        try:
+            if math.hypot(*values) <= MAX_MAGNITUDE:
+                return np.fromiter(values, np.float64, dimensions)
+        except (TypeError, ValueError, OverflowError):
+            pass
+    array = _convert_valid_array(values)
+    if array is None or array.shape != (dimensions,):
+        return _convert_coordinates(values, dimensions)
+    return array
 
 
 def _convert_valid_array(values: object) -> NDArray[Any] | None:

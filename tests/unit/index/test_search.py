@@ -44,7 +44,7 @@ def check_searches(distribution, dimensions, metric, row_count):
 @pytest.mark.parametrize("distribution", DISTRIBUTIONS)
 @pytest.mark.parametrize(("dimensions", "metric"), [(2, "l2"), (16, "l2"), (9, "cosine")])
 def test_search_is_exact_on_every_distribution(distribution, dimensions, metric):
-    check_searches(distribution, dimensions, metric, row_count=2 * BRANCH_ROWS + 300)
+    check_searches(distribution, dimensions, metric, row_count=BRANCH_ROWS + 900)
 
 
 @pytest.mark.parametrize("dimensions", range(2, 33))
@@ -81,3 +81,25 @@ def test_is_any_within_includes_the_radius(metric):
 def test_invalid_search_is_refused(vector, k, message):
     with pytest.raises(ValueError, match=message):
         DescriptorTable(Manifest(exchange_id="test")).search(vector, k, 1.0, KEY_SPACE)
+
+
+@pytest.mark.parametrize("distribution", ["integers", "outliers"])
+def test_search_is_exact_across_many_branches(distribution):
+    check_searches(distribution, 4, "l2", row_count=4 * BRANCH_ROWS + 1)
+
+
+@pytest.mark.parametrize("distribution", DISTRIBUTIONS)
+@pytest.mark.parametrize("row_count", [1, 2, 3, 40])
+def test_row_exactly_at_the_radius_passes_the_filter(distribution, row_count):
+    """Two rows are quantised without error, so only the rounding margins let them pass."""
+    rng, manifest = np.random.default_rng(0), Manifest(exchange_id="test", dimensions=32)
+    table, reference = DescriptorTable(manifest), ReferenceTable(manifest)
+    batch = build_sorted_batch(manifest, DISTRIBUTIONS[distribution](rng, (row_count, 32)))
+    table.upsert(batch)
+    reference.upsert(batch)
+    queries = [generate_vectors(rng, (1, 32)) for generate_vectors in DISTRIBUTIONS.values()]
+    for query in np.concatenate([*queries, batch.vectors[:3]], dtype=np.float32):
+        ranking = reference.search(query.tobytes())
+        for radius, _, _ in ranking:
+            expected = [hit for hit in ranking if hit[0] <= radius]
+            assert table.search(query.tobytes(), row_count, radius, KEY_SPACE) == expected
