@@ -2,6 +2,7 @@
 
 import contextlib
 import functools
+import gc
 import signal
 import sys
 from collections.abc import Callable, Iterator
@@ -36,6 +37,17 @@ _add_format_option = click.option(
     type=click.Choice(get_args(FileFormat), case_sensitive=False),
     help="Default: from the file's extension; jsonl for a standard stream.",
 )
+
+
+@contextlib.contextmanager
+def _defer_garbage_collection() -> Iterator[None]:
+    """Rows form no cycles, yet collections at the default threshold take a third of the CPU."""
+    thresholds = gc.get_threshold()
+    gc.set_threshold(500_000)
+    try:
+        yield
+    finally:
+        gc.set_threshold(*thresholds)
 
 
 def _check_encoding(context: click.Context, parameter: click.Parameter, encoding: str) -> str:
@@ -99,6 +111,7 @@ def _add_input_options(command: Callable[..., None]) -> Callable[..., None]:
 @click.command("import")
 @add_client_options
 @_add_input_options
+@_defer_garbage_collection()
 def run_import(client: Client, as_json: bool, reader: DescriptorReader) -> None:
     """Register the rows of a CSV, TSV, JSON Lines or Parquet file.
 
@@ -126,6 +139,7 @@ def run_import(client: Client, as_json: bool, reader: DescriptorReader) -> None:
     metavar="N",
     help="Withdraw at most N sources. Default: 10% of them, and an empty file is refused.",
 )
+@_defer_garbage_collection()
 def run_sync(
     client: Client, as_json: bool, reader: DescriptorReader, dry_run: bool, max_delete: int | None
 ) -> None:
@@ -160,6 +174,7 @@ def run_sync(
 @click.option("--publisher", metavar="NAME", help="Export only this publisher's descriptors.")
 @click.option("--source", metavar="URL", help="Export only this source's descriptors.")
 @add_client_options
+@_defer_garbage_collection()
 def run_export(
     client: Client,
     as_json: bool,

@@ -10,7 +10,7 @@ import msgspec
 from topicring.client.files.columns import Layout
 from topicring.client.files.formats import CellError
 from topicring.client.files.numbers import NumberParser, parse_json_list, split_list
-from topicring.client.files.spreadsheet import is_escaped, unescape_cell
+from topicring.client.files.spreadsheet import is_escaped, is_total_label, unescape_cell
 from topicring.model.descriptor import encode_metadata, validate_source
 from topicring.model.errors import InvalidRequestError
 
@@ -31,11 +31,10 @@ class CellParser:
             validate_source(source)
         except InvalidRequestError as error:
             raise CellError(layout.names[layout.source], error) from None
-        # The id depends on the whitespace, so neither keeping nor removing it is a safe default.
-        if source != cell and not is_escaped(cell):
+        if self._has_text_cells and (reason := _describe_ambiguity(cell, source)):
             raise CellError(
                 layout.names[layout.source],
-                f"{reprlib.repr(cell)} has leading or trailing whitespace; "
+                f"{reprlib.repr(cell)} {reason}; "
                 "remove it, or start the cell with an apostrophe to keep it",
             )
         return source
@@ -90,6 +89,13 @@ class CellParser:
         if _NUMBER_TYPES.issuperset(map(type, cell)):
             return cell
         return [self._numbers.parse_number(value, row_number, column) for value in cell]
+
+
+def _describe_ambiguity(cell: str, source: str) -> str | None:
+    if source == cell:
+        return "marks a row of totals" if is_total_label(source) else None
+    # The id depends on the whitespace, so neither keeping nor removing it is a safe default.
+    return None if is_escaped(cell) else "has leading or trailing whitespace"
 
 
 def _parse_object(cell: object, column: str) -> dict[str, Any]:

@@ -1,6 +1,7 @@
 """The reader of JSON Lines. Each line is an object, whose keys are that row's columns."""
 
 import functools
+import re
 from collections.abc import Iterator
 from typing import Any
 
@@ -23,6 +24,17 @@ class JsonLinesReader(TextRecordReader):
                 fields = _OBJECT_DECODER.decode(line)
                 yield row_number, resolve_layout(tuple(fields)), tuple(fields.values())
             except (msgspec.DecodeError, RecursionError) as error:
-                yield row_number, None, f"expected one JSON object on each line: {error}"
+                yield row_number, None, _describe_error(line, error)
             except InvalidFileError as error:
                 yield row_number, None, str(error)
+
+
+def _describe_error(line: str, error: Exception) -> str:
+    requirement = "expected one JSON object on each line"
+    if line.lstrip().startswith("["):
+        return f"{requirement}, got an array; convert it with `jq -c '.[]'`"
+    match = re.search(r"\(byte (\d+)\)", str(error))
+    encoded = line.rstrip().encode()
+    offset = int(match[1]) if match else len(encoded)
+    excerpt = encoded[max(0, offset - 20) : offset + 12].decode(errors="ignore")
+    return f"{requirement}: {error} near {excerpt!r}"

@@ -12,6 +12,7 @@ SEPARATOR_NAMES = {".": "point", ",": "comma"}
 
 _NUMBER_PATTERN = re.compile(r"[+-]?(?=[.,]?[0-9])[0-9]*(?:([.,])[0-9]*)?(?:[eE][+-]?[0-9]+)?")
 _GROUPED_INTEGER_PATTERN = re.compile(r"[+-]?[1-9][0-9]{0,2}[.,][0-9]{3}")
+_GROUPING_PATTERN = re.compile(r"[+-]?[1-9][0-9]{0,2}[.,'\s][0-9]{3}")
 _LIST_DECODER = msgspec.json.Decoder(list[float])
 
 
@@ -49,9 +50,9 @@ class NumberParser:
             return cell
         text = cell.strip().replace("\N{MINUS SIGN}", "-") if isinstance(cell, str) else ""
         if not (match := _NUMBER_PATTERN.fullmatch(text)):
-            hint = " without units or thousands separators" if re.search("[0-9]", text) else ""
-            actual = "an empty cell" if cell in (None, "") else reprlib.repr(cell)
-            raise CellError(column, f"expected a finite number{hint}, got {actual}")
+            actual = "no value" if cell in (None, "") else reprlib.repr(cell)
+            hint = "; remove the thousands separators" if _GROUPING_PATTERN.match(text) else ""
+            raise CellError(column, f"expected a finite number such as -0.25, got {actual}{hint}")
         if separator := match[1]:
             self._check_separator(separator, text, row_number, column)
         return float(text.replace(",", "."))

@@ -26,7 +26,8 @@ from topicring.model.vectors import MAX_MAGNITUDE, canonicalize_vector, canonica
 
 MAX_REPORTED_ROWS = 20
 
-_VALIDATION_ROW_COUNT = 10_000
+# Small enough that a batch's Python objects stay in the CPU cache.
+_VALIDATION_ROW_COUNT = 500
 
 # A row's number, layout, source, unchecked coordinates and metadata.
 _ParsedRow = tuple[int, Layout, str, list[float], bytes]
@@ -67,6 +68,8 @@ class DescriptorReader:
             on_progress("Validating", *self.records.get_progress())
             if not self._errors:
                 yield rows
+        if self._errors and self.records.may_end_mid_row:
+            raise self._build_error("the last row has no line break, so the file may be truncated")
         if self._errors:
             raise self._build_error()
         numbers.check_ambiguity()

@@ -6,6 +6,9 @@ removing one are therefore exact inverses, and other text, such as "'tis", is ne
 
 # Spreadsheets in East Asian locales also accept the full-width forms.
 _FORMULA_PREFIXES = tuple("=+-@\uff1d\uff0b\uff0d\uff20")
+_TOTAL_LABELS = frozenset(
+    ("total", "totals", "subtotal", "grand total", "sum", "summe", "ergebnis", "totale", "totaal")
+)
 
 
 def escape_cell(text: str) -> str:
@@ -21,6 +24,11 @@ def is_escaped(cell: str) -> bool:
     return cell[:1] == "'" and _needs_escape(cell)
 
 
+def is_total_label(text: str) -> bool:
+    """Return whether `text` is how a spreadsheet labels a row of column sums."""
+    return text.lower().rstrip(":") in _TOTAL_LABELS
+
+
 def _needs_escape(text: str) -> bool:
     text = text.lstrip("'")
-    return text.startswith(_FORMULA_PREFIXES) or text != text.strip()
+    return text.startswith(_FORMULA_PREFIXES) or text != text.strip() or is_total_label(text)

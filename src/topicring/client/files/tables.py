@@ -8,7 +8,6 @@ import numpy as np
 import pyarrow as pa
 import pyarrow.csv as arrow_csv
 import pyarrow.parquet as pq
-from numpy.typing import NDArray
 
 from topicring.client.files.columns import get_axis_names
 from topicring.client.files.spreadsheet import escape_cell
@@ -16,24 +15,27 @@ from topicring.model.api import Descriptor
 from topicring.model.vectors import Vectors
 
 _TEXT_FIELDS = [(name, pa.string()) for name in ("id", "publisher", "source", "title", "metadata")]
+# Coordinates are written as the shortest decimal of their float32, and a reader rounds that twice:
+# to float64, then to float32. Of all float32 magnitudes up to 1e15, this changes only 7.038531e-26.
+_DOUBLE_ROUNDED_MAGNITUDE = np.uint32(0x15AE43FD).view(np.float32)
 
 
 def write_delimited(
     stream: BinaryIO, batches: Iterable[Sequence[Descriptor]], dimensions: int, delimiter: str
 ) -> None:
-    axis_fields = [(name, pa.float64()) for name in get_axis_names(dimensions)]
-    schema = pa.schema([*_TEXT_FIELDS, *axis_fields])
-    options = arrow_csv.WriteOptions(delimiter=delimiter)
-    with arrow_csv.CSVWriter(stream, schema, write_options=options) as writer:
-        for batch in batches:
-            # An id, a publisher and a JSON object never start with a formula character.
-            ids, publishers, sources, titles, metadata = _get_text_columns(batch)
-            sources = [escape_cell(source) for source in sources]
-            titles = [title and escape_cell(title) for title in titles]
-            axes = _shorten_coordinates(_get_vectors(batch)).T
-            writer.write(
-                pa.table([ids, publishers, sources, titles, metadata, *axes], schema=schema)
-            )
+    names = [*(name for name, _ in _TEXT_FIELDS), *get_axis_names(dimensions)]
+    stream.write(f"{delimiter.join(names)}\n".encode())
+    options = arrow_csv.WriteOptions(include_header=False, delimiter=delimiter)
+    for batch in batches:
+        # An id, a publisher and a JSON object never start with a formula character.
+        ids, publishers, sources, titles, metadata = _get_text_columns(batch)
+        sources = [escape_cell(source) for source in sources]
+        titles = [title and escape_cell(title) for title in titles]
+        vectors = _get_vectors(batch)
+        needs_float64 = _DOUBLE_ROUNDED_MAGNITUDE in np.abs(vectors)
+        axes = vectors.T.astype(np.float64 if needs_float64 else np.float32, order="C")
+        table = pa.table([ids, publishers, sources, titles, metadata, *axes], names)
+        arrow_csv.write_csv(table, stream, options)
 
 
 def write_parquet(
@@ -66,11 +68,3 @@ def _split_title(metadata: dict[str, Any]) -> tuple[str | None, str | None]:
 
 def _get_vectors(batch: Sequence[Descriptor]) -> Vectors:
     return np.array([descriptor.vector for descriptor in batch], np.float32)
-
-
-def _shorten_coordinates(vectors: Vectors) -> NDArray[np.float64]:
-    """Return values that round to `vectors` and print as 0.1 instead of 0.10000000149011612."""
-    shortest = pa.array(vectors.ravel()).cast(pa.string()).cast(pa.float64())
-    values = shortest.to_numpy().reshape(vectors.shape)
-    # A reader rounds twice, to float64 and then to float32, which changes 7.038531e-26.
-    return np.where(values.astype(np.float32) == vectors, values, vectors)

@@ -1,0 +1,3 @@
+from tests.unit.http.conftest import authority, server, verifier
+
+__all__ = ["authority", "server", "verifier"]
