@@ -281,8 +281,8 @@ FAULTS = {
         for name, max_rates in _NETWORK_RATES.items()
     },
 }
-# "handoff" is no fault of its own: it starts one of HANDOFF_FAULTS at a step of a handoff.
-FAULT_NAMES = (*FAULTS, "handoff")
+# The last two span the run. "handoff" starts one of HANDOFF_FAULTS at a step of a handoff.
+FAULT_NAMES = (*FAULTS, "handoff", "random_balancer")
 HANDOFF_FAULTS = ("crash", "crash", "pause", "partition", "wipe")
 # TLS never drops, repeats or reorders a frame of an open connection, and peers rely on that.
 DEFAULT_FAULTS = tuple(name for name in FAULT_NAMES if name != "unreliable_frames")

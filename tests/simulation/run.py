@@ -11,6 +11,7 @@ from tests.simulation.exchange import Exchange
 from tests.simulation.injector import FaultInjector
 from tests.simulation.invariants import check_stored_rows
 from tests.simulation.logs import capture_logs
+from tests.simulation.random_balancer import patch_balancer
 from tests.simulation.scheduler import Scheduler
 from tests.simulation.workload import Workload
 from topicring.model.ring import COPY_COUNT
@@ -68,7 +69,9 @@ async def start_ring(exchange):
 
 async def run_random_faults(exchange):
     await start_ring(exchange)
-    async with apply_load(exchange):
+    async with apply_load(exchange), contextlib.AsyncExitStack() as stack:
+        if "random_balancer" in exchange.scenario.faults:
+            stack.enter_context(patch_balancer(exchange.scheduler.create_rng("balancer")))
         await _measure_traffic(exchange, "loaded", exchange.scenario.duration)
     await _measure_traffic(exchange, "idle", _IDLE_DURATION)
 
