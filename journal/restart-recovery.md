@@ -29,3 +29,6 @@ Each of 16 safety rules was removed in turn, with up to 400 fuzzer seeds. The fu
 of them within 21 seeds. It missed `is_vote_available`, `is_vote_stable`, `can_commit` and
 `can_finish_recovery`, which need long, specific interleavings. So each of the 16 also has a scripted
 scenario in `tests/unit/consensus/test_rules.py`.
+
+With all rules in place, seeds 0 to 11,999 pass: 26 million messages, 72,920 terms with a leader,
+25,542 rollbacks, 25,928 membership changes and 21,532 snapshot installations.
