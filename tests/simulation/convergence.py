@@ -28,6 +28,14 @@ def find_unconverged_reason(peers):
         states = [replica.state for replica in replicas]
         if len({state.table.compute_checksum(state.interval) for state in states}) > 1:
             raise ViolationError(f"replicas of group {group_id:x} hold different rows at one index")
+    versions = {
+        group_id: (replicas[0].state.generation, replicas[0].log.configuration.index)
+        for group_id, replicas in groups.items()
+    }
+    for name, peer in peers.items():
+        records = peer.gossip.range_map.get_records()
+        if any(record.version[:2] != versions.get(record.group_id) for record in records):
+            return f"peer {name} has an outdated range map"
     return None
 
 

@@ -29,6 +29,17 @@ def test_peers_restart_at_new_addresses_at_once(group_sizes, moved_count):
     run_script(move_peers, group_sizes, convergence_timeout=60.0)
 
 
+def test_moved_minority_that_first_reaches_only_itself_finds_the_majority(monkeypatch):
+    async def move_peers(controller):
+        nodes = list(controller.exchange.nodes.values())
+        with controller.partition_nodes(nodes[:2], nodes):
+            restart_at_new_addresses(nodes)
+            await asyncio.sleep(90.0)
+
+    monkeypatch.setattr("tests.simulation.exchange._SEED_COUNT", 4)
+    run_script(move_peers, [5], convergence_timeout=60.0)
+
+
 @pytest.mark.parametrize("step_type", [steps.Seal, steps.Commit, steps.Release])
 @pytest.mark.parametrize("party", ["source", "target"])
 def test_group_restarts_at_new_addresses_during_a_split(party, step_type):

@@ -151,26 +151,32 @@ class Gossip:
             await self._changed.wait_for(lambda: self._round_interval == MIN_ROUND_INTERVAL, delay)
 
     def _get_max_round_interval(self) -> float:
-        if self.range_map.gaps or self.range_map.get_record(self._partners.group_id) is None:
+        if self._may_be_isolated() or self.range_map.get_record(self._partners.group_id) is None:
             return JOINING_ROUND_INTERVAL
         return LEADER_ROUND_INTERVAL if self._partners.is_leader else MEMBER_ROUND_INTERVAL
+
+    def _may_be_isolated(self) -> bool:
+        """Peers that reach only each other have successful rounds, and learn nothing in them."""
+        return bool(self.range_map.gaps) or self._partners.is_leader_missing()
 
     async def _run_round(self) -> None:
         rng = self._runtime.rng
         partner = self._partners.choose_partner()
         if partner is not None and await self._protocol.reconcile_with(partner):
-            if self.range_map.gaps:
+            if self._may_be_isolated():
                 # About one member of each group dials in each round, and tells the others.
                 probability = 1 / max(1, len(self._partners.members))
             else:
                 probability = SEED_PROBABILITY if self._partners.is_leader else 0.0
             if rng.random() >= probability:
                 return
-        addresses = self._seeds + [contact.address for contact in self._store.contacts]
-        if not addresses and self._protocol.inviter is not None:
-            addresses = [self._protocol.inviter.address]  # A founder that lost its disk.
-        if addresses := [each for each in addresses if each not in self._dialing_addresses]:
-            self._tasks.spawn(self._dial_address(rng.choice(addresses)))
+        contacts = [contact.address for contact in self._store.contacts]
+        if not (self._seeds or contacts) and self._protocol.inviter is not None:
+            contacts = [self._protocol.inviter.address]  # A founder that lost its disk.
+        # One of each kind: all seeds may have left, or all contacts may have new addresses.
+        for addresses in (self._seeds, contacts):
+            if undialed := [each for each in addresses if each not in self._dialing_addresses]:
+                self._tasks.spawn(self._dial_address(rng.choice(undialed)))
 
     async def _dial_address(self, address: str) -> None:
         """Reconcile with whichever peer listens at `address`, and adopt its ring id if needed."""

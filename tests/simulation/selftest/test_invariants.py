@@ -79,6 +79,7 @@ def peers():
         f"p{index}": SimpleNamespace(
             get_status=lambda: SimpleNamespace(unready_reason=None),
             endpoint=SimpleNamespace(local=build_members(3)[index].peer),
+            gossip=SimpleNamespace(range_map=SimpleNamespace(get_records=list)),
             membership=SimpleNamespace(replica=build_replica(1, 5, KEY_SPACE, index)),
         )
         for index in range(3)
@@ -105,6 +106,12 @@ def test_unconverged_ring_is_detected(peers, component, attribute, value, expect
 def test_outdated_address_is_detected(peers):
     peers["p1"].endpoint.local = PeerInfo("p1", "p1:7001", "", "")
     assert "outdated address" in find_unconverged_reason(peers)
+
+
+def test_outdated_range_map_is_detected(peers):
+    record = SimpleNamespace(group_id=1, version=(1, 0, 1, 1))
+    peers["p1"].gossip.range_map.get_records = lambda: [record]
+    assert "outdated range map" in find_unconverged_reason(peers)
 
 
 def test_dead_voter_may_remain_only_if_its_peer_has_not_rejoined(peers):

@@ -63,11 +63,18 @@ class Partners:
         leaders = map(get_leader, neighbours + shortcuts)
         return [leader for leader in leaders if leader is not None and self._is_remote(leader)]
 
+    def is_leader_missing(self) -> bool:
+        """Return whether a leader that should announce to this member is unknown or suspected."""
+        record = self._range_map.get_record(self.group_id)
+        if (leader := get_leader(record)) is None:
+            return record is not None
+        return any(map(self._endpoint.is_suspected, self._get_announcers(leader)))
+
     def choose_partner(self) -> PeerInfo | None:
         """Return the peer for a periodic comparison of digests."""
         leader = get_leader(self._range_map.get_record(self.group_id))
         if leader is not None and self._rng.random() < LEADER_PARTNER_PROBABILITY:
-            leaders = [leader] if self._is_remote(leader) else self.get_leader_peers()
+            leaders = self._get_announcers(leader)
             if usable := list(filter(self._is_usable, leaders)):
                 return self._rng.choice(usable)
         return self._choose_random_peer()
@@ -89,6 +96,9 @@ class Partners:
         records = self._range_map.get_records()
         peers = (member.peer for record in records for member in record.members)
         return [peer for peer in peers if self._is_remote(peer)]
+
+    def _get_announcers(self, own_leader: PeerInfo) -> list[PeerInfo]:
+        return [own_leader] if self._is_remote(own_leader) else self.get_leader_peers()
 
     def _choose_random_peer(self) -> PeerInfo | None:
         routes = self._range_map.routes

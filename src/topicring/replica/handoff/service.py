@@ -49,7 +49,7 @@ class HandoffService:
         return StepReply(is_accepted, replica.build_record())
 
     def _handle_phase(self, request: PhaseRequest, _: Sender) -> PhaseReply | Redirect:
-        # No lease is needed: past Begin, both answers that the target acts on are final.
+        # No lease is needed: past Begin, all answers that the target acts on are final.
         replica = self._service.get_replica(request.group_id)
         if replica is None or replica.log.applied_index < request.begin_index:
             return self._service.redirect_to_leader(request.group_id)
