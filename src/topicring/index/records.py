@@ -80,7 +80,7 @@ def find_publisher_end(columns: Columns, row: int) -> int:
     for start, stop in _locate_parts(columns, row):
         for offset in range(start, stop):
             if records[np.uint64(offset)] == _COMMA:
-                return position + offset - start
+                return int(position + offset - start)
         position += stop - start
     return position
 

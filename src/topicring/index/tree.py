@@ -36,19 +36,17 @@ def order_rows(columns: Columns, entries: NDArray[np.int64]) -> None:
             start = stops[depth]
             depth -= 1
             continue
-        low_count = (
-            _split_outliers(vectors, rows, entries[: len(rows)]) if may_have_outliers[depth] else 0
-        )
+        scratch = entries[: len(rows)]
+        low_count = _split_outliers(vectors, rows, scratch) if may_have_outliers[depth] else 0
         # Both sides of an outlier split are tested again, in case there are several scales.
-        may_have_outliers[depth] = may_have_outliers[depth + 1] = (
-            low_count > 0 and depth < _MAX_OUTLIER_DEPTH
-        )
+        may_have_outliers[depth] = low_count > 0 and depth < _MAX_OUTLIER_DEPTH
+        may_have_outliers[depth + 1] = may_have_outliers[depth]
         depth += 1
         if low_count == 0:
             unit = BRANCH_ROWS if len(rows) > BRANCH_ROWS else BLOCK_ROWS
             low_count = (len(rows) + unit) // (2 * unit) * unit
             axis = _choose_axis(vectors, rows, depth % vectors.shape[1])
-            _split_rows(vectors, rows, axis, low_count, entries[: len(rows)])
+            _split_rows(vectors, rows, axis, low_count, scratch)
         stops[depth] = start + low_count
 
 
