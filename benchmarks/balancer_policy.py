@@ -30,7 +30,7 @@ VARIANTS = {
         {"policy.ranges.compute_excess_spill": lambda *_: Spill({-1: 0, 1: 0}, math.inf)}
         | {"policy.ranges.MAX_PIECE_COUNT": 2, "policy.history.TRIGGER_RATIO": 1.5},
     ),
-    "eager": (ALL_ACTIONS, {"policy.history.LOADING_GROWTH": math.inf}),
+    "relaxed": (ALL_ACTIONS, {"policy.history.LOADING_TRIGGER_RATIO": 2.0}),
     "triple-groups": (ALL_ACTIONS, {"policy.members.MAX_MEMBER_RATIO": 3}),
     "deferred": (ALL_ACTIONS, {"policy.history.LOADING_TRIGGER_RATIO": 1e9}),
 }

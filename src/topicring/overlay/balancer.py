@@ -25,12 +25,10 @@ from topicring.overlay.policy.members import (
     plan_donations,
 )
 from topicring.overlay.policy.ranges import (
-    LOADING_TRIGGER_RATIO,
     RangeLimits,
     is_oversized,
     is_write_hot,
     plan_ranges,
-    plan_shift,
 )
 from topicring.overlay.policy.view import RingView, get_current_records
 from topicring.overlay.policy.view import compute_group_size as compute_group_size
@@ -53,7 +51,10 @@ IDLE_PLANNING_INTERVAL = 4.0  # While the map is unchanged and no action is pend
 # Half the width of a cut's window, in which the shortest key prefix becomes the boundary.
 SHIFT_WINDOW = 0.07  # Of the mean size.
 SPLIT_WINDOW = 0.12  # Of the share that is handed over.
+# Sizes, relative to the mean, above which a range splits without delay, and attracts joiners even
+# before a merge has made room for another range.
 URGENT_SPLIT_RATIO = 1.5
+JOIN_TRIGGER_RATIO = 2.0
 FULL_GROUP_RATIO = 3  # An empty group of this many times the group size splits without delay.
 
 Side = Literal["low", "high"]
@@ -119,7 +120,7 @@ def choose_group(
                 return record
     # If a merge released this peer, then the rest of its group is missing from the map too.
     range_count = compute_range_count(manifest, view.peer_count + view.group_size)
-    limits = RangeLimits(range_count, view.range_count, LOADING_TRIGGER_RATIO)
+    limits = RangeLimits(range_count, view.range_count, JOIN_TRIGGER_RATIO)
     plan = plan_ranges(view, limits, avoided_ids)
     return view.records[choose_range(view, plan, peer, rng, avoided_ids)]
 
@@ -188,8 +189,8 @@ class Balancer:
             yield Merge(view.records[plan.merge_targets[index]]), MERGE_DELAY
         elif plan.piece_counts[index] > 1:
             yield from _propose_split(view, index, plan.piece_counts[index])
-        elif is_oversized(view, view.sizes[index], limits.trigger_ratio):
-            yield from _propose_shift(view, index)
+        elif index in plan.shifts:
+            yield from _propose_shift(view, index, *plan.shifts[index])
         elif view.live_counts[index] > quotas.for_load[index]:
             yield from self._propose_placement(view, index, now)
 
@@ -250,11 +251,8 @@ def _propose_split(view: RingView, index: int, piece_count: int) -> Proposals:
     yield Split(Cut("high", *window, "rows"), member_count), delay
 
 
-def _propose_shift(view: RingView, index: int) -> Proposals:
-    if not (neighbours := view.get_neighbours(index)):
-        return
-    target, row_count = plan_shift(view, index)
-    if target not in neighbours or not view.is_idle(target):
+def _propose_shift(view: RingView, index: int, target: int, row_count: float) -> Proposals:
+    if target not in view.get_neighbours(index) or not view.is_idle(target):
         return
     size, margin = view.sizes[index], SHIFT_WINDOW * view.mean_size
     side: Side = "low" if target < index else "high"

@@ -99,7 +99,7 @@ def test_shifts_terminate_wherever_the_boundaries_fall_in_their_windows():
         sizes, shift_count, offset = view.sizes, 0, rng.choice([-1, 0, 1])
         while max(sizes) > TRIGGER_RATIO * view.mean_size:
             source = sizes.index(max(sizes))
-            target, row_count = plan_shift(view, source)
+            target, row_count = plan_shift(view, source, stalled_ids=())
             row_count += offset * SHIFT_WINDOW * view.mean_size
             sizes[source] -= row_count
             sizes[target] += row_count

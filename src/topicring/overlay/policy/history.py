@@ -1,16 +1,11 @@
 """What one leader remembers of earlier maps: recent totals, and groups that fail to act."""
 
 from collections import deque
-from collections.abc import Container
+from collections.abc import Iterable
 from typing import NamedTuple
 
 from topicring.model.ring import GroupId
-from topicring.overlay.policy.ranges import (
-    LOADING_TRIGGER_RATIO,
-    TRIGGER_RATIO,
-    RangeLimits,
-    RangePlan,
-)
+from topicring.overlay.policy.ranges import TRIGGER_RATIO, RangeLimits, RangePlan
 from topicring.overlay.policy.view import RingView, compute_range_count
 
 # Peers count for this long after they vanish: they may be between groups, or briefly cut off.
@@ -20,6 +15,9 @@ SHRINK_WINDOW = 60.0
 SHRINK_MARGIN = 1.019
 # The ring is loading while its row count grows by this factor within TRANSIT_WINDOW.
 LOADING_GROWTH = 1.02
+# A value of 2 avoids about half of a bulk load's shifts, but a large ring settles 20-35 s later.
+# Raise it if the write freezes of handoffs limit the load rate. See journal/balancing-policy.md.
+LOADING_TRIGGER_RATIO = TRIGGER_RATIO
 # A group that has not done its part for this long is left out of the plan for STALL_DURATION.
 STALL_TIMEOUT = 15.0
 STALL_DURATION = 45.0
@@ -58,16 +56,18 @@ class RingHistory:
         return {key[0] for key, seconds in self._waiting_times.items() if seconds > STALL_TIMEOUT}
 
     def track_assignments(
-        self, view: RingView, plan: RangePlan, donors: Container[int], now: float
+        self, view: RingView, plan: RangePlan, donors: Iterable[int], now: float
     ) -> None:
         """Time the groups that should act: the record of a dead group looks like any other."""
         elapsed, self._tracked_at = now - self._tracked_at, now
+        actors = {*donors, *plan.merge_targets, *plan.merge_targets.values()}
+        actors.update(target for target, _ in plan.shifts.values())
         previous, self._waiting_times = self._waiting_times, {}
         for index, record in enumerate(view.records):
             key = record.group_id, record.generation, record.configuration_index
             seconds = previous.get(key, -elapsed) + elapsed
             is_splitting = plan.piece_counts[index] > 1
-            is_assigned = is_splitting or index in donors or index in plan.merge_targets
+            is_assigned = is_splitting or index in actors
             is_stalled = previous.get(key, 0.0) > STALL_TIMEOUT
             if is_splitting and view.is_merging:
                 seconds = previous.get(key, 0.0)  # It may be waiting for the members of that merge.

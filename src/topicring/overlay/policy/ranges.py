@@ -7,8 +7,10 @@ count. The plan takes whichever moves fewer rows.
 
 import heapq
 import math
+import statistics
 from collections.abc import Container, Iterator
 from dataclasses import dataclass, field
+from itertools import takewhile
 
 from topicring.model.ring import GroupId
 from topicring.overlay.policy.view import MIN_EXCESS_ROWS, RingView
@@ -17,8 +19,6 @@ from topicring.overlay.policy.view import MIN_EXCESS_ROWS, RingView
 TRIGGER_RATIO = 1.2
 FILL_RATIO = 1.08
 MIN_SHIFT_RATIO = (TRIGGER_RATIO - 1) / 2
-# During a bulk load, finer balance would be obsolete before it was reached.
-LOADING_TRIGGER_RATIO = 2.0
 # A write rate must exceed its limit by this factor to cause a merge, so that it still exceeds the
 # limit when the members of that merge arrive.
 WRITE_MERGE_MARGIN = 1.25
@@ -49,6 +49,7 @@ class Spill:
 class RangePlan:
     piece_counts: list[int]  # For each range, the number of ranges that it should become.
     merge_targets: dict[int, int] = field(default_factory=dict)  # By the index of the source.
+    shifts: dict[int, tuple[int, float]] = field(default_factory=dict)  # (target, row count).
 
 
 def is_oversized(view: RingView, size: float, trigger_ratio: float) -> bool:
@@ -84,26 +85,34 @@ def compute_excess_spill(view: RingView, index: int, piece_count: int = 1) -> Sp
     return compute_spill(view, index, excess, len(view.sizes))
 
 
-def plan_shift(view: RingView, index: int) -> tuple[int, float]:
+def plan_shift(
+    view: RingView, index: int, stalled_ids: Container[GroupId]
+) -> tuple[int, float] | None:
     """Return the neighbour to which the oversized range `index` should shift, and the row count.
 
     Rows move only into a neighbour's own free capacity, or toward the side of the boundary that
-    holds less than its share of the ring. Both run out, so shifts cannot pass rows back and forth.
+    holds less than its share. Both run out, so shifts cannot pass rows back and forth. A side ends
+    at a stalled group, which passes no rows on.
     """
-    sizes, mean_size = view.sizes, view.mean_size
-    min_count = MIN_SHIFT_RATIO * mean_size
-    limits = {
-        direction: max(len(side) * mean_size - sum(side), FILL_RATIO * mean_size - side[0])
-        for direction, side in ((-1, sizes[:index][::-1]), (1, sizes[index + 1 :]))
-        if side
+    sides = {
+        direction: [
+            view.sizes[other]
+            for other in takewhile(lambda i: view.records[i].group_id not in stalled_ids, others)
+        ]
+        for direction, others in ((-1, range(index)[::-1]), (1, range(index + 1, len(view.sizes))))
     }
+    share = statistics.fmean([*sides[-1], view.sizes[index], *sides[1]])
+    capacity, min_count = FILL_RATIO * view.mean_size, MIN_SHIFT_RATIO * view.mean_size
+    limits = {
+        direction: limit
+        for direction, side in sides.items()
+        if side and (limit := max(len(side) * share - sum(side), capacity - side[0])) >= min_count
+    }
+    if not limits:
+        return None
     row_counts = compute_excess_spill(view, index).row_counts
-    if min(limits.values()) >= min_count:
-        direction = max(limits, key=row_counts.__getitem__)
-        row_count = row_counts[direction]
-    else:
-        direction = max(limits, key=limits.__getitem__)
-        row_count = sum(row_counts.values())
+    direction = max(limits, key=row_counts.__getitem__)
+    row_count = row_counts[direction] if len(limits) == 2 else sum(row_counts.values())
     return index + direction, max(min_count, min(row_count, limits[direction]))
 
 
@@ -128,6 +137,12 @@ def plan_ranges(view: RingView, limits: RangeLimits, stalled_ids: Container[Grou
             break
         plan.merge_targets[merge[1]] = merge[2]
         plan.piece_counts[index] += 1
+    for index, size in enumerate(view.sizes):
+        is_shifting = plan.piece_counts[index] == 1 and is_oversized(
+            view, size, limits.trigger_ratio
+        )
+        if is_shifting and view.is_idle(index) and (shift := plan_shift(view, index, stalled_ids)):
+            plan.shifts[index] = shift
     return plan
 
 
