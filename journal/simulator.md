@@ -62,9 +62,45 @@ Each rule was disabled by itself, and seeds were run from 1 upward.
 | Deduplication records | 1 | A repeated deletion reported a present key as absent. |
 | An acknowledgement waits for 3 disks | 1 | A write was acknowledged with 2 copies. |
 
-The first defect found in the peer was one of liveness. In seed 62 all five voters of a group
-restarted at new addresses over a minute. No leader wrote the new addresses to the configuration, so
-the group never elected a leader again.
+A search over seeds makes a poor regression test, because any change of timing moves the failing
+seed. The mutation tests therefore use scripts that force the interleaving. Each of the 11 mutations
+was detected under all 7 scheduler seeds that were tried.
+
+## Defects found
+
+1. **Voters at new addresses never elected a leader** (seed 62). Only a leader could record an
+   address, and only when that member asked for its standing, so a leader never recorded its own.
+   The roster now reads addresses from the wire. Without a leader, the options were:
+
+   | Option | Result |
+   |---|---|
+   | Gossip one address record for each peer | Only reasoned about. It needs a version that survives a lost disk, and an expiry. |
+   | A leaderless member asks other peers for their open links to its group's members | Built. Links are keyed by certificate name, so a hint needs no version and no stored state. |
+
+2. **Moved peers formed an island.** After the first fix, 3 of 24 runs in which peers moved at once
+   still failed. The first guess was that a seed was drawn too rarely, from one list with up to 16
+   outdated contacts. Dialing one of each still left 3 of 80 runs unconverged. Two peers that had
+   found each other had successful gossip rounds, and so never dialed a seed again. Now a missing
+   leader counts like a gap in the map, and 275 of 275 runs passed.
+3. **A split stayed frozen for ever** if its target restarted at new addresses between Commit and
+   Adopt. The target had no record yet, so the source could not find it. The target already polled
+   the source; it now adopts when the answer is "committed". Found by reading, then reproduced.
+4. **A split could delete the third copy of a write.** With 3 voters and one of them down, a learner
+   holds the third copy. Its removal committed on 2 disks, and it deleted its replica to found the new
+   group. Other removals waited for a barrier on 3 disks; now all do. Found by reading. The first
+   script for it passed on the faulty code, because it counted the copies only after 10 s.
+
+The crash matrix found nothing in its 720 runs.
+
+## Changes to the checks
+
+- The durability check accepted a snapshot segment that contained the request id and the key
+  anywhere. It now requires both in one deduplication record.
+- The convergence check excused any dead voter in an exchange of under 5 peers. It now excuses only
+  one whose peer is gone, not one that the same peer's new membership should have replaced.
+- Convergence ignored addresses and range maps. In 3 of 80 runs the final write came before a moved
+  group's record had spread (17 ms after its commit, in the one examined), and was refused, which no
+  promise forbids. Convergence now requires both to be current.
 
 ## Cost
 

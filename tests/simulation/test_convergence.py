@@ -52,7 +52,7 @@ def test_group_restarts_at_new_addresses_during_a_split(party, step_type):
 
 
 @pytest.mark.parametrize("is_concurrent", [False, True])
-def test_exchange_shrinks_to_three_peers_and_grows_again(is_concurrent, seed=0):
+def test_exchange_shrinks_to_three_peers_and_grows_again(is_concurrent):
     async def shrink_and_grow(exchange):
         await start_ring(exchange)
         async with apply_load(exchange) as workload:
@@ -71,7 +71,7 @@ def test_exchange_shrinks_to_three_peers_and_grows_again(is_concurrent, seed=0):
                 exchange.add_node()
             await exchange.wait_until(lambda: len(exchange.monitor.get_owning_states()) == 3)
 
-    scenario = build_plain_scenario(seed=seed, peer_count=16, is_restored=True, request_rate=2.0)
+    scenario = build_plain_scenario(peer_count=16, is_restored=True, request_rate=2.0)
     assert run_scenario(scenario, script=shrink_and_grow).range_count == 3
 
 
@@ -118,7 +118,7 @@ def test_peer_returns_after_its_group_dissolved(is_dissolution_forgotten):
     run_script(merge_without_member, [5, 5], request_rate=1.0)
 
 
-def test_settled_ring_moves_nothing_under_steady_traffic(seed=0):
+def test_settled_ring_moves_nothing_under_steady_traffic():
     async def apply_steady_traffic(exchange):
         def get_layout():
             groups = exchange.monitor.groups.values()
@@ -132,7 +132,6 @@ def test_settled_ring_moves_nothing_under_steady_traffic(seed=0):
             assert get_layout() == layout
 
     scenario = build_plain_scenario(
-        seed=seed,
         peer_count=22,
         is_restored=True,
         initial_row_count=4000,
