@@ -1,0 +1,61 @@
+# Import, export and sync
+
+## The problem
+
+A catalog is a file that a person or a nightly job wrote. A misread number or source changes an id
+without any error, and `sync` then deletes the correct descriptor. The commands must prefer a
+refusal to a guess, and still handle a million rows.
+
+## Decisions
+
+The rejected options here were reasoned about, not built.
+
+| Question | Chosen | Rejected |
+|---|---|---|
+| CSV reader | The standard `csv` module, and one msgspec call for a row's numbers | `pyarrow.csv` should be faster, but row numbers, ragged rows and the decimal rule would need a second, columnar validator next to the one for JSON Lines. |
+| Validation in `import` | Parse once into a temporary file, then send | Sending while parsing publishes half of a bad file. Parsing twice excludes pipes, and the file can change in between. |
+| Comparison in `sync` | The source and the canonical float32 bytes | Computing ids loads numba in the client. |
+| Decimal separator | The first number sets it; an ambiguity is refused after the last row | The delimiter alone misreads `1.234` between semicolons. |
+| Truncation in the last cell | Refuse an unterminated last row only if it is not already published and the sync is destructive | Requiring a final line break refuses many edited files. |
+| Failed export to a pipe | Append a line that is invalid in every format | The exit code is lost in `export > file; sync file`. Closing a Parquet writer after an exception even writes a valid footer. |
+
+A limit on withdrawn sources is not enough by itself. An export is sorted by topic, so with two
+independent topics for each source, losing 20% of the rows withdraws only 4% of the sources. `sync`
+therefore also limits the descriptors that are deleted without a replacement.
+
+## What 160 variants of three sample files showed
+
+One was misread: a row of column sums was published as the source `Total`. Such labels are now
+refused, from a short list. Comparing the last row with the column sums would cover every language,
+but would refuse the valid rows (1, 0), (0, 1), (1, 1). JSON syntax errors gave only a byte offset,
+and now show the text. Titles in NFD or with no-break spaces stay verbatim, on purpose.
+
+## Speed
+
+200,000 rows of CSV, 16 dimensions, 5 local peers. The variants ran alternately, three times each,
+on a 32-core machine with a load average above 30, so wall times are noisy.
+
+| Unchanged `sync` | Wall, s | User CPU, s |
+|---|---|---|
+| First version | 7.5, 7.9, 7.9 | 6.1, 6.5, 6.2 |
+| Only a garbage collection threshold of 500,000 | 5.0, 5.4, 5.7 | 3.6, 4.0, 4.3 |
+| Only validation batches of 500 rows instead of 10,000 | 6.1, 6.7, 7.0 | 4.7, 5.3, 5.4 |
+| Only prefetching the next page | 5.4, 6.8, 7.7 | 4.8, 5.9, 6.8 |
+| All three | 5.1, 5.6, 5.7 | 4.3, 4.6, 4.9 |
+
+For `sync`, the other two changes add nothing measurable to the threshold. Prefetching stays because
+of `export`, where Arrow releases the GIL. The largest gap between formats was there: CSV took twice
+the CPU of JSON Lines.
+
+| `export` to CSV | Wall, s | User CPU, s |
+|---|---|---|
+| First version | 5.3, 5.5, 6.1 | 3.7, 3.6, 4.0 |
+| With the threshold | 4.1, 4.2, 5.1 | 2.6, 2.5, 2.7 |
+| And prefetching | 3.1, 3.8, 4.4 | 2.6, 2.8, 2.4 |
+| The same, in a second series | 3.6, 4.5, 4.7 | 2.5, 2.6, 2.6 |
+| And formatting each coordinate once | 3.4, 3.7, 4.3 | 2.2, 1.9, 2.4 |
+
+The shortest decimal of a float32 does not always survive parsing through float64. The first writer
+formatted, parsed, compared and formatted again. Running that comparison over all 1.48 billion
+float32 magnitudes up to 1e15 found one failure, 7.038531e-26. The writer now formats once, and uses
+float64 digits for a batch that holds this value.
