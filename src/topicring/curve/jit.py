@@ -1,13 +1,59 @@
 """The one numba configuration, typed so that mypy still checks calls to a kernel."""
 
+import functools
+import hashlib
 from collections.abc import Callable
+from pathlib import Path
 from typing import Any, TypeVar, cast
 
 import numba
+from numba.core import caching
 
 F = TypeVar("F", bound=Callable[..., Any])
+
+# Every kernel, and every constant that a kernel reads, is in one of these.
+_KERNEL_PACKAGES = ("curve", "model", "index")
 
 
 def compile_kernel(**options: Any) -> Callable[[F], F]:
     """Return `numba.njit` with an on-disk cache. Arithmetic is IEEE 754 unless `options` differ."""
-    return cast(Callable[[F], F], numba.njit(cache=True, error_model="numpy", **options))
+
+    def decorate(function: F) -> F:
+        # The setting is global, and the importing program may have kernels of its own.
+        default_locators = numba.config.CACHE_LOCATOR_CLASSES
+        numba.config.CACHE_LOCATOR_CLASSES = ",".join(
+            f"{__name__}.{locator.__name__}" for locator in _PackageStamp.__subclasses__()
+        )
+        try:
+            return cast(F, numba.njit(cache=True, error_model="numpy", **options)(function))
+        finally:
+            numba.config.CACHE_LOCATOR_CLASSES = default_locators
+
+    return decorate
+
+
+class _PackageStamp:
+    """Invalidates a cached kernel when any kernel source changes.
+
+    numba checks only a kernel's own file, so after an upgrade it would run the old code of callees
+    from other files.
+    """
+
+    @staticmethod
+    @functools.cache
+    def get_source_stamp() -> bytes:
+        root = Path(__file__).parent.parent
+        paths = sorted(path for name in _KERNEL_PACKAGES for path in (root / name).glob("*.py"))
+        return hashlib.sha256(b"".join(path.read_bytes() for path in paths)).digest()
+
+
+class _ConfiguredLocator(_PackageStamp, caching.UserProvidedCacheLocator):  # type: ignore[misc]
+    pass
+
+
+class _InTreeLocator(_PackageStamp, caching.InTreeCacheLocator):  # type: ignore[misc]
+    pass
+
+
+class _UserWideLocator(_PackageStamp, caching.UserWideCacheLocator):  # type: ignore[misc]
+    pass
