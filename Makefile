@@ -4,7 +4,7 @@ INSTALLED := .venv/.installed
 # An integration test starts up to 20 peers, so each pytest worker gets 4 cores.
 JOBS ?= $(shell $(PYTHON) -c 'import os; print(max(2, len(os.sched_getaffinity(0)) // 4))')
 
-.PHONY: install demo test lint lock
+.PHONY: install demo kernels test lint lock
 
 install: $(INSTALLED)
 
@@ -23,7 +23,13 @@ lint: install
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
-test: lint
+# Compiles once, so that the pytest workers and their peers all load the cache.
+kernels: install
+	$(BIN)/python -c "from topicring.model.manifest import Manifest; \
+		from topicring.server.preparation import prepare_process; \
+		prepare_process(Manifest(exchange_id='build'))"
+
+test: lint kernels
 	$(BIN)/pytest --numprocesses $(JOBS) --dist loadfile
 
 # Needs uv.
