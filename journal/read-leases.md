@@ -49,6 +49,23 @@ The commit index is enough, because from the grant on no commit passes the holde
 not know the commit index, so it names the first index of its term. The limit per iteration stayed,
 since it bounds the time for which the leader answers no query.
 
+## Reads behind a blocked write
+
+Killing one peer of 10 occasionally gave a partial answer. The dead member's lease blocks commits for
+up to 3.5 s, the other replicas keep appending, and a read that an appended entry could change waited
+for it beyond its 2 s timeout, on every replica. A fault test that deletes a descriptor right after
+the kill and then reads it showed this for a query, a look-up and a listing.
+
+| Option | Assessment |
+|---|---|
+| A longer read timeout, or a shorter lease | Reasoned about. The first hides the stall; the second opens a gap at each election. |
+| Answer as if the entry were applied | Reasoned about. Deduplication and ownership are decided at apply time, so it needs a speculative state. |
+| Always ask the leader for its commit index | Reasoned about. It costs two round trips where the commit usually arrives sooner. |
+| **Ask the leader after 0.25 s** | Chosen. A grant already names the commit index, so there is no new message. |
+
+One case remains. A new leader cannot tell whether the entries that were in flight at its
+predecessor's crash were acknowledged, so reads that they could change wait for its first commit.
+
 ## Holes closed by reasoning
 
 - **Incarnations cannot be counters**, because a rolled-back disk reuses them. They are random. The

@@ -18,6 +18,7 @@ class LeaseHolder:
         self.started_at = -math.inf  # When the request for the current lease was made.
         self.expiry = -math.inf
         self.confirmed_request = 0  # The log has all entries committed before this request.
+        self.confirmed_index = 0  # None of those entries is above this index.
         self._last_request = 0
         self._read_request = 0  # Readers wait for this request, which may not be made yet.
         self._last_read_request = 0  # The last request that was made for readers.
@@ -67,6 +68,7 @@ class LeaseHolder:
                 continue
             del self._unmatched_grants[grant.request]
             self.confirmed_request = max(self.confirmed_request, grant.request)
+            self.confirmed_index = max(self.confirmed_index, grant.index)
             requested_at = self._request_times.get(grant.request, -math.inf)
             if grant.is_lease and requested_at > self.started_at:
                 self.started_at = requested_at

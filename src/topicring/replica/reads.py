@@ -3,7 +3,7 @@
 A lease, or a confirmation by the leader, proves that the local log holds every write that was
 acknowledged before the request arrived. Such a write may still be unapplied. So a read answers
 from the applied state at once if no pending command could change the answer, and otherwise waits
-for those commands.
+until those commands are applied or known to be uncommitted.
 """
 
 import asyncio
@@ -49,8 +49,8 @@ async def _read_after_waiting(
                 await replica.log.confirm_read()
                 reply = attempt(replica.state, replica.machine.pending.values())
             while reply is None:
-                await replica.wait_for_pending_entries()
-                # Whatever is pending now was appended after the request arrived.
+                await replica.wait_for_committed_entries()
+                # Whatever is pending now was uncommitted when the request arrived.
                 reply = attempt(replica.state, ())
     except TimeoutError:
         raise UnavailableError(

@@ -1,6 +1,7 @@
 """One member's copy of its group: the replicated log joined to the range's state."""
 
 import asyncio
+import contextlib
 from collections import deque
 from collections.abc import Callable
 
@@ -18,6 +19,8 @@ from topicring.storage.disk import StoredReplica
 
 MAINTENANCE_PERIOD = 4.0
 WRITE_SAMPLE_SIZE = 256
+# An entry that is pending for longer probably waits for the lease of a failed member to expire.
+USUAL_COMMIT_DELAY = 0.25
 
 
 class Replica:
@@ -91,6 +94,19 @@ class Replica:
         log = self.log
         barrier = log.last_index
         await self.wait_until(lambda: log.applied_index >= min(barrier, log.last_index))
+
+    async def wait_for_committed_entries(self) -> None:
+        """Like `wait_for_pending_entries`, but skip entries that the leader has not committed."""
+        log = self.log
+        barrier = log.last_index
+
+        def is_finished() -> bool:
+            return self.is_closed or log.applied_index >= min(barrier, log.last_index)
+
+        if not await self.changed.wait_for(is_finished, USUAL_COMMIT_DELAY):
+            with contextlib.suppress(UnavailableError):
+                barrier = min(barrier, await log.confirm_read())
+        await self.wait_until(is_finished)
 
     def build_record(self) -> RangeRecord | None:
         """Describe the applied state, unless the group owns no keys."""

@@ -164,8 +164,11 @@ class ReplicatedLog(Driver):
         age_bound = sender.bound_age(lease.started_at)
         return rules.is_lease_valid_on_second_clock(age_bound, self._local.timing.lease_duration)
 
-    async def confirm_read(self) -> None:
-        """Return once the log holds every entry committed before this call. Relies on no clock."""
+    async def confirm_read(self) -> int:
+        """Wait until the log holds every entry committed before this call. Relies on no clock.
+
+        Return an index that none of those entries is above.
+        """
         lease = self._local.lease
         request = lease.request_read()
         self._schedule_flush()
@@ -174,6 +177,7 @@ class ReplicatedLog(Driver):
         )
         if lease.confirmed_request < request:
             raise UnavailableError("the replica is recovering, is catching up or has no leader")
+        return lease.confirmed_index
 
     def _get_leader(self) -> Leader:
         if self._node.leader is None or not self.is_leader:

@@ -36,7 +36,9 @@ class Checker:
                 assert self._has_committed(holder.log, self.commit_index), "stale lease"
         reads = self._reads[server.local.incarnation]
         while reads and reads[0][0] <= server.local.lease.confirmed_request:
-            assert self._has_committed(log, reads.pop(0)[1]), "stale confirmed read"
+            _, read_index = reads.pop(0)
+            assert self._has_committed(log, read_index), "stale confirmed read"
+            assert server.local.lease.confirmed_index >= read_index, "stale confirmed read"
 
     def _has_committed(self, log, index):
         return index <= log.base_index or (
