@@ -21,7 +21,17 @@ constants have not been tuned under real overload.
 
 Small bodies are exempt from the byte limit, or two large batches would lock out every query.
 
-## Known limit
+## A burst of expensive queries
+
+The fault suite opened 2,048 connections to a leader and sent queries without pause. With `k` = 20
+the peer refused the excess and kept leading. With `k` = 1,000 its group held an election: the first
+1,024 queries were admitted before the first lag sample. A limit on the result rows in flight now
+bounds the work of one burst, and also the number of listing pages being read.
+
+## Known limits
+
+A refusal costs CPU too. When those 2,048 clients ignored `Retry-After`, the peer sent 740,876
+refusals and only 2,009 answers in about 110 s. Limiting each client is left to a proxy.
 
 Lag shows only the coordinator's own lack of CPU. If a few replicas are saturated and the coordinators
 are not, the load on them is bounded only by deadlines, by the transport's queue limits and by the

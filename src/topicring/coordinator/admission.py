@@ -1,7 +1,7 @@
 """Admission control: refuses a request at the entry, before any work is spent on it.
 
-Requests and bytes in flight have fixed limits. While the event loop lags persistently, the request
-limit falls in proportion to the lag, and afterwards it recovers exponentially.
+Requests, bytes and result rows in flight have fixed limits. While the event loop lags persistently,
+the request limit falls in proportion to the lag, and afterwards it recovers exponentially.
 """
 
 import asyncio
@@ -17,6 +17,10 @@ MIN_REQUESTS = 8
 MAX_BYTES = 64 << 20
 # A body up to this size is exempt from MAX_BYTES, so that a bulk load cannot lock out queries.
 SMALL_BODY_BYTES = 8 << 10
+# A burst runs before any lag is sampled, so its results must cost less than an election timeout.
+MAX_RESULT_ROWS = 50_000
+# A read of up to this many rows is exempt, because MAX_REQUESTS bounds their total.
+SMALL_RESULT_ROWS = 50
 
 LAG_SAMPLE_INTERVAL = 0.05
 TARGET_LAG = 0.05
@@ -29,6 +33,7 @@ class Admission:
     def __init__(self, runtime: Runtime) -> None:
         self.request_count = 0  # In flight.
         self.byte_count = 0  # In flight.
+        self._result_row_count = 0  # In flight.
         self._runtime = runtime
         self._peak_request_count = 0  # Since the last sample.
         self._reduced_limit = float(MAX_REQUESTS)
@@ -62,6 +67,20 @@ class Admission:
             if self.request_count == 0 and self._timer is not None:
                 self._timer.cancel()
                 self._sample_lag()
+
+    @contextlib.contextmanager
+    def reserve_rows(self, row_count: int) -> Iterator[None]:
+        """Count the rows that an admitted read may return, or raise OverloadedError."""
+        if row_count > SMALL_RESULT_ROWS and self._result_row_count + row_count > MAX_RESULT_ROWS:
+            raise OverloadedError(
+                f"this peer has reads for {self._result_row_count} rows in flight; {row_count} "
+                f"more would exceed the limit of {MAX_RESULT_ROWS}"
+            )
+        self._result_row_count += row_count
+        try:
+            yield
+        finally:
+            self._result_row_count -= row_count
 
     def _check_limits(self, body_bytes: int) -> None:
         if self.request_count >= self._reduced_limit:

@@ -8,6 +8,7 @@ from topicring.coordinator.admission import (
     LAG_SAMPLE_INTERVAL,
     MAX_BYTES,
     MAX_REQUESTS,
+    MAX_RESULT_ROWS,
     MIN_REQUESTS,
     Admission,
 )
@@ -82,3 +83,15 @@ async def test_idle_peer_runs_no_timer():
     callback_count = scheduler.callback_count
     await asyncio.sleep(60)
     assert scheduler.callback_count - callback_count == 2  # Those of the sleep itself.
+
+
+def test_result_rows_are_bounded_except_for_small_reads():
+    admission = Admission(LaggingRuntime())
+    for _ in range(2):
+        with (
+            admission.reserve_rows(MAX_RESULT_ROWS),
+            admission.reserve_rows(20),
+            pytest.raises(OverloadedError, match="1000 more"),
+            admission.reserve_rows(1000),
+        ):
+            pass

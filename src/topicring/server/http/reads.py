@@ -85,7 +85,8 @@ class ReadHandlers:
         else:
             given = "neither" if query.like is None else "both"
             raise InvalidRequestError(f"a query needs either vector or like, got {given}")
-        answer = await self._coordinator.query(vector, query.k, call.get_timeout())
+        with self._coordinator.admission.reserve_rows(query.k):
+            answer = await self._coordinator.query(vector, query.k, call.get_timeout())
         searched = list(map(describe_interval, answer.searched)) if query.explain else None
         stats = api.QueryStats(
             answer.peers_contacted, answer.ranges_searched, answer.rounds, searched
@@ -107,9 +108,10 @@ class ReadHandlers:
             validate_source(source)
         limit = parse_integer(call.parameters, "limit", api.DEFAULT_PAGE_SIZE)
         start = KEY_SPACE_START if cursor is None else decode_cursor(cursor, publisher, source)
-        rows, next_start = await self._coordinator.list_descriptors(
-            start, limit, publisher, source, call.get_timeout()
-        )
+        with self._coordinator.admission.reserve_rows(limit):
+            rows, next_start = await self._coordinator.list_descriptors(
+                start, limit, publisher, source, call.get_timeout()
+            )
         chunks: list[bytes] = []
         for offset in range(0, len(rows), SLICE_ITEM_COUNT):
             if sum(map(len, chunks)) >= MAX_PAGE_BYTES:
