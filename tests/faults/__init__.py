@@ -1,0 +1,1 @@
+"""Black-box checks of the promises in docs/promises.md, on real processes."""

@@ -1,0 +1,112 @@
+"""The history format: one JSON line for each HTTP request, with its response."""
+
+import socket
+import time
+from pathlib import Path
+
+import msgspec
+
+FORMAT_VERSION = 1
+
+
+class Header(msgspec.Struct):
+    metric: str
+    # Histories with the same clock_id share one monotonic clock.
+    clock_id: str
+    wall_clock_offset: float
+    format_version: int = FORMAT_VERSION
+
+
+class Call(msgspec.Struct, tag=True, kw_only=True, omit_defaults=True):
+    """One attempt. Times are monotonic, and `status` is None if no response arrived."""
+
+    url: str = ""
+    start: float = 0.0
+    end: float = 0.0
+    status: int | None = None
+    error_code: str | None = None
+    error_message: str | None = None
+    retry_after: str | None = None
+
+
+class Row(msgspec.Struct, omit_defaults=True):
+    """A descriptor, identified by its source. `version` is stored in its metadata."""
+
+    source: str
+    version: int | None = None
+    id: str | None = None
+    vector: list[float] | None = None
+    distance: float | None = None
+    error_code: str | None = None
+
+
+class Write(Call):
+    """A registration, or a deletion if the rows have no version."""
+
+    idempotency_key: str
+    rows: list[Row]
+
+    def is_acknowledged(self, row):
+        return self.status in (200, 207) and row.error_code is None
+
+    def is_refused(self, row):
+        return (row.error_code or self.error_code) not in (None, "outcome_unknown")
+
+
+class Query(Call):
+    vector: list[float]
+    k: int
+    rows: list[Row] = []
+    partial: bool = False
+    missing_ranges: list[dict] = []
+
+    @property
+    def is_complete(self):
+        return self.status == 200 and not self.partial
+
+
+class Lookup(Call):
+    source: str
+    rows: list[Row] = []
+
+
+class Listing(Call):
+    """All pages of one listing."""
+
+    publisher: str | None = None
+    rows: list[Row] = []
+
+
+class History(msgspec.Struct):
+    header: Header
+    calls: list[Call]
+
+
+def contains_id(key_range, descriptor_id):
+    end = key_range["end"]
+    return key_range["start"] <= descriptor_id and (end is None or descriptor_id < end)
+
+
+def create_header(metric):
+    # Virtual machines that were cloned from one snapshot share a boot id.
+    boot_id = Path("/proc/sys/kernel/random/boot_id").read_text().strip()
+    return Header(metric, f"{socket.gethostname()}/{boot_id}", time.time() - time.monotonic())
+
+
+def write_record(file, record):
+    file.write(msgspec.json.encode(record) + b"\n")
+
+
+def save_history(history, path):
+    with path.open("wb") as file:
+        for record in (history.header, *history.calls):
+            write_record(file, record)
+
+
+def load_history(path):
+    decoder = msgspec.json.Decoder(Write | Query | Lookup | Listing)
+    with path.open("rb") as file:
+        header = msgspec.json.decode(file.readline(), type=Header)
+        if header.format_version != FORMAT_VERSION:
+            raise ValueError(f"format_version is {header.format_version}, not {FORMAT_VERSION}")
+        return History(header, [decoder.decode(line) for line in file])

@@ -1,0 +1,143 @@
+"""An HTTP client that records every request and response. It uses no product code."""
+
+import random
+import time
+import uuid
+
+import aiohttp
+import msgspec
+
+from tests.faults.history import Listing, Lookup, Query, Row, Write
+
+# Seconds to wait for a response after the request's own timeout_ms.
+RESPONSE_GRACE_PERIOD = 20
+CONNECT_ATTEMPTS = 8
+
+
+def create_session():
+    return aiohttp.ClientSession(connector=aiohttp.TCPConnector(limit=0))
+
+
+def create_idempotency_key():
+    """Return a UUIDv7."""
+    random_bits = uuid.uuid4().int & ((1 << 76) - 1)
+    return str(uuid.UUID(int=(time.time_ns() // 10**6) << 80 | 7 << 76 | random_bits))
+
+
+def parse_row(document):
+    version = document["metadata"].get("version")
+    return Row(
+        document["source"],
+        version if type(version) is int else None,
+        document["id"],
+        document.get("vector"),
+        document.get("distance"),
+    )
+
+
+def build_write_request(rows):
+    # aiohttp repeats a DELETE on a closed connection, which would hide an attempt.
+    if rows[0].version is None:
+        return "/v1/descriptors/delete", {"ids": [row.id for row in rows]}
+    descriptors = [
+        {"vector": row.vector, "source": row.source, "metadata": {"version": row.version}}
+        for row in rows
+    ]
+    if len(rows) == 1:
+        return "/v1/descriptors", descriptors[0]
+    return "/v1/descriptors/batch", {"descriptors": descriptors}
+
+
+class Recorder:
+    """Passes each finished call to `record_call`. Without a `url`, a call uses a random peer."""
+
+    def __init__(self, session, get_urls, token, record_call, timeout_ms):
+        self.session = session
+        self.get_urls = get_urls
+        self.token = token
+        self.record_call = record_call
+        self.timeout_ms = timeout_ms
+
+    async def send_write(self, rows, idempotency_key=None, **options):
+        rows = [Row(row.source, row.version, row.id, row.vector) for row in rows]
+        write = Write(idempotency_key or create_idempotency_key(), rows)
+        headers = {
+            "Authorization": f"Bearer {self.token}",
+            "Idempotency-Key": write.idempotency_key,
+        }
+        path, body = build_write_request(rows)
+        if document := await self._send_request(write, path, body, headers, **options):
+            for row, result in zip(rows, document.get("results", [document]), strict=True):
+                row.id = result["id"]
+                row.error_code = result.get("error", {}).get("code")
+        self.record_call(write)
+        return write
+
+    async def send_query(self, vector, k=20, **options):
+        query = Query(vector, k)
+        body = {"vector": vector, "k": k}
+        if document := await self._send_request(query, "/v1/query", body, **options):
+            query.rows = [parse_row(result) for result in document["results"]]
+            query.partial = document["partial"]
+            query.missing_ranges = document["missing_ranges"]
+        self.record_call(query)
+        return query
+
+    async def send_lookup(self, row, **options):
+        lookup = Lookup(row.source)
+        if document := await self._send_request(lookup, f"/v1/descriptors/{row.id}", **options):
+            lookup.rows = [parse_row(document)]
+        self.record_call(lookup)
+        return lookup
+
+    async def fetch_listing(self, publisher=None, page_size=10_000, **options):
+        listing = Listing(publisher)
+        parameters = {"limit": page_size, "publisher": publisher or "", "cursor": ""}
+        while parameters["cursor"] is not None:
+            page = await self._send_request(listing, "/v1/descriptors", **options, **parameters)
+            if page is None:
+                break
+            listing.rows += map(parse_row, page["descriptors"])
+            parameters["cursor"] = page["next_cursor"]
+        self.record_call(listing)
+        return listing
+
+    async def _send_request(self, call, path, body=None, headers=None, url=None, **parameters):
+        """Store the times and the status in `call`, and return the body of a 2xx response."""
+        parameters.setdefault("timeout_ms", self.timeout_ms)
+        timeout = parameters["timeout_ms"] / 1000 + RESPONSE_GRACE_PERIOD
+        urls = [url] if url else self.get_urls()
+        call.start = call.start or time.monotonic()
+        call.status = None
+        for call.url in random.sample(urls, min(len(urls), CONNECT_ATTEMPTS)):
+            try:
+                async with self.session.request(
+                    "GET" if body is None else "POST",
+                    call.url + path,
+                    params=parameters,
+                    json=body,
+                    headers=headers,
+                    allow_redirects=False,
+                    timeout=aiohttp.ClientTimeout(timeout),
+                ) as response:
+                    content = await response.read()
+                call.status = response.status
+                call.retry_after = response.headers.get("Retry-After")
+            except aiohttp.ClientConnectorError:
+                continue  # Nothing was sent.
+            except (aiohttp.ClientError, TimeoutError):
+                pass
+            break
+        call.end = time.monotonic()
+        return None if call.status is None else parse_response(call, content)
+
+
+def parse_response(call, content):
+    if call.status in (200, 207):
+        return msgspec.json.decode(content)
+    try:
+        error = msgspec.json.decode(content)["error"]
+        call.error_code, call.error_message = error["code"], error["message"]
+    except (msgspec.DecodeError, KeyError):
+        call.error_message = repr(content[:200])
+    return None

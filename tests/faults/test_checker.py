@@ -1,0 +1,162 @@
+"""The checker accepts what the promises allow, and reports each kind of bad history."""
+
+import math
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from tests.faults.brute_force import compute_distances, find_within_radii
+from tests.faults.checker import Checker
+from tests.faults.history import Header, History, Listing, Lookup, Query, Row, Write
+
+HEADER = Header("l2", "host-a", 0.0)
+UNKNOWN = {"status": 504, "error_code": "outcome_unknown"}
+REFUSED = {"status": 503, "error_code": "unavailable"}
+NO_RESPONSE = {"status": None}
+
+
+def build_row(number, version=1):
+    """Return the descriptor with id `number`, at distance `number` from the origin."""
+    return Row(f"source-{number}", version, str(number), [float(number), 0.0], float(number))
+
+
+def build_call(call_type, start, *arguments, **fields):
+    return call_type(*arguments, **{"start": start, "end": start + 1, "status": 200} | fields)
+
+
+def build_write(start, *rows, key=None, **fields):
+    return build_call(Write, start, key or f"key-{start}", list(rows), **fields)
+
+
+def build_query(start, *rows, k=2, **fields):
+    return build_call(Query, start, [0.0, 0.0], k, list(rows), **fields)
+
+
+def build_partial_query(start, *rows, missing):
+    missing_ranges = [{"start": missing[0], "end": missing[1]}]
+    return build_query(start, *rows, partial=True, missing_ranges=missing_ranges)
+
+
+def build_listing(start, *rows):
+    return build_call(Listing, start, rows=list(rows))
+
+
+def find_promises(*histories, **options):
+    return {violation.promise for violation in Checker(histories, **options).find_violations()}
+
+
+NEW, FIRST, SECOND, THIRD = map(build_row, range(4))
+DELETION = build_row(1, version=None)
+TIE = replace(SECOND, source="tie", id="2a")
+LOAD = build_write(0, FIRST, SECOND, THIRD)
+
+VALID_HISTORIES = {
+    "exact": [build_query(2, FIRST, SECOND), build_listing(2, FIRST, SECOND, THIRD)],
+    "fewer than k": [build_query(2, FIRST, SECOND, THIRD, k=9)],
+    "tie by id": [build_write(2, TIE), build_query(4, FIRST, SECOND)],
+    "partial": [build_partial_query(2, SECOND, THIRD, missing=("1", "2"))],
+    "overlapping write": [
+        build_write(2, DELETION, end=9),
+        build_query(3, SECOND, THIRD),
+        build_query(5, FIRST, SECOND),
+    ],
+    "unknown write takes effect late": [
+        build_write(2, NEW, **UNKNOWN),
+        build_write(4, NEW, key="key-2", **REFUSED),
+        build_query(6, FIRST, SECOND),
+        build_query(8, NEW, FIRST),
+    ],
+    "no response": [build_write(2, NEW, **NO_RESPONSE), build_query(4, NEW, FIRST)],
+    "explicit errors": [
+        build_query(2, **REFUSED),
+        build_query(2, status=429, error_code="overloaded", retry_after="1"),
+    ],
+}
+
+INVALID_HISTORIES = {
+    "lost": ("P1", build_listing(2, FIRST, THIRD)),
+    "corrupt vector": ("P1", build_listing(2, FIRST, SECOND, replace(THIRD, vector=[3, 1]))),
+    "stale deletion": ("P2", build_write(2, DELETION), build_query(4, FIRST, SECOND)),
+    "stale metadata": ("P2", build_write(2, build_row(1, 2)), build_query(4, FIRST, SECOND)),
+    "stale lookup": ("P2", build_call(Lookup, 2, FIRST.source, status=404, error_code="not_found")),
+    "read before write": ("P2", build_query(2, NEW, FIRST), build_write(4, NEW)),
+    "duplicate undoes deletion": (
+        "P2",
+        build_write(2, DELETION),
+        build_write(4, FIRST, key=LOAD.idempotency_key),
+        build_query(6, FIRST, SECOND),
+    ),
+    "stale registration": ("P2/P3", build_write(2, NEW), build_query(4, FIRST, SECOND)),
+    "acknowledged item of a failed batch": (
+        "P2/P3",
+        build_write(2, NEW, replace(TIE, error_code="unavailable"), status=207),
+        build_query(4, FIRST, SECOND),
+    ),
+    "omitted neighbour": ("P2/P3", build_query(2, FIRST, THIRD)),
+    "short answer": ("P2/P3", build_query(2, FIRST)),
+    "empty answer": ("P2/P3", build_query(2)),
+    "wrong tie": ("P2/P3", build_write(2, TIE), build_query(4, FIRST, TIE)),
+    "wrong missing range": ("P2/P3", build_partial_query(2, SECOND, THIRD, missing=("0", "1"))),
+    "partial without ranges": ("P3", build_query(2, FIRST, SECOND, partial=True)),
+    "wrong order": ("P3", build_query(2, SECOND, FIRST)),
+    "more than k": ("P3", build_query(2, FIRST, SECOND, THIRD)),
+    "wrong distance": ("P3", build_query(2, replace(FIRST, distance=1 + 1e-15), SECOND)),
+    "never written": ("P3", build_query(2, NEW, FIRST)),
+    "refused write is visible": ("P4", build_write(2, NEW, **REFUSED), build_query(4, NEW, FIRST)),
+    "internal error": ("P4", build_query(2, status=500, error_code="internal")),
+    "no Retry-After": ("P4", build_query(2, status=429, error_code="overloaded")),
+    "duplicate result": ("P5", build_query(2, FIRST, FIRST)),
+    "duplicate in listing": ("P5", build_listing(2, FIRST, SECOND, SECOND, THIRD)),
+    "unordered listing": ("P5", build_listing(2, SECOND, FIRST, THIRD)),
+    "extra in listing": ("P5", build_listing(2, NEW, FIRST, SECOND, THIRD)),
+    "two ids": ("P5", build_query(2, replace(FIRST, id="1a"), SECOND)),
+}
+
+
+@pytest.mark.parametrize("name", VALID_HISTORIES)
+def test_valid_history_is_accepted(name):
+    assert find_promises(History(HEADER, [LOAD, *VALID_HISTORIES[name]])) == set()
+
+
+@pytest.mark.parametrize("name", INVALID_HISTORIES)
+def test_invalid_history_is_reported(name):
+    expected_promise, *calls = INVALID_HISTORIES[name]
+    assert find_promises(History(HEADER, [LOAD, *calls])) == {expected_promise}
+
+
+@pytest.mark.parametrize(
+    ("call", "expected_promises"),
+    [
+        (build_query(2, FIRST, SECOND), set()),
+        (build_partial_query(2, SECOND, THIRD, missing=("1", "2")), set()),
+        (build_listing(2, FIRST, SECOND, THIRD), set()),
+        (build_query(2, FIRST, THIRD), {"P3"}),
+        (build_query(2, FIRST), {"P3"}),
+        (build_query(2, NEW, FIRST), {"P3"}),
+        (build_listing(2, FIRST, THIRD), {"P1"}),
+    ],
+)
+def test_preloaded_vectors_are_checked(call, expected_promises):
+    vectors = np.array([row.vector for row in LOAD.rows])
+    assert find_promises(History(HEADER, [call]), preloaded_vectors=vectors) == expected_promises
+
+
+@pytest.mark.parametrize(("clock_error", "expected_promises"), [(0.5, {"P2"}), (1.5, set())])
+def test_clock_error_applies_between_hosts(clock_error, expected_promises):
+    writer = History(HEADER, [LOAD, build_write(10, DELETION)])
+    reader = History(Header("l2", "host-b", -100.0), [build_query(112, FIRST, SECOND)])
+    assert find_promises(writer, reader, clock_error=clock_error) == expected_promises
+    writer.calls.append(build_query(12, FIRST, SECOND))
+    assert find_promises(writer, clock_error=clock_error) == {"P2"}
+
+
+@pytest.mark.parametrize("metric", ["l2", "cosine"])
+@pytest.mark.parametrize("offset", [0, 1e7])
+def test_block_filter_omits_no_row_at_the_radius(metric, offset):
+    vectors = offset + np.random.default_rng(0).integers(1, 5, (3000, 8))
+    all_distances = [compute_distances(vectors, vector, metric) for vector in vectors[:20]]
+    radii = [np.sort(distances)[30] for distances in all_distances[:-1]] + [math.inf]
+    results = find_within_radii(vectors, vectors[:20], radii, metric)
+    for pairs, distances, radius in zip(results, all_distances, radii, strict=True):
+        assert [index for index, _ in pairs] == np.flatnonzero(distances <= radius).tolist()

@@ -1,0 +1,53 @@
+"""`python -m tests.faults` against a preloaded cluster with churn."""
+
+import asyncio
+import json
+import sys
+
+import pytest
+
+from tests.faults.exchange import get_loopback_host, run_command
+from tests.faults.history import load_history, save_history
+from topicring import Client
+
+
+async def run_tool(*arguments):
+    return await run_command(*arguments, program=(sys.executable, "-m", "tests.faults"))
+
+
+@pytest.fixture
+async def data_directory(tmp_path, monkeypatch, pytestconfig):
+    monkeypatch.chdir(pytestconfig.rootpath)
+    options = ["--data-dir", tmp_path / "cluster"]
+    await run_command("cluster", "up", "--peers=6", "--listen-host", get_loopback_host(), *options)
+    yield tmp_path / "cluster"
+    await run_command("cluster", "down", "--delete", *options)
+
+
+async def test_churn_is_recorded_and_checked(data_directory, tmp_path):
+    url_file, vectors_path = data_directory / "cluster.json", tmp_path / "preloaded.npy"
+    state = json.loads(url_file.read_text())
+    with Client(state["peers"][0]["url"], state["token"]) as client:
+        client.register_many([[index / 200] * 16 for index in range(200)], ["preloaded"] * 200)
+    options = ["--url-file", url_file, "--output-dir", tmp_path]
+    preloaded = ["--preloaded", vectors_path]
+    rates = ["--query-rate=20", "--write-rate=20", "--processes=2"]
+
+    await run_tool("list", *options, "--save-vectors", vectors_path)
+    [listing_path] = tmp_path.glob("*.jsonl")
+    _, event_lines = await asyncio.gather(
+        run_tool("record", *options, *preloaded, *rates, "--duration=8"),
+        run_tool("churn", "--data-dir", data_directory, "--share=5", "--duration=8"),
+    )
+    events = sorted(json.loads(line)["event"] for line in event_lines.splitlines())
+    assert events == ["join", "join", "kill", "leave"]
+    await run_tool("list", *options)
+    summary = json.loads(await run_tool("check", *tmp_path.glob("*.jsonl"), *preloaded))
+    assert summary["violation_count"] == 0
+    assert min(summary["listing_sizes"]) == 200 < max(summary["listing_sizes"])
+
+    history = load_history(listing_path)
+    history.calls[0].rows.pop()
+    save_history(history, listing_path)
+    with pytest.raises(RuntimeError, match="1 preloaded descriptors are missing"):
+        await run_tool("check", *tmp_path.glob("*.jsonl"), *preloaded)

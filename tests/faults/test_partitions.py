@@ -1,0 +1,66 @@
+"""Symmetric, one-way and partial partitions. Clients still reach every peer."""
+
+import asyncio
+
+import pytest
+
+from tests.faults.exchange import get_followers, wait_until
+from tests.faults.network import ProxyNetwork
+
+
+@pytest.fixture
+async def exchange(start_exchange):
+    return await start_exchange(5, has_load=False)
+
+
+@pytest.fixture
+async def network(exchange):
+    network = ProxyNetwork(exchange)
+    try:
+        await network.start_proxies()
+        await exchange.start_load()
+        yield network
+    finally:
+        await network.close()
+
+
+async def assert_no_service(exchange, name, row):
+    """`name` cannot know about `row`, so any answer from it would be stale."""
+    options = {"url": exchange.get_url(name), "timeout_ms": 1000}
+    query, write = await asyncio.gather(
+        exchange.recorder.send_query(row.vector, **options),
+        exchange.recorder.send_write([exchange.workload.create_row()], **options),
+    )
+    assert query.status == 503
+    assert write.status in (503, 504)
+    await wait_until(lambda: exchange.is_unready(name), f"{name} fails /readyz")
+
+
+@pytest.mark.parametrize("direction", ["both", "outbound", "inbound"])
+async def test_leader_and_follower_are_partitioned(exchange, network, direction):
+    [key_range] = await exchange.wait_until_healthy()
+    follower, *majority = get_followers(key_range)
+    minority = [key_range["leader"], follower]
+    if direction != "inbound":
+        network.block_traffic(minority, majority)
+    if direction != "outbound":
+        network.block_traffic(majority, minority)
+    row = await exchange.write_to_range(key_range, url=exchange.get_url(majority[0]))
+    await asyncio.gather(*(assert_no_service(exchange, name, row) for name in minority))
+    network.heal_partitions()
+    await exchange.verify_promises()
+
+
+async def test_lease_holder_receives_nothing_from_its_leader(exchange, network):
+    """The other peers still reach the lease holder, and send it their searches."""
+    [key_range] = await exchange.wait_until_healthy()
+    leader, follower = key_range["leader"], get_followers(key_range)[0]
+    network.block_traffic([leader], [follower])
+    row = await exchange.write_to_range(key_range, url=exchange.get_url(leader))
+    await asyncio.gather(
+        *(exchange.recorder.send_query(row.vector, url=url) for url in exchange.cluster.urls)
+    )
+    await wait_until(lambda: exchange.is_unready(follower), f"{follower} fails /readyz")
+    await exchange.wait_for_progress()
+    network.heal_partitions()
+    await exchange.verify_promises()

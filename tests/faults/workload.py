@@ -1,0 +1,109 @@
+"""An open-loop workload of queries, registrations, replacements, deletions and duplicates."""
+
+import asyncio
+import contextlib
+import itertools
+import time
+import uuid
+from collections import deque
+
+import numpy as np
+from msgspec.structs import replace
+
+from tests.faults.history import Row
+
+MAX_OPERATIONS_IN_FLIGHT = 256
+WRITE_ATTEMPTS = 5
+RETRY_DELAY = 0.2
+TOPIC_COUNT = 64
+
+
+def create_topics(manifest):
+    """Return the same topic centres in every process, so that each reads the others' writes."""
+    shape = (TOPIC_COUNT, manifest["dimensions"])
+    return np.random.default_rng(0).uniform(*manifest["bounds"], shape)
+
+
+class Workload:
+    def __init__(self, recorder, topics, seed):
+        self.recorder = recorder
+        self.topics = topics
+        self.skipped_count = 0
+        self._spread = 0.1 * float(np.std(topics[:10_000]))
+        self._random = np.random.default_rng(seed)
+        self._source_prefix = f"urn:faults:{uuid.uuid4().hex[:12]}"
+        self._sequence = itertools.count(1)
+        # The last acknowledged row of each descriptor that has no write in flight.
+        self.idle_rows = []
+        self._acknowledged_writes = deque(maxlen=200)
+        self._is_stopped = asyncio.Event()
+
+    def create_vector(self):
+        return self._random.normal(self._choose_item(self.topics), self._spread).tolist()
+
+    def create_row(self, vector=None):
+        number = next(self._sequence)
+        return Row(f"{self._source_prefix}:{number}", number, vector=vector or self.create_vector())
+
+    async def generate_load(self, query_rate, write_rate):
+        """Run until `stop_load`, then wait for the operations in flight."""
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self._schedule_operations(self._run_query, query_rate))
+            tasks.create_task(self._schedule_operations(self._run_write, write_rate))
+
+    def stop_load(self):
+        self._is_stopped.set()
+
+    def _choose_item(self, items):
+        return items[self._random.integers(len(items))]
+
+    async def _schedule_operations(self, run_operation, rate):
+        in_flight = set()
+        next_time = time.monotonic()
+        async with asyncio.TaskGroup() as tasks:
+            while rate and not self._is_stopped.is_set():
+                if len(in_flight) < max(MAX_OPERATIONS_IN_FLIGHT, rate):
+                    task = tasks.create_task(run_operation())
+                    in_flight.add(task)
+                    task.add_done_callback(in_flight.remove)
+                else:
+                    self.skipped_count += 1
+                next_time += self._random.exponential(1 / rate)
+                with contextlib.suppress(TimeoutError):
+                    async with asyncio.timeout(next_time - time.monotonic()):
+                        await self._is_stopped.wait()
+
+    async def _run_query(self):
+        await self.recorder.send_query(self.create_vector(), self._choose_item([1, 20, 20, 100]))
+
+    async def _run_write(self):
+        if self._acknowledged_writes and self._random.random() < 0.1:
+            original = self._choose_item(self._acknowledged_writes)
+            write = await self.recorder.send_write(original.rows, original.idempotency_key)
+        else:
+            write = await self._write_with_retries(self._choose_rows())
+        # A stale replica is most likely to be observed right after the response.
+        row = write.rows[0]
+        await self.recorder.send_query(row.vector, k=5)
+        if row.id:
+            await self.recorder.send_lookup(row)
+
+    def _choose_rows(self):
+        row_count = self._choose_item([1, 1, 1, 4])
+        if len(self.idle_rows) < 20 or self._random.random() < 0.4:
+            return [self.create_row() for _ in range(row_count)]
+        version = None if self._random.random() < 0.6 else next(self._sequence)
+        rows = [self.idle_rows.pop(-self._random.integers(1, 16)) for _ in range(row_count)]
+        return [replace(row, version=version) for row in rows]
+
+    async def _write_with_retries(self, rows):
+        write = await self.recorder.send_write(rows)
+        for _ in range(WRITE_ATTEMPTS - 1):
+            if write.status in (200, 400):
+                break
+            await asyncio.sleep(RETRY_DELAY)
+            write = await self.recorder.send_write(rows, write.idempotency_key)
+        if write.status == 200:
+            self.idle_rows += write.rows
+            self._acknowledged_writes.append(write)
+        return write
