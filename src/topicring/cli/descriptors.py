@@ -1,15 +1,13 @@
 """`topicring register` and `topicring delete`."""
 
-import base64
 from typing import Any
 
 import click
 import msgspec
 
-from topicring.cli.options import VECTOR_HELP, add_client_options, parse_vector
+from topicring.cli.options import VECTOR_HELP, add_client_options, parse_vector, read_publisher
 from topicring.cli.terminal import print_json, print_line
 from topicring.client.sync_client import Client
-from topicring.model.errors import UnauthenticatedError
 
 
 @click.command()
@@ -62,7 +60,7 @@ def delete(
     if bool(ids) == (source is not None) or (ids and publisher):
         raise click.UsageError("give either ids, or --source and optionally --publisher")
     if source is not None:
-        publisher = publisher or _read_publisher(click.get_current_context().params["token"])
+        publisher = publisher or read_publisher(click.get_current_context().params["token"])
         matches = client.list_descriptors(publisher=publisher, source=source)
         ids = tuple(descriptor.id for descriptor in matches)
     ids = tuple(dict.fromkeys(ids))
@@ -75,12 +73,3 @@ def delete(
     else:
         deleted_count = sum(outcomes.values())
         print_line(f"Deleted: {deleted_count}. Already absent: {len(ids) - deleted_count}.")
-
-
-def _read_publisher(token: str | None) -> str:
-    """Return the subject of a JWT without verifying it: the peer does that for the deletion."""
-    try:
-        _, claims, _ = (token or "").split(".")
-        return str(msgspec.json.decode(base64.urlsafe_b64decode(claims + "=="))["sub"])
-    except (ValueError, KeyError, TypeError, msgspec.DecodeError):
-        raise UnauthenticatedError("--token must be a token from `topicring issue-token`") from None

@@ -11,8 +11,7 @@ from typing import Any, BinaryIO, cast, get_args
 
 import click
 
-from topicring.cli.descriptors import _read_publisher
-from topicring.cli.options import add_client_options
+from topicring.cli.options import add_client_options, read_publisher
 from topicring.cli.progress import show_progress
 from topicring.cli.terminal import escape_text, print_json, print_line
 from topicring.client.files.exporting import export_descriptors, open_atomically
@@ -206,7 +205,7 @@ def run_export(
 
 
 def _get_publisher() -> str:
-    return _read_publisher(click.get_current_context().params["token"])
+    return read_publisher(click.get_current_context().params["token"])
 
 
 def _infer_format(path: Path) -> FileFormat:

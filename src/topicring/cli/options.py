@@ -1,5 +1,6 @@
 """The options and argument formats that the client commands share."""
 
+import base64
 import functools
 import re
 import ssl
@@ -7,9 +8,10 @@ from collections.abc import Callable
 from typing import Any
 
 import click
+import msgspec
 
 from topicring.client.sync_client import Client
-from topicring.model.errors import InvalidRequestError
+from topicring.model.errors import InvalidRequestError, UnauthenticatedError
 
 DEFAULT_URL = "http://127.0.0.1:7400"
 
@@ -108,3 +110,12 @@ def _parse_coordinate(text: str) -> float:
         return float(text)
     except ValueError:
         raise click.UsageError(f"vector must hold numbers, got {text!r}") from None
+
+
+def read_publisher(token: str | None) -> str:
+    """Return the subject of a JWT without verifying it: the peer does that for each write."""
+    try:
+        _, claims, _ = (token or "").split(".")
+        return str(msgspec.json.decode(base64.urlsafe_b64decode(claims + "=="))["sub"])
+    except (ValueError, KeyError, TypeError, msgspec.DecodeError):
+        raise UnauthenticatedError("--token must be a token from `topicring issue-token`") from None
