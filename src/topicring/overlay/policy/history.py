@@ -15,7 +15,7 @@ SHRINK_WINDOW = 60.0
 SHRINK_MARGIN = 1.019
 # The ring is loading while its row count grows by this factor within TRANSIT_WINDOW.
 LOADING_GROWTH = 1.02
-# A value of 2 avoids about half of a bulk load's shifts, but a large ring settles 20-35 s later.
+# A value of 2 avoids about half of a bulk load's shifts, but a large ring settles 20-50 s later.
 # Raise it if the write freezes of handoffs limit the load rate. See journal/balancing-policy.md.
 LOADING_TRIGGER_RATIO = TRIGGER_RATIO
 # A group that has not done its part for this long is left out of the plan for STALL_DURATION.
