@@ -107,9 +107,9 @@ class Harness:
         edge = Interval(middle, end) if record.interval.start == end else Interval(start, middle)
         self._requested_handoffs[own.group_id] = record, own.interval if is_merge else edge
 
-    def lose_nodes(self, nodes):
+    def lose_nodes(self, nodes, group_id=None):
         """Remove a majority of one group, and exempt that group from the single-owner check."""
-        group_id = nodes[0].stored_identity.group_id
+        group_id = group_id or nodes[0].stored_identity.group_id
         self._dead_ids.append(group_id)
         self.exchange.monitor.groups.pop(group_id, None)
         for node in nodes:
@@ -231,11 +231,12 @@ def test_the_most_advanced_copy_wins_under_load(harness):
         await harness.check_nothing_is_lost()
 
 
-@pytest.mark.parametrize("is_map_lost", [False, True])
-def test_a_returning_majority_never_opens_its_replicas(harness, is_map_lost):
+@pytest.mark.parametrize(("lost_index", "is_map_lost"), [(0, False), (0, True), (1, True)])
+def test_a_returning_majority_never_opens_its_replicas(harness, lost_index, is_map_lost):
     @harness.run_test
     async def run_steps():
-        lost, neighbours = await harness.start_groups(2)
+        groups = await harness.start_groups(2)
+        lost, neighbours = groups[lost_index], groups[1 - lost_index]
         old_id, expected_keys = lost[0].stored_identity.group_id, get_keys(neighbours[0])
         harness.lose_nodes(lost)
         if is_map_lost:  # No peer remembers the id of the lost group.
@@ -353,17 +354,16 @@ def test_a_group_dies_during_a_handoff(harness, kind, phase, dead_role, survivor
         monitor, lost, handoffs = harness.exchange.monitor, [], []
 
         def get_nodes(party):
-            nodes = harness.exchange.nodes.values()
-            return [n for n in nodes if n.stored_identity.group_id == party.group_id]
+            return harness.exchange.get_group_nodes(party.group_id)
 
         def lose_group_at_phase(group_id):
             state = monitor.groups[group_id].state
             progress = state.outgoing or state.incoming
             if not lost and progress and progress.phase is phase:
-                nodes = get_nodes(getattr(progress.handoff, dead_role))
+                party = getattr(progress.handoff, dead_role)
                 handoffs.append(progress.handoff)
-                lost.extend(nodes[survivor_count:] or nodes)
-                harness.scheduler.call_later(0, harness.lose_nodes, lost)
+                lost.extend(get_nodes(party)[survivor_count:])
+                harness.scheduler.call_later(0, harness.lose_nodes, lost, party.group_id)
 
         monitor.handoff_listeners.append(lose_group_at_phase)
         if kind == "split":

@@ -97,7 +97,7 @@ def _describe_report(report: RecoveryReport) -> Iterator[str]:
 def _describe_takeover(takeover: TakeoverReport) -> Iterator[str]:
     if takeover.is_new_group:
         yield f"{takeover.peer} founds a new group for {takeover.range}."
-        yield f"  Its copy holds {takeover.descriptor_count:,} descriptors."
+        yield f"  Descriptors in its copy: {takeover.descriptor_count:,}"
         if takeover.last_write_time is not None:
             time = datetime.fromtimestamp(takeover.last_write_time, UTC)
             yield f"  Its latest write was issued at {time:%Y-%m-%d %H:%M:%S} UTC."

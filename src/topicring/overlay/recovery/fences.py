@@ -35,8 +35,13 @@ class FenceSet:
         return any(fence.covers(group_id, generation, interval) for fence in self.fences)
 
     def find_covering(self, replica: Replica) -> list[Fence]:
-        group = replica.identity.group_id, replica.state.generation, replica.state.interval
-        return [fence for fence in self.fences if fence.covers(*group)]
+        group_id, state = replica.identity.group_id, replica.state
+        generation, interval = state.generation, state.interval
+        if interval is None and state.incoming:
+            # The first snapshot of a group that a split formed: its Adopt may be unapplied.
+            handoff = state.incoming.handoff
+            generation, interval = handoff.source.generation, handoff.interval
+        return [fence for fence in self.fences if fence.covers(group_id, generation, interval)]
 
     def is_finished(self, fence: Fence) -> bool:
         """Whether the range map shows a new owner for every interval of `fence`."""
