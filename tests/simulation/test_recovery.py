@@ -18,6 +18,7 @@ from topicring.curve.interval import KEY_SPACE, KEY_SPACE_START, Interval
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.overlay.gossip import Gossip
 from topicring.overlay.leadership.rebalancer import Rebalancer
+from topicring.overlay.recovery import planner
 from topicring.replica.handoff.steps import SourcePhase, TargetPhase
 
 # If set, the number of seeds for a long run, which also covers every handoff case.
@@ -231,18 +232,22 @@ def test_the_most_advanced_copy_wins_under_load(harness):
         await harness.check_nothing_is_lost()
 
 
-@pytest.mark.parametrize(("lost_index", "is_map_lost"), [(0, False), (0, True), (1, True)])
-def test_a_returning_majority_never_opens_its_replicas(harness, lost_index, is_map_lost):
+@pytest.mark.parametrize(("lost_index", "is_forgotten"), [(0, False), (0, True), (1, True)])
+def test_a_returning_majority_never_opens_its_replicas(
+    harness, monkeypatch, lost_index, is_forgotten
+):
+    if is_forgotten:  # As when every other peer has restarted from a recent checkpoint.
+        monkeypatch.setattr(planner, "_find_dead_ids", lambda *_: set())
+
     @harness.run_test
     async def run_steps():
         groups = await harness.start_groups(2)
         lost, neighbours = groups[lost_index], groups[1 - lost_index]
         old_id, expected_keys = lost[0].stored_identity.group_id, get_keys(neighbours[0])
         harness.lose_nodes(lost)
-        if is_map_lost:  # No peer remembers the id of the lost group.
-            for node in neighbours:
-                node.kill()
-            harness.return_nodes(neighbours)
+        for node in neighbours:
+            node.kill()  # A range map does not survive a restart.
+        harness.return_nodes(neighbours)
         [takeover] = await harness.recover_ranges(neighbours[0])
         assert takeover.empty_ranges
         assert not takeover.is_new_group
