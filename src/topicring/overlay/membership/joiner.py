@@ -6,6 +6,7 @@ from collections.abc import Callable
 from topicring.model.errors import InvalidRequestError, TopicringError
 from topicring.model.ring import GroupId, Member, generate_id
 from topicring.overlay.balancer import choose_group
+from topicring.overlay.leadership.roster import ADDRESS_CHECK_TIMEOUT
 from topicring.overlay.membership.messages import JOIN_GROUP, JoinRequest
 from topicring.overlay.range_map import RangeMap
 from topicring.replica.context import ReplicaContext
@@ -18,6 +19,9 @@ logger = logging.getLogger(__name__)
 JOIN_TIMEOUT = 12.0
 # One leader that cannot connect back may be at fault itself.
 MAX_ADDRESS_FAILURES = 3
+# A check times out behind a firewall, but also on an overloaded host. Only the firewall makes
+# every attempt end that way, for the two minutes that this many take.
+MAX_CONSECUTIVE_ADDRESS_TIMEOUTS = 20
 
 
 class Joiner:
@@ -33,6 +37,7 @@ class Joiner:
         self._range_map = range_map
         self._on_unreachable_address = on_unreachable_address
         self._address_failure_count = 0
+        self._address_timeout_count = 0
 
     async def join_group(self) -> StoredReplica | None:
         """Make one attempt. Return the new, empty replica if it succeeds."""
@@ -47,14 +52,27 @@ class Joiner:
         member = Member(generate_id(context.runtime.rng), endpoint.local, is_voter=False)
         request = JoinRequest(record.group_id, member, not self.is_address_verified)
         group = GroupCaller(context, record.group_id, record.members)
+        started_at = context.runtime.get_time()
         try:
             reply = await group.call(JOIN_GROUP, request, JOIN_TIMEOUT)
+        except InvalidRequestError as error:
+            logger.warning("could not join group %x: %s", record.group_id, error)
+            self._record_address_failure(error, context.runtime.get_time() - started_at)
+            return None
         except TopicringError as error:
             logger.info("could not join group %x: %s", record.group_id, error)
-            if isinstance(error, InvalidRequestError):
-                self._address_failure_count += 1
-                if self._address_failure_count == MAX_ADDRESS_FAILURES:
-                    self._on_unreachable_address(error)
+            self._address_timeout_count = 0
             return None
         identity = Identity(endpoint.ring_id, record.group_id, member.id)
         return await create_learner(context.disk, identity, reply.configuration)
+
+    def _record_address_failure(self, error: InvalidRequestError, duration: float) -> None:
+        if duration < ADDRESS_CHECK_TIMEOUT / 2:
+            self._address_failure_count += 1
+        else:
+            self._address_timeout_count += 1
+        if (
+            self._address_failure_count >= MAX_ADDRESS_FAILURES
+            or self._address_timeout_count >= MAX_CONSECUTIVE_ADDRESS_TIMEOUTS
+        ):
+            self._on_unreachable_address(error)

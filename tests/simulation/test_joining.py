@@ -1,0 +1,55 @@
+"""A joiner exits if its advertised address is unreachable, but not if it is only slow to answer."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+
+from tests.simulation.network import SimulatedNetwork
+from tests.simulation.script import define_script_test, run_script
+
+
+def intercept_connections(intercepted_address, handle_attempt):
+    connect = SimulatedNetwork.connect
+
+    async def connect_or_intercept(network, address, create_receiver):
+        if address == intercepted_address:
+            await handle_attempt()
+        await connect(network, address, create_receiver)
+
+    return mock.patch.object(SimulatedNetwork, "connect", connect_or_intercept)
+
+
+async def delay_connection():
+    await asyncio.sleep(30.0)
+
+
+async def refuse_connection():
+    raise ConnectionRefusedError("connection refused")
+
+
+@define_script_test(5, request_rate=1.0)
+async def test_joiner_survives_address_checks_that_time_out_for_a_minute(controller):
+    exchange = controller.exchange
+    node = exchange.add_node()
+    with intercept_connections(node.address, delay_connection):
+        await asyncio.sleep(60.0)
+        assert node.replica is None
+    await exchange.wait_until(lambda: node.is_ready)
+    assert exchange.counters["fatal_exits"] == 0
+
+
+@pytest.mark.parametrize(
+    ("handle_attempt", "timeout"), [(refuse_connection, 10.0), (delay_connection, 150.0)]
+)
+def test_joiner_with_an_unreachable_address_exits(handle_attempt, timeout):
+    async def add_unreachable_peer(controller):
+        exchange = controller.exchange
+        node = exchange.add_node()
+        with intercept_connections(node.address, handle_attempt):
+            async with asyncio.timeout(timeout):
+                await exchange.wait_until(lambda: exchange.counters["fatal_exits"])
+        assert node.stored_identity is None
+        node.retire()
+
+    run_script(add_unreachable_peer, [5], request_rate=1.0, convergence_timeout=200.0)
