@@ -89,6 +89,10 @@ was detected under all 7 scheduler seeds that were tried.
    holds the third copy. Its removal committed on 2 disks, and it deleted its replica to found the new
    group. Other removals waited for a barrier on 3 disks; now all do. Found by reading. The first
    script for it passed on the faulty code, because it counted the copies only after 10 s.
+5. **A removed member could never rejoin a group that needed it** (seed 5235). The leader confirmed a
+   removal only after a barrier on 3 disks, and the returning peer had the only third disk. Writes
+   were refused for ever. The leader now falls back to a majority's confirmation, and the member
+   quarantines its copy instead of deleting it.
 
 The crash matrix found nothing in its 720 runs.
 

@@ -99,6 +99,17 @@ async def test_peer_returns_after_its_removal(controller):
     assert node.stored_identity != identity
 
 
+@define_script_test(3)
+async def test_removed_peer_returns_to_a_group_that_needs_its_disk(controller):
+    exchange, [group_id] = controller.exchange, controller.get_group_ids()
+    node = exchange.add_node()
+    await exchange.wait_until(lambda: node.replica, poll_interval=0.0001)
+    node.kill()
+    await exchange.wait_until(lambda: node not in exchange.get_group_nodes(group_id))
+    controller.get_voters(group_id)[1].retire()
+    node.start()
+
+
 @pytest.mark.parametrize("is_dissolution_forgotten", [False, True])
 def test_peer_returns_after_its_group_dissolved(is_dissolution_forgotten):
     async def merge_without_member(controller):

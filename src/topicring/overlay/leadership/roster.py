@@ -1,6 +1,7 @@
 """Keeps a group's configuration: admits, promotes, replaces and dismisses members."""
 
 import asyncio
+import contextlib
 import logging
 from collections.abc import Sequence
 
@@ -102,15 +103,14 @@ class Roster:
         return self._log.configuration
 
     async def check_standing(self, request: StandingRequest) -> Standing:
-        if self._log.configuration.get_member(request.member_id) is None:
-            # The barrier shows that this leader is current, and puts all its data on 3 disks.
-            await self._replica.propose(None, CHANGE_TIMEOUT)
-        member = self._log.configuration.get_member(request.member_id)
-        if member is None:
-            return Standing.REMOVED
+        member_id = request.member_id
+        if self._log.configuration.get_member(member_id) is None:
+            has_copies = await self._confirm_leadership()
+            if self._log.configuration.get_member(member_id) is None:
+                return Standing.REMOVED if has_copies else Standing.REMOVED_WITH_FEW_COPIES
         if not request.is_leaving:
             return Standing.MEMBER
-        self._leave_expiries[member.id] = self._context.runtime.get_time() + LEAVE_REQUEST_LIFETIME
+        self._leave_expiries[member_id] = self._context.runtime.get_time() + LEAVE_REQUEST_LIFETIME
         live_count = sum(state.silence < UNREACHABLE_AFTER for state in self.get_states())
         is_irreplaceable = self._is_only_group() and live_count <= COPY_COUNT
         return Standing.IRREPLACEABLE if is_irreplaceable else Standing.MEMBER
@@ -136,6 +136,17 @@ class Roster:
         """Spare the group an election timeout, if another voter is ready to lead."""
         if successor_id := choose_successor(self.get_states(), self._replica.identity.member_id):
             await self._log.transfer_leadership(successor_id)
+
+    async def _confirm_leadership(self) -> bool:
+        """Raise unless this leader is current. Return whether all its data is on 3 disks."""
+        with contextlib.suppress(UnavailableError):
+            await self._replica.propose(None, CHANGE_TIMEOUT)
+            return True
+        # A read confirmation needs only a voter majority.
+        await self._log.confirm_read()
+        if not self._log.is_leader:
+            raise UnavailableError("leadership ended during its confirmation")
+        return False
 
     async def _improve_configuration(self) -> bool:
         """Take one step toward a healthy configuration. Return whether there was one to take."""

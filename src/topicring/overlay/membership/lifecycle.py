@@ -10,7 +10,7 @@ from topicring.model.ring import COPY_COUNT, GroupId, Member, MemberId, generate
 from topicring.overlay.gossip import Gossip
 from topicring.overlay.membership.joiner import Joiner
 from topicring.overlay.membership.locator import Locator
-from topicring.overlay.membership.messages import Dismissal, FoundRequest
+from topicring.overlay.membership.messages import Dismissal, FoundRequest, Standing
 from topicring.overlay.membership.tenure import Tenure
 from topicring.overlay.recovery.fences import FenceSet
 from topicring.replica.context import ReplicaContext
@@ -195,8 +195,10 @@ class Membership:
         if dismissal.member_id is None:
             self.dissolved_group_ids.append(dismissal.group_id)
         self._joiner.next_group_id = dismissal.next_group_id
-        if tenure.is_group_gone and self.fences.fences:
+        if tenure.final_standing is Standing.REMOVED_WITH_FEW_COPIES or (
             # After a recovery, other owners of all keys do not prove that this copy is redundant.
+            tenure.final_standing is Standing.GROUP_GONE and self.fences.fences
+        ):
             await self._context.disk.quarantine()
         else:
             await self._context.disk.delete()

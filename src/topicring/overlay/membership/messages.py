@@ -45,6 +45,8 @@ class Standing(enum.IntEnum):
     IRREPLACEABLE = 1  # A member without which the exchange would have fewer than 3 peers.
     REMOVED = 2  # The member's data is committed elsewhere.
     GROUP_GONE = 3  # The result of a sweep: other groups own every key.
+    # Removed from a group that now lacks a third disk, which this peer can supply by joining anew.
+    REMOVED_WITH_FEW_COPIES = 4
 
 
 class StandingReply(msgspec.Struct, array_like=True, tag=1):

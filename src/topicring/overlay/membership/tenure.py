@@ -31,7 +31,7 @@ class Tenure:
     ) -> None:
         self.replica = Replica(context, stored, self._end_tenure)
         self.leader: Leader | None = None  # Set while this member leads.
-        self.is_group_gone = False  # Set if a sweep of the ring ended the membership.
+        self.final_standing: Standing | None = None  # Set if it ended the membership.
         self._context = context
         self._fences = fences
         self._gossip = gossip
@@ -135,7 +135,7 @@ class Tenure:
     async def _check_standing(self, is_leaving: bool) -> Standing | None:
         replica = self.replica
         standing = await fetch_standing(self._context, self._gossip.range_map, replica, is_leaving)
-        if standing in (Standing.REMOVED, Standing.GROUP_GONE):
-            self.is_group_gone = standing is Standing.GROUP_GONE
+        if standing in (Standing.REMOVED, Standing.REMOVED_WITH_FEW_COPIES, Standing.GROUP_GONE):
+            self.final_standing = standing
             self._end_tenure(Dismissal(replica.identity.group_id, replica.identity.member_id))
         return standing
