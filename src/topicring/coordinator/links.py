@@ -9,8 +9,8 @@ from collections.abc import Sequence
 from topicring.coordinator.context import CoordinatorContext
 from topicring.model.ring import PeerInfo, RangeRecord
 
-# One link for reads, and one for their hedges.
-LINKS_PER_RANGE = 2
+# A write over a new link takes two more round trips. Below this time, they are not worth a link.
+MIN_LEADER_ROUND_TRIP = 0.05
 # A handshake costs each side milliseconds of CPU, and all peers may have started at once.
 MAX_NEW_LINKS_PER_UPDATE = 8
 CHECK_INTERVAL = 5.0
@@ -49,14 +49,34 @@ def _measure_regions(context: CoordinatorContext, records: Sequence[RangeRecord]
 def _list_preferred_peers(
     context: CoordinatorContext, records: Sequence[RangeRecord]
 ) -> list[PeerInfo]:
-    """Return the first choice of every range, then the second choices."""
-    choices = []
+    """Return the first choice of every range, then the second choices, then distant leaders."""
     # In random order, or every peer would dial the same few ranges at the same time.
-    for record in context.runtime.rng.sample(records, len(records)):
-        peers = (candidate.peer for candidate in context.selector.rank_members(record))
-        reachable = itertools.filterfalse(context.endpoint.is_suspected, peers)
-        choices.append(itertools.islice(reachable, LINKS_PER_RANGE))
-    return [peer for tier in itertools.zip_longest(*choices) for peer in tier if peer]
+    choices = [
+        (*_choose_readers(context, record), _find_distant_leader(context, record))
+        for record in context.runtime.rng.sample(records, len(records))
+    ]
+    return [peer for tier in zip(*choices, strict=True) for peer in tier if peer]
+
+
+def _choose_readers(
+    context: CoordinatorContext, record: RangeRecord
+) -> tuple[PeerInfo | None, PeerInfo | None]:
+    """Return the member for reads and the one for their hedges, on two hosts if possible."""
+    peers = (candidate.peer for candidate in context.selector.rank_members(record))
+    reachable = itertools.filterfalse(context.endpoint.is_suspected, peers)
+    first, second = next(reachable, None), next(reachable, None)
+    if first and second and first.host == second.host:
+        avoided_hosts = first.host, context.endpoint.local.host
+        second = next((peer for peer in reachable if peer.host not in avoided_hosts), second)
+    return first, second
+
+
+def _find_distant_leader(context: CoordinatorContext, record: RangeRecord) -> PeerInfo | None:
+    for member in record.members:
+        if member.id == record.leader_id:
+            round_trip = context.selector.get_region_round_trip(member.peer.region)
+            return member.peer if round_trip >= MIN_LEADER_ROUND_TRIP else None
+    return None
 
 
 def _warm_links(context: CoordinatorContext, peers: Sequence[PeerInfo]) -> bool:

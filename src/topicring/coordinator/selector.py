@@ -41,6 +41,11 @@ class ReplicaSelector:
         self._region_round_trips: dict[str, float] = {}
         self._penalized_until: dict[str, float] = {}
 
+    @property
+    def local_round_trip(self) -> float:
+        """The round-trip time to the other hosts of this region; 0 until it is measured."""
+        return self._region_round_trips.get(self._endpoint.local.region, 0.0)
+
     def choose_peer(
         self, record: RangeRecord, excluded_names: Container[str], now: float
     ) -> PeerInfo | None:
@@ -66,7 +71,7 @@ class ReplicaSelector:
         """Return the network time of one call, with the TCP and TLS handshakes if it needs them."""
         round_trip = self._endpoint.get_round_trip(peer)
         if round_trip is None:
-            round_trip = self._get_region_round_trip(peer.region)
+            round_trip = self.get_region_round_trip(peer.region)
         return round_trip if self._endpoint.is_connected(peer) else COLD_LINK_COST + 3 * round_trip
 
     def is_healthy(self, peer: PeerInfo, now: float) -> bool:
@@ -105,16 +110,16 @@ class ReplicaSelector:
             name: until for name, until in self._penalized_until.items() if until > now
         }
 
-    def _get_region_round_trip(self, region: str) -> float:
+    def get_region_round_trip(self, region: str) -> float:
         """No region is nearer than the local one. An unmeasured one is as near, so it is tried."""
-        local_round_trip = self._region_round_trips.get(self._endpoint.local.region, 0.0)
+        local_round_trip = self.local_round_trip
         round_trip = self._region_round_trips.get(region, 0.0)
         step_count = max(0, round((round_trip - local_round_trip) / ROUND_TRIP_RESOLUTION))
         return local_round_trip + step_count * ROUND_TRIP_RESOLUTION
 
     def _build_candidate(self, record: RangeRecord, member: Member) -> Candidate:
         local, peer = self._endpoint.local, member.peer
-        cost = round_trip = self._get_region_round_trip(peer.region)
+        cost = round_trip = self.get_region_round_trip(peer.region)
         if peer.region != local.region:
             cost += OTHER_REGION_COST
         if peer.host == local.host and any(

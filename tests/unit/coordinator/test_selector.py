@@ -102,3 +102,30 @@ async def test_links_converge_on_the_nearest_reachable_region():
         assert endpoint.calls[-1].name.startswith(region)
         endpoint.suspected_names.update(peer.name for peer in peers if peer.region == region)
     await exchange.coordinator.close()
+
+
+async def list_warm_peers(peers):
+    """Return the members to which a link is opened. The first of `peers` is the leader."""
+    exchange = FakeExchange(1)
+    exchange.update_group(0, members=build_record(0, KEY_SPACE, peers).members)
+    exchange.gossip.merge_records(exchange.true_map.get_records())
+    for peer in peers:
+        exchange.endpoint.round_trips[peer.name] = 0.02 if peer.region == "west" else 0.16
+    exchange.coordinator.start()
+    await asyncio.sleep(60)
+    await exchange.coordinator.close()
+    return [peer for peer in peers if peer.name in exchange.endpoint.warmed_names]
+
+
+@run_in_virtual_time
+async def test_links_of_a_range_go_to_two_hosts():
+    for other in PEERS:
+        peers = [peer if peer is other else replace(peer, host="shared") for peer in PEERS]
+        assert sorted(peer.host for peer in await list_warm_peers(peers)) == [other.host, "shared"]
+
+
+@run_in_virtual_time
+async def test_link_to_a_distant_leader_is_kept_open():
+    leader, follower = build_peers("distant", 2, "east")
+    warm_peers = await list_warm_peers([leader, follower, *PEERS])
+    assert [peer for peer in warm_peers if peer.region == "east"] == [leader]
