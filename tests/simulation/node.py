@@ -8,6 +8,7 @@ from tests.simulation.loop import ProcessKilledError
 from tests.simulation.network import SimulatedNetwork
 from tests.simulation.runtime import SimulatedRuntime
 from topicring.model.errors import UnavailableError
+from topicring.model.read_policy import ReadPolicy
 from topicring.model.ring import PeerInfo
 from topicring.server.peer import Peer
 from topicring.storage.disk import DiskFailedError
@@ -27,6 +28,7 @@ class Node:
         self.peer = None  # Set from the end of `Peer.start` to the start of `Peer.stop` or a kill.
         self.seeds = ()
         self.is_leaving = False
+        self.read_policy = ReadPolicy()
         self._exchange = exchange
 
     @property
@@ -107,6 +109,7 @@ class Node:
             self._exchange.manifest,
             self.info,
             self.seeds,
+            read_policy=self.read_policy,
         )
         self.process.after_callback = _create_observer(peer, self._exchange.monitor)
         try:

@@ -4,7 +4,7 @@ import importlib
 import time
 from contextlib import closing
 from pathlib import Path
-from typing import Any
+from typing import Any, get_args
 
 import click
 
@@ -19,6 +19,7 @@ from topicring.cli.operator_options import (
 from topicring.cluster.fork_server import serve_fork_requests
 from topicring.cluster.launcher import Launcher, stop_peers
 from topicring.cluster.state import ClusterDirectory
+from topicring.model.read_policy import RadiusPrediction
 from topicring.trust.authority import Authority
 
 _DEFAULT_PEER_COUNT = 10
@@ -67,6 +68,12 @@ def manage_cluster() -> None:
 )
 @click.option(
     "--behind-tls-proxy", "is_behind_tls_proxy", is_flag=True, default=None, help="As for `serve`."
+)
+@click.option(
+    "--radius-prediction", type=click.Choice(get_args(RadiusPrediction)), help="As for `serve`."
+)
+@click.option(
+    "--quorum-reads", "uses_quorum_reads", is_flag=True, default=None, help="As for `serve`."
 )
 @_add_timeout_option
 def start_cluster(

@@ -3,11 +3,12 @@
 import socket
 from contextlib import nullcontext
 from pathlib import Path
-from typing import Any
+from typing import Any, get_args
 
 import click
 
 from topicring.cli.operator_options import ADDRESS, DIRECTORY, EXISTING_FILE, OUTPUT_FILE
+from topicring.model.read_policy import DEFAULT_READ_POLICY, RadiusPrediction, ReadPolicy
 from topicring.server.pid_file import hold_pid_file
 from topicring.server.settings import ProcessSettings
 
@@ -59,6 +60,18 @@ from topicring.server.settings import ProcessSettings
     is_flag=True,
     help="Accept tokens over plain HTTP from other hosts, because a proxy terminates TLS.",
 )
+@click.option(
+    "--radius-prediction",
+    type=click.Choice(get_args(RadiusPrediction)),
+    default=DEFAULT_READ_POLICY.radius_prediction,
+    help="Save a round trip per query by asking more ranges. auto does so if peers are distant.",
+)
+@click.option(
+    "--quorum-reads",
+    "uses_quorum_reads",
+    is_flag=True,
+    help="Confirm each read with a voter majority, not a lease. Slower; relies on no clock.",
+)
 @click.option("--pid-file", type=OUTPUT_FILE, help="Holds the pid; locked while the peer runs.")
 @click.option(
     "--log-level",
@@ -80,7 +93,10 @@ def serve_peer(advertise: str | None, pid_file: Path | None, **options: Any) -> 
           --peer-listen 0.0.0.0:7401 --advertise oslo:7401 --join bergen:7401 --region north
     """
     advertised_address = advertise or options["peer_listen_address"]
-    settings = ProcessSettings(advertised_address=advertised_address, **options)
+    read_policy = ReadPolicy(options.pop("radius_prediction"), options.pop("uses_quorum_reads"))
+    settings = ProcessSettings(
+        advertised_address=advertised_address, read_policy=read_policy, **options
+    )
     with hold_pid_file(pid_file) if pid_file else nullcontext():
         from topicring.server.process import run_peer_process  # Loads numba; `--help` should not.
 

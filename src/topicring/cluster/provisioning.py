@@ -92,11 +92,18 @@ def _build_command(
     settings: ClusterSettings, options: dict[str, str], seeds: Sequence[str]
 ) -> list[str]:
     command = [*TOPICRING_COMMAND, "serve"]
-    for option, value in {**options, "--host": settings.host, "--region": settings.region}.items():
+    shared_options = {
+        "--host": settings.host,
+        "--region": settings.region,
+        "--radius-prediction": settings.radius_prediction,
+    }
+    for option, value in (options | shared_options).items():
         if value is not None:
             command += [option, value]
     if settings.is_behind_tls_proxy:
         command.append("--behind-tls-proxy")
+    if settings.uses_quorum_reads:
+        command.append("--quorum-reads")
     for seed in seeds:
         command += ["--join", seed]
     return command

@@ -11,6 +11,7 @@ from typing import Literal
 import msgspec
 
 from topicring.model.errors import InvalidRequestError, TopicringError
+from topicring.model.read_policy import RadiusPrediction
 from topicring.storage.sqlite_disk import get_default_watermark_path
 from topicring.trust.files import write_private_file
 
@@ -25,6 +26,8 @@ class ClusterSettings(msgspec.Struct, frozen=True, kw_only=True):
     region: str | None = None
     name_prefix: str = "peer"
     is_behind_tls_proxy: bool = False
+    radius_prediction: RadiusPrediction | None = None
+    uses_quorum_reads: bool = False
     seeds: tuple[str, ...] = ()  # If any, the peers join that ring instead of founding one.
 
 

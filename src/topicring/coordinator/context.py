@@ -3,10 +3,12 @@
 import asyncio
 
 from topicring.coordinator.coverage import build_partition
+from topicring.coordinator.prediction import RadiusPredictor
 from topicring.coordinator.selector import ReplicaSelector
 from topicring.curve.geometry import Geometry
 from topicring.curve.interval import Interval
 from topicring.model.manifest import Manifest
+from topicring.model.read_policy import ReadPolicy
 from topicring.overlay.gossip import Gossip
 from topicring.runtime.environment import Runtime
 from topicring.runtime.tasks import TaskSet
@@ -21,7 +23,12 @@ REFRESH_TIMEOUT = 1.0
 
 class CoordinatorContext:
     def __init__(
-        self, runtime: Runtime, endpoint: Endpoint, manifest: Manifest, gossip: Gossip
+        self,
+        runtime: Runtime,
+        endpoint: Endpoint,
+        manifest: Manifest,
+        gossip: Gossip,
+        read_policy: ReadPolicy,
     ) -> None:
         self.runtime = runtime
         self.endpoint = endpoint
@@ -29,6 +36,8 @@ class CoordinatorContext:
         self.gossip = gossip
         self.range_map = gossip.range_map
         self.selector = ReplicaSelector(endpoint)
+        self.read_policy = read_policy
+        self.radius_predictor = RadiusPredictor()
         self.tasks = TaskSet()
         self._partition: Geometry | None = None
         self._layout_version = self.range_map.layout_version

@@ -17,6 +17,7 @@ from topicring.coordinator.writes import RoutedWrite, RowResult
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE_END, Interval, increment_key
 from topicring.model.batch import DescriptorBatch, decode_keys, sort_unique_keys
 from topicring.model.manifest import Manifest
+from topicring.model.read_policy import DEFAULT_READ_POLICY, ReadPolicy
 from topicring.overlay.gossip import Gossip
 from topicring.replica.messages import MAX_WRITE_BYTES, Deletion, Registration, ScanRequest
 from topicring.runtime.environment import Runtime
@@ -35,10 +36,15 @@ def warm_up_kernels(manifest: Manifest) -> None:
 
 class Coordinator:
     def __init__(
-        self, runtime: Runtime, endpoint: Endpoint, manifest: Manifest, gossip: Gossip
+        self,
+        runtime: Runtime,
+        endpoint: Endpoint,
+        manifest: Manifest,
+        gossip: Gossip,
+        read_policy: ReadPolicy = DEFAULT_READ_POLICY,
     ) -> None:
         self.admission = Admission(runtime)
-        self._context = CoordinatorContext(runtime, endpoint, manifest, gossip)
+        self._context = CoordinatorContext(runtime, endpoint, manifest, gossip, read_policy)
         self._search_hedging = HedgePolicy(MIN_SEARCH_HEDGE_DELAY, runtime.get_time())
         self._scan_hedging = HedgePolicy(MIN_SCAN_HEDGE_DELAY, runtime.get_time())
 

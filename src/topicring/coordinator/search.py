@@ -1,4 +1,7 @@
-"""The exact top-k search: the home range gives a radius, then every range within it is asked."""
+"""The exact top-k search: the home range gives a radius, then every range within it is asked.
+
+With a predicted radius, the ranges within the prediction are asked together with the home range.
+"""
 
 import itertools
 import math
@@ -19,6 +22,9 @@ from topicring.replica.messages import SEARCH, SearchReply, SearchRequest
 # Until there are k hits, each round asks this many times as many ranges as the last.
 WIDENING_FACTOR = 4
 MAX_BATCH_SIZE = 1024
+# A speculative request searches this multiple of the predicted radius. Without a limit, each range
+# that is not needed would still find and send k hits.
+SPECULATIVE_RADIUS_RATIO = 1.25
 
 Hit = tuple[float, bytes, bytes]  # (distance, key, payload)
 
@@ -35,13 +41,19 @@ class QueryAnswer(msgspec.Struct, frozen=True, gc=False):
 async def run_search(
     context: CoordinatorContext, hedging: HedgePolicy, vector: bytes, k: int, timeout: float
 ) -> QueryAnswer:
-    plan = SearchPlan(context, vector, k)
+    predicted_radius = _predict_radius(context, hedging, k)
+    if predicted_radius is None:
+        plan = SearchPlan(context, vector, k)
+    else:
+        plan = SpeculativeSearchPlan(context, vector, k, predicted_radius)
     fanout = Fanout(context, plan, hedging, timeout)
     missing = []
     if await fanout.run():
         missing = list(IntervalSet(plan.find_uncovered()))
         if not plan.searched:
             raise UnavailableError(f"ranges {missing} are unreachable: {fanout.last_failure}")
+    else:
+        context.radius_predictor.record_radius(k, plan.radius)
     return QueryAnswer(
         hits=plan.hits,
         missing=missing,
@@ -52,6 +64,14 @@ async def run_search(
     )
 
 
+def _predict_radius(context: CoordinatorContext, hedging: HedgePolicy, k: int) -> float | None:
+    mode = context.read_policy.radius_prediction
+    # The hedge delay tracks the service time, queueing included, so load turns prediction off.
+    if mode == "always" or (mode == "auto" and hedging.delay < context.selector.local_round_trip):
+        return context.radius_predictor.predict_radius(k)
+    return None
+
+
 class SearchPlan:
     """The `ReadPlan` of a query. Hits are never retracted, so the radius only shrinks."""
 
@@ -59,24 +79,24 @@ class SearchPlan:
 
     def __init__(self, context: CoordinatorContext, vector: bytes, k: int) -> None:
         self.hits: list[Hit] = []
+        self.radius = math.inf
         self.searched: list[Interval] = []
         self._context = context
         self._vector = vector
         self._k = k
         self._coverage = Coverage(vector)
-        self._radius = math.inf
         self._batch_size = 1
 
     def find_uncovered(self) -> Iterator[Interval]:
-        return self._coverage.find_uncovered(self._context.get_partition(), self._radius)
+        return self._coverage.find_uncovered(self._context.get_partition(), self.radius)
 
     def find_needed(self) -> list[Interval]:
         # Without a radius every range is uncovered; the earlier batches and the next one suffice.
-        limit = 2 * self._batch_size if self._radius == math.inf else None
+        limit = 2 * self._batch_size if self.radius == math.inf else None
         return list(itertools.islice(self.find_uncovered(), limit))
 
     def select_batch(self, unasked: list[Interval], is_round_over: bool) -> Sequence[Interval]:
-        if self._radius < math.inf:
+        if self.radius < math.inf:
             return unasked
         if not (is_round_over and unasked):
             return ()
@@ -90,7 +110,7 @@ class SearchPlan:
         return SearchRequest(
             self._vector,
             self._k,
-            self._radius,
+            self.radius,
             interval,
             record.generation,
             record.configuration_index,
@@ -102,6 +122,9 @@ class SearchPlan:
             raise ValueError(f"the reply for {reply.interval} exceeds the requested {interval}")
         if reply.records:
             self._context.gossip.merge_records(reply.records)
+        self._merge_reply(interval, reply)
+
+    def _merge_reply(self, interval: Interval, reply: SearchReply) -> None:
         self._coverage.add_answer(reply.interval)
         self.searched.append(reply.interval)
         if reply.hits:
@@ -110,4 +133,64 @@ class SearchPlan:
             self.hits.sort()
             if len(self.hits) >= self._k:
                 del self.hits[self._k :]
-                self._radius = self.hits[-1][0]
+                self.radius = self.hits[-1][0]
+
+
+class SpeculativeSearchPlan(SearchPlan):
+    """Adds to the first round a speculative request to each range within `predicted_radius`.
+
+    Such a request has a guessed radius, so its reply proves nothing until k hits are known within
+    that radius. Until then the reply is withheld. The next round discards withheld replies, which
+    leaves their keys unanswered.
+    """
+
+    def __init__(
+        self, context: CoordinatorContext, vector: bytes, k: int, predicted_radius: float
+    ) -> None:
+        super().__init__(context, vector, k)
+        self._batch_size = WIDENING_FACTOR
+        self._speculative_radius = SPECULATIVE_RADIUS_RATIO * predicted_radius
+        partition = context.get_partition()
+        self._first_batch = list(self._coverage.find_uncovered(partition, predicted_radius))
+        self._speculative_intervals = set(self._first_batch[1:])
+        self._withheld_replies: dict[Interval, SearchReply] = {}
+
+    def find_needed(self) -> list[Interval]:
+        if self._first_batch:
+            return self._first_batch
+        if self._speculative_intervals:
+            return list(self.find_uncovered())  # A shorter list could cancel a pending request.
+        return super().find_needed()
+
+    def select_batch(self, unasked: list[Interval], is_round_over: bool) -> Sequence[Interval]:
+        batch = self._first_batch or super().select_batch(unasked, is_round_over)
+        if batch:
+            self._first_batch = []
+            self._withheld_replies.clear()
+        return batch
+
+    def build_request(
+        self, interval: Interval, record: RangeRecord, timeout: float
+    ) -> SearchRequest:
+        request = super().build_request(interval, record, timeout)
+        if interval in self._speculative_intervals:
+            request.radius = min(request.radius, self._speculative_radius)
+        return request
+
+    def _merge_reply(self, interval: Interval, reply: SearchReply) -> None:
+        withheld = self._withheld_replies
+        if interval in self._speculative_intervals:
+            self._speculative_intervals.remove(interval)
+            withheld[interval] = reply
+        else:
+            super()._merge_reply(interval, reply)
+        if withheld and self._is_speculative_radius_sufficient():
+            for item in withheld.items():
+                super()._merge_reply(*item)
+            withheld.clear()
+
+    def _is_speculative_radius_sufficient(self) -> bool:
+        if self.radius <= self._speculative_radius:
+            return True
+        hit_count = sum(len(reply.hits) for reply in self._withheld_replies.values())
+        return hit_count + sum(hit[0] <= self._speculative_radius for hit in self.hits) >= self._k

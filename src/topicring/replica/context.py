@@ -4,6 +4,7 @@ from dataclasses import dataclass
 
 from topicring.consensus.timing import Timing
 from topicring.model.manifest import Manifest
+from topicring.model.read_policy import ReadPolicy
 from topicring.replica.directory import Directory
 from topicring.replication.router import LogRouter
 from topicring.runtime.environment import Runtime
@@ -30,3 +31,4 @@ class ReplicaContext:
     router: LogRouter
     directory: Directory
     counters: Counters
+    read_policy: ReadPolicy

@@ -32,7 +32,7 @@ ReadAttempt = Callable[[RangeState, Pending], Reply | None]
 def read_fresh(
     replica: Replica, sender: Sender, timeout: float, attempt: ReadAttempt[Reply]
 ) -> Reply | Awaitable[Reply]:
-    has_lease = replica.log.check_lease(sender)
+    has_lease = not replica.read_policy.uses_quorum_reads and replica.log.check_lease(sender)
     machine = replica.machine
     if has_lease and (reply := attempt(machine.state, machine.pending.values())) is not None:
         return reply

@@ -46,6 +46,7 @@ class Replica:
             self.changed,
             on_failure,
         )
+        self.read_policy = context.read_policy
         self.is_closed = False
         self.search_meter = RateMeter(context.runtime.get_time())
         self.write_meter = RateMeter(context.runtime.get_time())

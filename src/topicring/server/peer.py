@@ -8,6 +8,7 @@ from topicring.consensus.timing import Timing
 from topicring.coordinator.coordinator import Coordinator
 from topicring.model.errors import TopicringError
 from topicring.model.manifest import Manifest
+from topicring.model.read_policy import DEFAULT_READ_POLICY, ReadPolicy
 from topicring.model.ring import PeerInfo
 from topicring.model.status import PeerStatus, Role
 from topicring.overlay.gossip import Gossip
@@ -35,12 +36,13 @@ class Peer:
         local: PeerInfo,
         seeds: Sequence[str],
         timing: Timing | None = None,
+        read_policy: ReadPolicy = DEFAULT_READ_POLICY,
     ) -> None:
         self.runtime = runtime
         self.manifest = manifest
         self.endpoint = endpoint = Endpoint(runtime, network, local, manifest)
         self.gossip = Gossip(runtime, endpoint, disk, seeds)
-        self.coordinator = Coordinator(runtime, endpoint, manifest, self.gossip)
+        self.coordinator = Coordinator(runtime, endpoint, manifest, self.gossip, read_policy)
         self._context = ReplicaContext(
             runtime=runtime,
             manifest=manifest,
@@ -50,6 +52,7 @@ class Peer:
             router=LogRouter(endpoint),
             directory=self.gossip,
             counters=Counters(),
+            read_policy=read_policy,
         )
         replicas = ReplicaService(self._context)
         self.membership = Membership(self._context, self.gossip, replicas)

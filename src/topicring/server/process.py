@@ -112,7 +112,15 @@ class _PeerProcess:
         )
         disk = SqliteDisk(data_directory, get_default_watermark_path(data_directory))
         manifest = self._credentials.manifest
-        return Peer(SystemRuntime(), network, disk, manifest, local, settings.seeds)
+        return Peer(
+            SystemRuntime(),
+            network,
+            disk,
+            manifest,
+            local,
+            settings.seeds,
+            read_policy=settings.read_policy,
+        )
 
     def _create_control_server(self, peer: Peer) -> ControlServer:
         async def leave_exchange(arguments: dict[str, Any]) -> int:

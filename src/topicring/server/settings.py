@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from pathlib import Path
 
 from topicring.model.errors import InvalidRequestError
+from topicring.model.read_policy import ReadPolicy
 from topicring.transport.address import parse_address
 
 
@@ -22,6 +23,7 @@ class ProcessSettings:
     host: str
     region: str
     log_level: str
+    read_policy: ReadPolicy
 
     def __post_init__(self) -> None:
         if is_wildcard_host(parse_address(self.advertised_address)[0]):

@@ -20,6 +20,7 @@ from topicring.curve.interval import (
 )
 from topicring.model.batch import DescriptorBatch, build_batch, decode_keys, sort_unique_keys
 from topicring.model.manifest import Manifest
+from topicring.model.read_policy import ReadPolicy
 from topicring.model.ring import Member, PeerInfo, RangeLoad, RangeRecord
 from topicring.overlay.range_map import RangeMap
 from topicring.replica.messages import (
@@ -145,6 +146,7 @@ class FakeExchange:
         self.rows = rows.take(sort_unique_keys(rows.keys)[0])
         self.keys = [self.rows.get_key(row) for row in range(len(rows))]
         self.written = {}  # Key -> payload. Reads see only `rows`.
+        self.read_policy = ReadPolicy()
         self.true_map = RangeMap()
         cuts = [len(rows) * index // range_count for index in range(1, range_count)]
         inner = [find_shortest_boundary(self.keys[cut - 1], self.keys[cut]) for cut in cuts]
@@ -158,7 +160,7 @@ class FakeExchange:
     @functools.cached_property
     def coordinator(self):
         runtime = SimulatedRuntime(asyncio.get_running_loop())
-        return Coordinator(runtime, self.endpoint, self.manifest, self.gossip)
+        return Coordinator(runtime, self.endpoint, self.manifest, self.gossip, self.read_policy)
 
     def get_interval(self, group_id):
         return self.true_map.get_record(group_id).interval
