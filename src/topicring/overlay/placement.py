@@ -3,6 +3,7 @@
 from collections import Counter
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from operator import countOf
 
 from msgspec.structs import replace
 
@@ -35,6 +36,7 @@ class Spread:
         peers = [member.peer for member in members]
         self._regions = Counter(peer.region for peer in peers)
         self._hosts = Counter(peer.host for peer in peers)
+        self._host_regions = {peer.host: peer.region for peer in peers}
 
     def compute_concentration(self) -> tuple[int, ...]:
         """Return a sort key that is lowest for the voters that best survive a domain's failure."""
@@ -50,17 +52,19 @@ class Spread:
         return self._regions[peer.region], self._hosts[peer.host]
 
     def compute_gain(self, peer: PeerInfo) -> int:
-        """Return the number of placement goals that adding `peer` advances.
+        """Return the weight of the placement goals that adding `peer` advances.
 
-        The goals are a reader in each region, and VOTER_COUNT members of which no region, and no
-        host, has more than MAX_VOTERS_PER_DOMAIN.
+        The goals of weight 2 are a reader in each region, and VOTER_COUNT members of which no
+        region, and no host, has more than MAX_VOTERS_PER_DOMAIN. A reader on a second host of a
+        region has weight 1: a coordinator cannot use the lease of a reader on its own host.
         """
         gain = int(peer.region not in self._regions)
         for counts, domain in ((self._regions, peer.region), (self._hosts, peer.host)):
             if counts[domain] < MAX_VOTERS_PER_DOMAIN:
                 eligible_count = sum(min(count, MAX_VOTERS_PER_DOMAIN) for count in counts.values())
                 gain += eligible_count < VOTER_COUNT
-        return gain
+        host_count = countOf(self._host_regions.values(), peer.region)
+        return 2 * gain + (host_count == 1 and peer.host not in self._hosts)
 
 
 def get_live_members(record: RangeRecord) -> Sequence[Member]:

@@ -144,3 +144,15 @@ def test_groups_span_regions_that_join_one_after_the_other():
     for group in model.ranges:
         regions = Counter(member.peer.region for member in group.members if member.is_voter)
         assert sorted(regions.values()) == [1, 2, 2]
+
+
+def test_each_group_gets_readers_on_two_hosts_of_each_region():
+    model = RingModel(ModelWorkload(), group_size=10)
+    for index in range(16):
+        model.add_peers(8, f"host{index or ''}", f"region{index // 4 or ''}")
+    model.run_until_settled()
+    assert load_rows(model, 1_500_000) < 120
+    for group in model.ranges:
+        hosts = {member.peer.host: member.peer.region for member in group.members}
+        host_counts = Counter(hosts.values())
+        assert len(host_counts) == 4 and min(host_counts.values()) >= 2

@@ -130,7 +130,7 @@ def choose_range(
     weights = _weigh_needs(view, MemberQuotas(view, plan), indices or range(len(view.records)), rng)
     for index in weights:
         spread = Spread(get_live_members(view.records[index]))
-        weights[index] *= 8 ** spread.compute_gain(peer) / (1 + sum(spread.count_colocated(peer)))
+        weights[index] *= 3 ** spread.compute_gain(peer) / (1 + sum(spread.count_colocated(peer)))
     return rng.choices(list(weights), list(weights.values()))[0]
 
 
