@@ -15,6 +15,7 @@ from tests.simulation.node import Node
 from tests.simulation.runtime import SimulatedRuntime
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE_END, KEY_SPACE_START, Interval
 from topicring.model.manifest import Manifest
+from topicring.model.read_policy import ReadPolicy
 from topicring.model.ring import MAX_CLOCK_DRIFT, VOTER_COUNT, Member, PeerInfo, generate_id
 from topicring.overlay.founding import found_ring
 from topicring.replica.state import RangeState
@@ -136,6 +137,8 @@ class Exchange:
         if index % self.scenario.peers_per_host == 0:
             self._add_host()
         node = self.nodes[f"p{index}"] = Node(self, f"p{index}", self.hosts[-1])
+        if index % 2:
+            node.read_policy = ReadPolicy(radius_prediction="always")
         self.drives.append(node.drive)
         return node
 
