@@ -17,6 +17,7 @@ class RingSummary(msgspec.Struct, frozen=True):
     largest_to_mean: float
     outside_bounds_share: float
     under_replicated_count: int
+    leaderless_count: int
     handoff_count: int
     query_rate: float
     write_rate: float
@@ -53,6 +54,8 @@ def status(client: Client, as_json: bool, show_ranges: bool, safe_to_stop: bool)
     else:
         _print_summary(peer, ring, summary)
         _print_ranges([entry for entry in ring.ranges if show_ranges or _list_conditions(entry)])
+        if summary.leaderless_count:
+            _print_recovery_advice()
     if safe_to_stop and risk:
         raise click.exceptions.Exit(1)
 
@@ -68,6 +71,7 @@ def summarize_ring(ring: Ring) -> RingSummary:
         largest_to_mean=max(counts) * len(counts) / total if total else 1.0,
         outside_bounds_share=sum(entry.outside_bounds_count for entry in ranges) / max(total, 1),
         under_replicated_count=sum(entry.under_replicated for entry in ranges),
+        leaderless_count=sum(entry.leaderless for entry in ranges),
         handoff_count=len({entry.handoff.range for entry in ranges if entry.handoff}),
         query_rate=sum(entry.query_rate for entry in ranges),
         write_rate=sum(entry.write_rate for entry in ranges),
@@ -109,6 +113,7 @@ def _print_summary(peer: Status, ring: Ring, summary: RingSummary) -> None:
         "Load": f"{summary.query_rate:,.1f} range searches/s, {summary.write_rate:,.1f} writes/s",
         "Outside bounds": f"{summary.outside_bounds_share:.2%} of vectors",
         "Under-replicated": f"{summary.under_replicated_count} of {summary.range_count} ranges",
+        "No live leader": f"{summary.leaderless_count} of {summary.range_count} ranges",
         "Handoffs": f"{summary.handoff_count} in progress",
     }.items():
         print_line(f"{label:<18}{value}")
@@ -134,7 +139,15 @@ def _print_ranges(ranges: list[RingRange]) -> None:
     print_table(("Range", *numeric_headers, "Leader", "Conditions"), rows, numeric_headers)
 
 
+def _print_recovery_advice() -> None:
+    print_line()
+    print_line("A range with no live leader is unavailable. Restart or reconnect its voters.")
+    print_line("If most of them are permanently lost, run `topicring recover` on a peer's host.")
+
+
 def _list_conditions(entry: RingRange) -> list[str]:
+    if entry.leaderless:
+        return [f"no live leader among {', '.join(entry.voters)}"]
     conditions = {
         "no leader": entry.leader is None,
         "under-replicated": entry.under_replicated,

@@ -153,6 +153,7 @@ class RingRange(Struct, frozen=True):
     healthy_voters: list[str]
     under_replicated: bool
     handoff: Handoff | None
+    leaderless: bool = False  # For longer than an election. The other figures are then outdated.
 
 
 class Ring(Struct, frozen=True):

@@ -17,6 +17,7 @@ RingId = int
 GroupId = int
 # New for each admission to a group, so a peer with an empty disk is never an old member.
 MemberId = int
+GroupTerm = tuple[GroupId, int]
 
 
 def generate_id(rng: random.Random) -> int:
@@ -53,6 +54,7 @@ class RangeLoad(msgspec.Struct, frozen=True, array_like=True, gc=False):
     unreachable_ids: tuple[MemberId, ...] = ()  # Members that the leader does not hear from.
     lagging_ids: tuple[MemberId, ...] = ()  # Reachable members that cannot answer reads yet.
     handoff: HandoffSummary | None = None
+    leaderless_groups: tuple[GroupTerm, ...] = ()  # Of the following ranges.
 
 
 class RangeRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):

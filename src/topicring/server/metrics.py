@@ -91,7 +91,7 @@ class Metrics:
 
     def collect(self) -> Iterator[Metric]:
         status = self._peer.get_status()
-        ring = describe_ring(self._peer.gossip.range_map)
+        ring = describe_ring(self._peer)
         ranges = ring.ranges
         for name, description, value in (
             ("ready", "1 if /readyz succeeds.", status.unready_reason is None),
@@ -116,6 +116,11 @@ class Metrics:
                 "ring_under_replicated_ranges",
                 "Ranges with fewer than 5 reachable, caught-up voters.",
                 sum(entry.under_replicated for entry in ranges),
+            ),
+            (
+                "ring_leaderless_ranges",
+                "Ranges that have had no live leader for longer than an election.",
+                sum(entry.leaderless for entry in ranges),
             ),
         ):
             yield GaugeMetricFamily(f"topicring_{name}", description, value)

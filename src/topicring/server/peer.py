@@ -9,9 +9,10 @@ from topicring.coordinator.coordinator import Coordinator
 from topicring.model.errors import TopicringError
 from topicring.model.manifest import Manifest
 from topicring.model.read_policy import DEFAULT_READ_POLICY, ReadPolicy
-from topicring.model.ring import PeerInfo
+from topicring.model.ring import GroupId, PeerInfo
 from topicring.model.status import PeerStatus, Role
 from topicring.overlay.gossip import Gossip
+from topicring.overlay.liveness import find_leaderless_ids
 from topicring.overlay.membership.lifecycle import Membership
 from topicring.overlay.membership.service import MembershipService
 from topicring.overlay.recovery.procedure import RecoveryProcedure
@@ -84,6 +85,11 @@ class Peer:
 
     async def wait_for_fatal_error(self) -> TopicringError:
         return await self.membership.wait_for_fatal_error()
+
+    def find_leaderless_ids(self) -> set[GroupId]:
+        tenure = self.membership.tenure
+        local_reports = tenure.liveness.leaderless_groups if tenure else ()
+        return find_leaderless_ids(self.gossip.range_map, local_reports)
 
     def get_status(self) -> PeerStatus:
         counters = self._context.counters

@@ -7,7 +7,7 @@ from topicring.curve.interval import KEY_SPACE_END, Interval
 from topicring.model import api
 from topicring.model.ring import VOTER_COUNT, RangeRecord
 from topicring.model.status import PeerStatus
-from topicring.overlay.range_map import RangeMap
+from topicring.server.peer import Peer
 
 
 def describe_interval(interval: Interval) -> api.KeyRange:
@@ -15,8 +15,12 @@ def describe_interval(interval: Interval) -> api.KeyRange:
     return api.KeyRange(interval.start.hex(), end)
 
 
-def describe_ring(range_map: RangeMap) -> api.Ring:
-    ranges = [_describe_range(route.interval, route.record) for route in range_map.routes]
+def describe_ring(peer: Peer) -> api.Ring:
+    range_map, leaderless_ids = peer.gossip.range_map, peer.find_leaderless_ids()
+    ranges = [
+        _describe_range(route.interval, route.record, route.record.group_id in leaderless_ids)
+        for route in range_map.routes
+    ]
     return api.Ring(ranges, range_map.is_complete)
 
 
@@ -46,12 +50,15 @@ def describe_status(status: PeerStatus, pss_bytes: int | None) -> api.Status:
     )
 
 
-def _describe_range(interval: Interval, record: RangeRecord) -> api.RingRange:
+def _describe_range(interval: Interval, record: RangeRecord, is_leaderless: bool) -> api.RingRange:
     load, members = record.load, record.members
     unhealthy_ids = load.unreachable_ids + load.lagging_ids
     voters = [member for member in members if member.is_voter]
     healthy_voters = [voter.peer.name for voter in voters if voter.id not in unhealthy_ids]
     names = {member.id: member.peer.name for member in members}
+    leader = None if record.leader_id is None else names.get(record.leader_id)
+    if is_leaderless:
+        leader, healthy_voters = None, []
     handoff = None
     if (summary := load.handoff) is not None:
         partner = _format_id(summary.partner_id)
@@ -62,7 +69,7 @@ def _describe_range(interval: Interval, record: RangeRecord) -> api.RingRange:
         end=key_range.end,
         generation=record.generation,
         descriptor_count=load.descriptor_count,
-        leader=None if record.leader_id is None else names.get(record.leader_id),
+        leader=leader,
         voters=[voter.peer.name for voter in voters],
         learners=[member.peer.name for member in members if not member.is_voter],
         group=_format_id(record.group_id),
@@ -74,6 +81,7 @@ def _describe_range(interval: Interval, record: RangeRecord) -> api.RingRange:
         healthy_voters=healthy_voters,
         under_replicated=len(healthy_voters) < VOTER_COUNT,
         handoff=handoff,
+        leaderless=is_leaderless,
     )
 
 

@@ -106,6 +106,7 @@ class FakePeer:
         self.manifest = manifest
         self.coordinator = FakeCoordinator(self.runtime, manifest.dimensions)
         self.unready_reason = None
+        self.leaderless_ids = set()
         self.set_records([create_record(0, KEY_SPACE)])
         build_batch(manifest, "alice", [[1] * manifest.dimensions], ["load-kernels"])
 
@@ -114,6 +115,9 @@ class FakePeer:
         for record in records:
             range_map.merge(record)
         self.gossip = SimpleNamespace(range_map=range_map)
+
+    def find_leaderless_ids(self):
+        return self.leaderless_ids
 
     def get_status(self):
         return PeerStatus(

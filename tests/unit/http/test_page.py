@@ -94,3 +94,10 @@ def test_ring_follows_the_map_and_marks_a_partial_answer(page, server):
     expect(page.locator(".range.missing")).to_have_count(1)
     page.locator("#ring").press("ArrowRight")
     expect(page.locator("#range-details")).to_contain_text("peer-0, peer-1")
+
+
+def test_leaderless_range_raises_an_alert(page, server):
+    server.peer.leaderless_ids = {1}
+    expect(page.locator("#ring-error")).to_contain_text("No live leader in 1 range")
+    expect(page.locator("#range-details")).to_contain_text("no live leader")
+    expect(page.locator("#ranges .degraded")).to_have_count(1)

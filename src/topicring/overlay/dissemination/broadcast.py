@@ -30,6 +30,7 @@ def is_significant_change(old: RangeRecord | None, new: RangeRecord) -> bool:
         before.handoff != after.handoff
         or before.unreachable_ids != after.unreachable_ids
         or before.lagging_ids != after.lagging_ids
+        or before.leaderless_groups != after.leaderless_groups
         or abs(after.descriptor_count - before.descriptor_count) > count_threshold
         or _is_significant_rate_change(before.query_rate, after.query_rate)
         or _is_significant_rate_change(before.write_rate, after.write_rate)

@@ -4,6 +4,7 @@ from topicring.overlay.gossip import Gossip
 from topicring.overlay.leadership.publisher import RecordPublisher
 from topicring.overlay.leadership.rebalancer import Rebalancer
 from topicring.overlay.leadership.roster import Roster
+from topicring.overlay.liveness import LivenessMonitor
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import Replica
 from topicring.runtime.tasks import TaskSet
@@ -12,10 +13,12 @@ from topicring.runtime.tasks import TaskSet
 class Leader:
     """Starts the duties. None keeps state that the next leader needs: that is all in the log."""
 
-    def __init__(self, context: ReplicaContext, gossip: Gossip, replica: Replica) -> None:
+    def __init__(
+        self, context: ReplicaContext, gossip: Gossip, replica: Replica, liveness: LivenessMonitor
+    ) -> None:
         self.term = replica.log.term
         self.roster = Roster(context, gossip.range_map, replica)
-        self.publisher = RecordPublisher(gossip, replica, self.roster)
+        self.publisher = RecordPublisher(gossip, replica, self.roster, liveness)
         rebalancer = Rebalancer(context, gossip.range_map, replica, self.roster, self.publisher)
         self._tasks = TaskSet()
         for duty in (self.roster, self.publisher, rebalancer):

@@ -7,6 +7,7 @@ import msgspec
 from topicring.model.ring import RangeRecord
 from topicring.overlay.gossip import Gossip
 from topicring.overlay.leadership.roster import Roster
+from topicring.overlay.liveness import LivenessMonitor
 from topicring.overlay.placement import UNREACHABLE_AFTER
 from topicring.replica.replica import Replica
 
@@ -16,11 +17,14 @@ LAGGING_PUBLICATION_PERIOD = 0.5
 
 
 class RecordPublisher:
-    def __init__(self, gossip: Gossip, replica: Replica, roster: Roster) -> None:
+    def __init__(
+        self, gossip: Gossip, replica: Replica, roster: Roster, liveness: LivenessMonitor
+    ) -> None:
         self.record: RangeRecord | None = None  # The last one published.
         self._gossip = gossip
         self._replica = replica
         self._roster = roster
+        self._liveness = liveness
         self._sequence = 0
 
     async def run(self) -> None:
@@ -52,6 +56,7 @@ class RecordPublisher:
             write_rate=replica.write_meter.rate,
             unreachable_ids=tuple(unreachable_ids),
             lagging_ids=tuple(lagging_ids),
+            leaderless_groups=self._liveness.leaderless_groups,
         )
         self._sequence += 1
         return msgspec.structs.replace(record, sequence=self._sequence, load=load)

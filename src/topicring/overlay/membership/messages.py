@@ -82,4 +82,5 @@ DISMISS_MEMBER: Method[Dismissal, None] = Method(54, Dismissal, None)
 GET_FRESH_RECORD: Method[GroupId, RecordReply | Redirect] = Method(
     55, GroupId, RecordReply | Redirect
 )
+HAS_LEASE: Method[GroupId, bool] = Method(68, GroupId, bool)
 LOCATE_PEERS: Method[list[str], LocateReply] = Method(69, list[str], LocateReply)

@@ -24,6 +24,7 @@ class MembershipService:
         endpoint.register(messages.GET_STANDING, self._handle_standing)
         endpoint.register(messages.DISMISS_MEMBER, self._handle_dismissal)
         endpoint.register(messages.GET_FRESH_RECORD, self._handle_record)
+        endpoint.register(messages.HAS_LEASE, self._handle_lease_probe)
 
     def _get_leader(self, group_id: GroupId) -> Leader | None:
         tenure = self._membership.tenure
@@ -53,6 +54,10 @@ class MembershipService:
     def _handle_dismissal(self, dismissal: messages.Dismissal, _: Sender) -> None:
         if self._membership.tenure:
             self._membership.tenure.handle_dismissal(dismissal)
+
+    def _handle_lease_probe(self, group_id: GroupId, _: Sender) -> bool:
+        replica = self._replicas.get_replica(group_id)
+        return replica is not None and replica.log.has_lease()
 
     async def _handle_record(self, group_id: GroupId, _: Sender) -> RecordReply | Redirect:
         replica = self._replicas.get_replica(group_id)

@@ -5,6 +5,7 @@ import asyncio
 from topicring.model.ring import GroupId
 from topicring.overlay.gossip import Gossip
 from topicring.overlay.leadership.leader import Leader
+from topicring.overlay.liveness import LivenessMonitor
 from topicring.overlay.membership.locator import Locator
 from topicring.overlay.membership.messages import DISMISS_MEMBER, Dismissal, Standing
 from topicring.overlay.membership.standing import fetch_standing
@@ -30,6 +31,7 @@ class Tenure:
         stored: StoredReplica,
     ) -> None:
         self.replica = Replica(context, stored, self._end_tenure)
+        self.liveness = LivenessMonitor(context, gossip.range_map, self.replica)
         self.leader: Leader | None = None  # Set while this member leads.
         self.final_standing: Standing | None = None  # Set if it ended the membership.
         self._context = context
@@ -46,6 +48,7 @@ class Tenure:
     async def run(self) -> Dismissal:
         """Follow the started replica until the membership ends. Raises if the replica fails."""
         self._tasks.spawn(self._watch_leader_silence())
+        self._tasks.spawn(self.liveness.run())
         while self._outcome is None:
             await self._follow_replica()
         if isinstance(self._outcome, Exception):
@@ -94,7 +97,7 @@ class Tenure:
         if self.leader and not (log.is_leader and log.term == self.leader.term):
             await self._stop_leading()
         if log.is_leader:
-            self.leader = self.leader or Leader(self._context, self._gossip, replica)
+            self.leader = self.leader or Leader(self._context, self._gossip, replica, self.liveness)
             self.leader.publisher.publish_record()
         elif record := replica.build_record():
             self._gossip.merge_records([record])

@@ -59,7 +59,7 @@ class InspectionHandlers:
 
     async def _get_ring(self, call: Call) -> web.Response:
         """Return this peer's map of the ring."""
-        return build_response(encode_json(describe_ring(self._peer.gossip.range_map)))
+        return build_response(encode_json(describe_ring(self._peer)))
 
     async def _get_exchange(self, call: Call) -> web.Response:
         """Return the exchange's manifest."""

@@ -1,6 +1,6 @@
 // Connects the views to the peer that served the page. Paths are relative, for proxies.
 
-import { getElement, showAlert } from "./format.js";
+import { formatCount, getElement, showAlert } from "./format.js";
 import { showAnswer, showFailure } from "./results.js";
 import { RingView } from "./ring.js";
 import { TopicEditor } from "./topic.js";
@@ -71,13 +71,19 @@ function createEditor(exchange) {
   return new TopicEditor(exchange, () => runQuery(readVector));
 }
 
+function describeRingProblem(ranges, isComplete) {
+  const count = ranges.filter((range) => range.leaderless).length;
+  if (count) return `No live leader in ${formatCount(count, "range")}. Run topicring status.`;
+  return isComplete ? "" : "This peer does not know every range yet.";
+}
+
 async function pollPeer() {
   try {
     editor ??= createEditor(await fetchJson("v1/exchange"));
     if (!document.hidden) {
       const { ranges, complete } = await fetchJson("v1/ring");
       ringView.setRanges(ranges);
-      showAlert("ring-error", complete ? "" : "This peer does not know every range yet.");
+      showAlert("ring-error", describeRingProblem(ranges, complete));
     }
   } catch (error) {
     showAlert("ring-error", `This peer does not answer, so the ring is outdated: ${error.message}`);

@@ -121,7 +121,7 @@ function createDetails(range) {
     Range: formatRange(range),
     Descriptors: range.descriptor_count.toLocaleString("en"),
     Load: `${range.query_rate.toFixed(1)} searches/s, ${range.write_rate.toFixed(1)} writes/s`,
-    Leader: range.leader ?? "none",
+    Leader: range.leader ?? (range.leaderless ? "no live leader; these figures are outdated" : "none"),
     Voters: range.voters.join(", "),
     Learners: range.learners.join(", "),
     Unreachable: range.unreachable.join(", "),
