@@ -40,7 +40,9 @@ SHIFT_DELAY = 1.0
 SPLIT_DELAY = 1.0
 GROWTH_DELAY_PER_RANGE = 0.15
 MAX_GROWTH_DELAY = 3.0
+STABLE_GROWTH_DELAY = 0.4  # Once peers have stopped joining, all leaders derive the same plan.
 MERGE_DELAY = 2.5
+URGENT_MERGE_DELAY = 0.4
 REPAIR_DELAY = 1.5
 DONATION_DELAY = 4.0
 WRITE_SPLIT_DELAY = 6.0  # The measured rate needs this long to reflect the previous split.
@@ -55,6 +57,8 @@ SPLIT_WINDOW = 0.12  # Of the share that is handed over.
 # before a merge has made room for another range.
 URGENT_SPLIT_RATIO = 1.5
 JOIN_TRIGGER_RATIO = 2.0
+# No stale map explains a range of this size, so the merges that supply its splits are urgent.
+URGENT_MERGE_RATIO = 2.0
 FULL_GROUP_RATIO = 3  # An empty group of this many times the group size splits without delay.
 
 Side = Literal["low", "high"]
@@ -127,6 +131,7 @@ def choose_group(
 
 class Balancer:
     def __init__(self, manifest: Manifest, rng: random.Random) -> None:
+        self.is_assigned = False  # Whether the last plan had a part for this group.
         self._manifest = manifest
         self._rng = rng
         self._map_revision: int | None = None
@@ -140,7 +145,10 @@ class Balancer:
     def plan_action(
         self, own: RangeRecord, range_map: RangeMap, now: float, leaving_count: int
     ) -> Action | None:
-        """Return what the group of `own` should do now. Call it about once a second."""
+        """Return what the group of `own` should do now.
+
+        Call it about once a second, and more often while `is_assigned`.
+        """
         if not range_map.is_complete or own.load.handoff is not None:
             return None
         is_unchanged = range_map.revision == self._map_revision and not self._proposed_since
@@ -153,6 +161,7 @@ class Balancer:
         view = RingView(self._manifest, get_current_records(range_map) | {own.group_id: own})
         previous, self._proposed_since = self._proposed_since, {}
         for action, delay in self._propose_actions(view, own, now, leaving_count):
+            self.is_assigned = True
             key = type(action)
             since = self._proposed_since[key] = previous.get(key, now)
             if now - since >= delay * self._delay_factor:
@@ -176,6 +185,7 @@ class Balancer:
         quotas = MemberQuotas(view, plan)
         donations = plan_donations(view, plan, quotas, stalled_ids)
         self._history.track_assignments(view, plan, {donor for donor, _ in donations}, now)
+        self.is_assigned = plan.piece_counts[index] > 1  # It may be waiting for members.
 
         yield from _propose_repair_merge(view, index, donations, leaving_count)
         for (donor, recipient), count in donations.items():
@@ -186,9 +196,12 @@ class Balancer:
                 if is_repair:
                     return
         if index in plan.merge_targets:
-            yield Merge(view.records[plan.merge_targets[index]]), MERGE_DELAY
+            is_urgent = is_oversized(view, max(view.sizes), URGENT_MERGE_RATIO)
+            target = view.records[plan.merge_targets[index]]
+            yield Merge(target), URGENT_MERGE_DELAY if is_urgent else MERGE_DELAY
         elif plan.piece_counts[index] > 1:
-            yield from _propose_split(view, index, plan.piece_counts[index])
+            is_growing = self._history.is_peer_count_rising(now)
+            yield from _propose_split(view, index, plan.piece_counts[index], is_growing)
         elif index in plan.shifts:
             yield from _propose_shift(view, index, *plan.shifts[index])
         elif view.live_counts[index] > quotas.for_load[index]:
@@ -224,7 +237,7 @@ def _propose_repair_merge(
         yield Merge(target), MERGE_DELAY if leaving_count else REPAIR_MERGE_DELAY
 
 
-def _propose_split(view: RingView, index: int, piece_count: int) -> Proposals:
+def _propose_split(view: RingView, index: int, piece_count: int, is_growing: bool) -> Proposals:
     record = view.records[index]
     members = get_live_members(record)
     learner_count = sum(not member.is_voter for member in members)
@@ -245,7 +258,8 @@ def _propose_split(view: RingView, index: int, piece_count: int) -> Proposals:
         delay = 0.0
     else:
         # Member counts change quickly, and the more groups compete, the more would split in excess.
-        delay = min(MAX_GROWTH_DELAY, GROWTH_DELAY_PER_RANGE * (view.range_count - 1))
+        max_delay = MAX_GROWTH_DELAY if is_growing else STABLE_GROWTH_DELAY
+        delay = min(max_delay, GROWTH_DELAY_PER_RANGE * (view.range_count - 1))
     if find_spreading_learner(members, record.leader_id):
         delay = DONATION_DELAY  # Only learners leave, so the voters should be spread first.
     yield Split(Cut("high", *window, "rows"), member_count), delay

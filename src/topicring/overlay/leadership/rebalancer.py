@@ -23,8 +23,10 @@ from topicring.replica.replica import Replica
 
 logger = logging.getLogger(__name__)
 
-PLANNING_PERIOD = 1.0
-RETRY_DELAY = 0.1
+# The period doubles from the minimum while the group has nothing to do.
+MIN_PLANNING_PERIOD = 0.1
+ASSIGNED_PLANNING_PERIOD = 0.25
+IDLE_PLANNING_PERIOD = 1.0
 
 
 class Rebalancer:
@@ -46,10 +48,10 @@ class Rebalancer:
         self._driver = HandoffDriver(context, replica)
 
     async def run(self) -> None:
+        period = MIN_PLANNING_PERIOD
         while True:
-            # An unfinished outgoing handoff may have frozen writes.
-            delay = RETRY_DELAY if self._replica.state.outgoing else PLANNING_PERIOD
-            await asyncio.sleep(delay * self._runtime.rng.uniform(0.5, 1.5))
+            generation = self._replica.state.generation
+            await asyncio.sleep(period * self._runtime.rng.uniform(0.5, 1.5))
             state = self._replica.state
             try:
                 if state.outgoing:
@@ -60,6 +62,14 @@ class Rebalancer:
                     await self._balance_group(self._publisher.record)
             except TopicringError as error:
                 logger.info("rebalancing step failed: %s", error)
+            period = min(2 * period, self._get_max_period(generation))
+
+    def _get_max_period(self, previous_generation: int) -> float:
+        state = self._replica.state
+        # An unfinished handoff may have frozen writes, and a finished one often leads to another.
+        if state.outgoing or state.generation != previous_generation:
+            return MIN_PLANNING_PERIOD
+        return ASSIGNED_PLANNING_PERIOD if self._balancer.is_assigned else IDLE_PLANNING_PERIOD
 
     async def _balance_group(self, own: RangeRecord) -> None:
         states = self._roster.get_states()

@@ -11,6 +11,7 @@ from topicring.overlay.policy.view import RingView, compute_range_count
 # Peers count for this long after they vanish: they may be between groups, or briefly cut off.
 TRANSIT_WINDOW = 8.0
 SHRINK_WINDOW = 60.0
+JOIN_WINDOW = 1.0  # Peers have stopped joining if their count has had no new peak for this long.
 # Ranges merge only if the ring would have too many even with this many times its peers.
 SHRINK_MARGIN = 1.019
 # The ring is loading while its row count grows by this factor within TRANSIT_WINDOW.
@@ -36,11 +37,14 @@ class RingHistory:
         # Seconds that a group has had a part in the plan, by (id, generation, configuration index).
         self._waiting_times: dict[tuple[GroupId, int, int], float] = {}
         self._tracked_at = 0.0
+        self._peak_time = 0.0
 
     def update_limits(self, view: RingView, now: float) -> RangeLimits:
         """Record `view`, and return the limits for its plan."""
         samples = self._samples
         member_count = view.peer_count + view.unreachable_count
+        if all(member_count > sample.member_count for sample in samples):
+            self._peak_time = now
         samples.append(_Sample(now, view.peer_count, member_count, view.row_count))
         while samples[0].time < now - SHRINK_WINDOW:
             samples.popleft()
@@ -51,6 +55,9 @@ class RingHistory:
         is_loading = view.row_count > LOADING_GROWTH * recent[0].row_count
         trigger_ratio = LOADING_TRIGGER_RATIO if is_loading else TRIGGER_RATIO
         return RangeLimits(min_count, max_count, trigger_ratio)
+
+    def is_peer_count_rising(self, now: float) -> bool:
+        return now < self._peak_time + JOIN_WINDOW
 
     def get_stalled_ids(self) -> set[GroupId]:
         return {key[0] for key, seconds in self._waiting_times.items() if seconds > STALL_TIMEOUT}
