@@ -1,7 +1,8 @@
 """Gets a peer without a group admitted to one."""
 
 import logging
-from collections.abc import Callable
+from collections import deque
+from collections.abc import Callable, Iterable
 
 from topicring.model.errors import InvalidRequestError, TopicringError
 from topicring.model.ring import GroupId, Member, generate_id
@@ -17,6 +18,7 @@ from topicring.storage.disk import Identity, StoredReplica
 logger = logging.getLogger(__name__)
 
 JOIN_TIMEOUT = 12.0
+MAX_AVOIDED_GROUPS = 4
 # One leader that cannot connect back may be at fault itself.
 MAX_ADDRESS_FAILURES = 3
 # A check times out behind a firewall, but also on an overloaded host. Only the firewall makes
@@ -33,19 +35,22 @@ class Joiner:
     ) -> None:
         self.next_group_id: GroupId | None = None  # Tried once, in place of a choice by need.
         self.is_address_verified = False
+        # The map may still list a group that has dissolved, is full or does not answer.
+        self._avoided_ids: deque[GroupId] = deque(maxlen=MAX_AVOIDED_GROUPS)
         self._context = context
         self._range_map = range_map
         self._on_unreachable_address = on_unreachable_address
         self._address_failure_count = 0
         self._address_timeout_count = 0
 
-    async def join_group(self) -> StoredReplica | None:
+    async def join_group(self, dissolved_ids: Iterable[GroupId]) -> StoredReplica | None:
         """Make one attempt. Return the new, empty replica if it succeeds."""
         context, endpoint = self._context, self._context.endpoint
         group_id, self.next_group_id = self.next_group_id, None
         record = self._range_map.get_record(group_id) if group_id else None
+        avoided_ids = {*dissolved_ids, *self._avoided_ids}
         record = record or choose_group(
-            context.manifest, self._range_map, endpoint.local, context.runtime.rng
+            context.manifest, self._range_map, endpoint.local, context.runtime.rng, avoided_ids
         )
         if record is None or endpoint.ring_id is None:
             return None
@@ -62,7 +67,9 @@ class Joiner:
         except TopicringError as error:
             logger.info("could not join group %x: %s", record.group_id, error)
             self._address_timeout_count = 0
+            self._avoided_ids.append(record.group_id)
             return None
+        self._avoided_ids.clear()
         identity = Identity(endpoint.ring_id, record.group_id, member.id)
         return await create_learner(context.disk, identity, reply.configuration)
 

@@ -225,7 +225,7 @@ class Membership:
             if self._offered_id is None or runtime.get_time() > self._offer_expiry:
                 # An offer must not outlive the membership that it would give up.
                 self._offered_id = None
-                await self._open_replica(await self._joiner.join_group())
+                await self._open_replica(await self._joiner.join_group(self.dissolved_group_ids))
             await self._changed.wait_for(is_finished, delay * runtime.rng.uniform(0.5, 1.5))
             delay = min(2 * delay, MAX_JOIN_DELAY)
 
