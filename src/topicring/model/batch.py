@@ -137,9 +137,10 @@ class DescriptorBatch:
 
     def take(self, indices: Sequence[int] | NDArray[np.integer[Any]]) -> "DescriptorBatch":
         rows = np.asarray(indices, np.intp)
-        starts, stops = self.offsets[:-1][rows].tolist(), self.offsets[1:][rows].tolist()
-        payloads = [self.payloads[start:stop] for start, stop in zip(starts, stops, strict=True)]
-        return self.from_payloads(self.keys.take(rows, 0), self.vectors.take(rows, 0), payloads)
+        starts, stops = self.offsets[:-1][rows], self.offsets[1:][rows]
+        offsets, payloads = _gather_spans(np.frombuffer(self.payloads, np.uint8), starts, stops)
+        keys, vectors = self.keys.take(rows, 0), self.vectors.take(rows, 0)
+        return DescriptorBatch(keys, vectors, offsets, payloads.tobytes())
 
     def slice(self, start: int, stop: int) -> "DescriptorBatch":
         rows = range(len(self))[start:stop]
@@ -176,6 +177,22 @@ def _are_columns_valid(vectors: Vectors, offsets: NDArray[np.uint32], payload_by
         for axis in range(vectors.shape[1]):
             is_valid &= abs(vectors[row, axis]) <= MAX_MAGNITUDE
     return bool(is_valid)
+
+
+@compile_kernel()
+def _gather_spans(
+    data: NDArray[np.uint8], starts: NDArray[np.uint32], stops: NDArray[np.uint32]
+) -> tuple[NDArray[np.uint32], NDArray[np.uint8]]:
+    """Return the offsets of the spans in their concatenation, and that concatenation."""
+    offsets = np.zeros(len(starts) + 1, np.uint32)
+    for index in range(len(starts)):
+        offsets[index + 1] = offsets[index] + stops[index] - starts[index]
+    gathered = np.empty(offsets[-1], np.uint8)
+    for index in range(len(starts)):
+        source, target = data[starts[index] :], gathered[offsets[index] : offsets[index + 1]]
+        for position in range(len(target)):
+            target[position] = source[position]
+    return offsets, gathered
 
 
 def build_batch(

@@ -1,3 +1,4 @@
+import asyncio
 import math
 
 import msgspec
@@ -14,6 +15,7 @@ from topicring.consensus.state import Entry
 from topicring.curve.interval import KEY_SPACE, KEY_SPACE_END, KEY_SPACE_START, Interval
 from topicring.model.ring import RangeLoad, RangeRecord
 from topicring.replica.handoff import copier, steps
+from topicring.replica.handoff.messages import HandoffRefusedError
 from topicring.replica.messages import SearchRequest
 from topicring.replica.reads import find_readable_part, search_table
 from topicring.replica.state import WriteRejection
@@ -91,6 +93,34 @@ async def test_handoff_moves_rows_written_during_copy_and_their_request_records(
     assert (source.state.interval, target.state.interval) == (KEPT, TARGET_RECORD.interval)
     assert source.state.generation == target.state.generation == 6
     assert not target.apply_command(steps.Reserve(7, HANDOFF, 3))
+
+
+async def test_copier_repeats_stages_that_overtook_a_delayed_one(source, target, monkeypatch):
+    refused_sequences = []
+    window_filled = asyncio.Event()
+
+    async def send_stage(stage):
+        if stage.sequence == 0:
+            await window_filled.wait()
+        if stage.sequence == copier.MAX_STAGES_IN_FLIGHT - 1:
+            window_filled.set()
+        if not target.apply_command(stage):
+            refused_sequences.append(stage.sequence)
+            raise HandoffRefusedError("out of turn")
+
+    monkeypatch.setattr(copier, "ROWS_PER_STAGE", 4)
+    copy = copier.Copier(SystemRuntime(), source.state, HANDOFF, send_stage)
+    await copy.copy_interval()
+    assert refused_sequences == [1, 2, 3]
+    assert target.apply_command(copy.build_seal())
+
+
+async def test_copier_fails_if_the_target_keeps_refusing(source):
+    async def refuse_stage(stage):
+        raise HandoffRefusedError("cancelled")
+
+    with pytest.raises(HandoffRefusedError):
+        await copier.Copier(SystemRuntime(), source.state, HANDOFF, refuse_stage).copy_interval()
 
 
 @pytest.mark.parametrize("field", ["stage_count", "row_count", "checksum"])

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+from collections import deque
 from collections.abc import Awaitable, Callable, Iterable
 
 import numpy as np
@@ -9,15 +10,20 @@ from numpy.typing import NDArray
 
 from topicring.curve.interval import KEY_BYTES, Interval, increment_key
 from topicring.model.batch import DescriptorBatch, search_keys, sort_unique_keys
+from topicring.model.errors import TopicringError
 from topicring.replica.commands import Write
+from topicring.replica.handoff.messages import HandoffRefusedError
 from topicring.replica.handoff.steps import Handoff, Seal, Stage
 from topicring.replica.history import filter_records, group_records
 from topicring.replica.messages import MAX_WRITE_BYTES
 from topicring.replica.state import RangeState
 from topicring.runtime.environment import Runtime
+from topicring.runtime.tasks import TaskSet
 
 ROWS_PER_STAGE = 4_096
 RECORD_BYTES_PER_STAGE = 256 << 10
+# With one, a copy competes on equal terms with each of a bulk load's concurrent batches, and loses.
+MAX_STAGES_IN_FLIGHT = 4
 # Leaves the members of both groups most of their time for queries.
 MAX_BYTES_PER_SECOND = 48 << 20
 
@@ -37,6 +43,11 @@ class Copier:
         self._handoff = handoff
         self._send_stage = send_stage
         self._stage_count = 0
+        self._in_flight: deque[tuple[Stage, asyncio.Task[TopicringError | None]]] = deque()
+        self._tasks = TaskSet()
+
+    async def close(self) -> None:
+        await self._tasks.close()
 
     async def copy_interval(self) -> None:
         record_groups = iter(await self._export_records(self._state.history.records.copy()))
@@ -45,6 +56,7 @@ class Copier:
             await self._send_stages(rows, b"", itertools.islice(record_groups, 1))
             start = increment_key(rows.get_key(len(rows) - 1))
         await self._send_stages(None, b"", record_groups)
+        await self._wait_for_stages(0)
 
     async def copy_changes(self) -> int:
         """Send the current value of each key written since the last call. Return their count."""
@@ -66,6 +78,7 @@ class Copier:
             deleted_keys = _subtract_keys(changed_keys, rows.keys)
             await self._send_stages(rows, deleted_keys, itertools.islice(record_groups, 1))
         await self._send_stages(None, b"", record_groups)
+        await self._wait_for_stages(0)
         return len(keys)
 
     def build_seal(self) -> Seal:
@@ -103,9 +116,28 @@ class Copier:
                 self._handoff.id, self._stage_count, row_part or b"", key_part or b"", records or {}
             )
             resume_time = self._runtime.get_time() + len(stage.rows) / MAX_BYTES_PER_SECOND
-            await self._send_stage(stage)
+            self._in_flight.append((stage, self._tasks.spawn(self._attempt_stage(stage))))
             self._stage_count += 1
+            await self._wait_for_stages(MAX_STAGES_IN_FLIGHT - 1)
             await asyncio.sleep(resume_time - self._runtime.get_time())
+
+    async def _attempt_stage(self, stage: Stage) -> TopicringError | None:
+        try:
+            await self._send_stage(stage)
+        except TopicringError as error:
+            return error
+        return None
+
+    async def _wait_for_stages(self, max_remaining_count: int) -> None:
+        while len(self._in_flight) > max_remaining_count:
+            stage, attempt = self._in_flight.popleft()
+            error = await attempt
+            if isinstance(error, HandoffRefusedError):
+                # It may have overtaken an earlier stage that was redirected or retried.
+                await self._send_stage(stage)
+                max_remaining_count = 0  # Its successors were refused too, as a new one would be.
+            elif error:
+                raise error
 
 
 def _collect_keys(writes: list[Write], interval: Interval) -> NDArray[np.uint8]:

@@ -7,7 +7,6 @@ after a failure, aborts it if it is uncommitted and resumes it otherwise.
 import functools
 import logging
 
-from topicring.model.errors import TopicringError
 from topicring.model.ring import RangeRecord
 from topicring.replica.context import ReplicaContext
 from topicring.replica.group_caller import GroupCaller
@@ -17,6 +16,7 @@ from topicring.replica.handoff.messages import (
     GET_PHASE,
     PROPOSE_STEP,
     STEP_TIMEOUT,
+    HandoffRefusedError,
     PhaseRequest,
     StepRequest,
 )
@@ -29,10 +29,6 @@ logger = logging.getLogger(__name__)
 MAX_CATCH_UP_PASSES = 2
 # The target also polls for an abort, so telling it is worth only a short wait.
 CANCEL_TIMEOUT = 1.0
-
-
-class HandoffRefusedError(TopicringError):
-    """A step was out of turn: for example, the target is in another handoff."""
 
 
 class HandoffDriver:
@@ -67,6 +63,7 @@ class HandoffDriver:
             await copier.copy_changes()
         finally:
             replica.machine.captured_writes = None
+            await copier.close()
 
         seal = copier.build_seal()
         await send_step(seal)

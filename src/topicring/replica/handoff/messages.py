@@ -2,6 +2,7 @@
 
 import msgspec
 
+from topicring.model.errors import TopicringError
 from topicring.model.ring import GroupId, RangeRecord
 from topicring.replica.handoff.steps import SourcePhase, TargetStep
 from topicring.replica.messages import Redirect
@@ -9,6 +10,10 @@ from topicring.transport.method import Method
 
 # For one step: covers an election, and a commit that waits out the lease of a dead member.
 STEP_TIMEOUT = 12.0
+
+
+class HandoffRefusedError(TopicringError):
+    """A step was out of turn: for example, the target is in another handoff."""
 
 
 class StepRequest(msgspec.Struct, array_like=True):
