@@ -74,8 +74,12 @@ class SnapshotSource:
         return chunk
 
     def remove_expired_transfers(self) -> None:
-        now = self._runtime.get_time()
-        self._transfers = {key: item for key, item in self._transfers.items() if item.expiry > now}
+        now, configuration = self._runtime.get_time(), self._local.log.configuration
+        self._transfers = {
+            member_id: transfer
+            for member_id, transfer in self._transfers.items()
+            if transfer.expiry > now and configuration.get_member(member_id)
+        }
 
     def _claim_transfer(self, request: ChunkRequest) -> _Transfer:
         if request.chunk_index == 0:
