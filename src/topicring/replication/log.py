@@ -14,6 +14,8 @@ from topicring.transport.method import Sender
 
 __all__ = ["MemberHealth", "NotLeaderError", "ReplicatedLog"]
 
+_LINK_CHECK_PERIOD = 0.1
+
 
 @dataclass(frozen=True)
 class MemberHealth:
@@ -134,7 +136,7 @@ class ReplicatedLog(Driver):
         return await result
 
     async def transfer_leadership(self, member_id: MemberId) -> None:
-        """Return once another member leads, or the transfer has been abandoned."""
+        """Return once another member leads, the transfer is abandoned or the successor is gone."""
         leader = self._node.leader
         if leader is None:
             return
@@ -146,7 +148,12 @@ class ReplicatedLog(Driver):
                 return leader.successor_id is None
             return self._local.leader_id is not None or not self._is_running
 
-        await self._changed.wait_for(is_finished, 2 * self._local.timing.election_timeout)
+        for _ in range(math.ceil(2 * self._local.timing.election_timeout / _LINK_CHECK_PERIOD)):
+            if await self._changed.wait_for(is_finished, _LINK_CHECK_PERIOD):
+                return
+            successor = self._messenger.get_peer(member_id)
+            if successor is None or not self._messenger.endpoint.is_connected(successor):
+                return  # For example, because the whole group is stopping.
 
     def has_lease(self) -> bool:
         """Check the local clock only, which is enough for readiness but not for a read."""
