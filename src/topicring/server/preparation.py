@@ -1,6 +1,5 @@
 """Process-wide setup that precedes serving. Forked peers inherit it from their parent."""
 
-import ctypes
 import functools
 import gc
 import resource
@@ -8,11 +7,7 @@ import resource
 from topicring.coordinator import coordinator
 from topicring.index import table
 from topicring.model.manifest import Manifest
-
-# Parameters of glibc's mallopt(3).
-_M_TRIM_THRESHOLD = -1
-_M_MMAP_THRESHOLD = -3
-_M_ARENA_MAX = -8
+from topicring.server.memory import tune_allocator
 
 
 @functools.cache
@@ -25,17 +20,4 @@ def prepare_process(manifest: Manifest) -> None:
     gc.collect()
     # Collections skip frozen objects: pauses stay short, and pages shared by a fork stay shared.
     gc.freeze()
-    _tune_allocator()
-
-
-def _tune_allocator() -> None:
-    libc = ctypes.CDLL(None)
-    if not hasattr(libc, "gnu_get_libc_version"):
-        return
-    # By default each thread retains its own arena, and both thresholds rise with the largest
-    # freed block, so the temporary arrays of a bulk load are never returned to the kernel.
-    # The mmap threshold stays above the 256 KiB buffers that TLS reads allocate.
-    libc.mallopt(_M_ARENA_MAX, 1)
-    libc.mallopt(_M_MMAP_THRESHOLD, 1 << 20)
-    libc.mallopt(_M_TRIM_THRESHOLD, 2 << 20)
-    libc.malloc_trim(0)
+    tune_allocator()

@@ -17,6 +17,7 @@ from topicring.runtime.tasks import TaskSet
 from topicring.server.control import CommandHandler, ControlServer
 from topicring.server.http.server import HttpServer
 from topicring.server.logs import configure_logging
+from topicring.server.memory import release_free_memory
 from topicring.server.peer import Peer
 from topicring.server.preparation import prepare_process
 from topicring.server.revocations import RevocationEnforcer
@@ -61,6 +62,7 @@ class _PeerProcess:
             peer = await self._start_components(cleanup)
             tasks = TaskSet()
             cleanup.push_async_callback(tasks.close)
+            tasks.spawn(release_free_memory(lambda: peer.get_status().group_id))
             failure = tasks.spawn(peer.wait_for_fatal_error())
             failure.add_done_callback(lambda _: self._stop_requested.set())
             await self._stop_requested.wait()

@@ -1,0 +1,42 @@
+"""Returns the memory that a peer no longer uses to the operating system."""
+
+import asyncio
+import ctypes
+import gc
+from collections.abc import Callable
+
+from topicring.model.ring import GroupId
+
+RELEASE_PERIOD = 5.0
+
+# Parameters of glibc's mallopt(3).
+_M_TRIM_THRESHOLD = -1
+_M_MMAP_THRESHOLD = -3
+_M_ARENA_MAX = -8
+
+_LIBC = ctypes.CDLL(None)
+_IS_GLIBC = hasattr(_LIBC, "gnu_get_libc_version")
+
+
+def tune_allocator() -> None:
+    if not _IS_GLIBC:
+        return
+    # By default each thread retains its own arena, and both thresholds rise with the largest
+    # freed block, so the temporary arrays of a bulk load are never returned to the kernel.
+    # The mmap threshold stays above the 256 KiB buffers that TLS reads allocate.
+    _LIBC.mallopt(_M_ARENA_MAX, 1)
+    _LIBC.mallopt(_M_MMAP_THRESHOLD, 1 << 20)
+    _LIBC.mallopt(_M_TRIM_THRESHOLD, 2 << 20)
+    _LIBC.malloc_trim(0)
+
+
+async def release_free_memory(get_group_id: Callable[[], GroupId | None]) -> None:
+    group_id = get_group_id()
+    while True:
+        await asyncio.sleep(RELEASE_PERIOD)
+        previous_id, group_id = group_id, get_group_id()
+        if previous_id not in (None, group_id):
+            # A closed replica is one large reference cycle, and full collections are rare.
+            gc.collect()
+        if _IS_GLIBC:
+            _LIBC.malloc_trim(0)  # `free` returns only the top of the heap.
