@@ -63,6 +63,8 @@ class ExchangeApi:
         self.client = client
         self._token = token
         self._rng = random.Random()
+        # Writes stay with one peer until it fails: its first batch opens a link to every leader.
+        self._write_server = self._rng.choice(client.servers)
 
     async def read_json(self, path: str, response_type: type[T]) -> T:
         body = await self._send_until_accepted("GET", path, b"", None, READ_TIMEOUT)
@@ -92,6 +94,8 @@ class ExchangeApi:
         failure_count = 0
         while True:
             server = self._rng.choice(self.client.servers)
+            if key is not None:
+                server = self._write_server = server if failure_count else self._write_server
             headers = "" if key is None else format_write_headers(self._token, key)
             request = server.format_request(method, path, body, headers)
             status, response = await self.client.fetch_response(server, request, ATTEMPT_TIMEOUT)

@@ -26,8 +26,8 @@ async def load_share(target: Target, settings: Settings, worker_index: int) -> N
             await api.write_json("/v1/descriptors/batch", _encode_batch(batch))
 
     async with HttpClient(target.urls) as client:
-        api = ExchangeApi(client, target.token)
-        await asyncio.gather(*(send_batches(api) for _ in range(settings.load_concurrency)))
+        apis = [ExchangeApi(client, target.token) for _ in range(settings.load_concurrency)]
+        await asyncio.gather(*map(send_batches, apis))
 
 
 def generate_batches(settings: Settings, worker_index: int) -> Iterator[Batch]:

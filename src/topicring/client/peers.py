@@ -11,6 +11,8 @@ from topicring.model.errors import InvalidRequestError
 
 # For this many seconds after a failure, a URL is chosen only if all others have failed too.
 FAILURE_COOLDOWN = 30.0
+# A peer's first batch opens a link to the leader of every range, so batches reuse a few peers.
+MAX_ROTATED_URLS = 16
 
 
 def normalize_url(url: str) -> str:
@@ -45,7 +47,7 @@ class PeerSelector:
     def choose_url(self, urls: Sequence[str], now: float, should_rotate: bool) -> str:
         """Prefer the first URL, whose connection is warm; rotate to spread bulk work."""
         if should_rotate:
-            start = next(self._rotation) % len(urls)
+            start = next(self._rotation) % min(len(urls), MAX_ROTATED_URLS)
             urls = [*urls[start:], *urls[:start]]
         for url in urls:
             if now - self._failure_times.get(url, -math.inf) > FAILURE_COOLDOWN:
