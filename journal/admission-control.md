@@ -26,7 +26,10 @@ Small bodies are exempt from the byte limit, or two large batches would lock out
 The fault suite opened 2,048 connections to a leader and sent queries without pause. With `k` = 20
 the peer refused the excess and kept leading. With `k` = 1,000 its group held an election: the first
 1,024 queries were admitted before the first lag sample. A limit on the result rows in flight now
-bounds the work of one burst, and also the number of listing pages being read.
+bounds the work of one burst, and also the number of listing pages being read. During five
+bursts of 2,048 such queries on a busy machine, the slowest `/livez` took 0.65, 0.84 and 1.22 s in
+three runs without the limit, and 0.24, 0.25 and 0.36 s with it. The cost is that a burst gets about
+50 answers instead of up to 1,024.
 
 ## Known limits
 

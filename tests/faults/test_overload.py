@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import itertools
 import json
 import re
 import resource
@@ -10,8 +9,9 @@ from collections import Counter
 from pathlib import Path
 
 import pytest
+from msgspec.structs import replace
 
-from tests.faults.exchange import CONDITION_TIMEOUT, wait_until
+from tests.faults.exchange import wait_until
 from tests.faults.network import parse_address
 
 MIB = 1 << 20
@@ -71,23 +71,22 @@ async def monitor_leader(exchange, max_memory_growth):
 
 
 async def test_excess_queries_are_refused(exchange):
-    body = json.dumps({"vector": exchange.workload.create_vector(), "k": 1000}).encode()
+    # Long sources and the largest k make each query expensive.
+    rows = [exchange.workload.create_row([9.0] * 16) for _ in range(1000)]
+    await exchange.write_rows([replace(row, source=row.source.ljust(1000, "x")) for row in rows])
+    body = json.dumps({"vector": rows[0].vector, "k": 1000}).encode()
+    request = build_headers(exchange, "/v1/query", len(body)) + body
     status_counts = Counter()
-    async with monitor_leader(exchange, max_memory_growth=512 * MIB) as url:
-        request = build_headers(exchange, "/v1/query", len(body)) + body
-
-        async def run_client(reader, writer):
-            while status_counts[429] < 200 or status_counts[200] < 200:
+    async with (
+        monitor_leader(exchange, max_memory_growth=300 * MIB) as url,
+        open_connections(url, 2 * MAX_REQUESTS_IN_FLIGHT) as connections,
+    ):
+        for _ in range(10):
+            for _, writer in connections:
                 writer.write(request)
-                status = await read_response(reader)
-                status_counts[status] += 1
-                if status == 429:
-                    await asyncio.sleep(1)  # The shortest Retry-After.
-
-        async with open_connections(url, 2 * MAX_REQUESTS_IN_FLIGHT) as connections:
-            clients = asyncio.gather(*itertools.starmap(run_client, connections))
-            await asyncio.wait_for(clients, CONDITION_TIMEOUT)
-        assert status_counts.keys() <= {200, 429, 503}
+            reads = [read_response(reader) for reader, _ in connections]
+            status_counts.update(await asyncio.gather(*reads))
+    assert {200, 429} <= status_counts.keys() <= {200, 429, 503}
 
 
 async def test_stalled_uploads_use_bounded_memory(exchange):

@@ -54,7 +54,9 @@ async def test_leader_and_follower_are_partitioned(exchange, network, direction)
 async def test_lease_holder_receives_nothing_from_its_leader(exchange, network):
     """The other peers still reach the lease holder, and send it their searches."""
     [key_range] = await exchange.wait_until_healthy()
-    leader, follower = key_range["leader"], get_followers(key_range)[0]
+    statuses = await asyncio.gather(*map(exchange.fetch_status, get_followers(key_range)))
+    follower = max(statuses, key=lambda status: status["search_count"])["name"]
+    leader = key_range["leader"]
     network.block_traffic([leader], [follower])
     row = await exchange.write_to_range(key_range, url=exchange.get_url(leader))
     await asyncio.gather(
