@@ -36,8 +36,7 @@ async def assert_no_service(exchange, name, row):
     await wait_until(lambda: exchange.is_unready(name), f"{name} fails /readyz")
 
 
-@pytest.mark.parametrize("direction", ["both", "outbound", "inbound"])
-async def test_leader_and_follower_are_partitioned(exchange, network, direction):
+async def partition_leader_and_follower(exchange, network, direction):
     [key_range] = await exchange.wait_until_healthy()
     follower, *majority = get_followers(key_range)
     minority = [key_range["leader"], follower]
@@ -48,10 +47,9 @@ async def test_leader_and_follower_are_partitioned(exchange, network, direction)
     row = await exchange.write_to_range(key_range, url=exchange.get_url(majority[0]))
     await asyncio.gather(*(assert_no_service(exchange, name, row) for name in minority))
     network.heal_partitions()
-    await exchange.verify_promises()
 
 
-async def test_lease_holder_receives_nothing_from_its_leader(exchange, network):
+async def partition_lease_holder_from_leader(exchange, network):
     """The other peers still reach the lease holder, and send it their searches."""
     [key_range] = await exchange.wait_until_healthy()
     statuses = await asyncio.gather(*map(exchange.fetch_status, get_followers(key_range)))
@@ -65,4 +63,11 @@ async def test_lease_holder_receives_nothing_from_its_leader(exchange, network):
     await wait_until(lambda: exchange.is_unready(follower), f"{follower} fails /readyz")
     await exchange.wait_for_progress()
     network.heal_partitions()
+
+
+async def test_partial_symmetric_and_one_way_partitions(exchange, network):
+    """The cases share one exchange, because restarting its peers takes longer than any of them."""
+    await partition_lease_holder_from_leader(exchange, network)
+    for direction in ("both", "outbound", "inbound"):
+        await partition_leader_and_follower(exchange, network, direction)
     await exchange.verify_promises()
