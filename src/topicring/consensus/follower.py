@@ -33,7 +33,7 @@ class Follower:
         local.leader_heard_at = now
         self._round = max(self._round, append.round)
         if append.needs_reply:
-            awaits_sync = append.entries and self._is_sync_awaited
+            awaits_sync = append.entries and self.is_sync_awaited
             delay = local.timing.acknowledgement_delay if awaits_sync else 0.0
             self.reply_deadline = min(self.reply_deadline, now + delay)
 
@@ -72,7 +72,7 @@ class Follower:
             self.reply_deadline = now
         if (
             now >= self.reply_deadline
-            or (self._is_sync_awaited and synced_index > self._reported_synced_index)
+            or (self.is_sync_awaited and synced_index > self._reported_synced_index)
             or (local.lease.is_read_request_due() and self.can_request_grant())
         ):
             self.send_status(now)
@@ -120,7 +120,7 @@ class Follower:
         local = self._local
         voter_ids = local.get_voter_ids()
         # With too few voters, a learner's disk may be one of the copies that a write waits for.
-        self._is_sync_awaited = local.id in voter_ids or len(voter_ids) < VOTER_COUNT
+        self.is_sync_awaited = local.id in voter_ids or len(voter_ids) < VOTER_COUNT
         self._is_member = local.log.configuration.get_member(local.id) is not None
         if local.id not in rules.get_lease_holder_ids(local.log):
             # Its acknowledgement lets the removal commit; no later commit waits for it.

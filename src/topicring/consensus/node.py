@@ -27,6 +27,7 @@ from topicring.model.ring import MemberId
 # A voter refuses pre-votes for this fraction of the election timeout after hearing a leader.
 _LEADER_STICKINESS = 0.8
 _MAX_ELECTION_BACKOFF = 8
+_MAX_DEFERRED_BYTES = 1 << 20
 
 
 class Node:
@@ -38,6 +39,7 @@ class Node:
         self._campaign: Campaign | None = None
         self._unsynced_vote: Outgoing | None = None
         self._written_hard_state = local.hard_state
+        self._write_deadline = math.inf
         self._election_count = 0  # Terms that this member has started since it knew a leader.
         self._reset_election_timer(now)
 
@@ -114,6 +116,21 @@ class Node:
         log = self.local.log
         return log.synced_index < log.last_index or not self.local.is_hard_state_synced
 
+    def is_write_due(self, now: float) -> bool:
+        """Like `needs_write`, but a learner batches its writes. The next heartbeat is its timer."""
+        local, log = self.local, self.local.log
+        if log.synced_index == log.last_index:
+            return not local.is_hard_state_synced
+        self._write_deadline = min(self._write_deadline, now + local.timing.learner_sync_delay)
+        return (
+            self.leader is not None
+            or self.follower.is_sync_awaited
+            or now >= self._write_deadline
+            or local.is_recovering
+            or not local.is_hard_state_synced
+            or log.count_bytes(log.synced_index, log.last_index) >= _MAX_DEFERRED_BYTES
+        )
+
     def begin_write(self) -> tuple[HardState, list[Entry]]:
         """Return all that is not on disk. One write may be in progress at a time."""
         self._written_hard_state = self.local.hard_state
@@ -122,6 +139,7 @@ class Node:
     def finish_write(self) -> None:
         self.local.synced_hard_state = self._written_hard_state
         self.local.log.finish_write()
+        self._write_deadline = math.inf
 
     def begin_install(self, point: SnapshotPoint, source_term: int) -> bool:
         """Freeze the log if it should be replaced by a snapshot captured in `source_term`."""

@@ -19,6 +19,8 @@ class Timing:
     max_lag: float = 0.4
     # How long a voter waits for its fsync, so that one reply reports both append and sync.
     acknowledgement_delay: float = 0.005
+    # How long a learner defers its fsync, if no write waits for its disk.
+    learner_sync_delay: float = 2.0
 
     def __post_init__(self) -> None:
         shortest_timeout = min(self.election_timeout, self.lease_duration, self.member_timeout)

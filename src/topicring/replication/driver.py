@@ -156,7 +156,7 @@ class Driver:
             log.trim(min(max(self._local.trim_index, floor), applier.applied_index))
 
     def _start_jobs(self, now: float) -> None:
-        if self._node.needs_write():
+        if self._node.is_write_due(now):
             self._start_job(self._writer.sync_log)
         if self._snapshots.has_job():
             self._start_job(self._snapshots.run_job)

@@ -121,7 +121,7 @@ class Server:
         group.send_messages(self.id, node.advance(self.now))
         group.checker.check_server(self)
         self.log.trim(self.local.trim_index)
-        if node.needs_write() and not self._is_writing:
+        if node.is_write_due(self.now) and not self._is_writing:
             self._is_writing = True
             self._schedule(self.sync_delay, self._finish_write, *node.begin_write())
         if node.follower.needs_snapshot and not self._is_downloading:
