@@ -18,6 +18,7 @@ class Compactor:
         self._get_table = get_table  # A snapshot replaces the table.
         self._tasks = TaskSet()
         self._is_running = False
+        self._has_failed = False  # The retry waits for the next `check_idle_table`.
         self._row_count = 0
 
     async def close(self) -> None:
@@ -25,7 +26,7 @@ class Compactor:
 
     def check_table(self, is_idle: bool = False) -> None:
         """Start a compaction if the table needs one."""
-        if self._is_running:
+        if self._is_running or self._has_failed:
             return
         table = self._get_table()
         if (compaction := table.plan_compaction(is_idle)) is not None:
@@ -34,11 +35,17 @@ class Compactor:
 
     def check_idle_table(self) -> None:
         """Called every few seconds: compact more thoroughly once a bulk load has ended."""
+        self._has_failed = False
         previous_count, self._row_count = self._row_count, self._get_table().count_rows(KEY_SPACE)
         self.check_table(is_idle=abs(self._row_count - previous_count) <= IDLE_ROW_CHANGE)
 
     async def _run_compaction(self, table: DescriptorTable, compaction: Compaction) -> None:
-        await self._runtime.run_in_worker(compaction.run)
-        table.finish_compaction(compaction)
-        self._is_running = False
+        try:
+            await self._runtime.run_in_worker(compaction.run)
+        except Exception:
+            self._has_failed = True
+            raise
+        finally:
+            self._is_running = False
+            table.finish_compaction(compaction)
         self.check_table()

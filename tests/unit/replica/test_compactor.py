@@ -1,0 +1,43 @@
+import asyncio
+
+import numpy as np
+
+from topicring.index.table import DescriptorTable
+from topicring.model.batch import build_batch, sort_unique_keys
+from topicring.model.manifest import Manifest
+from topicring.replica.compactor import Compactor
+
+
+class RuntimeWithOneFailure:
+    call_count = 0
+
+    async def run_in_worker(self, function):
+        self.call_count += 1
+        if self.call_count == 1:
+            raise MemoryError
+        return function()
+
+
+def build_table(segment_count, row_count=200):
+    manifest, rng = Manifest(exchange_id="test"), np.random.default_rng(1)
+    table = DescriptorTable(manifest)
+    for _ in range(segment_count):
+        batch = build_batch(manifest, "publisher", rng.random((row_count, 16)), ["a"] * row_count)
+        table.upsert(batch.take(sort_unique_keys(batch.keys)[0]))
+    return table
+
+
+async def test_failed_compaction_is_reported_and_retried_at_the_next_periodic_check():
+    errors = []
+    asyncio.get_running_loop().set_exception_handler(
+        lambda _, context: errors.append(type(context["exception"]))
+    )
+    table, runtime = build_table(4), RuntimeWithOneFailure()
+    compactor = Compactor(runtime, lambda: table)
+    for _ in range(5):
+        compactor.check_table()
+        await asyncio.sleep(0)
+    assert (errors, runtime.call_count, table.segment_count) == ([MemoryError], 1, 4)
+    compactor.check_idle_table()
+    await asyncio.sleep(0)
+    assert table.segment_count == 1
