@@ -31,6 +31,7 @@ class Follower:
             local.record_delay(now - local.leader_heard_at - local.timing.heartbeat_interval, now)
         local.leader_id = self._leader_id = leader_id
         local.leader_heard_at = now
+        local.is_low_latency = append.is_low_latency
         self._round = max(self._round, append.round)
         if append.needs_reply:
             awaits_sync = append.entries and self.is_sync_awaited

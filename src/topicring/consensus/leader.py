@@ -24,8 +24,9 @@ class Leader:
         self._local = local
         self._sender = AppendSender(local)
         self._electors = campaign.votes if campaign.is_unanimous() else {}
-        self._majority_index = 0
         self._heartbeat_deadline = now
+        self._heartbeat_round = 0
+        self._heartbeat_time = now
         self._commit_deadline = math.inf  # When a lease that blocks the commit expires.
         self._urgent_round = 0  # An urgent request waits for this round.
         self._voter_round = 0  # The last round that was sent to all voters.
@@ -100,9 +101,11 @@ class Leader:
             raise InvariantError(f"member {member_id} matches unsent index {status.appended_index}")
         if status.incarnation != follower.incarnation:
             self._adopt_incarnation(follower, status, now)
+        if follower.round < self._heartbeat_round <= status.round:
+            follower.lag.record_round_trip(now - self._heartbeat_time)
         follower.record_status(status, now, self._sender.round + 1)
         self._sender.handle_status(follower, status)
-        self.tracker.monitor_lag(follower, self._majority_index, now)
+        self.tracker.monitor_lag(follower, now)
         self._scheduled[member_id] = follower
         if status.is_urgent:
             self._awaiting_grant[member_id] = follower
@@ -184,10 +187,7 @@ class Leader:
         majority_index = self.tracker.get_majority_index()
         if majority_index <= self._local.log.commit_index:
             return majority_index
-        if majority_index > self._majority_index:
-            self._majority_index = majority_index
-            for follower in followers:
-                self.tracker.monitor_lag(follower, majority_index, now)
+        self.tracker.record_majority(majority_index, now)
         index = rules.limit_commit_by_leases(majority_index, followers, now)
         if index < majority_index:
             self._commit_deadline = max(
@@ -197,7 +197,9 @@ class Leader:
 
     def _begin_heartbeat(self, now: float) -> None:
         self._heartbeat_deadline = now + self._local.timing.heartbeat_interval
-        self._voter_round = self._sender.round
+        self._heartbeat_time = now
+        self._heartbeat_round = self._voter_round = self._sender.round
+        self._local.is_low_latency = self.tracker.is_low_latency()
         self._needs_broadcast = True
         for follower in self.tracker.followers.values():
             follower.needs_heartbeat = True

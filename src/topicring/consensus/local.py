@@ -48,6 +48,7 @@ class LocalState:
         self.leader_id: MemberId | None = None
         # Starts at `now`, because the previous process may have just confirmed a leader.
         self.leader_heard_at = now
+        self.is_low_latency = False
         self.trim_index = 0
         self.read_rate = 0.0
         self._allowance = DecayingValue(_ALLOWANCE_HALF_LIFE)
@@ -75,6 +76,12 @@ class LocalState:
     def get_delay_allowance(self, now: float) -> float:
         """Return the seconds to add to a failure detection timeout because of recent delays."""
         return self._allowance.get_value(now)
+
+    def get_election_delay(self, now: float) -> float:
+        """Return the seconds to add to the election timeout."""
+        is_extended = self.is_low_latency and self.leader_id is not None
+        minimum = self.timing.low_latency_election_delay if is_extended else 0.0
+        return max(self._allowance.get_value(now), minimum)
 
     def record_delay(self, delay: float, now: float) -> None:
         """Record a late timer or heartbeat. One that outlasts a lease is an outage, not load."""

@@ -208,7 +208,7 @@ class Node:
     def _has_live_leader(self, now: float) -> bool:
         local = self.local
         timeout = local.timing.election_timeout * _LEADER_STICKINESS
-        is_recent = now - local.leader_heard_at < timeout + local.get_delay_allowance(now)
+        is_recent = now - local.leader_heard_at < timeout + local.get_election_delay(now)
         return self.leader is not None or (local.leader_id is not None and is_recent)
 
     def _can_campaign(self) -> bool:
@@ -217,7 +217,7 @@ class Node:
         return is_voter and self.local.log.last_index > 0 and not self.is_installing
 
     def _get_election_deadline(self, now: float) -> float:
-        return self._election_deadline + self.local.get_delay_allowance(now)
+        return self._election_deadline + self.local.get_election_delay(now)
 
     def _reset_election_timer(self, now: float) -> None:
         # The backoff lets an election finish even if an fsync takes longer than the timeout.

@@ -4,52 +4,17 @@ import math
 from collections import deque
 from typing import NamedTuple
 
-from topicring.consensus.decay import DecayingValue
+from topicring.consensus.lag import LagMonitor
 from topicring.consensus.messages import Grant, Status
 from topicring.model.ring import Member
 
 _MAX_PENDING_REQUESTS = 16
-
-# Each late acknowledgement adds 1 to a decaying score. The thresholds differ for hysteresis.
-_SCORE_HALF_LIFE = 5.0
-_MAX_SCORE = 4.0
-_SLOW_ABOVE_SCORE = 3.0
-_TIMELY_BELOW_SCORE = 1.0
 
 
 class GrantRequest(NamedTuple):
     number: int
     arrived_at: float
     round: int  # The first round that began after `arrived_at`.
-
-
-class LagMonitor:
-    """Times how long after the voter majority a member appends an index, one index at a time."""
-
-    def __init__(self, target_index: int) -> None:
-        self.target_index = target_index  # 0 while nothing is being timed.
-        self._deadline = -math.inf  # The initial catch-up is overdue, but is not scored.
-        self._score = DecayingValue(_SCORE_HALF_LIFE)
-        self._is_slow = False
-
-    def set_target(self, index: int, deadline: float) -> None:
-        self.target_index = index
-        self._deadline = deadline
-
-    def record_append(self, index: int, now: float) -> None:
-        if not 0 < self.target_index <= index:
-            return
-        self.target_index = 0
-        if -math.inf < self._deadline < now:
-            score = min(self._score.get_value(now) + 1, _MAX_SCORE)
-            self._is_slow = self._is_still_slow(now) or score > _SLOW_ABOVE_SCORE
-            self._score.set_value(score, now)
-
-    def is_lagging(self, now: float) -> bool:
-        return (self.target_index > 0 and now > self._deadline) or self._is_still_slow(now)
-
-    def _is_still_slow(self, now: float) -> bool:
-        return self._is_slow and self._score.get_value(now) >= _TIMELY_BELOW_SCORE
 
 
 class Progress:

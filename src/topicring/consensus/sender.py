@@ -116,6 +116,7 @@ class AppendSender:
             commit_index=log.commit_index,
             trim_index=local.trim_index,
             needs_reply=needs_reply,
+            is_low_latency=local.is_low_latency,
             is_log_start=self.needs_snapshot(follower),
             incarnation=follower.incarnation,
             grant=follower.grant,

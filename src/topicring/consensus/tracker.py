@@ -28,6 +28,8 @@ class GroupTracker:
         self.followers: dict[MemberId, Progress] = {}
         self.voters: list[Progress] = []
         self._members: list[Progress] = []  # Those of the latest configuration.
+        self._majority_index = 0
+        self._majority_time = now  # When a voter majority had synced `_majority_index`.
 
     def get_progress(self, member_id: MemberId) -> Progress | None:
         return self.own if member_id == self._local.id else self.followers.get(member_id)
@@ -103,14 +105,25 @@ class GroupTracker:
         for follower in self.followers.values():
             follower.heard_at = min(follower.heard_at + duration, now)
 
-    def monitor_lag(self, follower: Progress, majority_index: int, now: float) -> None:
+    def record_majority(self, index: int, now: float) -> None:
+        if index > self._majority_index:
+            self._majority_index, self._majority_time = index, now
+            for follower in self.followers.values():
+                self.monitor_lag(follower, now)
+
+    def monitor_lag(self, follower: Progress, now: float) -> None:
+        majority_index = self._majority_index
         if follower.lag.target_index or follower.appended_index >= majority_index:
             return
         local = self._local
         missing_bytes = local.log.count_bytes(follower.appended_index, majority_index)
         transfer_time = min(missing_bytes / _MIN_BYTES_PER_SECOND, _MAX_TRANSFER_TIME)
-        timeout = local.timing.max_lag + transfer_time + local.get_delay_allowance(now)
-        follower.lag.set_target(majority_index, now + timeout)
+        start_time = self._majority_time + transfer_time + local.get_delay_allowance(now)
+        follower.lag.set_target(majority_index, start_time, local.timing.max_lag)
+
+    def is_low_latency(self) -> bool:
+        limit = self._local.timing.low_latency_round_trip
+        return all(follower.lag.round_trip <= limit for follower in self.followers.values())
 
     def compute_trim_index(self, now: float) -> int:
         log = self._local.log

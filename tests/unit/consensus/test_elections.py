@@ -22,8 +22,9 @@ def test_first_founder_retries_until_the_others_exist():
 
 
 @pytest.mark.parametrize("seed", range(20))
-def test_leader_crash_leaves_no_lease_gap_and_stalls_writes_under_four_seconds(seed):
-    group = Group(5, 2, seed, WAN_DELAY).start()
+@pytest.mark.parametrize("delay", [0.49 * TIMING.low_latency_round_trip, WAN_DELAY])
+def test_leader_crash_leaves_no_lease_gap_and_stalls_writes_under_four_seconds(seed, delay):
+    group = Group(5, 2, seed, delay).start()
     group.run_for(3 + group.rng.random())
     group[1].crash()
     crash_time = group.now
@@ -125,3 +126,13 @@ def test_leader_with_a_hung_disk_steps_down_before_its_memory_grows_without_boun
     for _ in range(260):
         group.write(command)
     group.run_until(lambda: group.leader not in (None, group[1]))
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_first_stall_of_a_quiet_leader_causes_no_election_at_low_latency(seed):
+    group = Group(seed=seed).start()
+    group.run_for(60.4 + group.rng.uniform(0, 0.1))
+    term = group[1].local.term
+    group[1].paused_until = group.now + 1.15
+    group.run_for(10)
+    assert {server.local.term for server in group.running} == {term}

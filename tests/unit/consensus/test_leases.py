@@ -125,21 +125,39 @@ def test_read_confirmations_are_batched():
         assert group.counters["messages"] - message_count <= 2 * (2 + 2 * 4)
 
 
+def measure_writes(group, count):
+    latencies = []
+    for _ in range(count):
+        latencies.append(group.write())
+        group.run_for(0.2)
+    return latencies
+
+
+@pytest.mark.parametrize("delay_range", [(0.35, 0.35), (0.0, 0.3)])
+def test_member_that_is_often_late_by_less_than_max_lag_stops_delaying_writes(delay_range):
+    group = Group(5, 1).start()
+    group.get_delays = lambda _, receiver_id, __: [
+        group.rng.uniform(*delay_range) if receiver_id == 6 else 0.001
+    ]
+    assert 0.1 < max(measure_writes(group, 40)) < TIMING.lease_duration
+    assert max(measure_writes(group, 150)) < 0.01
+
+
+def test_distant_member_keeps_its_lease():
+    group = Group(5, 1)
+    group.get_delays = lambda sender_id, receiver_id, _: [
+        group.rng.uniform(0.08, 0.085) if 6 in (sender_id, receiver_id) else 0.001
+    ]
+    assert min(measure_writes(group.start(), 150)) > 0.16
+
+
 def test_slow_member_loses_its_lease_until_it_is_timely_again():
     group = Group(5, 1).start()
     group.get_delays = lambda _, receiver_id, __: [0.7 if receiver_id == 6 else 0.001]
-
-    def measure_writes(count):
-        latencies = []
-        for _ in range(count):
-            latencies.append(group.write())
-            group.run_for(0.2)
-        return latencies
-
-    assert max(measure_writes(10)) > 0.7
-    assert max(measure_writes(150)) < 0.01
+    assert max(measure_writes(group, 10)) > 0.7
+    assert max(measure_writes(group, 150)) < 0.01
     group.intercept_messages(lambda *_: False)
-    measure_writes(10)
+    measure_writes(group, 10)
     assert not group[6].has_lease
     group.run_until(lambda: group[6].has_lease, timeout=10)
 
