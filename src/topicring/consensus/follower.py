@@ -28,7 +28,7 @@ class Follower:
         """Process the part of `append` that does not touch the log."""
         local = self._local
         if self._leader_id is not None:
-            local.record_delay(now - local.leader_heard_at - local.timing.heartbeat_interval, now)
+            local.record_delay(now - local.leader_heard_at - local.heartbeat_interval, now)
         local.leader_id = self._leader_id = leader_id
         local.leader_heard_at = now
         local.is_low_latency = append.is_low_latency

@@ -1,10 +1,12 @@
 """Leading one term: proposals, the commit rule, grants, recovery and leadership transfer."""
 
 import math
+from collections.abc import Iterable
 
 from topicring.consensus import rules
 from topicring.consensus.campaign import Campaign
 from topicring.consensus.errors import InvariantError, NotLeaderError
+from topicring.consensus.heartbeats import HeartbeatSchedule
 from topicring.consensus.local import LocalState
 from topicring.consensus.membership import validate_change
 from topicring.consensus.messages import Grant, Status, TimeoutNow
@@ -24,12 +26,9 @@ class Leader:
         self._local = local
         self._sender = AppendSender(local)
         self._electors = campaign.votes if campaign.is_unanimous() else {}
-        self._heartbeat_deadline = now
-        self._heartbeat_round = 0
-        self._heartbeat_time = now
         self._commit_deadline = math.inf  # When a lease that blocks the commit expires.
         self._urgent_round = 0  # An urgent request waits for this round.
-        self._voter_round = 0  # The last round that was sent to all voters.
+        self._voter_round = 0  # The last round that was sent for urgent requests.
         self._transfer_deadline = math.inf
         self._is_successor_notified = False
         # The next `advance` serves all followers, or else only the scheduled ones.
@@ -39,6 +38,7 @@ class Leader:
         self._recovery_index = 0
 
         self.tracker = GroupTracker(local, now)
+        self._heartbeats = HeartbeatSchedule(local, self.tracker, now)
         self.successor_id: MemberId | None = None
         self.must_step_down = False
         self.durable_index = 0  # Committed, and on COPY_COUNT disks.
@@ -48,7 +48,7 @@ class Leader:
     def get_deadline(self) -> float:
         if self._sender.bulk_queue:
             return -math.inf
-        return min(self._heartbeat_deadline, self._commit_deadline, self._transfer_deadline)
+        return min(self._heartbeats.deadline, self._commit_deadline, self._transfer_deadline)
 
     def is_caught_up(self, progress: Progress, now: float) -> bool:
         return progress is self.tracker.own or not (
@@ -101,8 +101,6 @@ class Leader:
             raise InvariantError(f"member {member_id} matches unsent index {status.appended_index}")
         if status.incarnation != follower.incarnation:
             self._adopt_incarnation(follower, status, now)
-        if follower.round < self._heartbeat_round <= status.round:
-            follower.lag.record_round_trip(now - self._heartbeat_time)
         follower.record_status(status, now, self._sender.round + 1)
         self._sender.handle_status(follower, status)
         self.tracker.monitor_lag(follower, now)
@@ -119,8 +117,10 @@ class Leader:
         if self._recovery_index > local.log.last_index:
             self._append_entry(b"")
         has_committed = self._advance_commit(now)
-        if now >= self._heartbeat_deadline:
-            self._begin_heartbeat(now)
+        if self._heartbeats.is_interval_over(self._needs_broadcast, now):
+            self._begin_interval(now)
+        elif now >= self._heartbeats.deadline:
+            self._schedule_periodic_heartbeats(self._heartbeats.take_second_part(), now)
         confirmed_round = self.tracker.get_confirmed_round()
         self._renew_own_lease(confirmed_round, now)
         if self._urgent_round > self._voter_round:
@@ -195,14 +195,13 @@ class Leader:
             )
         return index
 
-    def _begin_heartbeat(self, now: float) -> None:
-        self._heartbeat_deadline = now + self._local.timing.heartbeat_interval
-        self._heartbeat_time = now
-        self._heartbeat_round = self._voter_round = self._sender.round
-        self._local.is_low_latency = self.tracker.is_low_latency()
-        self._needs_broadcast = True
-        for follower in self.tracker.followers.values():
-            follower.needs_heartbeat = True
+    def _schedule_periodic_heartbeats(self, followers: Iterable[Progress], now: float) -> None:
+        for follower in followers:
+            follower.heartbeat_round, follower.heartbeat_time = self._sender.round, now
+            self.schedule_heartbeat(follower.member.id)
+
+    def _begin_interval(self, now: float) -> None:
+        self._schedule_periodic_heartbeats(self._heartbeats.begin_interval(now), now)
         self._local.trim_index = self.tracker.compute_trim_index(now)
         self.must_step_down |= not self.tracker.has_reachable_majority(now)
         log = self._local.log

@@ -61,6 +61,12 @@ class LocalState:
     def is_hard_state_synced(self) -> bool:
         return self.hard_state == self.synced_hard_state
 
+    @property
+    def heartbeat_interval(self) -> float:
+        if self.is_low_latency:
+            return self.timing.low_latency_heartbeat_interval
+        return self.timing.heartbeat_interval
+
     def get_voter_ids(self) -> list[MemberId]:
         return [member.id for member in self.log.configuration.members if member.is_voter]
 

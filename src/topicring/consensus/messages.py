@@ -35,7 +35,7 @@ class Append(_Message, frozen=True, tag=0):
     commit_index: int
     trim_index: int  # No member needs the entries up to this index from the log.
     needs_reply: bool
-    is_low_latency: bool  # Every member has a short round trip to the leader.
+    is_low_latency: bool  # Selects the heartbeat interval and the election timeout.
     is_log_start: bool  # The leader has no earlier entries: a mismatch requires a snapshot.
     incarnation: int  # The receiver's incarnation that the next two fields apply to.
     grant: Grant | None

@@ -24,8 +24,8 @@ from topicring.consensus.messages import (
 from topicring.consensus.state import Entry, HardState, SnapshotPoint
 from topicring.model.ring import MemberId
 
-# A voter refuses pre-votes for this fraction of the election timeout after hearing a leader.
-_LEADER_STICKINESS = 0.8
+# A voter refuses pre-votes until a heartbeat is late by this fraction of the election timeout.
+_LEADER_STICKINESS = 0.38
 _MAX_ELECTION_BACKOFF = 8
 _MAX_DEFERRED_BYTES = 1 << 20
 
@@ -207,8 +207,8 @@ class Node:
 
     def _has_live_leader(self, now: float) -> bool:
         local = self.local
-        timeout = local.timing.election_timeout * _LEADER_STICKINESS
-        is_recent = now - local.leader_heard_at < timeout + local.get_election_delay(now)
+        timeout = local.heartbeat_interval + local.timing.election_timeout * _LEADER_STICKINESS
+        is_recent = now - local.leader_heard_at < timeout + local.get_delay_allowance(now)
         return self.leader is not None or (local.leader_id is not None and is_recent)
 
     def _can_campaign(self) -> bool:

@@ -29,6 +29,8 @@ class Progress:
         self.window_index = next_index - 1  # The entries after it, if sent, are in flight.
         self.rewind_round = 0  # Rejections of rounds up to this one are obsolete.
         self.needs_heartbeat = True
+        self.heartbeat_round = 0  # Of the last periodic heartbeat.
+        self.heartbeat_time = now
         self.reset_incarnation(0, 0, next_index)
 
     def reset_incarnation(self, incarnation: int, current_round: int, target_index: int) -> None:
@@ -54,6 +56,8 @@ class Progress:
         self.grant: Grant | None = None
 
     def record_status(self, status: Status, now: float, next_round: int) -> None:
+        if self.round < self.heartbeat_round <= status.round:
+            self.lag.record_round_trip(now - self.heartbeat_time)
         self.heard_at = now
         self.sequence = status.sequence
         self.round = status.round

@@ -10,10 +10,9 @@ class Timing:
     heartbeat_interval: float = 0.5
     # A voter campaigns after 1 to 4/3 times this much silence; later if it has observed delays.
     election_timeout: float = 1.2
-    # If no member's round trip exceeds `low_latency_round_trip`, an election is so short that the
-    # leases leave room to start it `low_latency_election_delay` later.
-    low_latency_round_trip: float = 0.025
-    low_latency_election_delay: float = 0.5
+    # A low-latency group (heartbeats.py) finishes an election so soon that it can start it later.
+    low_latency_heartbeat_interval: float = 0.85
+    low_latency_election_delay: float = 0.75
     # Covers the age of a piggybacked grant (2 heartbeats), an election and a new grant. It is
     # also the longest time for which a crashed member blocks commits.
     lease_duration: float = 3.5

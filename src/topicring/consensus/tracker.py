@@ -121,10 +121,6 @@ class GroupTracker:
         start_time = self._majority_time + transfer_time + local.get_delay_allowance(now)
         follower.lag.set_target(majority_index, start_time, local.timing.max_lag)
 
-    def is_low_latency(self) -> bool:
-        limit = self._local.timing.low_latency_round_trip
-        return all(follower.lag.round_trip <= limit for follower in self.followers.values())
-
     def compute_trim_index(self, now: float) -> int:
         log = self._local.log
         reachable_floor = log.find_suffix(_REACHABLE_RETENTION_BYTES)

@@ -183,7 +183,7 @@ class Driver:
         """Postpone the timer only if it would otherwise fire before the next heartbeat arrives."""
         deadline = self._node.get_deadline(now)
         if self._timer is not None:
-            is_imminent = self._timer_deadline < now + self._local.timing.heartbeat_interval
+            is_imminent = self._timer_deadline < now + self._local.heartbeat_interval
             if deadline == self._timer_deadline or (
                 deadline > self._timer_deadline and not is_imminent
             ):

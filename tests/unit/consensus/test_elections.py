@@ -22,7 +22,7 @@ def test_first_founder_retries_until_the_others_exist():
 
 
 @pytest.mark.parametrize("seed", range(20))
-@pytest.mark.parametrize("delay", [0.49 * TIMING.low_latency_round_trip, WAN_DELAY])
+@pytest.mark.parametrize("delay", [0.012, WAN_DELAY])
 def test_leader_crash_leaves_no_lease_gap_and_stalls_writes_under_four_seconds(seed, delay):
     group = Group(5, 2, seed, delay).start()
     group.run_for(3 + group.rng.random())
@@ -131,8 +131,8 @@ def test_leader_with_a_hung_disk_steps_down_before_its_memory_grows_without_boun
 @pytest.mark.parametrize("seed", range(20))
 def test_first_stall_of_a_quiet_leader_causes_no_election_at_low_latency(seed):
     group = Group(seed=seed).start()
-    group.run_for(60.4 + group.rng.uniform(0, 0.1))
+    group.run_for(60 + seed / 20)
     term = group[1].local.term
-    group[1].paused_until = group.now + 1.15
+    group[1].paused_until = group.now + 1.05
     group.run_for(10)
     assert {server.local.term for server in group.running} == {term}

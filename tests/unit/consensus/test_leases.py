@@ -173,12 +173,32 @@ def test_slow_disks_delay_no_lease_and_a_minority_of_them_no_write():
     assert group[1].log.commit_index < index
 
 
-def test_idle_group_sends_one_heartbeat_and_one_reply_per_member():
-    group = Group(5, 6).start()
+@pytest.mark.parametrize(
+    ("delay", "interval"),
+    [(0.001, TIMING.low_latency_heartbeat_interval), (0.02, TIMING.heartbeat_interval)],
+)
+def test_idle_group_sends_one_heartbeat_and_one_reply_per_member(delay, interval):
+    group = Group(5, 6, delay=delay).start()
     group.run_for(2.25)
     group.counters.clear()
+    assert not group.run_for(20 * interval, lambda: not all(s.has_lease for s in group.running))
+    assert group.counters["messages"] == 2 * 10 * 20
+
+
+def test_heartbeats_return_to_the_short_interval_while_a_member_is_silent():
+    group = Group(5, 1).start()
+    group.run_until(lambda: group[6].local.is_low_latency)
+    group[2].crash()
     assert not group.run_for(10, lambda: not all(server.has_lease for server in group.running))
-    assert group.counters["messages"] == 2 * 10 * (10 / TIMING.heartbeat_interval)
+    assert group[6].local.heartbeat_interval == TIMING.heartbeat_interval
+
+
+def test_appends_replace_heartbeats():
+    group = Group(5, 6, delay=0.02).start()
+    measure_writes(group, 10)
+    group.counters.clear()
+    measure_writes(group, 20)
+    assert group.counters["messages"] == 20 * 3 * 10
 
 
 def test_write_costs_an_append_a_reply_and_a_commit_notification_per_member():

@@ -6,7 +6,7 @@ def count_syncs(group, write_count):
     initial_counts = {server.id: len(server.images) for server in group.running}
     for _ in range(write_count):
         group.write()
-    group.run_for(TIMING.learner_sync_delay + TIMING.heartbeat_interval + 0.1)
+    group.run_for(TIMING.learner_sync_delay + group[1].local.heartbeat_interval + 0.1)
     assert all(server.log.synced_index == group[1].log.last_index for server in group.running)
     return [len(server.images) - initial_counts[server.id] for server in group.running]
 
