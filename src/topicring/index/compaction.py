@@ -49,6 +49,7 @@ class Compaction:
     def __init__(self, sources: list[Segment]) -> None:
         self.sources = sources
         self._planned_states = self._concatenate_states()
+        self.source_row_count = len(self._planned_states)  # Deleted rows included.
         self._row_count = int(np.count_nonzero(self._planned_states))
         self._origins = allocate_memory(4 * self._row_count).view(np.uint32)
         self._merged: list[Segment] | None = None

@@ -1,15 +1,20 @@
-"""Runs the table's compactions in a worker thread, one at a time."""
+"""Runs the table's compactions one at a time, the large ones in a worker thread."""
 
 from collections.abc import Callable
 
 from topicring.curve.interval import KEY_SPACE
 from topicring.index.compaction import Compaction
 from topicring.index.table import DescriptorTable
+from topicring.replica.commands import DecodedCommand, Write
 from topicring.runtime.environment import Runtime
 from topicring.runtime.tasks import TaskSet
 
 # A table whose row count changed by more than this between two checks is being loaded in bulk.
 IDLE_ROW_CHANGE = 1_000
+# Fewer written rows than this wait for the next periodic check.
+ROWS_PER_CHECK = 128
+# A merge of this size takes under 1 ms, and less CPU than the handoff to a thread and back.
+MAX_INLINE_ROWS = 512
 
 
 class Compactor:
@@ -20,12 +25,21 @@ class Compactor:
         self._is_running = False
         self._has_failed = False  # The retry waits for the next `check_idle_table`.
         self._row_count = 0
+        self._unchecked_row_count = 0
 
     async def close(self) -> None:
         await self._tasks.close()
 
+    def record_command(self, command: DecodedCommand) -> None:
+        self._unchecked_row_count += (
+            len(command.keys) if isinstance(command, Write) else ROWS_PER_CHECK
+        )
+        if self._unchecked_row_count >= ROWS_PER_CHECK:
+            self.check_table()
+
     def check_table(self, is_idle: bool = False) -> None:
         """Start a compaction if the table needs one."""
+        self._unchecked_row_count = 0
         if self._is_running or self._has_failed:
             return
         table = self._get_table()
@@ -41,7 +55,10 @@ class Compactor:
 
     async def _run_compaction(self, table: DescriptorTable, compaction: Compaction) -> None:
         try:
-            await self._runtime.run_in_worker(compaction.run)
+            if compaction.source_row_count <= MAX_INLINE_ROWS:
+                compaction.run()
+            else:
+                await self._runtime.run_in_worker(compaction.run)
         except Exception:
             self._has_failed = True
             raise

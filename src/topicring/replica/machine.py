@@ -14,7 +14,7 @@ from topicring.replica.takeover import apply_takeover
 
 class RangeMachine:
     def __init__(
-        self, manifest: Manifest, directory: Directory, on_command: Callable[[], None]
+        self, manifest: Manifest, directory: Directory, on_command: Callable[[DecodedCommand], None]
     ) -> None:
         self.state = RangeState(manifest)
         # Appended but unapplied, by log index. Any of them may already be acknowledged.
@@ -42,7 +42,7 @@ class RangeMachine:
         if self.captured_writes is not None and isinstance(command, Write):
             self.captured_writes.append(command)
         result = apply_command(self.state, command, entry.index)
-        self._on_command()
+        self._on_command(command)
         return result
 
     def capture_snapshot(self) -> Iterator[bytes]:

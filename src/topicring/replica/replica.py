@@ -34,7 +34,7 @@ class Replica:
         self.changed = Signal()
         self._compactor = Compactor(context.runtime, lambda: self.state.table)
         self.machine = RangeMachine(
-            context.manifest, context.directory, self._compactor.check_table
+            context.manifest, context.directory, self._compactor.record_command
         )
         self.log = ReplicatedLog(
             context.runtime,

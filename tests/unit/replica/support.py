@@ -26,7 +26,7 @@ class Group:
 
     def __init__(self, interval=KEY_SPACE, generation=1):
         self.directory = RecordingDirectory()
-        self.machine = RangeMachine(MANIFEST, self.directory, lambda: None)
+        self.machine = RangeMachine(MANIFEST, self.directory, lambda _: None)
         self.state.interval, self.state.generation = interval, generation
         self._indices = itertools.count(2)
 
