@@ -21,6 +21,7 @@ class EntryLog:
         """Replace the whole log by a snapshot that is on disk."""
         self.base_index = base.index
         self.last_index = base.index
+        self.last_term = base.term
         self.commit_index = base.index
         self.synced_index = base.index
         self._base_term = base.term
@@ -33,7 +34,7 @@ class EntryLog:
     @property
     def last_position(self) -> tuple[int, int]:
         """(term, index) of the last entry: the order in which elections compare logs."""
-        return self.get_term(self.last_index), self.last_index
+        return self.last_term, self.last_index
 
     @property
     def configuration(self) -> Configuration:
@@ -102,7 +103,7 @@ class EntryLog:
                 self._configurations.append(Configuration(entry.index, entry.members))
             self._entries.append(entry)
             self._offsets.append(self._offsets[-1] + size)
-            self.last_index = entry.index
+            self.last_index, self.last_term = entry.index, entry.term
 
     def trim(self, index: int) -> None:
         """Free the entries up to `index`, as far as they are committed and synced."""

@@ -45,7 +45,7 @@ class Driver:
         changed: Signal,
         on_failure: Callable[[Exception], None],
     ) -> None:
-        """`changed` is notified after a change of the log, the applied state, the term or the role.
+        """`changed` is notified after a truncation, or a change of the applied state, term or role.
 
         `on_failure` is called if the disk or `machine` fails, after this member has stopped.
         """
@@ -80,7 +80,6 @@ class Driver:
         self._maintained_configuration = self._log.configuration
         self._notified_state: tuple[object, ...] = ()
         self._read_progress = Signal()
-        self._notified_read_state: tuple[object, ...] = ()
 
     async def start(self) -> None:
         snapshot, self._stored_snapshot = self._stored_snapshot, None
@@ -207,14 +206,12 @@ class Driver:
     def _notify_waiters(self) -> None:
         local, leader = self._local, self._node.leader
         role = (local.term, local.leader_id, leader and leader.successor_id)
-        state = (self._applier.applied_index, self._log.last_position, role)
+        # A truncation always changes the term of the last entry.
+        state = (self._applier.applied_index, self._log.last_term, role)
         if state != self._notified_state:
             self._notified_state = state
-            self._changed.notify()
-        read_state = (local.lease.confirmed_request, self._node.can_confirm_reads())
-        if read_state != self._notified_read_state:
-            self._notified_read_state = read_state
-            self._read_progress.notify()
+            self._changed.notify_satisfied()
+        self._read_progress.notify_satisfied()
 
     def _fail(self, error: Exception) -> None:
         if self._is_running:

@@ -41,17 +41,23 @@ class Signal:
     """A condition variable without a lock: the owner calls `notify` after each state change."""
 
     def __init__(self) -> None:
-        self._waiters: dict[asyncio.Future[None], None] = {}
+        self._waiters: dict[asyncio.Future[None], Callable[[], object]] = {}
 
     def notify(self) -> None:
         for waiter in self._waiters:
             if not waiter.done():
                 waiter.set_result(None)
 
+    def notify_satisfied(self) -> None:
+        """Like `notify`, but evaluate the conditions now, so that no task wakes needlessly."""
+        for waiter, condition in self._waiters.items():
+            if not waiter.done() and condition():
+                waiter.set_result(None)
+
     async def wait_until(self, condition: Callable[[], object]) -> None:
         while not condition():
             waiter = asyncio.get_running_loop().create_future()
-            self._waiters[waiter] = None
+            self._waiters[waiter] = condition
             try:
                 await waiter
             finally:
