@@ -54,7 +54,7 @@ class Follower:
         local.trim_index = append.trim_index
         if append.incarnation == local.incarnation:
             self._recovery_index = self._recovery_index or append.recovery_index
-            if append.grant is not None:
+            if append.grant is not None and append.grant != local.lease.active_grant:
                 local.lease.add_grant(append.grant)
         local.lease.activate_grants(self._match_index)
 

@@ -19,6 +19,7 @@ class LeaseHolder:
         self.expiry = -math.inf
         self.confirmed_request = 0  # The log has all entries committed before this request.
         self.confirmed_index = 0  # None of those entries is above this index.
+        self.active_grant: Grant | None = None  # Each append repeats it until the next grant.
         self._last_request = 0
         self._read_request = 0  # Readers wait for this request, which may not be made yet.
         self._last_read_request = 0  # The last request that was made for readers.
@@ -63,10 +64,12 @@ class LeaseHolder:
 
     def activate_grants(self, match_index: int) -> None:
         """Use the grants that `match_index` covers. A later truncation does not revoke them."""
+        if not self._unmatched_grants:
+            return
         for grant in list(self._unmatched_grants.values()):
             if not rules.is_grant_usable(grant.index, match_index):
                 continue
-            del self._unmatched_grants[grant.request]
+            self.active_grant = self._unmatched_grants.pop(grant.request)
             self.confirmed_request = max(self.confirmed_request, grant.request)
             self.confirmed_index = max(self.confirmed_index, grant.index)
             requested_at = self._request_times.get(grant.request, -math.inf)

@@ -14,6 +14,7 @@ from topicring.model.ring import Member, MemberId, generate_id
 
 _ALLOWANCE_HALF_LIFE = 5.0
 _MAX_ALLOWANCE = 2.0
+_MIN_DELAY = 0.005
 
 
 class Outgoing(NamedTuple):
@@ -59,7 +60,12 @@ class LocalState:
 
     @property
     def is_hard_state_synced(self) -> bool:
-        return self.hard_state == self.synced_hard_state
+        synced = self.synced_hard_state
+        return (
+            self.term == synced.term
+            and self.vote == synced.vote
+            and self.is_recovering == synced.is_recovering
+        )
 
     @property
     def heartbeat_interval(self) -> float:
@@ -91,7 +97,8 @@ class LocalState:
 
     def record_delay(self, delay: float, now: float) -> None:
         """Record a late timer or heartbeat. One that outlasts a lease is an outage, not load."""
-        if delay < self.timing.lease_duration and 2 * delay > self._allowance.get_value(now):
+        is_load = _MIN_DELAY < delay < self.timing.lease_duration
+        if is_load and 2 * delay > self._allowance.get_value(now):
             self._allowance.set_value(min(2 * delay, _MAX_ALLOWANCE), now)
 
     def send_message(self, receiver_id: MemberId, message: Message, is_bulk: bool = False) -> None:

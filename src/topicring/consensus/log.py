@@ -30,6 +30,8 @@ class EntryLog:
         self._entries: list[Entry] = []
         self._offsets = [0]  # Cumulative bytes up to base_index, base_index + 1, ...
         self._configurations = [base.configuration]
+        # The latest configuration. It defines the quorums as soon as it is appended.
+        self.configuration = base.configuration
 
     @property
     def last_position(self) -> tuple[int, int]:
@@ -37,9 +39,8 @@ class EntryLog:
         return self.last_term, self.last_index
 
     @property
-    def configuration(self) -> Configuration:
-        """The latest configuration. It defines the quorums as soon as it is appended."""
-        return self._configurations[-1]
+    def byte_count(self) -> int:
+        return self._offsets[-1] - self._offsets[0]
 
     def get_active_configurations(self) -> list[Configuration]:
         """Return the latest configuration, after its predecessor if it may be uncommitted.
@@ -88,7 +89,9 @@ class EntryLog:
         """Return whether this log includes the current leader's entry (`index`, `term`)."""
         if index <= self.commit_index:
             return True
-        return index <= self.last_index and self.get_term(index) == term
+        if index >= self.last_index:
+            return index == self.last_index and term == self.last_term
+        return self.get_term(index) == term
 
     def append(self, entries: Sequence[Entry]) -> None:
         """Add `entries`, which replace all from `entries[0].index` on."""
@@ -100,7 +103,8 @@ class EntryLog:
             size = _ENTRY_OVERHEAD_BYTES + len(entry.command)
             if entry.members is not None:
                 size += _MEMBER_BYTES * len(entry.members)
-                self._configurations.append(Configuration(entry.index, entry.members))
+                self.configuration = Configuration(entry.index, entry.members)
+                self._configurations.append(self.configuration)
             self._entries.append(entry)
             self._offsets.append(self._offsets[-1] + size)
             self.last_index, self.last_term = entry.index, entry.term
@@ -142,6 +146,7 @@ class EntryLog:
         del self._entries[last_index - self.base_index :]
         del self._offsets[last_index - self.base_index + 1 :]
         del self._configurations[self._find_configuration(last_index) + 1 :]
+        self.configuration = self._configurations[-1]
         self.last_index = last_index
         self.synced_index = min(self.synced_index, last_index)
         self._written_index = min(self._written_index, last_index)

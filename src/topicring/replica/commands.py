@@ -1,12 +1,12 @@
 """The commands in a group's log: writes, handoff steps and takeovers."""
 
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from topicring.curve.interval import Interval, increment_key
+from topicring.curve.interval import KEY_BYTES, Interval, increment_key
 from topicring.model.batch import DescriptorBatch, decode_keys
 from topicring.model.ring import GroupId
 from topicring.replica.handoff.steps import SourceStep, TargetStep
@@ -37,12 +37,22 @@ class Write:
     keys: NDArray[np.uint8]  # Ascending.
     rows: DescriptorBatch | None  # None in a deletion.
     publisher: str | None = None  # Of a deletion.
+    first_key: bytes = field(init=False)
+    last_key: bytes = field(init=False)
+
+    def __post_init__(self) -> None:
+        keys = self.keys.tobytes()
+        self.first_key, self.last_key = keys[:KEY_BYTES], keys[-KEY_BYTES:]
 
     def is_within(self, interval: Interval | None) -> bool:
-        return interval is not None and interval.covers(self.get_span())
+        return (
+            interval is not None
+            and interval.start <= self.first_key
+            and self.last_key < interval.end
+        )
 
     def get_span(self) -> Interval:
-        return Interval(self.keys[0].tobytes(), increment_key(self.keys[-1].tobytes()))
+        return Interval(self.first_key, increment_key(self.last_key))
 
 
 DecodedCommand = Write | SourceStep | TargetStep | Takeover

@@ -11,6 +11,7 @@ from typing import Any
 
 from topicring.consensus.local import LocalState
 from topicring.consensus.log import EntryLog
+from topicring.consensus.messages import Append
 from topicring.consensus.node import Node
 from topicring.consensus.timing import Timing
 from topicring.model.ring import PeerInfo
@@ -109,7 +110,12 @@ class Driver:
             return
         if self._local.term != term:
             self._snapshots.cancel_download()
-        self._finish_event()
+        # An append without entries has nothing to batch, so it skips the extra loop iteration.
+        message = envelope.message
+        if isinstance(message, Append) and not (message.entries or self._is_flush_scheduled):
+            self._flush()
+        else:
+            self._finish_event()
 
     def handle_chunk_request(self, request: ChunkRequest) -> Awaitable[Chunk]:
         return self._source.serve_chunk(request)
@@ -150,7 +156,7 @@ class Driver:
         applier.apply_batch()
         if applier.applied_index < log.commit_index:
             self._schedule_flush()
-        if log.base_index < applier.applied_index:
+        if log.base_index < self._local.trim_index or log.byte_count > _FOLLOWER_RETENTION_BYTES:
             floor = 0 if self._node.leader else log.find_suffix(_FOLLOWER_RETENTION_BYTES)
             log.trim(min(max(self._local.trim_index, floor), applier.applied_index))
 
