@@ -91,9 +91,13 @@ class LocalState:
 
     def get_election_delay(self, now: float) -> float:
         """Return the seconds to add to the election timeout."""
-        is_extended = self.is_low_latency and self.leader_id is not None
-        minimum = self.timing.low_latency_election_delay if is_extended else 0.0
-        return max(self._allowance.get_value(now), minimum)
+        allowance = self._allowance.get_value(now)
+        if not self.is_low_latency or self.leader_id is None:
+            return allowance
+        # The election has to end before this member's lease does.
+        timing = self.timing
+        slack = self.lease.expiry - self.leader_heard_at - 1.5 * timing.election_timeout
+        return max(allowance, min(slack, timing.low_latency_election_delay))
 
     def record_delay(self, delay: float, now: float) -> None:
         """Record a late timer or heartbeat. One that outlasts a lease is an outage, not load."""

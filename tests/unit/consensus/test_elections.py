@@ -136,3 +136,12 @@ def test_first_stall_of_a_quiet_leader_causes_no_election_at_low_latency(seed):
     group[1].paused_until = group.now + 1.05
     group.run_for(10)
     assert {server.local.term for server in group.running} == {term}
+
+
+@pytest.mark.parametrize("step", range(20))
+def test_leader_crash_during_a_write_leaves_no_lease_gap_at_low_latency(step):
+    group = Group(5, 2, seed=step).start()
+    group.run_for(6 + step / 20)
+    group[1].propose()
+    group[1].crash()
+    assert not group.run_for(10, lambda: not all(server.has_lease for server in group.running))

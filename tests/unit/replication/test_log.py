@@ -61,7 +61,9 @@ async def test_confirmed_read_sees_the_last_acknowledged_write(cluster):
     with pytest.raises(UnavailableError):
         await cluster[5].confirm_read()
     cluster.fabric.remove_partition(partition)
+    # The two directions of a connection resume independently.
     await cluster.wait_until(lambda: cluster[5].log.leader)
+    await cluster.wait_until(lambda: cluster[1].log.get_member_health(5).silence < 1)
     async with asyncio.timeout(0.05):
         await asyncio.gather(*(server.confirm_read() for server in cluster.servers * 10))
     assert cluster[5].log.last_index == cluster[1].log.last_index
