@@ -73,3 +73,11 @@ async def test_cosine_with_parallel_and_opposite_vectors(tmp_path):
     vectors = np.concatenate([scale * directions for scale in (1, 2, 1e-20, -1e12)])
     async with open_exchange(tmp_path, vectors, metric="cosine") as exchange:
         await assert_exact_answers(exchange, [*vectors[::200], *random.normal(size=(30, 16))])
+
+
+async def test_fitted_grid_with_ties_and_vectors_unlike_the_sample(tmp_path):
+    random = np.random.default_rng(5)
+    sample = random.integers(0, 7, (3000, 4))
+    vectors = np.vstack([sample, random.normal(3, 50, (1000, 4)), [[40] * 4] * 2000])
+    async with open_exchange(tmp_path, vectors, dimensions=4, sample=sample) as exchange:
+        await assert_exact_answers(exchange, [*vectors[::150], *(vectors[::300] + 0.5)])

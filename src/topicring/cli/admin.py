@@ -12,14 +12,13 @@ from topicring.cli.operator_options import (
     add_manifest_options,
     select_given_options,
 )
+from topicring.cluster.manifest import build_manifest
 from topicring.model.errors import InvalidRequestError
-from topicring.model.manifest import Manifest
 from topicring.trust.authority import (
     PEER_LIFETIME_DAYS,
     SECONDS_PER_DAY,
     TOKEN_LIFETIME_DAYS,
     Authority,
-    generate_exchange_id,
 )
 
 _DAYS = click.IntRange(1, 36_500)
@@ -34,11 +33,11 @@ def create_exchange(exchange_directory: Path, **manifest_options: Any) -> None:
     The manifest cannot change later. An existing exchange is never overwritten.
 
     \b
-    Example:
+    Examples:
       topicring init --exchange-dir exchange --metric cosine --topic-space earth-science
+      topicring init --exchange-dir exchange --sample catalog.parquet
     """
-    fields = select_given_options(manifest_options)
-    manifest = Manifest(exchange_id=generate_exchange_id(), **fields)
+    manifest = build_manifest(select_given_options(manifest_options))
     Authority.create(exchange_directory, manifest)
     click.echo(
         f"Created exchange {manifest.exchange_id} ({manifest.dimensions} dimensions, "

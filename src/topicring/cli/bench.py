@@ -21,10 +21,12 @@ from topicring.bench.runner import run_benchmark
 from topicring.bench.settings import BenchmarkError, Settings, Target
 from topicring.cluster.local import LocalCluster
 from topicring.model.api import MAX_BATCH_SIZE, MAX_K
+from topicring.model.manifest import MAX_SAMPLE_ROWS, MIN_SAMPLE_ROWS
 
 F = TypeVar("F", bound=Callable[..., Any])
 
 DEFAULT_PEER_COUNT = 10
+_SAMPLE_SEED = 1 << 32  # Not that of the descriptors or of the queries.
 
 
 class _NumberRange(click.FloatRange):
@@ -62,6 +64,11 @@ def _parse_rates(context: click.Context, option: click.Parameter, text: str) -> 
 @click.command()
 @click.option("--peers", type=click.IntRange(min=3), help="Start a local exchange of this size.")
 @click.option("--group-size", type=int, help="Of the local exchange.")
+@click.option(
+    "--sample-size",
+    type=click.IntRange(MIN_SAMPLE_ROWS, MAX_SAMPLE_ROWS),
+    help="Fit the grid of the local exchange to this many vectors of the profile.",
+)
 @click.option("--data-dir", type=Path, help="Keep the local exchange here, for later runs.")
 @click.option("--url", "urls", multiple=True, help="A peer of a running exchange. Repeatable.")
 @click.option("--url-file", type=_INPUT_FILE, help="A cluster.json, or one URL per line.")
@@ -147,6 +154,7 @@ def _measure_exchange(
     *,
     peers: int | None,
     group_size: int | None,
+    sample_size: int | None,
     data_dir: Path | None,
     urls: tuple[str, ...],
     url_file: Path | None,
@@ -157,8 +165,10 @@ def _measure_exchange(
     peer_urls, file_token = _collect_urls(urls, url_file)
     entries, _ = _collect_urls(entry_urls, entry_url_file)
     token = token or file_token
-    if peer_urls and (peers or group_size or data_dir):
-        raise click.UsageError("--peers, --group-size and --data-dir exclude --url and --url-file")
+    if peer_urls and (peers or group_size or sample_size or data_dir):
+        raise click.UsageError(
+            "--peers, --group-size, --sample-size and --data-dir exclude --url and --url-file"
+        )
     if entries and not peer_urls:
         raise click.UsageError("--entry-url and --entry-url-file need --url or --url-file")
     if peer_urls and not token and (settings.write_rate or settings.load != "never"):
@@ -167,7 +177,8 @@ def _measure_exchange(
     with ExitStack() as stack:
         if not peer_urls:
             started_at = time.monotonic()
-            cluster = stack.enter_context(_start_cluster(settings, peers, group_size, data_dir))
+            cluster = _start_cluster(settings, peers, group_size, sample_size, data_dir)
+            stack.enter_context(cluster)
             startup_seconds = time.monotonic() - started_at
             peer_urls, token = cluster.urls, cluster.token
         target = Target(peer_urls, entries or peer_urls, token.strip())
@@ -177,11 +188,17 @@ def _measure_exchange(
 
 
 def _start_cluster(
-    settings: Settings, peer_count: int | None, group_size: int | None, data_dir: Path | None
+    settings: Settings,
+    peer_count: int | None,
+    group_size: int | None,
+    sample_size: int | None,
+    data_dir: Path | None,
 ) -> LocalCluster:
     peer_count = peer_count or DEFAULT_PEER_COUNT
     _report_progress(f"Starting {peer_count} peers")
     options: dict[str, Any] = {} if group_size is None else {"group_size": group_size}
+    if sample_size:
+        options["sample"] = workload.generate_vectors(settings.profile, sample_size, _SAMPLE_SEED)
     metric, bounds = workload.get_metric(settings.profile), workload.get_bounds(settings.profile)
     return LocalCluster(peer_count, data_dir, metric=metric, bounds=bounds, **options)
 

@@ -41,7 +41,7 @@ add_exchange_directory_option = click.option(
 
 
 def add_manifest_options(command: F) -> F:
-    """Add an option for each manifest field. An option that is not given has the value None."""
+    """Add the options of `build_manifest`. An option that is not given has the value None."""
     options = [
         click.option("--dimensions", type=int, help="Axes of a vector, 2 to 32.  [default: 16]"),
         click.option("--metric", type=click.Choice(["l2", "cosine"]), help="[default: l2]"),
@@ -50,6 +50,12 @@ def add_manifest_options(command: F) -> F:
             type=(float, float),
             metavar="LOW HIGH",
             help="Usual range of coordinates. Affects speed, never answers.  [default: -1 2]",
+        ),
+        click.option(
+            "--sample",
+            type=EXISTING_FILE,
+            help="Fit the grid to this file of at least 1,000 typical descriptors, in a format of "
+            "`import`, so that queries contact fewer peers. Affects speed, never answers.",
         ),
         click.option(
             "--group-size",

@@ -16,7 +16,8 @@ class LocalCluster:
     Without `data_dir`, the cluster lives in a temporary directory that `close` deletes. With the
     `data_dir` of an earlier cluster, the same peers restart. `options` are manifest fields
     (`dimensions`, `metric`, `bounds`, `group_size`, `topic_space`, `axis_labels`), fields of
-    `ClusterSettings`, or the `exchange_dir` of an existing exchange.
+    `ClusterSettings`, a `sample` (vectors, or a descriptor file) to fit the grid to, or the
+    `exchange_dir` of an existing exchange.
     """
 
     def __init__(

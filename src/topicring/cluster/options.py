@@ -7,16 +7,17 @@ from typing import Any
 
 import msgspec
 
+from topicring.cluster.manifest import build_manifest
 from topicring.cluster.provisioning import build_peer_name
 from topicring.cluster.state import ClusterDirectory, ClusterSettings, ClusterState
 from topicring.model.errors import InvalidRequestError
 from topicring.model.manifest import Manifest
 from topicring.model.ring import COPY_COUNT
 from topicring.server.settings import is_wildcard_host
-from topicring.trust.authority import Authority, generate_exchange_id
+from topicring.trust.authority import Authority
 from topicring.trust.certificates import validate_peer_name
 
-# Only the options that the user gave: manifest fields, settings fields and "exchange_dir".
+# Only the options that the user gave: manifest and settings fields, "exchange_dir" and "sample".
 ClusterOptions = Mapping[str, Any]
 
 _PUBLISHER = "local"
@@ -36,7 +37,7 @@ def create_state(
     if not owns_exchange:
         exchange_directory = Path(options["exchange_dir"]).resolve()
         authority = Authority.load(exchange_directory)
-        _check_fields_match(options, manifest, authority.manifest)
+        _check_manifest_matches(options, manifest, authority.manifest)
     elif settings.seeds:
         raise InvalidRequestError("--join requires the --exchange-dir of the exchange to join")
     else:
@@ -57,17 +58,21 @@ def check_options_match(state: ClusterState, options: ClusterOptions) -> None:
     exchange_directory = Path(state.exchange_dir)
     requested_directory = Path(options.get("exchange_dir", exchange_directory)).resolve()
     _check_value_matches("exchange_dir", str(requested_directory), state.exchange_dir)
-    _check_fields_match(options, manifest, Authority.load(exchange_directory).manifest)
+    _check_manifest_matches(options, manifest, Authority.load(exchange_directory).manifest)
     _check_fields_match(options, settings, state.settings)
 
 
 def _parse_options(options: ClusterOptions) -> tuple[Manifest, ClusterSettings]:
-    known_names = {"exchange_dir", *Manifest.__struct_fields__, *ClusterSettings.__struct_fields__}
+    known_names = {
+        "exchange_dir",
+        "sample",
+        *Manifest.__struct_fields__,
+        *ClusterSettings.__struct_fields__,
+    }
     if unknown_names := sorted(options.keys() - known_names):
         raise InvalidRequestError(f"unknown cluster options: {', '.join(unknown_names)}")
     try:
-        manifest = msgspec.convert({"exchange_id": generate_exchange_id(), **options}, Manifest)
-        return manifest, msgspec.convert(options, ClusterSettings)
+        return build_manifest(options), msgspec.convert(options, ClusterSettings)
     except msgspec.ValidationError as error:
         raise InvalidRequestError(f"invalid cluster option: {error}") from error
 
@@ -83,6 +88,16 @@ def _validate_settings(settings: ClusterSettings, peer_count: int) -> None:
             f"other peers cannot connect to the wildcard host {advertised_host}; "
             "set --advertise-host to this host's reachable name or address"
         )
+
+
+def _check_manifest_matches(
+    options: ClusterOptions, requested: Manifest, existing: Manifest
+) -> None:
+    if requested.planes and requested.planes != existing.planes:
+        raise InvalidRequestError(
+            "sample does not give the grid that was fixed at creation; omit it to keep that grid"
+        )
+    _check_fields_match(options, requested, existing)
 
 
 def _check_fields_match(

@@ -3,9 +3,9 @@
 from collections.abc import Iterator, Sequence
 
 from topicring.curve.geometry import Geometry
-from topicring.curve.grid import Grid
 from topicring.curve.interval import KEY_SPACE, Interval
 from topicring.curve.interval_set import IntervalSet
+from topicring.model.grid import build_grid
 from topicring.model.manifest import Manifest
 
 
@@ -14,8 +14,7 @@ def build_partition(
 ) -> Geometry:
     """Return the geometry of the disjoint `ranges` and of every gap between them."""
     intervals = sorted([*ranges, *IntervalSet(ranges).find_gaps(KEY_SPACE)])
-    grid = Grid(manifest.dimensions, manifest.bounds)
-    return Geometry(grid, manifest.metric == "cosine", intervals, previous)
+    return Geometry(build_grid(manifest), manifest.metric == "cosine", intervals, previous)
 
 
 class Coverage:

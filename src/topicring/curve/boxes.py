@@ -1,37 +1,51 @@
 """The region of space that a key interval occupies.
 
 Each binary prefix of a Hilbert index is an axis-aligned box, so an interval is a union of boxes.
+On a grid with a tree, the first bits of a prefix select a node, and any others a box.
 """
 
 from collections.abc import Iterator
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 from topicring.curve.grid import Grid, find_cell_edge
-from topicring.curve.interval import KEY_BYTES, Interval, decode_boundary
+from topicring.curve.interval import CURVE_BYTES, KEY_BYTES, Interval, decode_boundary
 from topicring.curve.jit import compile_kernel
+from topicring.curve.planes import MAX_DEPTH, ROOT_PATH
 
 # Shape (2, dimensions, box_count): the lowest and the highest coordinate, both inclusive.
 Boxes = NDArray[np.float32]
 
 
-def compute_boxes(grid: Grid, interval: Interval) -> Boxes:
-    """Return boxes that contain every vector whose key can be in `interval`.
+class Region(NamedTuple):
+    """The union, over i, of the part of box i that is in the tree node `paths[i]`."""
+
+    boxes: Boxes
+    paths: list[int]
+
+
+def compute_region(grid: Grid, interval: Interval) -> Region:
+    """Return a region that contains every vector whose key can be in `interval`.
 
     A cell with a boundary inside it belongs to the intervals on both sides.
     """
-    index_bits = grid.dimensions * grid.axis_bits
+    cell_bits = grid.dimensions * grid.axis_bits
+    index_bits = min(cell_bits + (MAX_DEPTH if grid.tree else 0), 8 * CURVE_BYTES)
     suffix_bits = 8 * KEY_BYTES - index_bits
-    first_cell = decode_boundary(interval.start) >> suffix_bits
-    last_cell = (decode_boundary(interval.end) - 1) >> suffix_bits
-    blocks = list(_split_aligned(first_cell, last_cell + 1))
-    boxes = np.empty((2, grid.dimensions, len(blocks)), np.float32)
+    first_index = decode_boundary(interval.start) >> suffix_bits
+    last_index = (decode_boundary(interval.end) - 1) >> suffix_bits
+    blocks = list(_split_aligned(first_index, last_index + 1))
+    boxes, paths = np.empty((2, grid.dimensions, len(blocks)), np.float32), []
     low, high = map(float, grid.bounds)
-    for box, (cell, free_bits) in enumerate(blocks):
-        key = (cell << suffix_bits).to_bytes(KEY_BYTES)
-        _decode_prefix(key, index_bits - free_bits, low, high, grid.axis_bits, boxes, box)
-    return boxes
+    for box, (index, free_bits) in enumerate(blocks):
+        prefix, prefix_bits = index >> free_bits, index_bits - free_bits
+        paths.append(grid.tree.find_path(prefix, prefix_bits) if grid.tree else ROOT_PATH)
+        prefix_bits -= paths[-1].bit_length() - 1
+        key = (prefix % (1 << prefix_bits) << (8 * KEY_BYTES - prefix_bits)).to_bytes(KEY_BYTES)
+        _decode_prefix(key, min(prefix_bits, cell_bits), low, high, grid.axis_bits, boxes, box)
+    return Region(boxes, paths)
 
 
 def _split_aligned(start: int, end: int) -> Iterator[tuple[int, int]]:

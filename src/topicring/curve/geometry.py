@@ -4,6 +4,7 @@ A bound is the distance to the nearest point of the interval's boxes, computed b
 operations in the same order as the distance to a descriptor. On each axis the exact difference to
 that point is no larger than to any descriptor in the box, and each rounded operation is monotonic.
 So the computed bound never exceeds a computed distance, and no epsilon is needed.
+On a grid with a tree, the bound of a box is raised to that of its node.
 """
 
 import math
@@ -12,7 +13,7 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from topicring.curve.boxes import Boxes, compute_boxes
+from topicring.curve.boxes import Boxes, Region, compute_region
 from topicring.curve.grid import Grid
 from topicring.curve.interval import Interval
 from topicring.curve.jit import compile_kernel
@@ -28,44 +29,54 @@ class Geometry:
         intervals: Sequence[Interval],
         previous: "Geometry | None" = None,
     ) -> None:
-        """`previous`, on the same grid, supplies the boxes of the intervals that it also has."""
+        """`previous`, on the same grid, supplies the regions of the intervals that it also has."""
         self.intervals = intervals
         self._grid = grid
         self._is_cosine = is_cosine
-        cached = previous._split_boxes() if previous else {}
-        boxes = [
-            cached[interval] if interval in cached else compute_boxes(grid, interval)
-            for interval in intervals
-        ]
-        self._boxes = np.ascontiguousarray(np.concatenate(boxes, axis=2))
-        self._box_ends = np.cumsum([part.shape[2] for part in boxes], dtype=np.int64)
+        cached = previous._split_regions() if previous else {}
+        regions = [cached.get(interval) or compute_region(grid, interval) for interval in intervals]
+        self._boxes = np.ascontiguousarray(np.concatenate([each.boxes for each in regions], axis=2))
+        self._box_ends = np.cumsum([len(region.paths) for region in regions], dtype=np.int64)
+        self._paths = [path for region in regions for path in region.paths]
+        self._tree = grid.tree.prune_to_paths(self._paths) if grid.tree else None
+        if self._tree:
+            self._nodes = self._tree.find_nodes(self._paths)
 
     def compute_bounds(self, vector: bytes) -> NDArray[np.float64]:
         """Return the bound of each of `intervals`. `vector` is little-endian float32."""
         if len(vector) != 4 * self._grid.dimensions:
             raise ValueError(f"vector must be {4 * self._grid.dimensions} bytes, got {len(vector)}")
         bounds = np.empty(len(self._box_ends))
-        _fill_bounds(vector, self._boxes, self._box_ends, self._is_cosine, bounds)
+        node_squares = (
+            self._tree.compute_squared_bounds(vector, self._nodes) if self._tree else None
+        )
+        _fill_bounds(vector, self._boxes, node_squares, self._box_ends, self._is_cosine, bounds)
         return bounds
 
     def compute_bound(self, vector: bytes, interval: Interval) -> float:
         """Return the bound of any `interval` on the same grid. Its boxes are not cached."""
         return float(Geometry(self._grid, self._is_cosine, [interval]).compute_bounds(vector)[0])
 
-    def _split_boxes(self) -> dict[Interval, Boxes]:
-        parts = np.split(self._boxes, self._box_ends[:-1], axis=2)
-        return dict(zip(self.intervals, parts, strict=True))
+    def _split_regions(self) -> dict[Interval, Region]:
+        ends = self._box_ends.tolist()
+        return {
+            interval: Region(self._boxes[:, :, start:end], self._paths[start:end])
+            for interval, start, end in zip(self.intervals, [0, *ends], ends, strict=False)
+        }
 
 
 @compile_kernel()
 def _fill_bounds(
     vector: bytes,
     boxes: Boxes,
+    node_squares: NDArray[np.float64] | None,
     box_ends: NDArray[np.int64],
     is_cosine: bool,
     bounds: NDArray[np.float64],
 ) -> None:
     squares = _compute_squared_distances(np.frombuffer(vector, np.float32), boxes)
+    if node_squares is not None:
+        squares = np.maximum(squares, node_squares)
     box_start = 0
     for index, box_end in enumerate(box_ends):
         square = math.inf

@@ -10,6 +10,7 @@ import numpy as np
 
 from topicring.curve.interval import CURVE_BYTES
 from topicring.curve.jit import compile_kernel
+from topicring.curve.planes import PlaneTree
 
 # Finer cells would separate almost no float32 values.
 MAX_AXIS_BITS = 32
@@ -22,6 +23,7 @@ class Grid(msgspec.Struct, frozen=True):
 
     dimensions: int
     bounds: tuple[float, float]
+    tree: PlaneTree | None = None  # If set, the curve traverses the cells once for each leaf.
 
     @property
     def axis_bits(self) -> int:

@@ -27,6 +27,8 @@ def encode_vectors(grid: Grid, vectors: NDArray[np.float32]) -> NDArray[np.uint8
     indices = np.empty((len(rows), CURVE_BYTES), np.uint8)
     low, high = grid.bounds
     _encode_rows(rows, float(low), float(high), grid.axis_bits, indices)
+    if grid.tree:
+        grid.tree.prepend_paths(rows, indices)
     return indices
 
 

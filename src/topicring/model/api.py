@@ -6,7 +6,10 @@ The docstrings become the descriptions in /openapi.json.
 
 from typing import Annotated, Any
 
-from msgspec import Meta, Struct
+from msgspec import Meta, Struct, convert
+from msgspec.structs import asdict
+
+from topicring.model.manifest import Manifest
 
 DEFAULT_K = 20
 MAX_K = 1_000
@@ -173,6 +176,13 @@ class Exchange(Struct, frozen=True):
     group_size: int | str
     topic_space: str
     axis_labels: list[str] | None
+    fitted: bool = False
+
+
+def describe_exchange(manifest: Manifest) -> Exchange:
+    """Omit the planes, which are large and of no use to a client."""
+    fields = {**asdict(manifest), "fitted": bool(manifest.planes)}
+    return convert(fields, Exchange)
 
 
 class Status(Struct, frozen=True, omit_defaults=True):

@@ -13,7 +13,6 @@ from typing import Any
 import numpy as np
 from numpy.typing import NDArray
 
-from topicring.curve.grid import Grid
 from topicring.curve.hilbert import encode_vectors
 from topicring.curve.interval import DIGEST_BYTES, KEY_BYTES, KEY_SPACE_END
 from topicring.curve.jit import compile_kernel
@@ -25,6 +24,7 @@ from topicring.model.descriptor import (
     validate_source,
 )
 from topicring.model.errors import InvalidRequestError
+from topicring.model.grid import build_grid
 from topicring.model.manifest import Manifest
 from topicring.model.vectors import MAX_MAGNITUDE, Vectors, canonicalize_vectors
 
@@ -220,7 +220,7 @@ def build_batch(
             payloads.append(encode_payload(publisher, source, encode_metadata(row_metadata)))
     except InvalidRequestError as error:
         raise InvalidRequestError(f"row {len(payloads)}: {error}") from None
-    curve_indices = encode_vectors(Grid(manifest.dimensions, manifest.bounds), stored)
+    curve_indices = encode_vectors(build_grid(manifest), stored)
     digests = _compute_digests(publisher.encode(), encoded_sources, stored)
     keys = np.concatenate((curve_indices, digests), axis=1)
     return DescriptorBatch.from_payloads(keys, stored, payloads)

@@ -14,6 +14,9 @@ MIN_DIMENSIONS = 2
 MAX_DIMENSIONS = 32
 MIN_GROUP_SIZE = 5
 MAX_GROUP_SIZE = 20
+# Of a sample to which planes are fitted. A larger one is reduced to a random subset.
+MIN_SAMPLE_ROWS = 1000
+MAX_SAMPLE_ROWS = 100_000
 
 
 class Manifest(msgspec.Struct, frozen=True, kw_only=True):
@@ -25,6 +28,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     group_size: int | Literal["auto"] = "auto"
     topic_space: str = "default"
     axis_labels: tuple[str, ...] | None = None
+    # An encoded PlaneTree. While unset, the field is absent from the encoding and the digest.
+    planes: bytes | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
         if not MIN_DIMENSIONS <= self.dimensions <= MAX_DIMENSIONS:

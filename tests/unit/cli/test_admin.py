@@ -36,6 +36,33 @@ def test_init_stores_the_manifest_and_never_overwrites(authority):
     assert path.stat().st_mode & 0o777 == 0o600
 
 
+def test_init_fits_the_grid_to_a_sample_that_reaches_the_credentials():
+    rows = [f"source-{index},{100 + index % 40},{100 + index // 40}" for index in range(1000)]
+    Path("sample.csv").write_text("\n".join(["source,ice,ocean", *rows]))
+    run_command("init --exchange-dir x --dimensions 2 --axis-labels ice,ocean --sample sample.csv")
+    run_command("issue-peer --exchange-dir x --name oslo")
+    manifest = Credentials.load(Path("oslo.credentials.json")).manifest
+    assert manifest == Authority.load(Path("x")).manifest
+    assert manifest.planes
+    assert manifest.bounds == (61, 178)
+
+
+@pytest.mark.parametrize(
+    ("name", "content", "message"),
+    [
+        ("a.csv", "source,v0,v1\n" + "a,1,2\n" * 2000, "1,000 distinct vectors, got 1"),
+        ("a.csv", "source,v0,v1\n", "1,000 distinct vectors, got 0"),
+        ("a.csv", "source,v0,v1\na,1,x\n", "cannot read sample a.csv: row 2, column 'v1'"),
+        ("a.npy", "", "must be a .csv, .tsv, .jsonl or .parquet file"),
+    ],
+    ids=["duplicates", "empty", "invalid cell", "unknown format"],
+)
+def test_init_creates_nothing_from_an_invalid_sample(name, content, message):
+    Path(name).write_text(content)
+    assert message in run_command(f"init --exchange-dir x --dimensions 2 --sample {name}", 1).stderr
+    assert not Path("x").exists()
+
+
 def test_issue_peer_overwrites_only_on_request():
     path = Path("oslo.credentials.json")
     run_command("issue-peer --name oslo")

@@ -68,6 +68,17 @@ def test_restart_refuses_only_changed_options(directory):
             check_options_match(state, {name: value})
 
 
+def test_restart_accepts_only_the_original_sample(directory):
+    sample = list(itertools.product(range(40), range(25)))
+    options = {"dimensions": 2, "bounds": (0, 50), "sample": sample}
+    state = define_cluster(directory, 3, **options)
+    assert Authority.load(directory.exchange_directory).manifest.bounds == (0, 50)
+    check_options_match(state, options)
+    check_options_match(state, {})
+    with pytest.raises(InvalidRequestError, match="sample does not give the grid"):
+        check_options_match(state, {**options, "sample": [row[::-1] for row in sample]})
+
+
 def test_existing_data_is_not_taken_for_a_new_cluster(directory):
     directory.data_directory.mkdir(parents=True)
     with pytest.raises(InvalidRequestError, match="choose another directory"):

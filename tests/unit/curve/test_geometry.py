@@ -5,7 +5,8 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
-from topicring.curve.boxes import compute_boxes
+from tests.unit.curve.trees import generate_planes
+from topicring.curve.boxes import compute_region
 from topicring.curve.geometry import Geometry
 from topicring.curve.grid import Grid, find_cell_edge
 from topicring.curve.hilbert import encode_vectors
@@ -17,8 +18,10 @@ from topicring.curve.interval import (
     find_shortest_boundary,
     increment_key,
 )
+from topicring.curve.planes import PlaneTree
 from topicring.index.table import DescriptorTable
 from topicring.model.batch import build_batch, sort_unique_keys
+from topicring.model.grid import build_grid
 from topicring.model.manifest import Manifest
 
 BOUNDS = [(-1.0, 2.0), (0.0, 1.0), (-1.0, 1.0), (0.1, 0.7), (1e6, 1e6 + 1), (-1e-30, 1e-30)]
@@ -41,13 +44,18 @@ def split_key_space(boundaries):
     return list(map(Interval, edges, edges[1:]))
 
 
+@pytest.mark.parametrize("has_tree", [False, True])
 @settings(max_examples=150)
 @given(st.integers(2, 32), st.sampled_from(BOUNDS), st.booleans(), st.integers(0, 2**32))
-def test_bound_never_exceeds_the_index_distance(dimensions, bounds, is_cosine, seed):
+def test_bound_never_exceeds_the_index_distance(has_tree, dimensions, bounds, is_cosine, seed):
     rng, grid = np.random.default_rng(seed), Grid(dimensions, bounds)
     options = {"exchange_id": "test", "dimensions": dimensions, "bounds": bounds}
+    vectors = generate_edge_vectors(rng, grid, 40)
+    if has_tree:
+        options["planes"] = generate_planes(rng, vectors).tobytes()
+        grid = build_grid(Manifest(**options))
     # Built as l2 even for cosine, because normalisation would move the vectors off the edges.
-    batch = build_batch(Manifest(**options), "p", generate_edge_vectors(rng, grid, 40), ["s"] * 40)
+    batch = build_batch(Manifest(**options), "p", vectors, ["s"] * 40)
     batch = batch.take(sort_unique_keys(batch.keys)[0])
     table = DescriptorTable(Manifest(**options, metric="cosine" if is_cosine else "l2"))
     table.upsert(batch)
@@ -71,7 +79,7 @@ def test_bound_equals_the_index_distance_to_the_nearest_corner(dimensions):
     for query, point in rng.uniform(-1.5, 2.5, (10, 2, dimensions)).astype(np.float32):
         index = encode_vectors(grid, point[None]).tobytes()
         cell = Interval(index + bytes(16), increment_key(index + b"\xff" * 16))
-        lows, highs = compute_boxes(grid, cell).squeeze(axis=2)
+        lows, highs = compute_region(grid, cell).boxes.squeeze(axis=2)
         table = DescriptorTable(manifest)
         table.upsert(build_batch(manifest, "p", [np.clip(query, lows, highs)], ["s"]))
         [(distance, _, _)] = table.search(query.tobytes(), 1, np.inf, cell)
@@ -86,18 +94,21 @@ def test_boxes_contain_exactly_the_cells_of_the_interval(dimensions, levels):
     for _ in range(30):
         prefixes = sorted(rng.choice(len(cells), 2, replace=False).tolist())
         interval = Interval(*((x << (384 - dimensions * levels)).to_bytes(48) for x in prefixes))
-        lows, highs = compute_boxes(grid, interval)
+        lows, highs = compute_region(grid, interval).boxes
         is_inside = ((lows <= cells[:, :, None]) & (cells[:, :, None] <= highs)).all(axis=1)
         assert is_inside.sum(axis=1).tolist() == [int(key in interval) for key in keys]
 
 
 def test_key_space_is_one_infinite_box():
-    boxes = compute_boxes(Grid(2, (0.0, 1.0)), KEY_SPACE)
+    boxes = compute_region(Grid(2, (0.0, 1.0)), KEY_SPACE).boxes
     assert boxes.tolist() == [[[-np.inf]] * 2, [[np.inf]] * 2]
 
 
-def test_cached_boxes_give_the_same_bounds():
-    rng, grid = np.random.default_rng(0), Grid(16, (0.0, 1.0))
+@pytest.mark.parametrize("has_tree", [False, True])
+def test_cached_regions_give_the_same_bounds(has_tree):
+    rng = np.random.default_rng(0)
+    tree = PlaneTree(generate_planes(rng, rng.random((40, 16)))) if has_tree else None
+    grid = Grid(16, (0.0, 1.0), tree)
     boundaries = [rng.bytes(48) for _ in range(6)]
     previous = Geometry(grid, False, split_key_space(boundaries[:-1]))
     intervals, vector = split_key_space(boundaries[1:]), rng.random(16, np.float32).tobytes()

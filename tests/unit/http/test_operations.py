@@ -4,6 +4,7 @@ import uuid
 
 import openapi_spec_validator
 import pytest
+from msgspec.structs import replace
 from prometheus_client.parser import text_string_to_metric_families
 
 from tests.unit.http.fake_peer import create_intervals, create_record
@@ -139,6 +140,13 @@ def test_ring_reports_health_and_handoffs(server):
     assert (first["under_replicated"], last["under_replicated"]) == (False, True)
     assert (last["unreachable"], last["lagging"]) == (["peer-41"], ["peer-45"])
     assert last["handoff"]["partner"] == first["group"]
+
+
+def test_exchange_reports_a_fitted_grid_without_its_planes(server):
+    unfitted = server.send_request("GET", "/v1/exchange").body
+    assert unfitted["fitted"] is False
+    server.peer.manifest = replace(server.peer.manifest, planes=b"planes")
+    assert server.send_request("GET", "/v1/exchange").body == {**unfitted, "fitted": True}
 
 
 def test_status_exchange_and_probes(server):

@@ -63,7 +63,7 @@ class InspectionHandlers:
 
     async def _get_exchange(self, call: Call) -> web.Response:
         """Return the exchange's manifest."""
-        return build_response(encode_json(self._peer.manifest))
+        return build_response(encode_json(api.describe_exchange(self._peer.manifest)))
 
     async def _get_status(self, call: Call) -> web.Response:
         """Return this peer's state."""

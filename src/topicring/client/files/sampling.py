@@ -1,0 +1,36 @@
+"""Reading a uniform sample of the vectors of a descriptor file."""
+
+import random
+from pathlib import Path
+
+import numpy as np
+
+from topicring.client.files.formats import InvalidFileError, ReadOptions, get_file_format
+from topicring.client.files.reader import DescriptorReader
+from topicring.model import api
+from topicring.model.vectors import Vectors
+
+
+def read_sample(path: Path, exchange: api.Exchange, max_row_count: int) -> Vectors:
+    file_format = get_file_format(path)
+    if file_format is None:
+        raise InvalidFileError(f"sample {path} must be a .csv, .tsv, .jsonl or .parquet file")
+    try:
+        with path.open("rb") as stream:
+            reader = DescriptorReader(stream, exchange, ReadOptions(file_format))
+            vectors = _fill_reservoir(reader, max_row_count)
+    except (InvalidFileError, OSError) as error:
+        raise InvalidFileError(f"cannot read sample {path}: {error}") from None
+    return np.frombuffer(b"".join(vectors), np.float32).reshape(-1, exchange.dimensions)
+
+
+def _fill_reservoir(reader: DescriptorReader, capacity: int) -> list[bytes]:
+    """The first rows would not do, because a file may be sorted by topic."""
+    rng, reservoir = random.Random(0), []
+    vectors = (vector for rows in reader.read_batches() for _, vector, _ in rows)
+    for row_count, vector in enumerate(vectors, 1):
+        if row_count <= capacity:
+            reservoir.append(vector)
+        elif (index := rng.randrange(row_count)) < capacity:
+            reservoir[index] = vector
+    return reservoir

@@ -1,0 +1,85 @@
+import math
+
+import numpy as np
+import pytest
+
+from tests.unit.curve.trees import find_leaf, generate_planes
+from topicring.curve.grid import Grid
+from topicring.curve.hilbert import encode_vectors
+from topicring.curve.planes import PlaneTree, build_plane_type
+
+
+def build_tree(*planes):
+    dimensions = len(planes[0][2])
+    return PlaneTree.decode(np.array([*planes], build_plane_type(dimensions)).tobytes(), dimensions)
+
+
+def compute_squared_bounds(tree, query, *paths):
+    return tree.compute_squared_bounds(np.float32(query).tobytes(), tree.find_nodes([*paths]))
+
+
+@pytest.mark.parametrize("dimensions", [2, 7, 16, 17, 32])
+def test_index_is_the_leaf_path_followed_by_the_hilbert_index(dimensions):
+    rng = np.random.default_rng(dimensions)
+    vectors = rng.random((50, dimensions), np.float32)
+    planes = generate_planes(rng, vectors)
+    tree = PlaneTree.decode(planes.tobytes(), dimensions)
+    planes_by_path = {path: (offset, normal) for path, offset, normal in planes.tolist()}
+    hilbert_indices = encode_vectors(Grid(dimensions, (0, 1)), vectors)
+    indices = encode_vectors(Grid(dimensions, (0, 1), tree), vectors)
+    for vector, hilbert_index, index in zip(vectors, hilbert_indices, indices, strict=True):
+        expected = f"{find_leaf(planes_by_path, vector):b}{int.from_bytes(hilbert_index):0256b}"
+        assert f"{int.from_bytes(index):0256b}" == expected[1:257]
+
+
+def test_bounds_are_tight_for_orthogonal_planes():
+    tree = build_tree((1, 3, [0.6, 0.8]), (2, -2, [-0.8, 0.6]), (3, 4, [-0.8, 0.6]))
+    bounds = compute_squared_bounds(tree, [0, 0], *range(1, 8))
+    assert bounds == pytest.approx([0, 0, 9, 4, 0, 9, 25], rel=1e-6)
+
+
+def test_bound_stays_below_the_distance_along_the_normal():
+    """The exact bound equals the distance here, so only the margin absorbs the rounding."""
+    rng = np.random.default_rng(0)
+    for dimensions in range(2, 33):
+        tree = build_tree((1, 0, [dimensions**-0.5] * dimensions))
+        for magnitude in (1, 1 << 10, 1 << 18):
+            vector = rng.integers(-magnitude, magnitude, dimensions)
+            vector[0] -= vector.sum()
+            for step in rng.integers(1, 1000, 10).tolist():
+                [bound] = compute_squared_bounds(tree, vector - step, 0b11)
+                assert 0.99 * dimensions * step**2 < bound <= dimensions * step**2
+
+
+@pytest.mark.parametrize("dimensions", [2, 8, 32])
+def test_bound_has_a_margin_at_the_origin(dimensions):
+    for factor in np.float32(np.linspace(1 - 1e-6, 1 + 1e-6, 20) * dimensions**-0.5):
+        # The vector of all ones lies exactly on this plane.
+        tree = build_tree((1, dimensions * factor, [factor] * dimensions))
+        assert compute_squared_bounds(tree, [0] * dimensions, 0b11) <= dimensions
+
+
+def test_bound_covers_a_vector_that_rounding_puts_on_the_other_side():
+    tree = build_tree((1, -1e-3, [0.5] * 4))
+    for axes in ([0, 1, 2, 3], [0, 1, 3, 2], [1, 0, 2, 3]):
+        # In axis order the large coordinate absorbs the small one, but not in every other order.
+        vector = np.float32([1e15, -0.01, -1e15, 0])[axes]
+        assert encode_vectors(Grid(4, (0, 1), tree), vector[None])[0, 0] >> 7 == 1
+        query = np.where(vector == np.float32(-0.01), np.float32(-0.07), vector)
+        assert compute_squared_bounds(tree, query, 0b11) <= 0.06**2
+
+
+@pytest.mark.parametrize(
+    ("planes", "message"),
+    [
+        ([(2, 0, [1, 0])], "must ascend from 1"),
+        ([(1, 0, [1, 0]), (1, 0, [1, 0])], "must ascend from 1"),
+        ([(1, 0, [1, 0]), (4, 0, [1, 0])], "must have a parent"),
+        ([(1, 0, [1, 1])], "unit length"),
+        ([(1, 0, [math.nan, 1])], "unit length"),
+        ([(1, math.inf, [1, 0])], "must be finite"),
+    ],
+)
+def test_invalid_planes_are_rejected(planes, message):
+    with pytest.raises(ValueError, match=message):
+        build_tree(*planes)

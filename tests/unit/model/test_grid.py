@@ -1,0 +1,72 @@
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from topicring.curve.geometry import Geometry
+from topicring.curve.hilbert import encode_vectors
+from topicring.curve.interval import (
+    DIGEST_BYTES,
+    KEY_SPACE_END,
+    KEY_SPACE_START,
+    Interval,
+    find_shortest_boundary,
+)
+from topicring.model.errors import InvalidRequestError
+from topicring.model.grid import build_grid, fit_manifest
+from topicring.model.manifest import Manifest
+
+MANIFEST = Manifest(exchange_id="test")
+
+DEGENERATE_SAMPLES = {
+    "line": lambda rng: np.arange(1000)[:, None] * np.ones(16),
+    "binary": lambda rng: rng.integers(0, 2, (1100, 16)),
+    "one-hot": lambda rng: np.eye(16)[rng.integers(0, 16, 1100)] * rng.random((1100, 1)),
+    "subnormal": lambda rng: rng.integers(0, 9, (1000, 16)) * 1.4e-45,
+    "mixed scales": lambda rng: rng.random((1000, 16)) * rng.choice([1e-40, 1, 1e15], (1000, 1)),
+    "outlier": lambda rng: np.vstack([1e-40 * rng.random((1000, 16)), np.full(16, -1e15)]),
+    "adjacent floats": lambda rng: 2**24 + 2 * rng.integers(0, 3, (1100, 16)),
+}
+
+
+def compute_mean_fanout(manifest, vectors, queries):
+    """Return the mean number of 20 equal ranges that come within the 20th nearest vector."""
+    grid = build_grid(manifest)
+    keys = sorted(bytes(index) + bytes(DIGEST_BYTES) for index in encode_vectors(grid, vectors))
+    size = len(keys) // 20
+    boundaries = map(find_shortest_boundary, keys[size - 30 :: size], keys[size + 30 :: size])
+    edges = [KEY_SPACE_START, *boundaries, KEY_SPACE_END]
+    geometry = Geometry(grid, False, list(map(Interval, edges, edges[1:])))
+    radii = [[np.sort(np.linalg.norm(vectors - query, axis=1))[19]] for query in queries]
+    bounds = np.array([geometry.compute_bounds(query.tobytes()) for query in queries])
+    return (bounds <= radii).sum(axis=1).mean()
+
+
+def test_fitting_halves_the_fanout_of_topics_on_seams():
+    rng = np.random.default_rng(0)
+    centers = np.where(rng.random((60, 16)) < 0.5, 0.5, rng.random((60, 16)))
+    rows = np.float32(rng.normal(rng.choice(centers, 10_000), 0.03))
+    queries, sample, vectors = np.split(rows, [100, 2100])
+    fitted_fanout = compute_mean_fanout(fit_manifest(MANIFEST, sample), vectors, queries)
+    assert fitted_fanout < compute_mean_fanout(MANIFEST, vectors, queries) / 2
+
+
+@pytest.mark.filterwarnings("error::RuntimeWarning")
+@pytest.mark.parametrize("name", DEGENERATE_SAMPLES)
+def test_degenerate_sample_gives_a_valid_tree(name):
+    sample = DEGENERATE_SAMPLES[name](np.random.default_rng(0))
+    assert build_grid(fit_manifest(MANIFEST, sample)).tree is not None
+
+
+def test_invalid_sample_names_the_row():
+    with pytest.raises(InvalidRequestError, match="sample: row 1: vector must have length 16"):
+        fit_manifest(MANIFEST, [[0] * 16, [0] * 3])
+
+
+def test_truncated_planes_are_rejected():
+    with pytest.raises(InvalidRequestError, match="the manifest has invalid planes"):
+        build_grid(replace(MANIFEST, planes=bytes(71)))
+
+
+def test_digest_covers_planes_only_if_they_are_set():
+    assert MANIFEST.compute_digest().hex() == "b6bfaf77dfa112d779853624fed521bc"
+    assert replace(MANIFEST, planes=b"x").compute_digest() != MANIFEST.compute_digest()
