@@ -1,0 +1,180 @@
+"""Count the peers that an exact top-20 query contacts, without running any. Prints a table.
+
+    python -m benchmarks.fanout topics seams [--descriptors 50000000 --ranges 200]
+
+Keys, geometry and the search plan are the production code. The ranges are those that the real
+balancing policy leaves on the ring model after a bulk load; each seed gives another ring, and
+another sample for the fitted grid. Every answer is compared with brute force.
+"""
+
+import argparse
+import math
+import time
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
+from functools import partial
+from types import SimpleNamespace
+from unittest import mock
+
+import numpy as np
+
+from benchmarks.distributions import DISTRIBUTIONS
+from tests.unit.overlay import model_workload
+from tests.unit.overlay.ring_model import RingModel
+from topicring.bench.brute_force import find_nearest_rows
+from topicring.coordinator.coverage import build_partition
+from topicring.coordinator.search import SearchPlan
+from topicring.curve.hilbert import encode_vectors
+from topicring.curve.interval import DIGEST_BYTES, KEY_BYTES
+from topicring.model.grid import build_grid, fit_manifest
+from topicring.model.manifest import MAX_SAMPLE_ROWS, Manifest
+
+K = 20
+GROUP_SIZE = 10
+MODEL_KEYS_PER_RANGE = 2000
+LOAD_RATE = 250_000  # Rows per second.
+DATA_SEED, QUERY_SEED, FIRST_SAMPLE_SEED = range(3)
+
+
+def compute_keys(manifest, vectors):
+    """Random bytes stand in for the digests."""
+    digests = np.random.default_rng(0).integers(0, 256, (len(vectors), DIGEST_BYTES), np.uint8)
+    return np.hstack([encode_vectors(build_grid(manifest), vectors), digests])
+
+
+def build_ring(options, name, sample_row_count, seed):
+    """Return the manifest and the settled ranges of a new exchange."""
+    generate_vectors, metric, bounds = DISTRIBUTIONS[name]
+    manifest = Manifest(exchange_id="fanout", metric=metric, bounds=options.bounds or bounds)
+    if sample_row_count:
+        sample = generate_vectors(sample_row_count, FIRST_SAMPLE_SEED + seed)
+        manifest = fit_manifest(manifest, sample[:, ::-1] if options.drift else sample)
+    vectors = generate_vectors(MODEL_KEYS_PER_RANGE * options.ranges, DATA_SEED)
+    keys = sorted(map(bytes, compute_keys(manifest, vectors)))
+    with mock.patch.object(model_workload, "sample_keys", return_value=(keys, np.zeros(len(keys)))):
+        model = RingModel(model_workload.ModelWorkload(seed=seed), seed, group_size=GROUP_SIZE)
+    model.add_peers(GROUP_SIZE * options.ranges - len(model.get_peer_names()))
+    model.run_until_settled()
+    model.run_for(model.workload.start_load(model.now, options.descriptors, LOAD_RATE))
+    model.run_until_settled()
+    return manifest, sorted(group.interval for group in model.ranges)
+
+
+def find_owners(manifest, ranges, vectors, threads):
+    """Return the index of the range of each vector."""
+    starts = np.array([interval.start for interval in ranges[1:]], f"S{KEY_BYTES}")
+
+    def find_chunk_owners(chunk):
+        keys = compute_keys(manifest, chunk).view(starts.dtype).ravel()
+        return starts.searchsorted(keys, "right").astype(np.uint16)
+
+    return np.concatenate(list(threads.map(find_chunk_owners, np.array_split(vectors, 256))))
+
+
+def search_ranges(range_indices, vectors, owners, queries, threads):
+    """Return for each query the nearest rows of its range in `range_indices`."""
+    answers = [None] * len(queries)
+
+    def search_range(range_index):
+        rows = np.flatnonzero(owners == range_index)
+        indices = np.flatnonzero(range_indices == range_index)
+        found = find_nearest_rows([vectors[rows]], queries[indices], K, thread_count=1)
+        for index, squares in zip(indices, found, strict=True):
+            answers[index] = {rows[row]: square for row, square in squares.items()}
+
+    list(threads.map(search_range, np.unique(range_indices)))
+    return answers
+
+
+def run_plan(manifest, partition, query, squares, owners):
+    """Return the finished plan. Each range replies with its rows among those of `squares`."""
+    get_distance = math.sqrt if manifest.metric == "l2" else lambda square: square / 2
+    hits = {}
+    for row, square in squares.items():
+        hit = get_distance(square), row, b""
+        hits.setdefault(partition.intervals[owners[row]], []).append(hit)
+    plan = SearchPlan(SimpleNamespace(get_partition=lambda: partition), query.tobytes(), K)
+    while needed := plan.find_needed():
+        for interval in plan.select_batch(needed, is_round_over=True):
+            reply = SimpleNamespace(interval=interval, hits=hits.get(interval, []), records=())
+            plan.accept_reply(interval, reply)
+    return plan
+
+
+def measure_ring(manifest, ranges, vectors, queries, nearest, threads):
+    partition = build_partition(manifest, ranges)
+    owners = find_owners(manifest, ranges, vectors, threads)
+    partition.compute_bounds(queries[0].tobytes())  # Loads the kernels.
+    start = time.process_time()
+    bounds = [partition.compute_bounds(query.tobytes()) for query in queries]
+    bound_time = (time.process_time() - start) / len(queries)
+    home_answers = search_ranges(np.argmin(bounds, axis=1), vectors, owners, queries, threads)
+    plans = []
+    for query, home_answer, expected in zip(queries, home_answers, nearest, strict=True):
+        plans.append(run_plan(manifest, partition, query, home_answer | expected, owners))
+        if {row for _, row, _ in plans[-1].hits} != expected.keys():
+            raise RuntimeError(f"the plan missed a result of query {query.tolist()}")
+    counts = [len(plan.searched) for plan in plans]
+    final_radii = np.array([[plan.radius] for plan in plans])
+    return {
+        "Mean": np.mean(counts),
+        "p99": round(np.percentile(counts, 99)),
+        "Mean within the final radius": (bounds <= final_radii).sum(axis=1).mean(),
+        "Mean with results": np.mean([len(set(owners[list(rows)])) for rows in nearest]),
+        "Largest / mean range": np.bincount(owners).max() * len(ranges) / len(vectors),
+        "Bounds µs": 1e6 * bound_time,
+    }
+
+
+def parse_options():
+    parser = argparse.ArgumentParser(description=__doc__)
+    parser.add_argument("distributions", nargs="+", choices=DISTRIBUTIONS)
+    parser.add_argument("--descriptors", type=int, default=12_500_000)
+    parser.add_argument("--ranges", type=int, default=100)
+    parser.add_argument("--queries", type=int, default=4000)
+    parser.add_argument("--bounds", type=float, nargs=2, help="default: the distribution's")
+    parser.add_argument(
+        "--sample-rows", type=int, nargs="+", default=[0, MAX_SAMPLE_ROWS], help="0 fits nothing"
+    )
+    parser.add_argument("--drift", action="store_true", help="fit to a sample with reversed axes")
+    parser.add_argument("--seeds", type=int, default=3)
+    parser.add_argument("--jobs", type=int, default=4)
+    return parser.parse_args()
+
+
+def measure_distribution(options, name, processes, threads):
+    """Yield the label of each grid, and its figures for each seed."""
+    rings = {
+        row_count: processes.map(
+            partial(build_ring, options, name, row_count), range(options.seeds)
+        )
+        for row_count in options.sample_rows
+    }
+    vectors = DISTRIBUTIONS[name].generate_vectors(options.descriptors, DATA_SEED)
+    queries = DISTRIBUTIONS[name].generate_vectors(options.queries, QUERY_SEED)
+    nearest = find_nearest_rows([vectors], queries, K, options.jobs)
+    for row_count, each in rings.items():
+        runs = [measure_ring(*ring, vectors, queries, nearest, threads) for ring in each]
+        yield f"{name}, fitted to {row_count:,}" if row_count else name, runs
+
+
+def main():
+    options = parse_options()
+    with (
+        ProcessPoolExecutor(options.jobs) as processes,
+        ThreadPoolExecutor(options.jobs) as threads,
+    ):
+        rows = (
+            row
+            for name in options.distributions
+            for row in measure_distribution(options, name, processes, threads)
+        )
+        for index, (label, runs) in enumerate(rows):
+            if index == 0:
+                print(f"| One value for each seed | {' | '.join(runs[0])} |")
+                print("|---" * (1 + len(runs[0])) + "|")
+            cells = [", ".join(f"{run[column]:.3g}" for run in runs) for column in runs[0]]
+            print(f"| {label} | {' | '.join(cells)} |", flush=True)
+
+
+if __name__ == "__main__":
+    main()
