@@ -4,6 +4,7 @@ import asyncio
 
 from topicring.coordinator.coverage import build_partition
 from topicring.coordinator.prediction import RadiusPredictor
+from topicring.coordinator.relay import RelayPolicy
 from topicring.coordinator.selector import ReplicaSelector
 from topicring.curve.geometry import Geometry
 from topicring.curve.interval import Interval
@@ -36,6 +37,7 @@ class CoordinatorContext:
         self.gossip = gossip
         self.range_map = gossip.range_map
         self.selector = ReplicaSelector(endpoint)
+        self.relay_policy = RelayPolicy(endpoint, self.selector)
         self.read_policy = read_policy
         self.radius_predictor = RadiusPredictor()
         self.tasks = TaskSet()

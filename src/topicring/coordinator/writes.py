@@ -105,7 +105,8 @@ class _SpanWrite:
                 self._failure = "no member of its group accepts a connection"
                 break
             elif peer := self._locator.choose_peer(route.record):
-                if results := await self._send_attempt(peer):
+                relay = None if retry_count else self._choose_relay(route, peer)
+                if results := await self._send_attempt(relay or peer, may_relay=bool(relay)):
                     return results
                 if self._locator.is_group_down(route.record):
                     await self._wait_for_refresh()
@@ -124,11 +125,15 @@ class _SpanWrite:
             retry_count <= IMMEDIATE_RETRY_COUNT and self._error_type is not OverloadedError
         )
 
-    async def _send_attempt(self, peer: PeerInfo) -> list[RowResult] | None:
+    def _choose_relay(self, route: Route, leader: PeerInfo) -> PeerInfo | None:
+        now = self._context.runtime.get_time()
+        return self._context.relay_policy.choose_relay(route.record, leader, len(self._rows), now)
+
+    async def _send_attempt(self, peer: PeerInfo, *, may_relay: bool) -> list[RowResult] | None:
         """Return the final result of each row, or None if another attempt may succeed."""
         timeout = min(self._attempt_timeout, self._get_remaining_time())
         request = WriteRequest(
-            self._write.encode_rows(self._rows), LEADER_TIMEOUT_FRACTION * timeout
+            self._write.encode_rows(self._rows), LEADER_TIMEOUT_FRACTION * timeout, may_relay
         )
         try:
             reply = await self._context.endpoint.call(peer, WRITE, request, timeout)

@@ -26,7 +26,7 @@ from topicring.replica.reads import (
 )
 from topicring.replica.replica import Replica
 from topicring.replica.state import RangeState
-from topicring.replica.writes import commit_write, validate_write
+from topicring.replica.writes import commit_write, relay_write, validate_write
 from topicring.transport.method import Sender
 
 
@@ -96,6 +96,8 @@ class ReplicaService:
         redirect = self._redirect_to_owners(write.get_span())
         if replica and write.is_within(replica.state.interval):
             redirect.leader = _get_leader(replica)
+        if request.may_relay and redirect.leader:
+            return await relay_write(self._context.endpoint, redirect.leader, request) or redirect
         return redirect
 
 

@@ -1,4 +1,4 @@
-"""The leader's path for one write: check it, wait out a freeze, and commit it."""
+"""One write in its group: check it, relay it to the leader, wait out a freeze, and commit it."""
 
 import asyncio
 
@@ -6,20 +6,33 @@ from topicring.model.batch import are_keys_ascending
 from topicring.model.errors import (
     ClockSkewError,
     InvalidRequestError,
+    OutcomeUnknownError,
     OverloadedError,
     RequestExpiredError,
     UnavailableError,
 )
 from topicring.model.request_id import get_issue_time
+from topicring.model.ring import PeerInfo
 from topicring.replica.commands import Write, decode_write
-from topicring.replica.messages import Deletion, Registration, WriteReply, WriteRequest
+from topicring.replica.messages import (
+    WRITE,
+    Deletion,
+    Redirect,
+    Registration,
+    WriteReply,
+    WriteRequest,
+)
 from topicring.replica.replica import Replica
 from topicring.replica.state import WriteRejection
 from topicring.runtime.environment import Runtime
+from topicring.transport.endpoint import Endpoint
+from topicring.transport.method import NoReplyError, NotSentError
 
 # Half the deduplication retention, so that a fast clock cannot evict the records of current writes.
 MAX_CLOCK_LEAD = 60.0
 MAX_UNAPPLIED_BYTES = 16 << 20
+# The leader gives up before the relayed call expires, so that its refusal can still arrive.
+RELAYED_TIMEOUT_FRACTION = 0.85
 
 
 async def commit_write(
@@ -42,6 +55,19 @@ async def commit_write(
             )
         # Otherwise a Freeze entered the log just ahead of the write.
     return None
+
+
+async def relay_write(
+    endpoint: Endpoint, leader: PeerInfo, request: WriteRequest
+) -> WriteReply | Redirect | None:
+    """Return the leader's reply to `request`, or None if it could not be sent."""
+    relayed = WriteRequest(request.write, RELAYED_TIMEOUT_FRACTION * request.timeout)
+    try:
+        return await endpoint.call(leader, WRITE, relayed, request.timeout)
+    except NotSentError:
+        return None
+    except NoReplyError as error:
+        raise OutcomeUnknownError(str(error)) from error
 
 
 def validate_write(message: Registration | Deletion, dimensions: int) -> Write:

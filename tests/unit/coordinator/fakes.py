@@ -252,7 +252,7 @@ class FakeExchange:
         if not all(key in record.interval for key in rows):
             return None
         leader = next((m.peer for m in record.members if m.id == record.leader_id), None)
-        if peer != leader:
+        if peer != leader and not request.may_relay:
             return Redirect((), leader)
         return WriteReply(bytes(self._apply_row(key, payload) for key, payload in rows.items()))
 
