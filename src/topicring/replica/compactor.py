@@ -26,11 +26,13 @@ class Compactor:
         self._has_failed = False  # The retry waits for the next `check_idle_table`.
         self._row_count = 0
         self._unchecked_row_count = 0
+        self._is_compact = False  # No merge is due until the next command.
 
     async def close(self) -> None:
         await self._tasks.close()
 
     def record_command(self, command: DecodedCommand) -> None:
+        self._is_compact = False
         self._unchecked_row_count += (
             len(command.keys) if isinstance(command, Write) else ROWS_PER_CHECK
         )
@@ -46,9 +48,12 @@ class Compactor:
         if (compaction := table.plan_compaction(is_idle)) is not None:
             self._is_running = True
             self._tasks.spawn(self._run_compaction(table, compaction))
+        self._is_compact = is_idle and compaction is None
 
     def check_idle_table(self) -> None:
         """Called every few seconds: compact more thoroughly once a bulk load has ended."""
+        if self._is_compact:
+            return
         self._has_failed = False
         previous_count, self._row_count = self._row_count, self._get_table().count_rows(KEY_SPACE)
         self.check_table(is_idle=abs(self._row_count - previous_count) <= IDLE_ROW_CHANGE)

@@ -11,7 +11,6 @@ from typing import Any
 
 from topicring.consensus.local import LocalState
 from topicring.consensus.log import EntryLog
-from topicring.consensus.messages import Append
 from topicring.consensus.node import Node
 from topicring.consensus.timing import Timing
 from topicring.model.ring import PeerInfo
@@ -29,6 +28,7 @@ from topicring.storage.disk import Disk, Snapshot, StoredReplica
 
 _TIMER_RESOLUTION = 0.001  # uvloop rounds delays to this, also downward.
 _MIN_STALL = 0.05
+_BURST_WINDOW = 0.001
 _MAINTENANCE_INTERVAL = 30.0
 # A follower keeps at most this many applied bytes for members that it may come to lead.
 _FOLLOWER_RETENTION_BYTES = 16 << 20
@@ -75,6 +75,8 @@ class Driver:
         self._running_jobs: dict[Callable[[], Awaitable[None]], asyncio.Task[None]] = {}
         self._is_running = False
         self._is_flush_scheduled = False
+        self._flushed_at = -math.inf
+        self._is_write_due = asyncio.Event()
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline = math.inf
         self._maintenance_deadline = -math.inf
@@ -90,6 +92,7 @@ class Driver:
         self._applier.track_new_entries()
         self._is_running = True
         self._router.add_route(self.identity, self)
+        self._start_job(self._write_log)
         self._schedule_flush()
 
     async def close(self) -> None:
@@ -100,19 +103,17 @@ class Driver:
     def handle_envelope(self, envelope: Envelope, peer: PeerInfo) -> None:
         if not self._messenger.accept_sender(envelope.sender_id, peer):
             return
-        term = self._local.term
+        term, now = self._local.term, self._runtime.get_time()
         try:
-            self._node.handle_message(
-                envelope.sender_id, envelope.message, self._runtime.get_time()
-            )
+            self._node.handle_message(envelope.sender_id, envelope.message, now)
         except Exception as error:
             self._fail(error)
             return
         if self._local.term != term:
             self._snapshots.cancel_download()
-        # An append without entries has nothing to batch, so it skips the extra loop iteration.
-        message = envelope.message
-        if isinstance(message, Append) and not (message.entries or self._is_flush_scheduled):
+        # A leader's replies arrive together. A follower has nothing to batch outside a burst.
+        if self._node.leader is None and now > self._flushed_at + _BURST_WINDOW:
+            self._track_new_entries()
             self._flush()
         else:
             self._finish_event()
@@ -121,13 +122,16 @@ class Driver:
         return self._source.serve_chunk(request)
 
     def _finish_event(self) -> None:
+        self._track_new_entries()
+        self._schedule_flush()
+
+    def _track_new_entries(self) -> None:
         """Show new entries to the state machine before any read can use a lease that needs them."""
         try:
             if self._applier.track_new_entries():
                 self._messenger.refresh_members()
         except Exception as error:
             self._fail(error)
-        self._schedule_flush()
 
     def _schedule_flush(self) -> None:
         if not self._is_flush_scheduled:
@@ -138,7 +142,7 @@ class Driver:
         self._is_flush_scheduled = False
         if not self._is_running:
             return
-        now = self._runtime.get_time()
+        now = self._flushed_at = self._runtime.get_time()
         try:
             if now >= self._timer_deadline:
                 self._expire_timer(now)
@@ -162,7 +166,7 @@ class Driver:
 
     def _start_jobs(self, now: float) -> None:
         if self._node.is_write_due(now):
-            self._start_job(self._writer.sync_log)
+            self._is_write_due.set()
         if self._snapshots.has_job():
             self._start_job(self._snapshots.run_job)
         configuration = self._log.configuration
@@ -183,6 +187,12 @@ class Driver:
             self._fail(error)
         del self._running_jobs[job]
         self._flush()
+
+    async def _write_log(self) -> None:
+        while await self._is_write_due.wait():
+            await self._writer.sync_log()
+            self._is_write_due.clear()
+            self._flush()
 
     def _arm_timer(self, now: float) -> None:
         """Postpone the timer only if it would otherwise fire before the next heartbeat arrives."""
