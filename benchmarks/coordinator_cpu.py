@@ -26,6 +26,7 @@ from topicring.model.ring import Member, PeerInfo, RangeLoad, RangeRecord
 from topicring.overlay.range_map import RangeMap
 from topicring.replica.messages import SearchReply
 from topicring.runtime.environment import SystemRuntime
+from topicring.transport.overload import OverloadMonitor
 
 QUERY_COUNT = 2000
 GROUP_SIZE = 10
@@ -35,6 +36,7 @@ class ReplayEndpoint:
     local = PeerInfo("coordinator", "", "host", "region")
 
     def __init__(self, tables):
+        self.overload = OverloadMonitor(SystemRuntime())
         self._tables = tables
         self._replies = {}
 

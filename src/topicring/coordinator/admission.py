@@ -1,19 +1,19 @@
 """Admission control: refuses a request at the entry, before any work is spent on it.
 
-Requests, bytes and result rows in flight have fixed limits. While the event loop lags persistently,
-the request limit falls in proportion to the lag, and afterwards it recovers exponentially.
+Fixed limits on requests, bytes and result rows in flight bound memory. Load shedding bounds delay:
+each read gets a random priority, and needs one of at least the shed level of every peer it uses.
 """
 
-import asyncio
 import contextlib
 import math
+from collections import OrderedDict
 from collections.abc import Iterator
 
 from topicring.model.errors import OverloadedError
 from topicring.runtime.environment import Runtime
+from topicring.transport.overload import LEVEL_COUNT, OverloadMonitor
 
 MAX_REQUESTS = 1024
-MIN_REQUESTS = 8
 MAX_BYTES = 64 << 20
 # A body up to this size is exempt from MAX_BYTES, so that a bulk load cannot lock out queries.
 SMALL_BODY_BYTES = 8 << 10
@@ -21,52 +21,40 @@ SMALL_BODY_BYTES = 8 << 10
 MAX_RESULT_ROWS = 50_000
 # A read of up to this many rows is exempt, because MAX_REQUESTS bounds their total.
 SMALL_RESULT_ROWS = 50
-
-LAG_SAMPLE_INTERVAL = 0.05
-TARGET_LAG = 0.05
-# A burst or a pause causes a few consecutive late samples; only overload causes this many.
-OVERLOAD_SAMPLE_COUNT = 8
-LIMIT_DOUBLING_TIME = 0.5
+# Reads are shed only for SHEDDING_WINDOW after one arrived during a slow one. That spares
+# clients that limit their own concurrency, and a sequential one however slow the machine is.
+SLOW_READ_DURATION = 0.15
+SHEDDING_WINDOW = 10.0
 
 
 class Admission:
-    def __init__(self, runtime: Runtime) -> None:
+    def __init__(self, runtime: Runtime, monitor: OverloadMonitor) -> None:
+        self.monitor = monitor
         self.request_count = 0  # In flight.
         self.byte_count = 0  # In flight.
+        self._read_start_times: OrderedDict[object, float] = OrderedDict()  # In flight.
         self._result_row_count = 0  # In flight.
         self._runtime = runtime
-        self._peak_request_count = 0  # Since the last sample.
-        self._reduced_limit = float(MAX_REQUESTS)
-        self._reduction_time = -math.inf
-        self._late_sample_count = 0
-        self._last_lag = 0.0
-        self._last_sample_time = -math.inf
-        self._timer: asyncio.TimerHandle | None = None
-        self._timer_time = math.inf
-
-    @property
-    def loop_lag(self) -> float:
-        """The seconds by which the last sample was late; 0 after a second without a sample."""
-        return self._last_lag if self._runtime.get_time() < self._last_sample_time + 1 else 0.0
+        self._shedding_until = -math.inf
 
     @contextlib.contextmanager
-    def admit(self, body_bytes: int) -> Iterator[None]:
+    def admit(self, body_bytes: int, *, is_read: bool = False) -> Iterator[None]:
         """Count one request for the duration of the block, or raise OverloadedError."""
+        self.monitor.count_request()
         self._check_limits(body_bytes)
-        if self._timer is None:
-            self._arm_timer()
+        request_key = object()
+        if is_read:
+            now = self._runtime.get_time()
+            self._check_shed_level(now)
+            self._read_start_times[request_key] = now
         self.request_count += 1
         self.byte_count += body_bytes
-        self._peak_request_count = max(self._peak_request_count, self.request_count)
         try:
             yield
         finally:
             self.request_count -= 1
+            self._read_start_times.pop(request_key, None)
             self.byte_count -= body_bytes
-            # Lag is sampled only while requests are in flight, so an idle peer never wakes for it.
-            if self.request_count == 0 and self._timer is not None:
-                self._timer.cancel()
-                self._sample_lag()
 
     @contextlib.contextmanager
     def reserve_rows(self, row_count: int) -> Iterator[None]:
@@ -82,45 +70,26 @@ class Admission:
         finally:
             self._result_row_count -= row_count
 
+    def draw_priority(self, minimum: int) -> int:
+        if self._runtime.get_time() >= self._shedding_until:
+            return LEVEL_COUNT
+        return self._runtime.rng.randrange(minimum, LEVEL_COUNT)
+
+    def _check_shed_level(self, now: float) -> None:
+        if now - next(iter(self._read_start_times.values()), now) > SLOW_READ_DURATION:
+            self._shedding_until = now + SHEDDING_WINDOW
+        level = self.monitor.shed_level
+        if level and self.draw_priority(0) < level:
+            raise OverloadedError(
+                f"this peer refuses {level / LEVEL_COUNT:.0%} of reads, because its event loop "
+                f"lags by {1000 * self.monitor.loop_lag:.0f} ms"
+            )
+
     def _check_limits(self, body_bytes: int) -> None:
-        if self.request_count >= self._reduced_limit:
-            limit = self._compute_limit(self._runtime.get_time())
-            if self.request_count >= limit:
-                raise OverloadedError(
-                    f"this peer has {self.request_count} requests in flight; the limit is "
-                    f"{limit:.0f} at an event loop lag of {1000 * self.loop_lag:.0f} ms"
-                )
+        if self.request_count >= MAX_REQUESTS:
+            raise OverloadedError(f"this peer has its limit of {MAX_REQUESTS} requests in flight")
         if body_bytes > SMALL_BODY_BYTES and self.byte_count + body_bytes > MAX_BYTES:
             raise OverloadedError(
                 f"this peer has {self.byte_count} request bytes in flight; {body_bytes} more "
                 f"would exceed the limit of {MAX_BYTES}"
             )
-
-    def _compute_limit(self, now: float) -> float:
-        doubling_count = (now - self._reduction_time) / LIMIT_DOUBLING_TIME
-        if doubling_count >= math.log2(MAX_REQUESTS / self._reduced_limit):
-            return MAX_REQUESTS
-        return self._reduced_limit * math.exp2(doubling_count)
-
-    def _arm_timer(self) -> None:
-        self._timer_time = self._runtime.get_time() + LAG_SAMPLE_INTERVAL
-        self._timer = asyncio.get_running_loop().call_later(LAG_SAMPLE_INTERVAL, self._sample_lag)
-
-    def _sample_lag(self) -> None:
-        now = self._runtime.get_time()
-        lag = max(0.0, now - self._timer_time)
-        self._last_lag, self._last_sample_time, self._timer = lag, now, None
-        if lag > TARGET_LAG:
-            self._handle_late_sample(lag, now)
-        else:
-            self._late_sample_count = 0
-        self._peak_request_count = self.request_count
-        if self.request_count:
-            self._arm_timer()
-
-    def _handle_late_sample(self, lag: float, now: float) -> None:
-        self._late_sample_count += 1
-        limit = self._compute_limit(now)
-        if self._late_sample_count >= OVERLOAD_SAMPLE_COUNT or limit < MAX_REQUESTS:
-            sustainable = min(limit, self._peak_request_count) * TARGET_LAG / lag
-            self._reduced_limit, self._reduction_time = max(sustainable, MIN_REQUESTS), now

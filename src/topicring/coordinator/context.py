@@ -2,6 +2,7 @@
 
 import asyncio
 
+from topicring.coordinator.admission import Admission
 from topicring.coordinator.coverage import build_partition
 from topicring.coordinator.prediction import RadiusPredictor
 from topicring.coordinator.relay import RelayPolicy
@@ -36,6 +37,7 @@ class CoordinatorContext:
         self.manifest = manifest
         self.gossip = gossip
         self.range_map = gossip.range_map
+        self.admission = Admission(runtime, endpoint.overload)
         self.selector = ReplicaSelector(endpoint)
         self.relay_policy = RelayPolicy(endpoint, self.selector)
         self.read_policy = read_policy

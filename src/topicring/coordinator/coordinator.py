@@ -6,7 +6,6 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import NDArray
 
-from topicring.coordinator.admission import Admission
 from topicring.coordinator.context import CoordinatorContext
 from topicring.coordinator.coverage import build_partition
 from topicring.coordinator.hedging import HedgePolicy
@@ -43,8 +42,8 @@ class Coordinator:
         gossip: Gossip,
         read_policy: ReadPolicy = DEFAULT_READ_POLICY,
     ) -> None:
-        self.admission = Admission(runtime)
         self._context = CoordinatorContext(runtime, endpoint, manifest, gossip, read_policy)
+        self.admission = self._context.admission
         self._search_hedging = HedgePolicy(MIN_SEARCH_HEDGE_DELAY, runtime.get_time())
         self._scan_hedging = HedgePolicy(MIN_SCAN_HEDGE_DELAY, runtime.get_time())
 

@@ -14,6 +14,7 @@ import msgspec
 
 from topicring.coordinator.context import IMMEDIATE_RETRY_COUNT, CoordinatorContext
 from topicring.coordinator.hedging import HedgePolicy
+from topicring.coordinator.shedding import ReadShedding, build_range_error
 from topicring.curve.interval import Interval
 from topicring.model.errors import OverloadedError, TopicringError
 from topicring.model.ring import PeerInfo, RangeRecord
@@ -69,6 +70,7 @@ class Fanout(Generic[Request, Reply]):
         self._context = context
         self._plan = plan
         self._hedging = hedging
+        self._shedding = ReadShedding(context)
         self._deadline = context.runtime.get_time() + timeout
         self._stall_delay = min(timeout / 8, MAX_STALL_DELAY)
         self._subrequests: dict[Interval, _Subrequest] = {}
@@ -97,8 +99,10 @@ class Fanout(Generic[Request, Reply]):
             if now >= subrequest.retry_time:
                 self._start_attempt(subrequest, now)
         unasked = [interval for interval in needed if interval not in previous]
-        for interval in self._plan.select_batch(unasked, self._is_round_over(now)):
-            subrequest = _Subrequest(interval, now + self._stall_delay, [], [])
+        batch = self._plan.select_batch(unasked, self._is_round_over(now))
+        excluded_names = self._shedding.admit_batch(batch, now)
+        for interval in batch:
+            subrequest = _Subrequest(interval, now + self._stall_delay, [*excluded_names], [])
             self._subrequests[interval] = subrequest
             self._start_attempt(subrequest, now)
         self._arm_timer(now)
@@ -114,6 +118,12 @@ class Fanout(Generic[Request, Reply]):
         if route is None:
             self.last_failure = "no owner is known"
             self._handle_unreachable_range(subrequest, now)
+            return
+        is_retry = subrequest.pending_names or subrequest.failure_count
+        if is_retry and not self._shedding.admit_retry(route.record, subrequest.tried_names, now):
+            if not subrequest.pending_names:
+                raise build_range_error(subrequest.interval)
+            self._extend_backoff(subrequest, now)
             return
         peer = self._context.selector.choose_peer(route.record, subrequest.tried_names, now)
         if peer is None:
@@ -189,7 +199,7 @@ class Fanout(Generic[Request, Reply]):
             self._context.selector.penalize_peer(peer.name, now)
             is_overloaded = isinstance(error, OverloadedError)
             self._schedule_retry(subrequest, peer, now, is_overloaded=is_overloaded)
-        self._advance_plan(now)
+        self._advance_or_fail(now)
 
     def _handle_redirect(
         self, subrequest: _Subrequest, peer: PeerInfo, redirect: Redirect, now: float
@@ -245,10 +255,11 @@ class Fanout(Generic[Request, Reply]):
 
     def _handle_timer(self) -> None:
         self._timer, self._timer_time = None, math.inf
-        if self._result.done():
-            return
+        if not self._result.done():
+            self._advance_or_fail(self._context.runtime.get_time())
+
+    def _advance_or_fail(self, now: float) -> None:
         try:
-            self._advance_plan(self._context.runtime.get_time())
+            self._advance_plan(now)
         except Exception as error:
-            # No timer is armed now, so the caller would otherwise wait forever.
             self._result.set_exception(error)

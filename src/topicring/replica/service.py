@@ -68,6 +68,7 @@ class ReplicaService:
                 reply.records = self._range_map.get_records(request.interval)
             return reply
 
+        self._context.endpoint.overload.count_request()
         self._context.counters.search_count += 1
         replica.search_meter.event_count += 1
         return read_fresh(replica, sender, request.timeout, attempt)
@@ -84,6 +85,7 @@ class ReplicaService:
                 return self._redirect_to_owners(request.interval)
             return scan_table(state, pending, request, interval)
 
+        self._context.endpoint.overload.count_request()
         return read_fresh(self.replica, sender, request.timeout, attempt)
 
     async def _handle_write(self, request: WriteRequest, _: Sender) -> WriteReply | Redirect:

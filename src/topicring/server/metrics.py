@@ -14,6 +14,7 @@ from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metri
 from topicring.model.api import QueryStats
 from topicring.server.peer import Peer
 from topicring.server.views import describe_ring
+from topicring.transport.overload import LEVEL_COUNT
 
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 
@@ -93,13 +94,19 @@ class Metrics:
         status = self._peer.get_status()
         ring = describe_ring(self._peer)
         ranges = ring.ranges
+        monitor = self._peer.coordinator.admission.monitor
         for name, description, value in (
             ("ready", "1 if /readyz succeeds.", status.unready_reason is None),
             ("leader", "1 if this peer leads its group.", status.role == "leader"),
             ("term", "The election term of this peer's group.", status.term),
             ("applied_index", "The last log index that this peer applied.", status.applied_index),
             ("descriptors", "Descriptors in this peer's range.", status.descriptor_count),
-            ("loop_lag_seconds", "Event loop delay.", self._peer.coordinator.admission.loop_lag),
+            ("loop_lag_seconds", "Event loop delay.", monitor.loop_lag),
+            (
+                "shed_ratio",
+                "The share of reads that this peer sheds.",
+                monitor.shed_level / LEVEL_COUNT,
+            ),
             ("ring_complete", "1 if this peer knows an owner for every id.", ring.complete),
             ("ring_ranges", "Ranges in this peer's map.", len(ranges)),
             (

@@ -26,6 +26,7 @@ class Endpoint:
         self._runtime = runtime
         self._network = network
         self._pool = LinkPool(runtime, network, local, manifest)
+        self.overload = self._pool.overload
         self._warmer = LinkWarmer(self._pool)
         self._remotes = self._pool.remotes
         self._encode_body = self._pool.dispatcher.encode_body

@@ -10,7 +10,7 @@ PROTOCOL_VERSION: Final = 1
 MAX_FRAME_BYTES: Final = 64 << 20
 
 LENGTH: Final = struct.Struct("<I")
-# Frame kind, method number, argument, the sender's monotonic time.
+# Frame kind, method number (in a reply: the shed level), argument, the sender's monotonic time.
 HEADER: Final = struct.Struct("<BBQd")
 LENGTH_BYTES: Final = LENGTH.size
 HEADER_BYTES: Final = HEADER.size

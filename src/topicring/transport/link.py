@@ -19,6 +19,7 @@ from topicring.transport.frames import HEADER, HEADER_BYTES, ProtocolError
 from topicring.transport.health import PeerHealth
 from topicring.transport.method import Method, NoReplyError
 from topicring.transport.network import Connection
+from topicring.transport.overload import OverloadMonitor
 
 logger = logging.getLogger(__name__)
 
@@ -41,6 +42,7 @@ class LinkOwner(Protocol):
     runtime: Runtime
     call_table: CallTable
     dispatcher: Dispatcher
+    overload: OverloadMonitor
 
     def is_kept_warm(self, link: "Link") -> bool: ...
 
@@ -122,7 +124,8 @@ class Link:
     def send_reply(self, kind: int, call_id: int, body: bytes) -> None:
         # Requests stop at half of this limit, so they cannot crowd out replies.
         if self._connection.get_queued_bytes() <= 2 * MAX_QUEUED_BYTES:
-            self._connection.send_frame(HEADER.pack(kind, 0, call_id, self._get_time()) + body)
+            header = HEADER.pack(kind, self._owner.overload.shed_level, call_id, self._get_time())
+            self._connection.send_frame(header + body)
 
     def send_control(self, kind: int, argument: int = 0) -> None:
         self.send_reply(kind, argument, b"")
@@ -147,6 +150,8 @@ class Link:
                     body = frame[HEADER_BYTES:]
                     self._owner.dispatcher.handle_request(self, number, call_id, body)
             elif kind == frames.REPLY or kind == frames.ERROR:
+                if number or self._owner.overload.reports:
+                    self._owner.overload.record_report(self.peer.name, number, now)
                 self._handle_reply(kind, argument, frame[HEADER_BYTES:])
             else:
                 self._handle_control(kind, argument, now)

@@ -19,6 +19,7 @@ from topicring.transport.hello import Greeter, Greeting, Hello, IncompatiblePeer
 from topicring.transport.link import Link
 from topicring.transport.method import Method, NotSentError
 from topicring.transport.network import Network
+from topicring.transport.overload import OverloadMonitor
 
 logger = logging.getLogger(__name__)
 
@@ -67,6 +68,7 @@ class LinkPool:
         self.local = local
         self.call_table = CallTable(runtime)
         self.dispatcher = Dispatcher()
+        self.overload = OverloadMonitor(runtime)
         self.greeter = Greeter(runtime, network, local, manifest, self._open_link)
         self.remotes: dict[str, Remote] = {}
         self.tasks = TaskSet()

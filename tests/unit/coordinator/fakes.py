@@ -35,6 +35,7 @@ from topicring.replica.messages import (
     WriteReply,
 )
 from topicring.transport.method import NoReplyError, NotSentError
+from topicring.transport.overload import OverloadMonitor
 
 LOCAL = PeerInfo("local", "local:1", "local-host", "west")
 REFUSED = NotSentError("connection refused")
@@ -160,6 +161,7 @@ class FakeExchange:
     @functools.cached_property
     def coordinator(self):
         runtime = SimulatedRuntime(asyncio.get_running_loop())
+        self.endpoint.overload = OverloadMonitor(runtime)
         return Coordinator(runtime, self.endpoint, self.manifest, self.gossip, self.read_policy)
 
     def get_interval(self, group_id):

@@ -20,11 +20,12 @@ from topicring.overlay.range_map import RangeMap
 from topicring.replica.messages import RowOutcome
 from topicring.runtime.environment import SystemRuntime
 from topicring.server.http.server import HttpServer
+from topicring.transport.overload import OverloadMonitor
 
 
 class FakeCoordinator:
     def __init__(self, runtime, dimensions):
-        self.admission = Admission(runtime)
+        self.admission = Admission(runtime, OverloadMonitor(runtime))
         self.dimensions = dimensions
         self.rows = {}
         self.missing = []

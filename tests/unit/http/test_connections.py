@@ -65,7 +65,7 @@ def test_malformed_http_gets_a_json_error(open_socket, data):
 def test_overload_is_refused_before_the_body_and_spares_inspection(
     server, open_socket, monkeypatch
 ):
-    def refuse_request(self, body_bytes):
+    def refuse_request(self, body_bytes, is_read=False):
         raise OverloadedError("full")
 
     monkeypatch.setattr(Admission, "admit", refuse_request)

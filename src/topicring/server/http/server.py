@@ -122,7 +122,7 @@ class HttpServer:
         deadline = self._runtime.get_time() + timeout
         call = Call(body, parameters, request.path, self._runtime, deadline, claims, request_id)
         if is_write or operation.kind == "read":
-            with self._admission.admit(len(body)):
+            with self._admission.admit(len(body), is_read=not is_write):
                 response = await operation.handler(call)
         else:
             response = await operation.handler(call)

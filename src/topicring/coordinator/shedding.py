@@ -1,0 +1,57 @@
+"""Applies the shed levels that replicas have reported, so that a refusal costs them nothing."""
+
+from collections.abc import Sequence
+
+from topicring.coordinator.context import CoordinatorContext
+from topicring.curve.interval import Interval
+from topicring.model.errors import OverloadedError
+from topicring.model.ring import RangeRecord
+
+# One shedding member may be a slow machine, which is worth a handshake with another member.
+MIN_SHEDDING_MEMBERS = 2
+
+
+def build_range_error(interval: Interval) -> OverloadedError:
+    return OverloadedError(f"the replicas of range {interval} are overloaded")
+
+
+class ReadShedding:
+    """One read has one priority, so its chance of refusal does not compound over its ranges."""
+
+    __slots__ = ("_context", "_priority")
+
+    def __init__(self, context: CoordinatorContext) -> None:
+        self._context = context
+        self._priority: int | None = None
+
+    def admit_batch(self, batch: Sequence[Interval], now: float) -> Sequence[str]:
+        """Return the names of the peers to avoid. OverloadedError if a range has no other."""
+        context = self._context
+        monitor = context.admission.monitor
+        if not (monitor.reports and batch):
+            return ()
+        if self._priority is None:
+            # The read has passed this peer's own level already.
+            self._priority = context.admission.draw_priority(monitor.shed_level)
+        names = monitor.find_shedding_names(self._priority, now)
+        if len(names) >= MIN_SHEDDING_MEMBERS:
+            for interval in batch:
+                route = context.range_map.find_route(interval.start)
+                if route and not self._has_capacity(route.record, names, (), now):
+                    raise build_range_error(interval)
+        return names
+
+    def admit_retry(self, record: RangeRecord, tried_names: Sequence[str], now: float) -> bool:
+        """Retries and hedges have the lowest priority, so they never add to an overload."""
+        names = self._context.admission.monitor.find_shedding_names(0, now)
+        return self._has_capacity(record, names, tried_names, now)
+
+    def _has_capacity(
+        self, record: RangeRecord, shedding_names: list[str], tried_names: Sequence[str], now: float
+    ) -> bool:
+        shedding_count = sum(member.peer.name in shedding_names for member in record.members)
+        if shedding_count < MIN_SHEDDING_MEMBERS:
+            return True
+        selector, endpoint = self._context.selector, self._context.endpoint
+        peer = selector.choose_peer(record, [*shedding_names, *tried_names], now)
+        return peer is not None and endpoint.is_connected(peer) and selector.is_healthy(peer, now)

@@ -1,0 +1,98 @@
+"""The shed level: the share of reads that a peer asks not to receive.
+
+A peer derives its level from the lag of its own event loop, and reports it in every reply. Lag
+rises when the process is saturated and when it waits for a core, but not with network latency or
+with the failure of another peer. See docs/overload.md.
+"""
+
+import asyncio
+import math
+
+from topicring.runtime.environment import Runtime
+
+# Levels fit the byte that a reply's header has for them. No peer reaches this one.
+LEVEL_COUNT = 256
+
+# Requests trigger the samples, so an idle peer never wakes for them.
+REQUESTS_PER_SAMPLE = 16
+SAMPLE_INTERVAL = 0.025
+TARGET_LAG = 0.015
+# A pause or a burst adds few samples, each of at most MAX_SAMPLE, to the persistent lag.
+MAX_SAMPLE = 4 * TARGET_LAG
+PERSISTENT_WEIGHT = 0.05
+# The recent lag reacts before the persistent lag, which damps oscillation.
+RECENT_LAG_LIMIT = 2 * TARGET_LAG
+RECENT_WEIGHT = 0.4
+# A saturated peer may not reply for seconds, so its report decays instead of expiring at once.
+REPORT_DOUBLING_TIME = 1.0
+
+
+class OverloadMonitor:
+    def __init__(self, runtime: Runtime) -> None:
+        self.shed_level = 0
+        # The nonzero levels of other peers by name, each with its time of receipt.
+        self.reports: dict[str, tuple[int, float]] = {}
+        self._runtime = runtime
+        self._request_count = 0
+        self._due_time: float | None = None  # Of the sampling timer, if it is armed.
+        self._sample_time = -math.inf
+        self._recent_lag = 0.0
+        self._persistent_lag = 0.0
+
+    @property
+    def loop_lag(self) -> float:
+        """The mean of the last few samples, in seconds; 0 after a second without a sample."""
+        return self._recent_lag if self._runtime.get_time() < self._sample_time + 1 else 0.0
+
+    def count_request(self) -> None:
+        self._request_count += 1
+        if self._request_count % REQUESTS_PER_SAMPLE:
+            return
+        if self._due_time is None:
+            self._arm_timer()
+        elif self._runtime.get_time() > max(self._due_time, self._sample_time) + SAMPLE_INTERVAL:
+            # Under overload each loop iteration is longer than the last, so its end is too late.
+            self._take_sample(self._due_time)
+
+    def record_report(self, name: str, shed_level: int, now: float) -> None:
+        if shed_level:
+            self.reports[name] = shed_level, now
+        else:
+            self.reports.pop(name, None)
+
+    def find_shedding_names(self, priority: int, now: float) -> list[str]:
+        """Return the peers that have asked not to receive a read of `priority`."""
+        names = []
+        for name, (level, report_time) in list(self.reports.items()):
+            growth = math.exp2(min((now - report_time) / REPORT_DOUBLING_TIME, LEVEL_COUNT))
+            decayed_level = LEVEL_COUNT - (LEVEL_COUNT - level) * growth
+            if decayed_level <= 0:
+                del self.reports[name]
+            elif priority < decayed_level:
+                names.append(name)
+        return names
+
+    def _arm_timer(self) -> None:
+        self._due_time = due_time = self._runtime.get_time() + SAMPLE_INTERVAL
+        asyncio.get_running_loop().call_later(SAMPLE_INTERVAL, self._handle_timer, due_time)
+
+    def _handle_timer(self, due_time: float) -> None:
+        self._due_time = None
+        self._take_sample(due_time)
+        if max(self._recent_lag, self._persistent_lag) > TARGET_LAG / 2:
+            self._arm_timer()
+
+    def _take_sample(self, due_time: float) -> None:
+        self._sample_time = self._runtime.get_time()
+        lag = max(0.0, self._sample_time - due_time)
+        self._recent_lag += RECENT_WEIGHT * (lag - self._recent_lag)
+        self._persistent_lag += PERSISTENT_WEIGHT * (min(lag, MAX_SAMPLE) - self._persistent_lag)
+        share = compute_admitted_share(self._persistent_lag, self._recent_lag)
+        self.shed_level = LEVEL_COUNT - math.ceil(LEVEL_COUNT * share)
+
+
+def compute_admitted_share(persistent_lag: float, recent_lag: float) -> float:
+    """No term accumulates, so peers that share a CPU agree, and shedding ends with the lag."""
+    if persistent_lag <= TARGET_LAG:
+        return 1.0
+    return (TARGET_LAG / persistent_lag) ** 2 / max(1.0, recent_lag / RECENT_LAG_LIMIT)

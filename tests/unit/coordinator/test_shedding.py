@@ -1,0 +1,92 @@
+"""Queries while replicas report a shed level."""
+
+import asyncio
+import contextlib
+
+import pytest
+
+from tests.unit.coordinator.fakes import SILENT, FakeExchange, run_in_virtual_time
+from tests.unit.coordinator.test_admission import run_reads
+from topicring.model.errors import OverloadedError, UnavailableError
+from topicring.transport.overload import LEVEL_COUNT, REPORT_DOUBLING_TIME
+
+QUERY_COUNT = 200
+
+
+async def report_level(exchange, names, level):
+    await run_reads(exchange.coordinator.admission)
+    monitor = exchange.coordinator.admission.monitor
+    for name in names:
+        monitor.record_report(name, level, asyncio.get_running_loop().time())
+
+
+async def measure_answered_share(exchange, group_id, k=1):
+    coordinator, vector, answers = exchange.coordinator, exchange.get_vector(group_id), []
+
+    async def run_query():
+        with contextlib.suppress(OverloadedError), coordinator.admission.admit(300, is_read=True):
+            answers.append(await coordinator.query(vector, k, 2.0))
+
+    await asyncio.gather(*(run_query() for _ in range(QUERY_COUNT)))
+    return len(answers) / QUERY_COUNT
+
+
+@run_in_virtual_time
+async def test_only_queries_for_the_overloaded_range_are_refused_and_never_sent():
+    exchange = FakeExchange()
+    await report_level(exchange, exchange.get_names(3), 192)
+    answered_share = await measure_answered_share(exchange, 3)
+    assert answered_share == pytest.approx(0.25, abs=0.1)
+    assert len(exchange.endpoint.calls) == round(answered_share * QUERY_COUNT)
+    assert await measure_answered_share(exchange, 6) == 1
+    await asyncio.sleep(2 * REPORT_DOUBLING_TIME)
+    assert await measure_answered_share(exchange, 3) == 1
+
+
+@run_in_virtual_time
+async def test_refusals_do_not_compound_over_ranges():
+    exchange = FakeExchange(row_count=80)
+    await report_level(exchange, exchange.get_names(*range(8)), 128)
+    assert await measure_answered_share(exchange, 3, k=80) == pytest.approx(0.5, abs=0.1)
+
+
+@pytest.mark.parametrize(("shedding_count", "is_cold"), [(1, True), (4, False)])
+@run_in_virtual_time
+async def test_queries_move_to_a_member_with_capacity(shedding_count, is_cold):
+    exchange = FakeExchange()
+    names = exchange.get_names(3)
+    exchange.endpoint.cold_names.update(names[shedding_count:] if is_cold else ())
+    await report_level(exchange, names[:shedding_count], LEVEL_COUNT - 1)
+    assert await measure_answered_share(exchange, 3) == 1
+    assert sum(call.name in names[:shedding_count] for call in exchange.endpoint.calls) < 10
+
+
+@run_in_virtual_time
+async def test_overloaded_range_causes_no_handshakes():
+    exchange = FakeExchange()
+    names = exchange.get_names(3)
+    exchange.endpoint.cold_names.update(names[2:])
+    await report_level(exchange, names[:2], 128)
+    await measure_answered_share(exchange, 3)
+    assert {call.name for call in exchange.endpoint.calls} == set(names[:2])
+
+
+@pytest.mark.parametrize("fault", [None, UnavailableError("no lease")])
+@run_in_virtual_time
+async def test_overloaded_range_gets_no_hedges_or_retries(fault):
+    exchange = FakeExchange()
+    exchange.endpoint.delays.default_factory = lambda: 0.22
+    exchange.fail_group(3, fault)
+    await report_level(exchange, exchange.get_names(3), 128)
+    expected_share = 0 if fault else pytest.approx(0.5, abs=0.1)
+    assert await measure_answered_share(exchange, 3) == expected_share
+    assert min(call.request.timeout for call in exchange.endpoint.calls) == pytest.approx(2.0)
+
+
+@run_in_virtual_time
+async def test_latency_and_dead_ranges_cause_no_refusal():
+    exchange = FakeExchange(row_count=80)
+    exchange.endpoint.delays.default_factory = lambda: 0.165
+    exchange.fail_group(3, SILENT)
+    for group_id in (3, 3, 6):
+        assert await measure_answered_share(exchange, group_id) == 1

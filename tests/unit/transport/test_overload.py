@@ -1,0 +1,99 @@
+import asyncio
+
+import pytest
+
+from tests.unit.coordinator.fakes import run_in_virtual_time
+from tests.unit.transport.support import simulate
+from topicring.transport.overload import (
+    LEVEL_COUNT,
+    REPORT_DOUBLING_TIME,
+    REQUESTS_PER_SAMPLE,
+    SAMPLE_INTERVAL,
+    OverloadMonitor,
+)
+
+
+class LaggingRuntime:
+    def __init__(self):
+        self.offset = 0.0
+        self.monitor = OverloadMonitor(self)
+
+    def get_time(self):
+        return asyncio.get_running_loop().time() + self.offset
+
+    async def add_sample(self, lag, is_serving=False):
+        """Return the resulting shed level. The loop is either serving requests or stalled."""
+        step_count = 10 if is_serving else 1
+        for _ in range(step_count):
+            for _ in range(REQUESTS_PER_SAMPLE):
+                self.monitor.count_request()
+            self.offset += lag / step_count
+        await asyncio.sleep(SAMPLE_INTERVAL + 1e-6)
+        return self.monitor.shed_level
+
+
+async def simulate_queue(runtime, offered_load, hop_count, duration):
+    """Return the work admitted at a delay below 300 ms, as a share of the capacity.
+
+    The CPU is a fluid queue. A read waits for the whole backlog, in `hop_count` equal parts.
+    """
+    backlog = timely_work = 0.0
+    end_time = runtime.get_time() + duration
+    while runtime.get_time() < end_time:
+        lag = backlog / hop_count
+        step = SAMPLE_INTERVAL + lag
+        work = step * offered_load * (1 - runtime.monitor.shed_level / LEVEL_COUNT)
+        timely_work += work * (backlog < 0.3)
+        backlog = max(0.0, backlog + work - step)
+        await runtime.add_sample(lag, is_serving=True)
+    return timely_work / duration
+
+
+@pytest.mark.parametrize("hop_count", [1, 6])
+@pytest.mark.parametrize("offered_load", [1.2, 3])
+@run_in_virtual_time
+async def test_goodput_is_kept_under_overload_and_shedding_ends_with_it(offered_load, hop_count):
+    runtime = LaggingRuntime()
+    assert await simulate_queue(runtime, offered_load, hop_count, duration=60) > 0.9
+    levels = [await runtime.add_sample(0.0) for _ in range(round(0.5 / SAMPLE_INTERVAL))]
+    assert levels[-1] == 0
+
+
+@pytest.mark.parametrize(
+    "lags",
+    [
+        pytest.param([30.0], id="pause"),
+        pytest.param([0.3] * 3, id="burst"),
+        pytest.param([0.01] * 200, id="busy"),
+        pytest.param(([0.2] + [0.001] * 10) * 20, id="expensive-queries"),
+    ],
+)
+@run_in_virtual_time
+async def test_transient_or_small_lag_sheds_nothing(lags):
+    runtime = LaggingRuntime()
+    assert {await runtime.add_sample(lag) for lag in lags + [0.0] * 10} == {0}
+
+
+@run_in_virtual_time
+async def test_idle_peer_runs_no_timer():
+    runtime, scheduler = LaggingRuntime(), asyncio.get_running_loop().scheduler
+    await simulate_queue(runtime, offered_load=3, hop_count=6, duration=5)
+    await asyncio.sleep(5)
+    callback_count = scheduler.callback_count
+    await asyncio.sleep(60)
+    assert scheduler.callback_count - callback_count == 2  # Those of the sleep itself.
+    assert (runtime.monitor.shed_level, runtime.monitor.loop_lag) == (0, 0.0)
+
+
+@simulate
+async def test_reported_level_decays_until_the_next_reply(fabric, a, b):
+    def find_shedding_names(priority, elapsed=0.0):
+        return a.endpoint.overload.find_shedding_names(priority, a.process.time() + elapsed)
+
+    for level, expected_names in [(100, ["b"]), (0, []), (100, ["b"])]:
+        b.endpoint.overload.shed_level = level
+        await a.call(b)
+        assert (find_shedding_names(99), find_shedding_names(100)) == (expected_names, [])
+    assert find_shedding_names(0, elapsed=REPORT_DOUBLING_TIME / 2) == ["b"]
+    assert find_shedding_names(0, elapsed=REPORT_DOUBLING_TIME) == []
+    assert not a.endpoint.overload.reports
