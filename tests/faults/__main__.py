@@ -82,13 +82,13 @@ async def open_recorder(url_file, output_directory, timeout_ms, token=None):
             yield Recorder(session, url_file.get_urls, token, record_call, timeout_ms), manifest
 
 
-def record_history(seed, *, preloaded_path, query_rate, write_rate, duration, **recorder_options):
+def record_history(seed, *, preloaded_path, load, duration, **recorder_options):
     async def run_workload():
         async with open_recorder(**recorder_options) as (recorder, manifest):
             topics = np.load(preloaded_path, "r") if preloaded_path else create_topics(manifest)
             workload = Workload(recorder, topics, seed)
             asyncio.get_running_loop().call_later(duration, workload.stop_load)
-            await workload.generate_load(query_rate, write_rate)
+            await workload.generate_load(*load)
             return workload.skipped_count
 
     _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
@@ -108,17 +108,26 @@ def main():
 @click.option("--token", envvar="TOPICRING_TOKEN", help="Default: the token in cluster.json.")
 @click.option("--query-rate", type=click.FloatRange(0), default=200.0, help="In total, per second.")
 @click.option("--write-rate", type=click.FloatRange(0), default=50.0, help="In total, per second.")
+@click.option(
+    "--drift-rows",
+    "drift_row_count",
+    type=click.IntRange(0),
+    default=0,
+    help="Keep moving this many descriptors between topics, which causes handoffs.",
+)
 @click.option("--duration", type=POSITIVE, default=60.0, help="In seconds.")
 @click.option("--processes", "process_count", type=click.IntRange(1), default=1)
 @click.option("--timeout-ms", type=click.IntRange(1, 300_000), default=2000, help="Per attempt.")
-def record_histories(url_file, token, query_rate, write_rate, process_count, **options):
+def record_histories(
+    url_file, token, query_rate, write_rate, drift_row_count, process_count, **options
+):
     """Send load, and write one history per process. A query and a lookup follow each write."""
     url_file = UrlFile(url_file)
     token = token or url_file.token
-    if write_rate and not token:
-        raise click.UsageError(f"--write-rate {write_rate} needs --token")
-    rates = {"query_rate": query_rate / process_count, "write_rate": write_rate / process_count}
-    record = functools.partial(record_history, url_file=url_file, token=token, **rates, **options)
+    if (write_rate or drift_row_count) and not token:
+        raise click.UsageError("--write-rate and --drift-rows need --token unless they are 0")
+    load = [total / process_count for total in (query_rate, write_rate, drift_row_count)]
+    record = functools.partial(record_history, url_file=url_file, token=token, load=load, **options)
     with ProcessPoolExecutor(process_count) as pool:
         skipped_count = sum(pool.map(record, np.random.SeedSequence().spawn(process_count)))
     click.echo(f"Skipped {skipped_count} operations because too many were in flight.")

@@ -3,6 +3,7 @@
 import random
 import time
 import uuid
+from collections import Counter
 
 import aiohttp
 import msgspec
@@ -12,6 +13,8 @@ from tests.faults.history import Listing, Lookup, Query, Row, Write
 # Seconds to wait for a response after the request's own timeout_ms.
 RESPONSE_GRACE_PERIOD = 20
 CONNECT_ATTEMPTS = 8
+# A peer with this many open requests is tried last, so that a silent one does not absorb the load.
+BACKLOG_THRESHOLD = 8
 
 
 def create_session():
@@ -57,6 +60,7 @@ class Recorder:
         self.token = token
         self.record_call = record_call
         self.timeout_ms = timeout_ms
+        self._open_request_counts = Counter()
 
     async def send_write(self, rows, idempotency_key=None, **options):
         rows = [Row(row.source, row.version, row.id, row.vector) for row in rows]
@@ -102,14 +106,19 @@ class Recorder:
         self.record_call(listing)
         return listing
 
+    def _choose_urls(self):
+        urls = self.get_urls()
+        urls = random.sample(urls, min(len(urls), CONNECT_ATTEMPTS))
+        return sorted(urls, key=lambda url: self._open_request_counts[url] >= BACKLOG_THRESHOLD)
+
     async def _send_request(self, call, path, body=None, headers=None, url=None, **parameters):
         """Store the times and the status in `call`, and return the body of a 2xx response."""
         parameters.setdefault("timeout_ms", self.timeout_ms)
         timeout = parameters["timeout_ms"] / 1000 + RESPONSE_GRACE_PERIOD
-        urls = [url] if url else self.get_urls()
         call.start = call.start or time.monotonic()
         call.status = None
-        for call.url in random.sample(urls, min(len(urls), CONNECT_ATTEMPTS)):
+        for call.url in [url] if url else self._choose_urls():
+            self._open_request_counts[call.url] += 1
             try:
                 async with self.session.request(
                     "GET" if body is None else "POST",
@@ -127,6 +136,8 @@ class Recorder:
                 continue  # Nothing was sent.
             except (aiohttp.ClientError, TimeoutError):
                 pass
+            finally:
+                self._open_request_counts[call.url] -= 1
             break
         call.end = time.monotonic()
         return None if call.status is None else parse_response(call, content)

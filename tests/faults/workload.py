@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import math
 import time
 import uuid
 from collections import deque
@@ -16,6 +17,9 @@ MAX_OPERATIONS_IN_FLIGHT = 256
 WRITE_ATTEMPTS = 5
 RETRY_DELAY = 0.2
 TOPIC_COUNT = 64
+DRIFT_TOPIC_COUNT = 6
+DRIFT_BATCH_SIZE = 100
+DRIFT_BATCH_INTERVAL = 0.1
 
 
 def create_topics(manifest):
@@ -38,18 +42,20 @@ class Workload:
         self._acknowledged_writes = deque(maxlen=200)
         self._is_stopped = asyncio.Event()
 
-    def create_vector(self):
-        return self._random.normal(self._choose_item(self.topics), self._spread).tolist()
+    def create_vector(self, topic=None):
+        topic = self._choose_item(self.topics) if topic is None else topic
+        return self._random.normal(topic, self._spread).tolist()
 
     def create_row(self, vector=None):
         number = next(self._sequence)
         return Row(f"{self._source_prefix}:{number}", number, vector=vector or self.create_vector())
 
-    async def generate_load(self, query_rate, write_rate):
+    async def generate_load(self, query_rate, write_rate, drift_row_count=0):
         """Run until `stop_load`, then wait for the operations in flight."""
         async with asyncio.TaskGroup() as tasks:
             tasks.create_task(self._schedule_operations(self._run_query, query_rate))
             tasks.create_task(self._schedule_operations(self._run_write, write_rate))
+            tasks.create_task(self._generate_drift(drift_row_count))
 
     def stop_load(self):
         self._is_stopped.set()
@@ -72,6 +78,23 @@ class Workload:
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(next_time - time.monotonic()):
                         await self._is_stopped.wait()
+
+    async def _generate_drift(self, row_count):
+        """Move `row_count` descriptors from topic to topic, so that range boundaries follow."""
+        batch_count = math.ceil(row_count / DRIFT_BATCH_SIZE)
+        bounds = self.topics[:10_000].min(0), self.topics[:10_000].max(0)
+        batches = deque(
+            [self.create_row(self.create_vector(topic)) for _ in range(DRIFT_BATCH_SIZE)]
+            for topic in (self._random.uniform(*bounds) for _ in range(DRIFT_TOPIC_COUNT))
+            for _ in range(batch_count)
+        )
+        while batches and not self._is_stopped.is_set():
+            version = next(self._sequence)
+            rows = [replace(row, version=version) for row in batches.popleft()]
+            batches.append((await self._write_with_retries(rows)).rows)
+            if rows := [replace(row, version=None) for row in batches[-1 - batch_count] if row.id]:
+                await self._write_with_retries(rows)
+            await asyncio.sleep(DRIFT_BATCH_INTERVAL)
 
     async def _run_query(self):
         await self.recorder.send_query(self.create_vector(), self._choose_item([1, 20, 20, 100]))
