@@ -1,6 +1,7 @@
 """The `bootstrap` command."""
 
 import asyncio
+import itertools
 from collections.abc import Sequence
 from pathlib import Path
 
@@ -10,8 +11,13 @@ from topicring.cli.operator_options import ADDRESS, SECONDS, add_exchange_direct
 from topicring.cli.peer_connection import open_endpoint
 from topicring.model.ring import COPY_COUNT, RingId
 from topicring.runtime.environment import SystemRuntime
+from topicring.transport.endpoint import Endpoint
+from topicring.transport.method import NotSentError
 from topicring.trust.authority import Authority
 from topicring.trust.credentials import Credentials
+
+_CONNECT_TIMEOUT = 10.0
+_RETRY_DELAY = 0.5
 
 
 @click.command("bootstrap")
@@ -21,8 +27,8 @@ from topicring.trust.credentials import Credentials
 def bootstrap_ring(addresses: tuple[str, ...], exchange_directory: Path, timeout: float) -> None:
     """Found the ring, once, on 3 or more running peers.
 
-    Each ADDRESS is the advertised address of a peer with an empty data directory. Later peers
-    join with `serve --join`.
+    Each ADDRESS is the advertised address of a peer with an empty data directory. The command waits
+    for peers that are still starting. Later peers join with `serve --join`.
 
     \b
     Example:
@@ -41,4 +47,20 @@ async def _found_ring(credentials: Credentials, addresses: Sequence[str], timeou
     from topicring.overlay.founding import found_ring  # Loads numba; `--help` should not.
 
     async with open_endpoint(credentials, timeout) as endpoint:
+        for address in addresses:
+            await _wait_for_listener(endpoint, address)
         return await found_ring(SystemRuntime(), endpoint, addresses)
+
+
+async def _wait_for_listener(endpoint: Endpoint, address: str) -> None:
+    """A peer compiles its kernels before it listens, which takes up to a minute the first time."""
+    for attempt in itertools.count():
+        try:
+            await endpoint.identify(address, _CONNECT_TIMEOUT)
+            return
+        except NotSentError as error:
+            if not isinstance(error.__cause__, ConnectionRefusedError):
+                raise
+        if attempt == 0:
+            click.echo(f"Waiting for a peer to listen on {address}.", err=True)
+        await asyncio.sleep(_RETRY_DELAY)

@@ -37,6 +37,7 @@ def run_peer_process(settings: ProcessSettings) -> None:
     credentials = Credentials.load(settings.credentials_path)
     configure_logging(credentials.name, settings.log_level)
     process = _PeerProcess(settings, credentials)
+    logger.info("loading the kernels; the first start compiles them, for up to a minute")
     prepare_process(credentials.manifest)
     uvloop.run(process.serve_until_stopped())
 
@@ -63,6 +64,7 @@ class _PeerProcess:
             tasks = TaskSet()
             cleanup.push_async_callback(tasks.close)
             tasks.spawn(release_free_memory(lambda: peer.get_status().group_id))
+            tasks.spawn(self._peer_contexts.monitor_expiry())
             failure = tasks.spawn(peer.wait_for_fatal_error())
             failure.add_done_callback(lambda _: self._stop_requested.set())
             await self._stop_requested.wait()

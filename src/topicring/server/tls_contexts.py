@@ -3,6 +3,7 @@
 A reload affects new connections only. If it fails, the previous certificate stays in use.
 """
 
+import asyncio
 import logging
 import ssl
 import time
@@ -14,6 +15,7 @@ from topicring.trust.credentials import Credentials
 logger = logging.getLogger(__name__)
 
 _EXPIRY_WARNING_DAYS = 30
+_SECONDS_PER_DAY = 86_400
 
 
 class PeerContexts:
@@ -36,7 +38,17 @@ class PeerContexts:
         renewed.create_client_context()
         renewed.install_certificate(self.server_context)
         renewed.install_certificate(self.client_context)
+        self._credentials = renewed
         logger.info("reloaded the peer certificate from %s", self._credentials_path)
+
+    async def monitor_expiry(self) -> None:
+        """Repeat the check daily, because a peer may run for the certificate's whole lifetime."""
+        while True:
+            await asyncio.sleep(_SECONDS_PER_DAY)
+            try:
+                _check_expiry(self._credentials)
+            except InvalidRequestError as error:
+                logger.error("%s", error)
 
 
 class HttpsContext:
@@ -68,7 +80,7 @@ class HttpsContext:
 
 
 def _check_expiry(credentials: Credentials) -> None:
-    remaining_days = (credentials.expires_at - time.time()) / 86_400
+    remaining_days = (credentials.expires_at - time.time()) / _SECONDS_PER_DAY
     if remaining_days <= 0:
         raise InvalidRequestError(
             f"the certificate of peer {credentials.name!r} expired {-remaining_days:.1f} days ago; "

@@ -1,3 +1,4 @@
+import socket
 import subprocess
 import sys
 from pathlib import Path
@@ -118,6 +119,15 @@ SERVE = "serve --data-dir data --credentials exchange/authority.json"
 def test_invalid_command_is_refused(command_line, expected_exit_code, expected_message):
     assert expected_message in run_command(command_line, expected_exit_code).stderr
     assert not Path("data").exists()
+
+
+def test_bootstrap_waits_for_a_peer_that_does_not_listen_yet():
+    with socket.socket() as closed_port:
+        closed_port.bind(("", 0))
+        addresses = [f"127.0.0.{index}:{closed_port.getsockname()[1]}" for index in (1, 2, 3)]
+        result = run_command(f"bootstrap --timeout 1 {' '.join(addresses)}", 1)
+    assert "did not finish within 1 seconds" in result.stderr
+    assert result.stderr.count(f"Waiting for a peer to listen on {addresses[0]}") == 1
 
 
 def test_operator_commands_load_no_compiler():

@@ -1,3 +1,6 @@
+import asyncio
+import time
+
 import msgspec
 import pytest
 
@@ -39,6 +42,28 @@ def test_peer_certificate_is_replaced_only_by_a_valid_renewal(authority, tmp_pat
     renewed.save(path)
     contexts.reload_certificate()
     assert get_presented_certificates() == {renewed.certificate}
+
+
+async def test_running_peer_reports_the_expiry_of_its_current_certificate(
+    authority, tmp_path, monkeypatch, caplog
+):
+    day, path, now = 86_400, tmp_path / "oslo.json", time.time() + 60
+    contexts = PeerContexts(authority.issue_peer("oslo", lifetime=40 * day), path)
+    authority.issue_peer("oslo", lifetime=100 * day).save(path)
+    contexts.reload_certificate()
+    end = now + 100.5 * day
+
+    async def advance_clock(seconds):
+        nonlocal now
+        now += seconds
+        if now > end:
+            raise TimeoutError
+
+    with monkeypatch.context() as patch, pytest.raises(TimeoutError):
+        patch.setattr(time, "time", lambda: now)
+        patch.setattr(asyncio, "sleep", advance_clock)
+        await contexts.monitor_expiry()
+    assert [record.levelname for record in caplog.records] == ["WARNING"] * 30 + ["ERROR"]
 
 
 def test_https_certificate_is_replaced_only_with_its_key(authority, tmp_path):
