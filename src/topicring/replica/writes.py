@@ -33,6 +33,9 @@ MAX_CLOCK_LEAD = 60.0
 MAX_UNAPPLIED_BYTES = 16 << 20
 # The leader gives up before the relayed call expires, so that its refusal can still arrive.
 RELAYED_TIMEOUT_FRACTION = 0.85
+# Batches wait while a handoff has this many changed rows left to copy. Otherwise a bulk load can
+# outpace the copy, and the range that most needs to split never does.
+MAX_UNCOPIED_ROWS = 65_536
 
 
 async def commit_write(
@@ -93,12 +96,14 @@ def _check_admission(runtime: Runtime, replica: Replica, request_id: bytes) -> N
 
 
 async def _wait_until_writable(replica: Replica, write: Write, timeout: float) -> bool:
-    """Wait while a handoff has frozen the keys. Return whether this member can now write them."""
+    """Wait while a handoff blocks `write`. Return whether this member can now write its keys."""
 
     def is_responsible() -> bool:
         return replica.log.is_leader and write.is_within(replica.state.interval)
 
     def is_writable() -> bool:
+        if len(write.keys) > 1 and _count_uncopied_rows(replica) >= MAX_UNCOPIED_ROWS:
+            return False
         return write.is_within(replica.state.writable_interval)
 
     if is_writable():
@@ -109,3 +114,7 @@ async def _wait_until_writable(replica: Replica, write: Write, timeout: float) -
     except TimeoutError:
         raise UnavailableError(f"range {replica.state.interval} is frozen by a handoff") from None
     return is_responsible()
+
+
+def _count_uncopied_rows(replica: Replica) -> int:
+    return sum(len(write.keys) for write in replica.machine.captured_writes or ())
