@@ -32,6 +32,15 @@ def compile_kernel(**options: Any) -> Callable[[F], F]:
     return decorate
 
 
+def bind_kernel(kernel: F, *example_arguments: object) -> F:
+    """Return the machine code of `kernel` for the types of `example_arguments`.
+
+    The result skips numba's type dispatch, which with cold caches costs as much as a search. It
+    checks no array's type, so every call must pass the types of the examples.
+    """
+    return cast(F, cast(Any, kernel).compile(tuple(map(numba.typeof, example_arguments))))
+
+
 class _PackageStamp:
     """Invalidates a cached kernel when any kernel source changes.
 

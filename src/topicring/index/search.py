@@ -15,7 +15,6 @@ from topicring.index.block import BLOCK_ROWS, BRANCH_BLOCKS, compute_coefficient
 from topicring.index.columns import (
     CACHE_LINE_BYTES,
     DELETED,
-    Bytes,
     Columns,
     Rows,
     get_sibling_boxes,
@@ -64,8 +63,8 @@ def search_segments(
     start: bytes,
     end: bytes,
     is_cosine: bool,
-) -> Bytes | None:
-    """Return the `k` nearest rows within `radius` and `start <= key < end`, encoded, or None."""
+) -> bytes:
+    """Return the `k` nearest rows within `radius` and `start <= key < end`, encoded."""
     heap = np.empty(k, HIT_DTYPE)
     search = _Search(
         decode_query(vector),
@@ -85,7 +84,7 @@ def search_segments(
         hit_count = sort_heap(heap)
         if hit_count:
             hits = merge_hits(segments, hits, heap[:hit_count], k)
-    return encode_hits(segments, hits) if len(hits) else None
+    return encode_hits(segments, hits).tobytes()  # Returning an array would call into Python.
 
 
 @compile_kernel()

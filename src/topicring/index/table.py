@@ -10,6 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE, Interval
+from topicring.curve.jit import bind_kernel
 from topicring.index.columns import OUTSIDE_BOUNDS, append_columns
 from topicring.index.compaction import BUSY_POLICY, IDLE_POLICY, Compaction, choose_sources
 from topicring.index.distance import is_any_within
@@ -48,6 +49,9 @@ class DescriptorTable:
         self._is_cosine = manifest.metric == "cosine"
         self._compaction: Compaction | None = None
         self._set_segments([])
+        self._search_segments = bind_kernel(
+            search_segments, self._columns, b"", 1, math.inf, b"", b"", self._is_cosine
+        )
 
     @classmethod
     def from_segments(cls, manifest: Manifest, segments: Iterable[bytes]) -> "DescriptorTable":
@@ -103,10 +107,10 @@ class DescriptorTable:
         self._check_vector(vector)
         if not 1 <= k <= MAX_SEARCH_HITS:
             raise ValueError(f"k must be in 1..{MAX_SEARCH_HITS}, got {k}")
-        hits = search_segments(
-            self._columns, vector, k, float(radius), interval.start, interval.end, self._is_cosine
+        hits = self._search_segments(
+            self._columns, vector, k, radius, interval.start, interval.end, self._is_cosine
         )
-        return [] if hits is None else _HITS_DECODER.decode(hits.data)
+        return _HITS_DECODER.decode(hits)
 
     def is_any_within(self, vector: bytes, vectors: Vectors, radius: float) -> bool:
         """Return whether `search` would report a distance <= `radius` for any of `vectors`."""
