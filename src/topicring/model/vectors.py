@@ -3,8 +3,9 @@
 import math
 import numbers
 import reprlib
+import struct
 from collections.abc import Sequence
-from typing import Any
+from typing import Any, cast
 
 import numpy as np
 from numpy.typing import NDArray
@@ -18,19 +19,28 @@ MAX_MAGNITUDE = 1e15
 # A stored unit vector is within this tolerance, so registering it again keeps its id.
 UNIT_NORM_TOLERANCE = 1e-6
 
+_FLOAT32 = np.dtype(np.float32)
 _POSITIVE_ZERO = np.float32(0.0)
 
 
 def canonicalize_vector(values: object, dimensions: int, metric: Metric) -> Vectors:
-    """Return the stored form of one vector, with shape (dimensions,)."""
-    vector = _round_coordinates(_convert_vector(values, dimensions))
-    if metric == "l2":
-        return vector
-    if not vector.any():
-        raise InvalidRequestError(
-            f"vector must not be zero in float32 with the cosine metric, got {reprlib.repr(values)}"
-        )
-    return _normalize_vectors(vector)
+    """Return the stored form of one vector, read-only and with shape (dimensions,).
+
+    Every query passes here, and with cold caches each NumPy operation costs more than these loops.
+    """
+    coordinates = _round_to_float32(_convert_vector(values, dimensions))
+    if metric == "cosine":
+        square_sum = 0.0
+        for value in coordinates:  # Not `sum`, which compensates for rounding since Python 3.12.
+            square_sum += value * value
+        if not square_sum:
+            raise InvalidRequestError(
+                "vector must not be zero in float32 with the cosine metric, "
+                f"got {reprlib.repr(values)}"
+            )
+        if abs((norm := math.sqrt(square_sum)) - 1.0) > UNIT_NORM_TOLERANCE:
+            coordinates = _round_to_float32([value / norm for value in coordinates])
+    return np.frombuffer(struct.pack(f"{dimensions}f", *coordinates), _FLOAT32)
 
 
 def canonicalize_vectors(values: object, dimensions: int, metric: Metric) -> Vectors:
@@ -57,18 +67,17 @@ def _canonicalize_rows(values: object, dimensions: int, metric: Metric) -> Vecto
     return vectors
 
 
-def _convert_vector(values: object, dimensions: int) -> NDArray[Any]:
+def _convert_vector(values: object, dimensions: int) -> Sequence[float]:
     if isinstance(values, list) and len(values) == dimensions:
-        # Every query takes this path, on which the norm is a cheaper test than a NumPy reduction.
         try:
             if math.hypot(*values) <= MAX_MAGNITUDE:
-                return np.fromiter(values, np.float64, dimensions)
+                return values
         except (TypeError, ValueError, OverflowError):
             pass
     array = _convert_valid_array(values)
     if array is None or array.shape != (dimensions,):
-        return _convert_coordinates(values, dimensions)
-    return array
+        array = _convert_coordinates(values, dimensions)
+    return cast(list[float], array.tolist())
 
 
 def _convert_valid_array(values: object) -> NDArray[Any] | None:
@@ -108,6 +117,11 @@ def _convert_sequence(values: object, requirement: str) -> Sequence[Any] | NDArr
     if hasattr(values, "__array__") and (array := np.asarray(values)).ndim > 0:
         return array
     raise InvalidRequestError(f"{requirement}, got {reprlib.repr(values)}")
+
+
+def _round_to_float32(values: Sequence[float]) -> list[float]:
+    layout = f"{len(values)}f"
+    return [value + 0.0 for value in struct.unpack(layout, struct.pack(layout, *values))]
 
 
 def _round_coordinates(array: NDArray[Any]) -> Vectors:
