@@ -23,38 +23,37 @@ MAX_SCAN_BYTES = 2 << 20
 # Waiting for a larger pending deletion is cheaper than comparing its keys with the hits.
 MAX_COMPARED_KEYS = 64
 
+Request = TypeVar("Request", SearchRequest, ScanRequest)
 Reply = TypeVar("Reply")
 Pending = Collection[DecodedCommand]
 # Answers from the applied state, or returns None if a pending command could change the answer.
-ReadAttempt = Callable[[RangeState, Pending], Reply | None]
+ReadAttempt = Callable[[Replica, Request, Pending], Reply | None]
 
 
 def read_fresh(
-    replica: Replica, sender: Sender, timeout: float, attempt: ReadAttempt[Reply]
+    replica: Replica, sender: Sender, request: Request, attempt: ReadAttempt[Request, Reply]
 ) -> Reply | Awaitable[Reply]:
     has_lease = not replica.read_policy.uses_quorum_reads and replica.log.check_lease(sender)
-    machine = replica.machine
-    if has_lease and (reply := attempt(machine.state, machine.pending.values())) is not None:
-        return reply
-    return _read_after_waiting(replica, has_lease, timeout, attempt)
+    reply = attempt(replica, request, replica.machine.pending.values()) if has_lease else None
+    return _read_after_waiting(replica, has_lease, request, attempt) if reply is None else reply
 
 
 async def _read_after_waiting(
-    replica: Replica, has_lease: bool, timeout: float, attempt: ReadAttempt[Reply]
+    replica: Replica, has_lease: bool, request: Request, attempt: ReadAttempt[Request, Reply]
 ) -> Reply:
     reply = None
     try:
-        async with asyncio.timeout(timeout):
+        async with asyncio.timeout(request.timeout):
             if not has_lease:
                 await replica.log.confirm_read()
-                reply = attempt(replica.state, replica.machine.pending.values())
+                reply = attempt(replica, request, replica.machine.pending.values())
             while reply is None:
                 await replica.wait_for_committed_entries()
                 # Whatever is pending now was uncommitted when the request arrived.
-                reply = attempt(replica.state, ())
+                reply = attempt(replica, request, ())
     except TimeoutError:
         raise UnavailableError(
-            f"the replica could not prove freshness in {timeout:.3g} s"
+            f"the replica could not prove freshness in {request.timeout:.3g} s"
         ) from None
     return reply
 

@@ -25,7 +25,6 @@ from topicring.replica.reads import (
     search_table,
 )
 from topicring.replica.replica import Replica
-from topicring.replica.state import RangeState
 from topicring.replica.writes import commit_write, relay_write, validate_write
 from topicring.transport.method import Sender
 
@@ -56,37 +55,40 @@ class ReplicaService:
         replica = self.replica
         if replica is None:
             return self._redirect_to_owners(request.interval)
-
-        def attempt(state: RangeState, pending: Pending) -> SearchReply | Redirect | None:
-            interval = find_readable_part(state, pending, request.interval)
-            if interval is None:
-                return self._redirect_to_owners(request.interval)
-            reply = search_table(state, pending, request, interval)
-            version = state.generation, replica.log.configuration.index
-            is_outdated = (request.generation, request.configuration_index) < version
-            if reply is not None and (is_outdated or interval is not request.interval):
-                reply.records = self._range_map.get_records(request.interval)
-            return reply
-
         self._context.endpoint.overload.count_request()
         self._context.counters.search_count += 1
         replica.search_meter.event_count += 1
-        return read_fresh(replica, sender, request.timeout, attempt)
+        return read_fresh(replica, sender, request, self._attempt_search)
+
+    def _attempt_search(
+        self, replica: Replica, request: SearchRequest, pending: Pending
+    ) -> SearchReply | Redirect | None:
+        state = replica.machine.state
+        interval = find_readable_part(state, pending, request.interval)
+        if interval is None:
+            return self._redirect_to_owners(request.interval)
+        reply = search_table(state, pending, request, interval)
+        version = state.generation, replica.log.configuration.index
+        is_outdated = (request.generation, request.configuration_index) < version
+        if reply is not None and (is_outdated or interval is not request.interval):
+            reply.records = self._range_map.get_records(request.interval)
+        return reply
 
     def _handle_scan(
         self, request: ScanRequest, sender: Sender
     ) -> ScanReply | Redirect | Awaitable[ScanReply | Redirect]:
         if self.replica is None:
             return self._redirect_to_owners(request.interval)
-
-        def attempt(state: RangeState, pending: Pending) -> ScanReply | Redirect | None:
-            interval = find_readable_part(state, pending, request.interval)
-            if interval is None or interval.start != request.interval.start:
-                return self._redirect_to_owners(request.interval)
-            return scan_table(state, pending, request, interval)
-
         self._context.endpoint.overload.count_request()
-        return read_fresh(self.replica, sender, request.timeout, attempt)
+        return read_fresh(self.replica, sender, request, self._attempt_scan)
+
+    def _attempt_scan(
+        self, replica: Replica, request: ScanRequest, pending: Pending
+    ) -> ScanReply | Redirect | None:
+        interval = find_readable_part(replica.state, pending, request.interval)
+        if interval is None or interval.start != request.interval.start:
+            return self._redirect_to_owners(request.interval)
+        return scan_table(replica.state, pending, request, interval)
 
     async def _handle_write(self, request: WriteRequest, _: Sender) -> WriteReply | Redirect:
         write = validate_write(request.write, self._context.manifest.dimensions)

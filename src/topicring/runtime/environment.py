@@ -5,6 +5,7 @@ running asyncio loop. The simulator replaces both, so the same code runs in seed
 """
 
 import asyncio
+import functools
 import random
 import time
 from collections.abc import Callable
@@ -34,9 +35,8 @@ class SystemRuntime:
         self.rng = random.Random()
         self._workers = ThreadPoolExecutor(max_workers=2, thread_name_prefix="worker")
 
-    def get_time(self) -> float:
-        # Unlike CLOCK_MONOTONIC, CLOCK_BOOTTIME advances during a suspend, so leases expire.
-        return time.clock_gettime(time.CLOCK_BOOTTIME)
+    # Unlike CLOCK_MONOTONIC, CLOCK_BOOTTIME advances during a suspend, so leases expire.
+    get_time = staticmethod(functools.partial(time.clock_gettime, time.CLOCK_BOOTTIME))
 
     def get_wall_time(self) -> float:
         return time.time()

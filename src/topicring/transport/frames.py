@@ -47,12 +47,14 @@ class FrameReader:
 
     __slots__ = ("_chunks", "_handle_frame", "_missing_bytes")
 
-    def __init__(self, handle_frame: Callable[[memoryview], None]) -> None:
+    def __init__(self, handle_frame: Callable[[bytes | memoryview], None]) -> None:
         self._handle_frame = handle_frame
         self._chunks: list[bytes] = []  # The start of an incomplete frame.
         self._missing_bytes = 0
 
     def feed_data(self, data: bytes) -> None:
+        # Copying a slice of one small chunk is cheaper than creating a memoryview.
+        view: bytes | memoryview = data
         if self._chunks:
             self._chunks.append(data)
             self._missing_bytes -= len(data)
@@ -60,7 +62,7 @@ class FrameReader:
                 return
             data = b"".join(self._chunks)
             self._chunks.clear()
-        view = memoryview(data)
+            view = memoryview(data)
         start, size = 0, len(data)
         while start < size:
             end = start + LENGTH_BYTES
