@@ -7,7 +7,7 @@ from collections import defaultdict
 from collections.abc import Sequence
 
 from topicring.coordinator.context import CoordinatorContext
-from topicring.model.ring import PeerInfo, RangeRecord
+from topicring.model.ring import GroupId, PeerInfo, RangeRecord
 
 # A write over a new link takes two more round trips. Below this time, they are not worth a link.
 MIN_LEADER_ROUND_TRIP = 0.05
@@ -15,12 +15,16 @@ MIN_LEADER_ROUND_TRIP = 0.05
 MAX_NEW_LINKS_PER_UPDATE = 8
 CHECK_INTERVAL = 5.0
 IDLE_UPDATE_INTERVAL = 30.0
+# If this many groups formed or dissolved between two checks, new links would soon be obsolete.
+REGROUPING_THRESHOLD = 3
+MAX_UPDATE_POSTPONEMENT = 120.0
 
 
 async def maintain_links(context: CoordinatorContext) -> None:
     """Update the links when a route or a ranking has changed, and rarely otherwise."""
     runtime = context.runtime
     updated_versions, next_update_time = None, runtime.get_time()
+    group_ids: set[GroupId] = set()
     while True:
         await asyncio.sleep(CHECK_INTERVAL * runtime.rng.uniform(0.5, 1.5))
         now = runtime.get_time()
@@ -28,6 +32,10 @@ async def maintain_links(context: CoordinatorContext) -> None:
         if versions == updated_versions and now < next_update_time:
             continue
         records = context.range_map.get_records()
+        previous_ids, group_ids = group_ids, {record.group_id for record in records}
+        is_regrouping = len(group_ids ^ previous_ids) >= REGROUPING_THRESHOLD
+        if is_regrouping and now < next_update_time + MAX_UPDATE_POSTPONEMENT:
+            continue
         context.selector.evict_stale_entries(records, now)
         _measure_regions(context, records)
         is_complete = _warm_links(context, _list_preferred_peers(context, records))
@@ -68,6 +76,8 @@ def _choose_readers(
     if first and second and first.host == second.host:
         avoided_hosts = first.host, context.endpoint.local.host
         second = next((peer for peer in reachable if peer.host not in avoided_hosts), second)
+    if second and second.host == context.endpoint.local.host:
+        return first, None  # On one host, second links double the handshakes of every peer.
     return first, second
 
 
