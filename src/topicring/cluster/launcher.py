@@ -12,14 +12,14 @@ from topicring.cluster.fork_server import ForkServer, describe_log
 from topicring.cluster.options import ClusterOptions, check_options_match, create_state
 from topicring.cluster.ports import PortReservations
 from topicring.cluster.provisioning import TOPICRING_COMMAND, list_ports, provision_peers
-from topicring.cluster.readiness import wait_until_admitted, wait_until_listening, wait_until_ready
+from topicring.cluster.readiness import wait_until_listening, wait_until_ready
 from topicring.cluster.state import ClusterDirectory, ClusterPeer, ClusterState
 from topicring.model.errors import InvalidRequestError, TopicringError
 from topicring.server.pid_file import find_process, wait_for_exit
 from topicring.trust.authority import Authority
 
 _STOP_TIMEOUT = 30.0
-_FIRST_BATCH_SIZE = 20  # These peers found the ring, as one group.
+_MAX_FOUNDER_COUNT = 20  # They form one group. All other peers join at once.
 
 
 class Launcher:
@@ -59,7 +59,7 @@ class Launcher:
                     f"no peer in {self._directory.path} is running; run `topicring cluster up`"
                 )
             peers = self._provision_peers(peer_count, seeds)
-            self._join_peers(peers, len(seeds), deadline)
+            self._start_peers(peers, deadline)
             self._wait_until_ready(peers, deadline)
             return peers
 
@@ -92,7 +92,7 @@ class Launcher:
         self.state = create_state(self._directory, peer_count, options)
         try:
             peers = self._provision_peers(peer_count, [])
-            founders = [] if self.state.settings.seeds else peers[:_FIRST_BATCH_SIZE]
+            founders = [] if self.state.settings.seeds else peers[:_MAX_FOUNDER_COUNT]
             if founders:
                 self._found_ring(founders, deadline)
         except BaseException:
@@ -101,20 +101,7 @@ class Launcher:
             self._directory.delete_cluster(self.state)
             raise
         self._directory.save_state(self.state)
-        self._join_peers(peers[len(founders) :], len(founders), deadline)
-
-    def _join_peers(self, peers: list[ClusterPeer], member_count: int, deadline: float) -> None:
-        """Start new `peers` in batches, each of which at most doubles the ring.
-
-        A full group admits nobody until it has split, so more peers would only spend CPU on
-        refused attempts (journal/local-launcher.md).
-        """
-        while peers:
-            batch_size = max(member_count, _FIRST_BATCH_SIZE)
-            batch, peers = peers[:batch_size], peers[batch_size:]
-            self._start_peers(batch, deadline)
-            wait_until_admitted(batch, deadline)
-            member_count += len(batch)
+        self._start_peers(peers[len(founders) :], deadline)
 
     def _provision_peers(self, peer_count: int, seeds: Sequence[str]) -> list[ClusterPeer]:
         peers = provision_peers(self._directory, self.state, peer_count, self._reservations, seeds)

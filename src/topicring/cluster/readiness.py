@@ -31,10 +31,6 @@ def wait_until_listening(peers: Sequence[ClusterPeer], deadline: float) -> None:
     _wait_for_each_peer(peers, _is_listening, deadline)
 
 
-def wait_until_admitted(peers: Sequence[ClusterPeer], deadline: float) -> None:
-    _wait_for_each_peer(peers, _is_admitted, deadline)
-
-
 def wait_until_ready(peers: Sequence[ClusterPeer], manifest: Manifest, deadline: float) -> None:
     """Raise if a peer exits, or is not ready at `deadline` (on `time.monotonic`)."""
     if peers:
@@ -105,11 +101,6 @@ def _is_listening(peer: ClusterPeer) -> bool:
     status = _fetch_body(peer, "/v1/status", Status)
     # While this cluster was stopped, a peer of another one may have taken the port.
     return status is not None and status.pid == peer.pid
-
-
-def _is_admitted(peer: ClusterPeer) -> bool:
-    status = _fetch_body(peer, "/v1/status", Status)
-    return status is not None and status.group_id is not None
 
 
 def _is_ready(peer: ClusterPeer) -> bool:
