@@ -41,6 +41,10 @@ ATTEMPT_TIMEOUT_GROWTH = 1.5
 MIN_RETRY_TIMEOUT = 0.5
 # The leader gives up before the call expires, so that its refusal can still arrive.
 LEADER_TIMEOUT_FRACTION = 0.8
+# A bulk request is divided into a small log entry for every range. Leaders batch those entries for
+# a period in proportion to the request's cost, so that small requests and small rings hardly wait.
+BATCHING_PERIOD_PER_ROW = 50e-6
+BATCHING_PERIOD_PER_RANGE = 0.0025
 
 _FINAL_REFUSALS = (RequestExpiredError, ClockSkewError)
 _NOTHING_WRITTEN = (NotSentError, UnavailableError, OverloadedError, *_FINAL_REFUSALS)
@@ -62,6 +66,10 @@ class RoutedWrite:
         self.encode_rows = encode_rows
         self.deadline = context.runtime.get_time() + timeout
         self.last_attempt_time = self.deadline - min(MIN_RETRY_TIMEOUT, timeout / 4)
+        self.batching_period = min(
+            BATCHING_PERIOD_PER_ROW * (len(keys) - 1),
+            BATCHING_PERIOD_PER_RANGE * len(context.range_map.routes),
+        )
 
     async def run(self, cuts: Sequence[int]) -> list[RowResult]:
         """Return the result of each key. The rows between consecutive `cuts` fit one message."""
@@ -133,7 +141,10 @@ class _SpanWrite:
         """Return the final result of each row, or None if another attempt may succeed."""
         timeout = min(self._attempt_timeout, self._get_remaining_time())
         request = WriteRequest(
-            self._write.encode_rows(self._rows), LEADER_TIMEOUT_FRACTION * timeout, may_relay
+            self._write.encode_rows(self._rows),
+            LEADER_TIMEOUT_FRACTION * timeout,
+            may_relay,
+            self._write.batching_period,
         )
         try:
             reply = await self._context.endpoint.call(peer, WRITE, request, timeout)

@@ -79,6 +79,7 @@ class WriteRequest(msgspec.Struct, array_like=True, gc=False):
     write: Registration | Deletion  # At most MAX_WRITE_BYTES of rows or keys.
     timeout: float
     may_relay: bool = False  # A follower passes the write to its leader instead of redirecting.
+    batching_period: float = 0.0  # The leader may wait this long for other bulk writes.
 
 
 class WriteReply(msgspec.Struct, array_like=True, tag=1, gc=False):

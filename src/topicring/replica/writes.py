@@ -36,6 +36,8 @@ RELAYED_TIMEOUT_FRACTION = 0.85
 # Batches wait while a handoff has this many changed rows left to copy. Otherwise a bulk load can
 # outpace the copy, and the range that most needs to split never does.
 MAX_UNCOPIED_ROWS = 65_536
+# With more rows, an entry's fixed cost is too small a part of the whole to be worth a wait.
+MAX_BATCHED_ENTRY_ROWS = 512
 
 
 async def commit_write(
@@ -43,6 +45,9 @@ async def commit_write(
 ) -> WriteReply | None:
     """Return None, with nothing written, unless this member leads the owner of every key."""
     deadline = runtime.get_time() + request.timeout
+    if request.batching_period and len(write.keys) <= MAX_BATCHED_ENTRY_ROWS:
+        period = min(request.batching_period, request.timeout / 4)
+        await replica.write_batcher.wait_for_release(period)
     while await _wait_until_writable(replica, write, deadline - runtime.get_time()):
         _check_admission(runtime, replica, request.write.request_id)
         result = await replica.propose(request.write, deadline - runtime.get_time())
