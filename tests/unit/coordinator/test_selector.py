@@ -1,5 +1,6 @@
 import asyncio
 import collections
+import itertools
 
 from msgspec.structs import replace
 
@@ -129,3 +130,29 @@ async def test_link_to_a_distant_leader_is_kept_open():
     leader, follower = build_peers("distant", 2, "east")
     warm_peers = await list_warm_peers([leader, follower, *PEERS])
     assert [peer for peer in warm_peers if peer.region == "east"] == [leader]
+
+
+@run_in_virtual_time
+async def test_range_on_the_local_host_gets_one_link():
+    assert len(await list_warm_peers([replace(peer, host=LOCAL.host) for peer in PEERS])) == 1
+
+
+@run_in_virtual_time
+async def test_links_wait_for_groups_to_stop_changing_but_not_forever():
+    exchange = FakeExchange(3)
+    intervals = list(map(exchange.get_interval, range(3)))
+    group_ids = itertools.count(2)
+
+    async def replace_groups(duration):
+        for _ in range(duration):
+            for interval, group_id in zip(intervals, group_ids, strict=False):
+                record = build_record(group_id, interval, PEERS)
+                exchange.gossip.merge_records([replace(record, generation=group_id)])
+            await asyncio.sleep(1)
+
+    exchange.coordinator.start()
+    await replace_groups(100)
+    assert not exchange.endpoint.warmed_names
+    await replace_groups(40)
+    assert exchange.endpoint.warmed_names
+    await exchange.coordinator.close()

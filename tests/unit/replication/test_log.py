@@ -124,3 +124,12 @@ async def test_leader_learns_a_new_address_and_the_read_rate(cluster):
     await cluster.wait_until_converged(timeout=1.0)
     health = cluster[1].log.get_member_health(3)
     assert (health.peer, health.read_rate, health.is_caught_up) == (cluster[3].peer, 42.0, True)
+
+
+@run_in_simulation
+async def test_transfer_ends_when_the_successor_exits(cluster):
+    await cluster.found_group()
+    cluster[2].process.kill()
+    async with asyncio.timeout(0.5):
+        await cluster[1].process.run(cluster[1].log.transfer_leadership(2))
+    assert cluster[1].log.is_leader

@@ -1,6 +1,7 @@
 import asyncio
 
 from tests.unit.replication.cluster import run_in_simulation
+from topicring.replication.transfer import MAX_TRANSFERS
 
 LARGE_COMMAND = bytes(1 << 20)
 
@@ -57,4 +58,20 @@ async def test_download_continues_from_the_next_leader(cluster):
 async def test_two_hundred_learners_join_at_once(cluster):
     await cluster.found_group()
     await cluster.add_learners(200)
+    await cluster.wait_until_converged(timeout=2.0)
+
+
+@run_in_simulation
+async def test_removed_members_release_their_transfers(cluster):
+    await cluster.found_group(3)
+    for _ in range(10):
+        await cluster[1].propose(LARGE_COMMAND)
+    voters = cluster[1].log.configuration.members
+    learners = await cluster.add_learners(MAX_TRANSFERS)
+    await asyncio.sleep(0.1)
+    for learner in learners:
+        assert learner.log.applied_index == 0
+        learner.process.kill()
+    await cluster[1].process.run(cluster[1].log.change_members(voters, b""))
+    await cluster.add_learners(1)
     await cluster.wait_until_converged(timeout=2.0)
