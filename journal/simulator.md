@@ -93,6 +93,8 @@ was detected under all 7 scheduler seeds that were tried.
    removal only after a barrier on 3 disks, and the returning peer had the only third disk. Writes
    were refused for ever. The leader now falls back to a majority's confirmation, and the member
    quarantines its copy instead of deleting it.
+6. **A `leave` kept a dead voter and removed a live one** (noticed in seed 2865), which left 3 live
+   voters of 4 and no tolerance for a further failure. A voter that is known to be dead now goes first.
 
 The crash matrix found nothing in its 720 runs.
 
@@ -102,6 +104,10 @@ The crash matrix found nothing in its 720 runs.
   anywhere. It now requires both in one deduplication record.
 - The convergence check excused any dead voter in an exchange of under 5 peers. It now excuses only
   one whose peer is gone, not one that the same peer's new membership should have replaced.
+- The fault model counted the voters of the applied configuration only. Seed 2865 destroyed 2 disks
+  in a group whose shrink to 4 voters was appended before the first loss was noticed, and not yet
+  committed. No Raft group survives that, and defect 6's fix does not change it. The model now also
+  counts appended configurations.
 - Convergence ignored addresses and range maps. In 3 of 80 runs the final write came before a moved
   group's record had spread (17 ms after its commit, in the one examined), and was refused, which no
   promise forbids. Convergence now requires both to be current.

@@ -49,8 +49,21 @@ class FaultModel:
         if not lost and not is_disk_lost:
             return True
         recovering = {member.id for member in members if member.peer.name in self._recovering}
-        voter_count = min(VOTER_COUNT, sum(member.is_voter for member in members))
-        return len(lost | recovering | target_ids) <= (voter_count - 1) // 2
+        return len(lost | recovering | target_ids) <= (self._count_voters(group_id) - 1) // 2
+
+    def _count_voters(self, group_id):
+        """Return the lowest voter count in force: a configuration counts from its append."""
+        view = self._groups[group_id]
+        configurations = [view.members]
+        for member in view.members:
+            node = self._nodes.get(member.peer.name)
+            if node and node.stored_identity and node.stored_identity.group_id == group_id:
+                configurations += [
+                    entry.members
+                    for entry in node.drive.image.replica.entries
+                    if entry.members and entry.index > view.applied_index
+                ]
+        return min(VOTER_COUNT, *(sum(m.is_voter for m in members) for members in configurations))
 
     def _clear_ready_nodes(self, members):
         for member in members:

@@ -80,7 +80,7 @@ def plan_members(
     """Return the next configuration, or None if the current one is right.
 
     It changes at most one voter and never the leader. A voter is replaced by promoting a learner
-    first, so the quorum shrinks only if `can_shrink`, and only for a voter that asked to leave.
+    first, so the quorum shrinks only if `can_shrink`, and only while a voter asks to leave.
     """
     obsolete_ids = _find_superseded_ids(states) | {
         state.member.id for state in states if state.is_leaving or state.silence >= REMOVE_AFTER
@@ -209,7 +209,8 @@ def _choose_demotion(
     if len(healthy_voters) > VOTER_COUNT:
         return min(followers, key=lambda state: _rank_demotion(healthy_voters, state)).member
     if can_shrink and leaving and not healthy_learners and len(voters) - len(dead) > COPY_COUNT:
-        return leaving[0]
+        # A dead voter goes first: 3 live voters of 4 would survive no further failure.
+        return (dead or leaving)[0]
     return None
 
 

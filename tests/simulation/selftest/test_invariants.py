@@ -3,6 +3,7 @@ from types import SimpleNamespace
 import pytest
 
 from tests.simulation.convergence import find_unconverged_reason
+from tests.simulation.disk import DiskImage
 from tests.simulation.fault_model import FaultModel
 from tests.simulation.history import ViolationError, Write
 from tests.simulation.invariants import OwnershipMonitor, check_durability
@@ -134,13 +135,13 @@ def test_fault_model_counts_lost_and_recovering_members_together():
         SimpleNamespace(
             name=f"p{index}",
             stored_identity=Identity(1, 1, index),
-            drive=SimpleNamespace(is_failing=False),
+            drive=SimpleNamespace(is_failing=False, image=DiskImage(SimpleNamespace(entries=[]))),
             is_ready=False,
             is_leaving=False,
         )
         for index in range(5)
     ]
-    groups = {1: SimpleNamespace(members=build_members(5))}
+    groups = {1: SimpleNamespace(members=build_members(5), applied_index=1)}
     model = FaultModel({node.name: node for node in nodes}, groups)
     assert model.can_lose_power(nodes)
     assert model.can_lose_disks(nodes[:2]) and not model.can_lose_disks(nodes[:3])
@@ -150,3 +151,6 @@ def test_fault_model_counts_lost_and_recovering_members_together():
     assert not model.can_lose_disks(nodes[2:3])
     nodes[1].is_ready = True
     assert model.can_lose_disks(nodes[2:3])
+    unapplied_shrink = SimpleNamespace(index=2, members=build_members(4))
+    nodes[3].drive.image.replica.entries.append(unapplied_shrink)
+    assert not model.can_lose_disks(nodes[2:3])

@@ -83,7 +83,8 @@ def test_leaving_voters_shrink_only_the_last_group_and_only_to_three_live_voters
     assert plan_members(states, LEADER_ID, can_shrink=False) is None
     assert len(plan_all_steps(states, can_shrink=True)[-1]) == 3
     states = build_states("aaaaa", leaving=[2, 3, 4], silences={1: 3600.0})
-    assert len(plan_all_steps(states, can_shrink=True)[-1]) == 4
+    steps = plan_all_steps(states, can_shrink=True)
+    assert list(map(get_voter_ids, steps[1:])) == [{0, 2, 3, 4}, {0, 3, 4}]
 
 
 def test_new_membership_of_a_wiped_peer_replaces_its_old_one():
