@@ -70,10 +70,11 @@ class Admission:
         finally:
             self._result_row_count -= row_count
 
+    def may_shed(self) -> bool:
+        return self._runtime.get_time() < self._shedding_until
+
     def draw_priority(self, minimum: int) -> int:
-        if self._runtime.get_time() >= self._shedding_until:
-            return LEVEL_COUNT
-        return self._runtime.rng.randrange(minimum, LEVEL_COUNT)
+        return self._runtime.rng.randrange(minimum, LEVEL_COUNT) if self.may_shed() else LEVEL_COUNT
 
     def _check_shed_level(self, now: float) -> None:
         if now - next(iter(self._read_start_times.values()), now) > SLOW_READ_DURATION:

@@ -120,7 +120,9 @@ class Fanout(Generic[Request, Reply]):
             self._handle_unreachable_range(subrequest, now)
             return
         is_retry = subrequest.pending_names or subrequest.failure_count
-        if is_retry and not self._shedding.admit_retry(route.record, subrequest.tried_names, now):
+        if is_retry and not self._shedding.admit_retry(
+            route.record, subrequest.tried_names, subrequest.pending_names, now
+        ):
             if not subrequest.pending_names:
                 raise build_range_error(subrequest.interval)
             self._extend_backoff(subrequest, now)
@@ -196,8 +198,10 @@ class Fanout(Generic[Request, Reply]):
                     return
         except (TopicringError, ValueError) as error:
             self.last_failure = f"{peer.name}: {error}"
-            self._context.selector.penalize_peer(peer.name, now)
             is_overloaded = isinstance(error, OverloadedError)
+            # A shed level diverts reads already, and without new handshakes.
+            if peer.name not in self._context.admission.monitor.reports:
+                self._context.selector.penalize_peer(peer.name, now)
             self._schedule_retry(subrequest, peer, now, is_overloaded=is_overloaded)
         self._advance_or_fail(now)
 

@@ -41,9 +41,16 @@ class ReadShedding:
                     raise build_range_error(interval)
         return names
 
-    def admit_retry(self, record: RangeRecord, tried_names: Sequence[str], now: float) -> bool:
+    def admit_retry(
+        self, record: RangeRecord, tried_names: Sequence[str], late_names: Sequence[str], now: float
+    ) -> bool:
         """Retries and hedges have the lowest priority, so they never add to an overload."""
-        names = self._context.admission.monitor.find_shedding_names(0, now)
+        admission = self._context.admission
+        if not admission.may_shed():
+            return True
+        names = admission.monitor.find_shedding_names(0, now)
+        for name in late_names:
+            admission.monitor.record_late_call(name, now)
         return self._has_capacity(record, names, tried_names, now)
 
     def _has_capacity(

@@ -55,7 +55,7 @@ class ReplicaService:
         replica = self.replica
         if replica is None:
             return self._redirect_to_owners(request.interval)
-        self._context.endpoint.overload.count_request()
+        self._context.endpoint.overload.admit_remote_read()
         self._context.counters.search_count += 1
         replica.search_meter.event_count += 1
         return read_fresh(replica, sender, request, self._attempt_search)
@@ -79,7 +79,7 @@ class ReplicaService:
     ) -> ScanReply | Redirect | Awaitable[ScanReply | Redirect]:
         if self.replica is None:
             return self._redirect_to_owners(request.interval)
-        self._context.endpoint.overload.count_request()
+        self._context.endpoint.overload.admit_remote_read()
         return read_fresh(self.replica, sender, request, self._attempt_scan)
 
     def _attempt_scan(

@@ -8,6 +8,7 @@ with the failure of another peer. See docs/overload.md.
 import asyncio
 import math
 
+from topicring.model.errors import OverloadedError
 from topicring.runtime.environment import Runtime
 
 # Levels fit the byte that a reply's header has for them. No peer reaches this one.
@@ -23,6 +24,7 @@ PERSISTENT_WEIGHT = 0.05
 # The recent lag reacts before the persistent lag, which damps oscillation.
 RECENT_LAG_LIMIT = 2 * TARGET_LAG
 RECENT_WEIGHT = 0.4
+MAX_READ_LAG = 0.25
 # A saturated peer may not reply for seconds, so its report decays instead of expiring at once.
 REPORT_DOUBLING_TIME = 1.0
 
@@ -46,19 +48,31 @@ class OverloadMonitor:
 
     def count_request(self) -> None:
         self._request_count += 1
-        if self._request_count % REQUESTS_PER_SAMPLE:
-            return
-        if self._due_time is None:
-            self._arm_timer()
-        elif self._runtime.get_time() > max(self._due_time, self._sample_time) + SAMPLE_INTERVAL:
+        if self._due_time is not None:
             # Under overload each loop iteration is longer than the last, so its end is too late.
-            self._take_sample(self._due_time)
+            if self._runtime.get_time() > self._due_time + SAMPLE_INTERVAL:
+                self._take_sample(self._due_time)
+        elif self._request_count % REQUESTS_PER_SAMPLE == 0:
+            self._arm_timer()
+
+    def admit_remote_read(self) -> None:
+        """Refuse the backlog that was sent before the reports arrived, so that leases survive."""
+        self.count_request()
+        if self.shed_level and self._due_time is not None:
+            lag = self._runtime.get_time() - self._due_time
+            if lag > MAX_READ_LAG:
+                raise OverloadedError(f"the event loop lags by {1000 * lag:.0f} ms")
 
     def record_report(self, name: str, shed_level: int, now: float) -> None:
         if shed_level:
             self.reports[name] = shed_level, now
         else:
             self.reports.pop(name, None)
+
+    def record_late_call(self, name: str, now: float) -> None:
+        """A shedding peer that stops replying gets no more reads until its next report."""
+        if name in self.reports:
+            self.reports[name] = LEVEL_COUNT - 1, now
 
     def find_shedding_names(self, priority: int, now: float) -> list[str]:
         """Return the peers that have asked not to receive a read of `priority`."""
@@ -83,8 +97,10 @@ class OverloadMonitor:
             self._arm_timer()
 
     def _take_sample(self, due_time: float) -> None:
-        self._sample_time = self._runtime.get_time()
-        lag = max(0.0, self._sample_time - due_time)
+        now = self._runtime.get_time()
+        if self._sample_time > max(due_time, now - SAMPLE_INTERVAL):
+            return  # A request has just sampled this delay.
+        self._sample_time, lag = now, max(0.0, now - due_time)
         self._recent_lag += RECENT_WEIGHT * (lag - self._recent_lag)
         self._persistent_lag += PERSISTENT_WEIGHT * (min(lag, MAX_SAMPLE) - self._persistent_lag)
         share = compute_admitted_share(self._persistent_lag, self._recent_lag)

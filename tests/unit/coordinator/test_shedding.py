@@ -84,6 +84,17 @@ async def test_overloaded_range_gets_no_hedges_or_retries(fault):
 
 
 @run_in_virtual_time
+async def test_report_does_not_decay_while_calls_are_unanswered():
+    exchange = FakeExchange()
+    exchange.endpoint.delays.update(dict.fromkeys(exchange.get_names(3), 1.9))
+    await report_level(exchange, exchange.get_names(3), 128)
+    first_queries = asyncio.create_task(measure_answered_share(exchange, 3))
+    await asyncio.sleep(1.5 * REPORT_DOUBLING_TIME)
+    assert await measure_answered_share(exchange, 3) < 0.03
+    await first_queries
+
+
+@run_in_virtual_time
 async def test_latency_and_dead_ranges_cause_no_refusal():
     exchange = FakeExchange(row_count=80)
     exchange.endpoint.delays.default_factory = lambda: 0.165

@@ -1,11 +1,14 @@
 import asyncio
+import contextlib
 
 import pytest
 
 from tests.unit.coordinator.fakes import run_in_virtual_time
 from tests.unit.transport.support import simulate
+from topicring.model.errors import OverloadedError
 from topicring.transport.overload import (
     LEVEL_COUNT,
+    MAX_READ_LAG,
     REPORT_DOUBLING_TIME,
     REQUESTS_PER_SAMPLE,
     SAMPLE_INTERVAL,
@@ -72,6 +75,26 @@ async def test_goodput_is_kept_under_overload_and_shedding_ends_with_it(offered_
 async def test_transient_or_small_lag_sheds_nothing(lags):
     runtime = LaggingRuntime()
     assert {await runtime.add_sample(lag) for lag in lags + [0.0] * 10} == {0}
+
+
+@run_in_virtual_time
+async def test_backlog_of_remote_reads_cannot_prolong_a_loop_iteration():
+    runtime = LaggingRuntime()
+    for _ in range(5000):
+        with contextlib.suppress(OverloadedError):
+            runtime.monitor.admit_remote_read()
+            runtime.offset += 0.001
+    assert MAX_READ_LAG < runtime.offset < MAX_READ_LAG + 2 * SAMPLE_INTERVAL
+
+
+@run_in_virtual_time
+async def test_reads_queued_during_a_pause_are_served():
+    runtime = LaggingRuntime()
+    for pause in (30.0, 0.0):
+        for _ in range(1000):
+            runtime.monitor.admit_remote_read()
+        runtime.offset += pause
+    assert await runtime.add_sample(0.0) == 0
 
 
 @run_in_virtual_time
