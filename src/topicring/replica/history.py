@@ -1,12 +1,13 @@
 """Request deduplication, so that a delayed copy of a write never undoes a later write.
 
 Invariant: every (request, descriptor) pair that was ever applied to an owned key either has a
-record here or has an issue time at or below the floor. Both depend on the log alone, never on a
-local clock, so all replicas agree.
+record here or has an expired issue time. Both depend on the log alone, never on a local clock, so
+all replicas agree.
 """
 
 import heapq
 from collections.abc import Iterable, Iterator
+from itertools import pairwise
 
 import numpy as np
 from numpy.typing import NDArray
@@ -24,6 +25,9 @@ HARD_REQUEST_LIMIT = 262_144
 HARD_BYTE_LIMIT = 128 << 20
 # Spreads the eviction that follows a burst over many writes.
 MAX_EVICTIONS_PER_WRITE = 64
+MAX_EVICTED_SPANS = 16
+
+TimeSpan = tuple[int, int]  # The first and the last issue time, in Unix milliseconds.
 
 _KEY = np.dtype(f"S{KEY_BYTES}")
 # The record of a request is an array of these, in key order.
@@ -32,16 +36,37 @@ _ROW = np.dtype([("key", _KEY), ("outcome", np.uint8)])
 
 class RequestHistory:
     def __init__(self) -> None:
-        self.floor = b""  # The highest issue time of an evicted record.
+        self.floor = b""  # A recovery may have lost the records up to this issue time.
+        # Covers all evicted records. With one upper bound instead, a record from a fast clock
+        # would expire every request until real time caught up.
+        self.evicted_spans: tuple[TimeSpan, ...] = ()
         self.records: dict[bytes, bytes] = {}
         self._eviction_heap: list[bytes] = []
         self._byte_count = 0
 
     def is_expired(self, request_key: bytes) -> bool:
+        issue_time_ms = _get_issue_time_ms(request_key)
+        for first, last in self.evicted_spans:
+            if first <= issue_time_ms <= last:
+                return True
         return request_key[:ISSUE_TIME_BYTES] <= self.floor
 
     def raise_floor(self, floor: bytes) -> None:
         self.floor = max(self.floor, floor)
+
+    def add_evicted_spans(self, spans: Iterable[TimeSpan]) -> None:
+        """Merge spans across gaps up to RETENTION_MS, then across the narrowest other gaps."""
+        merged: list[TimeSpan] = []
+        for first, last in sorted((*self.evicted_spans, *spans)):
+            if merged and first - merged[-1][1] <= RETENTION_MS:
+                merged[-1] = merged[-1][0], max(merged[-1][1], last)
+            else:
+                merged.append((first, last))
+        while len(merged) > MAX_EVICTED_SPANS:
+            gaps = [later[0] - earlier[1] for earlier, later in pairwise(merged)]
+            index = gaps.index(min(gaps))
+            merged[index : index + 2] = [(merged[index][0], merged[index + 1][1])]
+        self.evicted_spans = tuple(merged)
 
     def get_outcomes(self, request_key: bytes, keys: NDArray[np.uint8]) -> NDArray[np.uint8]:
         """Return the recorded outcome, or NOT_APPLIED, for each key of a recorded request."""
@@ -74,12 +99,13 @@ class RequestHistory:
         for _ in range(MAX_EVICTIONS_PER_WRITE):
             if not self._exceeds_limits(SOFT_REQUEST_LIMIT, SOFT_BYTE_LIMIT):
                 return
-            is_retained = now_ms - _get_issue_time_ms(self._eviction_heap[0]) < RETENTION_MS
+            oldest_ms = _get_issue_time_ms(self._eviction_heap[0])
+            is_retained = now_ms - oldest_ms < RETENTION_MS
             if is_retained and not self._exceeds_limits(HARD_REQUEST_LIMIT, HARD_BYTE_LIMIT):
                 return
             oldest = heapq.heappop(self._eviction_heap)
             self._byte_count -= len(self.records.pop(oldest))
-            self.raise_floor(oldest[:ISSUE_TIME_BYTES])
+            self.add_evicted_spans([(oldest_ms, oldest_ms)])
 
     def _exceeds_limits(self, request_limit: int, byte_limit: int) -> bool:
         return len(self.records) > request_limit or self._byte_count > byte_limit

@@ -13,7 +13,7 @@ from topicring.index.table import DescriptorTable
 from topicring.model.manifest import Manifest
 from topicring.replica.commands import Write
 from topicring.replica.handoff.steps import Handoff, Incoming, Outgoing, SourcePhase
-from topicring.replica.history import NOT_APPLIED, RequestHistory, group_records
+from topicring.replica.history import NOT_APPLIED, RequestHistory, TimeSpan, group_records
 
 _HISTORY_SEGMENT_BYTES = 1 << 20
 
@@ -32,6 +32,7 @@ class _Header(msgspec.Struct):
     incoming: Incoming | None
     request_floor: bytes
     request_count: int
+    evicted_spans: tuple[TimeSpan, ...] = ()
 
 
 class RangeState:
@@ -92,6 +93,7 @@ class RangeState:
             self.incoming,
             self.history.floor,
             len(records),
+            self.history.evicted_spans,
         )
         return itertools.chain(
             [msgspec.msgpack.encode(header)],
@@ -109,6 +111,7 @@ class RangeState:
         state.interval, state.generation = header.interval, header.generation
         state.outgoing, state.incoming = header.outgoing, header.incoming
         state.history.raise_floor(header.request_floor)
+        state.history.add_evicted_spans(header.evicted_spans)
         while len(state.history.records) < header.request_count:
             records = msgspec.msgpack.decode(next(remaining, b""), type=dict[bytes, bytes])
             state.history.import_records(records)

@@ -1,3 +1,5 @@
+import random
+
 from tests.unit.replica.support import (
     Group,
     build_deletion,
@@ -10,6 +12,7 @@ from topicring.replica.messages import RowOutcome
 from topicring.replica.state import WriteRejection
 
 ROWS = generate_rows(6)
+DAY_MS = 86_400_000
 
 
 def test_delayed_registration_does_not_undo_deletion():
@@ -74,3 +77,27 @@ def test_hard_limit_evicts_lowest_issue_time_first(monkeypatch):
         group.apply_command(build_registration(issue_time_ms, ROWS))
     assert group.apply_command(build_registration(10, ROWS)) is WriteRejection.EXPIRED
     assert group.apply_command(build_registration(20, ROWS)) == bytes(6)
+
+
+def test_evicting_requests_from_a_fast_clock_does_not_refuse_current_ones(monkeypatch):
+    monkeypatch.setattr(history, "SOFT_REQUEST_LIMIT", 1)
+    group = Group()
+    skewed_times_ms = [DAY_MS + step * 2 * history.RETENTION_MS for step in range(50)]
+    for issue_time_ms in (1, *skewed_times_ms):
+        group.apply_command(build_deletion(issue_time_ms, ROWS))
+    group.reload_snapshot()
+    assert group.apply_command(build_registration(DAY_MS // 2, ROWS)) == bytes(6)
+    for issue_time_ms in (1, *skewed_times_ms[:-1]):
+        assert group.apply_command(build_deletion(issue_time_ms, ROWS)) is WriteRejection.EXPIRED
+    assert group.list_keys() == list_keys(ROWS)
+
+
+def test_evicted_spans_are_bounded_and_cover_every_added_time():
+    rng, requests, times_ms = random.Random(0), history.RequestHistory(), []
+    for _ in range(200):
+        first = rng.randrange(100 * DAY_MS)
+        last = first + rng.choice([0, 1000, DAY_MS])
+        requests.add_evicted_spans([(first, last)])
+        times_ms += [first, (first + last) // 2, last]
+    assert len(requests.evicted_spans) == history.MAX_EVICTED_SPANS
+    assert all(requests.is_expired(each.to_bytes(history.ISSUE_TIME_BYTES)) for each in times_ms)

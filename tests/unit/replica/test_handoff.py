@@ -95,6 +95,13 @@ async def test_handoff_moves_rows_written_during_copy_and_their_request_records(
     assert not target.apply_command(steps.Reserve(7, HANDOFF, 3))
 
 
+async def test_target_refuses_requests_that_the_source_evicted(source, target):
+    source.state.history.add_evicted_spans([(5, 9)])
+    for step in (await copy_and_seal(source, target), steps.Adopt(7), steps.Activate(7)):
+        assert target.apply_command(step)
+    assert target.apply_command(build_deletion(9, ROWS.slice(50, 51))) is WriteRejection.EXPIRED
+
+
 async def test_copier_repeats_stages_that_overtook_a_delayed_one(source, target, monkeypatch):
     refused_sequences = []
     window_filled = asyncio.Event()

@@ -66,7 +66,7 @@ class Copier:
         if not writes:
             return 0
         records = self._state.history.records
-        # A request without a record was rejected, or is covered by the floor that Seal carries.
+        # A request without a record was rejected, or has an issue time that Seal expires.
         request_keys = (write.request_key for write in writes if write.request_key in records)
         record_groups = iter(
             await self._export_records({key: records[key] for key in request_keys})
@@ -89,6 +89,7 @@ class Copier:
             table.count_rows(interval),
             table.compute_checksum(interval),
             self._state.history.floor,
+            self._state.history.evicted_spans,
         )
 
     def _scan_rows(self, interval: Interval) -> DescriptorBatch:

@@ -33,6 +33,7 @@ import msgspec
 
 from topicring.curve.interval import Interval
 from topicring.model.ring import GroupId, Member, RangeRecord
+from topicring.replica.history import TimeSpan
 
 
 class Party(msgspec.Struct, frozen=True, array_like=True):
@@ -132,6 +133,7 @@ class Seal(Step, tag=22):
     row_count: int
     checksum: int
     request_floor: bytes
+    evicted_spans: tuple[TimeSpan, ...] = ()
 
 
 class Adopt(Step, tag=23):

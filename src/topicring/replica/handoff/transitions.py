@@ -56,6 +56,7 @@ def apply_target_step(state: RangeState, step: steps.TargetStep) -> bool:
         case steps.Seal() as seal, TargetPhase.RESERVED if _is_copy_whole(state, incoming, seal):
             incoming.phase = TargetPhase.SEALED
             state.history.raise_floor(seal.request_floor)
+            state.history.add_evicted_spans(seal.evicted_spans)
         case steps.Cancel(), TargetPhase.RESERVED | TargetPhase.SEALED:
             state.incoming = None
             state.table.delete_interval(handoff.interval)
