@@ -206,3 +206,8 @@ def test_every_action_on_an_arbitrary_map_is_executable():
                 if isinstance(action, Donate):
                     assert action.target != records[index]
     assert action_types == {Shift, Merge, Split, Donate}
+
+
+def test_joiners_prefer_a_range_that_needs_several_splits_even_if_it_can_almost_split():
+    records = build_ring([400_000] + [1_000] * 20, [9] + [6] * 20)
+    assert count_choices(records, build_member(1).peer)[1] > 150

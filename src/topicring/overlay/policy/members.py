@@ -39,17 +39,14 @@ class MemberQuotas:
 
         self.for_repair = [VOTER_COUNT] * len(pieces)
         self.for_split = [VOTER_COUNT * min(count, 2) for count in pieces]
+        self.for_pieces = [VOTER_COUNT * min(count, MAX_PIECE_COUNT) for count in pieces]
 
         def compute_query_quotas(ratio: float, deviations: int) -> list[int]:
             # A measured rate is uncertain by about its square root.
             bounds = [rate + deviations * math.sqrt(rate) for rate in rates]
             return [
-                max(
-                    lowest,
-                    min(highest, math.ceil(rate / (ratio * mean_rate))),
-                    VOTER_COUNT * min(count, MAX_PIECE_COUNT),
-                )
-                for rate, count in zip(bounds, pieces, strict=True)
+                max(lowest, min(highest, math.ceil(rate / (ratio * mean_rate))), quota)
+                for rate, quota in zip(bounds, self.for_pieces, strict=True)
             ]
 
         self.for_load = compute_query_quotas(HOT_QUERY_RATIO, deviations=-1)
@@ -143,7 +140,7 @@ def _weigh_needs(
     # A merge releases a whole group at once, of which only the missing number should respond.
     for required, joiner_count in (
         (quotas.for_repair, 1),
-        (quotas.for_split, view.group_size),
+        (quotas.for_pieces, view.group_size),
         (quotas.for_load, view.group_size),
     ):
         deficits = {i: float(required[i] - counts[i]) for i in weights if counts[i] < required[i]}
