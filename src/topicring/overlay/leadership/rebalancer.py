@@ -116,7 +116,12 @@ class Rebalancer:
         await found_group(
             self._endpoint, FoundRequest(ring_id, target.group_id, target.members, incoming)
         )
-        await self._driver.transfer_interval(outgoing)
+        # A new learner would copy rows that are leaving, and may itself leave in the next split.
+        self._replica.log.defers_snapshots = True
+        try:
+            await self._driver.transfer_interval(outgoing)
+        finally:
+            self._replica.log.defers_snapshots = False
 
     async def _resolve_handoff(self, outgoing: Outgoing) -> None:
         handoff = outgoing.handoff
