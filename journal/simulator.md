@@ -95,6 +95,12 @@ was detected under all 7 scheduler seeds that were tried.
    quarantines its copy instead of deleting it.
 6. **A `leave` kept a dead voter and removed a live one** (noticed in seed 2865), which left 3 live
    voters of 4 and no tolerance for a further failure. A voter that is known to be dead now goes first.
+7. **A deposed leader could hang for ever** (seed 9614). Its term ended in the same loop iteration in
+   which a learner refused a split. The cancelled `asyncio.gather` raised the refusal instead of
+   `CancelledError`, the rebalancer handled it and ran on, and the membership waited for that task.
+   The peer could never lead, leave or rejoin again. `gather_results` keeps the cancellation.
+8. **One "overloaded" reply ended a member's standing checks**, so a removed member never rejoined.
+   Found by reading while looking for other cases of defect 7.
 
 The crash matrix found nothing in its 720 runs.
 

@@ -1,13 +1,16 @@
 """An exchange under load returns to full service by itself after its peers change."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
 from tests.simulation.run import apply_load, run_scenario, start_ring
 from tests.simulation.scenario import build_plain_scenario
 from tests.simulation.script import define_script_test, run_script
+from topicring.model.errors import OverloadedError
 from topicring.model.ring import COPY_COUNT
+from topicring.overlay.leadership.roster import Roster
 from topicring.replica.handoff import steps
 
 
@@ -88,13 +91,15 @@ def test_peers_join_at_once():
 
 
 @define_script_test(6, request_rate=1.0)
-async def test_peer_returns_after_its_removal(controller):
+async def test_peer_returns_after_its_removal_although_the_leader_is_overloaded(controller):
     exchange, [group_id] = controller.exchange, controller.get_group_ids()
     node = controller.get_voters(group_id)[0]
     identity = node.stored_identity
     node.kill()
     await exchange.wait_until(lambda: node not in exchange.get_group_nodes(group_id))
     node.start()
+    with mock.patch.object(Roster, "check_standing", side_effect=OverloadedError("busy")) as check:
+        await exchange.wait_until(lambda: check.called)
     await exchange.wait_until(lambda: node.is_ready)
     assert node.stored_identity != identity
 

@@ -24,6 +24,7 @@ from topicring.overlay.membership.messages import (
     OfferRequest,
 )
 from topicring.runtime.environment import Runtime
+from topicring.runtime.tasks import gather_results
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.method import CallError
 
@@ -78,4 +79,4 @@ async def found_group(endpoint: Endpoint, request: FoundRequest) -> None:
                 if not attempts_left:
                     raise
 
-    await asyncio.gather(*(deliver_request(member.peer) for member in request.members))
+    await gather_results(*(deliver_request(member.peer) for member in request.members))

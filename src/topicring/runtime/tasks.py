@@ -2,10 +2,21 @@
 
 import asyncio
 import contextlib
-from collections.abc import Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine
 from typing import Any, TypeVar
 
 T = TypeVar("T")
+
+
+async def gather_results(*awaitables: Awaitable[T]) -> list[T]:
+    """Wait for all `awaitables`, then return their results or raise the first error.
+
+    A cancelled `asyncio.gather` may raise a child's error instead of `CancelledError`, so a caller
+    that handles the error would keep running.
+    """
+    futures = [asyncio.ensure_future(awaitable) for awaitable in awaitables]
+    await asyncio.gather(*futures, return_exceptions=True)
+    return [future.result() for future in futures]
 
 
 class TaskSet:

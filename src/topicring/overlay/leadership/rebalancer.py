@@ -20,6 +20,7 @@ from topicring.replica.handoff.driver import HandoffDriver
 from topicring.replica.handoff.messages import STEP_TIMEOUT
 from topicring.replica.handoff.steps import Begin, Handoff, Incoming, Outgoing, Party, SourcePhase
 from topicring.replica.replica import Replica
+from topicring.runtime.tasks import gather_results
 
 logger = logging.getLogger(__name__)
 
@@ -103,7 +104,7 @@ class Rebalancer:
         learners = choose_split_members(self._roster.get_states(), member_count)
         if learners is None:
             return
-        founders = await asyncio.gather(
+        founders = await gather_results(
             *(enlist_peer(self._endpoint, m.peer, m.id, is_voter=m.is_voter) for m in learners)
         )
         target = Party(generate_id(self._runtime.rng), 0, tuple(founders))

@@ -3,6 +3,7 @@
 import asyncio
 
 from topicring.curve.interval import KEY_SPACE_END, KEY_SPACE_START
+from topicring.model.errors import TopicringError
 from topicring.model.ring import GroupId, RangeRecord
 from topicring.overlay.membership.messages import (
     GET_FRESH_RECORD,
@@ -14,7 +15,6 @@ from topicring.overlay.range_map import RangeMap
 from topicring.replica.context import ReplicaContext
 from topicring.replica.group_caller import GroupCaller
 from topicring.replica.replica import Replica
-from topicring.transport.method import CallError
 
 CALL_TIMEOUT = 3.0
 # Far above the duration of a sweep, as `_is_group_gone` requires.
@@ -30,7 +30,7 @@ async def fetch_standing(
     group = GroupCaller(context, group_id, replica.log.configuration.members)
     try:
         return (await group.call(GET_STANDING, request, CALL_TIMEOUT)).standing
-    except CallError:
+    except TopicringError:
         pass
 
     def is_cut_off() -> bool:
@@ -54,7 +54,7 @@ async def _is_group_gone(context: ReplicaContext, range_map: RangeMap, group_id:
         group = GroupCaller(context, hint.group_id, hint.members)
         try:
             return (await group.call(GET_FRESH_RECORD, hint.group_id, CALL_TIMEOUT)).record
-        except CallError:
+        except TopicringError:
             return None
 
     records = await asyncio.gather(*map(fetch_record, range_map.get_records()))
