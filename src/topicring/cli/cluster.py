@@ -1,5 +1,6 @@
 """The `cluster` commands, which run many peers on this host."""
 
+import gc
 import importlib
 import time
 from contextlib import closing
@@ -155,9 +156,11 @@ def run_fork_server(
     """Load the peer's code, and fork peers for the launcher that started this process."""
     from topicring.server.preparation import prepare_process  # Loads numba.
 
+    gc.disable()  # Collections during the imports would take a tenth of their time.
     for module_name in _PRELOADED_MODULES:
         importlib.import_module(f"topicring.{module_name}")
     prepare_process(Authority.load(exchange_directory).manifest)
+    gc.enable()
     root_command = context.find_root().command
     serve_fork_requests(lambda arguments: root_command.main(arguments, prog_name="topicring"))
     if temporary:
