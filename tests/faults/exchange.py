@@ -176,6 +176,7 @@ class Exchange:
         with Path(peer.log_file).open("ab") as log_file:
             self._subprocesses[name] = subprocess.Popen(command, stderr=log_file)
         self.running_names.append(name)
+        return self._subprocesses[name]
 
     async def add_peers(self, count):
         names = [peer.name for peer in await asyncio.to_thread(self.cluster.add_peers, count)]

@@ -31,7 +31,7 @@ async def test_churn_is_recorded_and_checked(data_directory, tmp_path):
         client.register_many([[index / 200] * 16 for index in range(200)], ["preloaded"] * 200)
     options = ["--url-file", url_file, "--output-dir", tmp_path]
     preloaded = ["--preloaded", vectors_path]
-    rates = ["--query-rate=20", "--write-rate=20", "--processes=2"]
+    rates = ["--query-rate=20", "--write-rate=20", "--drift-rows=200", "--processes=2"]
 
     await run_tool("list", *options, "--save-vectors", vectors_path)
     [listing_path] = tmp_path.glob("*.jsonl")

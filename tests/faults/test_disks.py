@@ -109,10 +109,11 @@ async def test_corrupt_log_and_snapshot_are_quarantined_and_fetched_again(start_
     await exchange.verify_promises()
 
 
-async def test_leader_with_a_full_disk_is_replaced(start_exchange):
+@pytest.mark.parametrize("role", ["leader", "follower"])
+async def test_voter_with_a_full_disk_is_replaced(start_exchange, role):
     exchange = await start_exchange(6)
     [key_range] = await exchange.wait_until_healthy()
-    name = key_range["leader"]
+    name = key_range["leader"] if role == "leader" else get_followers(key_range)[0]
     [learner] = key_range["learners"]
     limit_file_size(exchange, name, 4096)
     await wait_until(lambda: exchange.is_unready(name), f"{name} fails /readyz")

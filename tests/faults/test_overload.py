@@ -103,10 +103,12 @@ async def test_stalled_uploads_use_bounded_memory(exchange):
                 await writer.drain()
         assert (await exchange.recorder.send_query([0.0] * 16, url=url)).is_complete
         await exchange.write_rows([exchange.workload.create_row()], url=url)
-        # At most 8 of these bodies fit in the documented 128 MiB.
-        await wait_until(lambda: sum(read.done() for read in reads) >= 24, "24 uploads are ended")
-    for outcome in await asyncio.gather(*reads, return_exceptions=True):
+        await wait_until(lambda: all(read.done() for read in reads), "the peer ends every upload")
+    outcomes = await asyncio.gather(*reads, return_exceptions=True)
+    for outcome in outcomes:
         assert outcome in (400, 429) or isinstance(outcome, ConnectionError | EOFError)
+    # A body that is kept until it times out gets 400. At most 8 fit in the documented 128 MiB.
+    assert outcomes.count(400) <= 8
 
 
 async def test_bulk_load_causes_no_election(exchange):

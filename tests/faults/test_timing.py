@@ -14,16 +14,22 @@ DAY = 86_400
 
 async def pause_during_write(exchange, key_range, name):
     """Pause `name` until a write is acknowledged, and resume it with reads in its sockets."""
-    other_name = next(each for each in exchange.running_names if each != name)
+    other_names = [each for each in exchange.running_names if each != name]
+    url = exchange.get_url(name)
     exchange.send_signal(signal.SIGSTOP, name)
-    row = await exchange.write_to_range(key_range, url=exchange.get_url(other_name))
+    row = await exchange.write_to_range(key_range, url=exchange.get_url(other_names[0]))
     reads = asyncio.gather(
-        exchange.recorder.send_query(row.vector, url=exchange.get_url(name)),
-        exchange.recorder.send_lookup(row, url=exchange.get_url(name)),
+        exchange.recorder.send_query(row.vector, url=url),
+        exchange.recorder.send_lookup(row, url=url),
     )
     await exchange.wait_for_progress(3)
+    # With the others paused, it can neither renew its expired lease nor use another replica.
+    exchange.send_signal(signal.SIGSTOP, *other_names)
     exchange.send_signal(signal.SIGCONT, name)
+    query = await exchange.recorder.send_query(row.vector, k=1, url=url, timeout_ms=2000)
+    exchange.send_signal(signal.SIGCONT, *other_names)
     await reads
+    assert query.status == 503
 
 
 async def test_learner_follower_and_leader_are_paused(start_exchange):

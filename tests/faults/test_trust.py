@@ -5,6 +5,7 @@ import json
 import socket
 from pathlib import Path
 
+import pytest
 from msgspec.structs import replace
 
 from tests.faults.exchange import (
@@ -115,10 +116,11 @@ async def test_revoked_leader_is_replaced(start_exchange):
 
 
 async def assert_join_fails(exchange, name, arguments, expected_message):
+    """Restart `name` with an empty disk and `arguments`, and return its process."""
     await exchange.remove_peer(name)
     exchange.wipe_disks(name)
     log_offset = len(read_log(exchange, name))
-    exchange.spawn_peer(name, *arguments)
+    process = exchange.spawn_peer(name, *arguments)
     exchange.running_names.remove(name)  # It is not part of the exchange, so it gets no load.
     await wait_until(
         lambda: any(
@@ -130,15 +132,26 @@ async def assert_join_fails(exchange, name, arguments, expected_message):
     await exchange.verify_promises()
     assert not await is_member(exchange, name)
     assert not list(exchange.get_data_directory(name).glob("replica-*"))
+    return process
 
 
-async def test_peer_of_another_exchange_cannot_join(start_exchange, tmp_path):
+@pytest.mark.parametrize("trusts_ring", [False, True])
+async def test_peer_of_another_exchange_cannot_join(start_exchange, tmp_path, trusts_ring):
+    """Unless the joiner trusts the ring, it ends the handshake before the ring has checked it."""
     exchange = await start_exchange(4)
     name, credentials_path = exchange.running_names[-1], tmp_path / "credentials.json"
     options = ["--exchange-dir", tmp_path / "other"]
     await run_command("init", *options)
     await run_command("issue-peer", *options, "--name", name, "--output", credentials_path)
+    if trusts_ring:
+        valid_path = tmp_path / "valid.json"
+        options = ["--exchange-dir", exchange.cluster.exchange_dir]
+        await run_command("issue-peer", *options, "--name", name, "--output", valid_path)
+        valid, foreign = (json.loads(path.read_text()) for path in (valid_path, credentials_path))
+        identity = {field: foreign[field] for field in ("certificate", "private_key")}
+        credentials_path.write_text(json.dumps(valid | identity))
     await assert_join_fails(exchange, name, ["--credentials", credentials_path], "certificate")
+    assert (await exchange.fetch_status(name))["ring_id"] is None
 
 
 async def test_peer_with_an_unreachable_advertised_address_cannot_join(start_exchange):
@@ -147,4 +160,7 @@ async def test_peer_with_an_unreachable_advertised_address_cannot_join(start_exc
         closed_port.bind((get_loopback_host(), 0))
         address = "{}:{}".format(*closed_port.getsockname())
         name = exchange.running_names[-1]
-        await assert_join_fails(exchange, name, ["--advertise", address], address)
+        process = await assert_join_fails(exchange, name, ["--advertise", address], address)
+        await wait_until(lambda: process.poll() is not None, f"{name} exits")
+    assert process.returncode == 1
+    assert address in read_log(exchange, name).splitlines()[-1]
