@@ -43,6 +43,8 @@ class LivenessMonitor:
 
     async def run(self) -> None:
         while True:
+            if not self._failing_since:
+                await self._replica.log.wait_while_following()
             await asyncio.sleep(PROBE_INTERVAL)
             start_time = self._runtime.get_time()
             failed = [(record.group_id, record.term) for record in await self._find_failed_groups()]

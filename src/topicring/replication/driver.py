@@ -83,6 +83,8 @@ class Driver:
         self._maintained_configuration = self._log.configuration
         self._notified_state: tuple[object, ...] = ()
         self._read_progress = Signal()
+        self._notified_role: tuple[object, ...] = ()
+        self._role_changed = Signal()
 
     async def start(self) -> None:
         snapshot, self._stored_snapshot = self._stored_snapshot, None
@@ -227,6 +229,9 @@ class Driver:
         if state != self._notified_state:
             self._notified_state = state
             self._changed.notify_satisfied()
+        if role != self._notified_role:
+            self._notified_role = role
+            self._role_changed.notify()
         self._read_progress.notify_satisfied()
 
     def _fail(self, error: Exception) -> None:

@@ -101,6 +101,11 @@ class ReplicatedLog(Driver):
             return 0.0
         return self._runtime.get_time() - self._local.leader_heard_at
 
+    async def wait_while_following(self) -> None:
+        """Return once this member leads or knows no leader. It saves a follower periodic timers."""
+        local = self._local
+        await self._role_changed.wait_until(lambda: local.leader_id in (None, local.id))
+
     def get_member_health(self, member_id: MemberId) -> MemberHealth:
         """Return the leader's view. After a deposition no member is silent or caught up."""
         leader, peer = self._node.leader, self._messenger.get_peer(member_id)

@@ -7,7 +7,7 @@ from collections.abc import Callable
 
 from topicring.model.ring import GroupId
 
-RELEASE_PERIOD = 5.0
+RELEASE_PERIOD = 10.0
 
 # Parameters of glibc's mallopt(3).
 _M_TRIM_THRESHOLD = -1

@@ -130,6 +130,7 @@ class Tenure:
 
     async def _watch_leader_silence(self) -> None:
         while True:
+            await self.replica.log.wait_while_following()
             await asyncio.sleep(SILENCE_CHECK_PERIOD * self._context.runtime.rng.uniform(1, 1.5))
             if self.replica.log.get_leader_silence() >= SILENCE_CHECK_PERIOD:
                 await self._locator.connect_members(self.replica)
