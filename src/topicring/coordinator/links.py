@@ -38,7 +38,7 @@ async def maintain_links(context: CoordinatorContext) -> None:
             continue
         context.selector.evict_stale_entries(records, now)
         _measure_regions(context, records)
-        is_complete = _warm_links(context, _list_preferred_peers(context, records))
+        is_complete = _warm_links(context, records)
         updated_versions = versions if is_complete else None
         next_update_time = now + IDLE_UPDATE_INTERVAL
 
@@ -54,15 +54,9 @@ def _measure_regions(context: CoordinatorContext, records: Sequence[RangeRecord]
         context.selector.set_region_round_trip(region, statistics.median_low(round_trips))
 
 
-def _list_preferred_peers(
-    context: CoordinatorContext, records: Sequence[RangeRecord]
-) -> list[PeerInfo]:
-    """Return the first choice of every range, then the second choices, then distant leaders."""
-    # In random order, or every peer would dial the same few ranges at the same time.
-    choices = [
-        (*_choose_readers(context, record), _find_distant_leader(context, record))
-        for record in context.runtime.rng.sample(records, len(records))
-    ]
+def _list_readers(context: CoordinatorContext, records: Sequence[RangeRecord]) -> list[PeerInfo]:
+    """Return the first choice of every range, then the second choices."""
+    choices = [_choose_readers(context, record) for record in records]
     return [peer for tier in zip(*choices, strict=True) for peer in tier if peer]
 
 
@@ -89,12 +83,16 @@ def _find_distant_leader(context: CoordinatorContext, record: RangeRecord) -> Pe
     return None
 
 
-def _warm_links(context: CoordinatorContext, peers: Sequence[PeerInfo]) -> bool:
+def _warm_links(context: CoordinatorContext, records: Sequence[RangeRecord]) -> bool:
     """Renew the open links and request a few more. Return whether all were already open."""
+    # In random order, or every peer would dial the same few ranges at the same time.
+    records = context.runtime.rng.sample(records, len(records))
+    readers = _list_readers(context, records)
+    leaders = filter(None, (_find_distant_leader(context, record) for record in records))
     cold_count = 0
-    for peer in peers:
+    for index, peer in enumerate([*readers, *leaders]):
         is_connected = context.endpoint.is_connected(peer)
         cold_count += not is_connected
         if is_connected or cold_count <= MAX_NEW_LINKS_PER_UPDATE:
-            context.endpoint.warm_link(peer)
+            context.endpoint.warm_link(peer, serves_reads=index < len(readers))
     return cold_count == 0

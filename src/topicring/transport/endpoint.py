@@ -89,9 +89,12 @@ class Endpoint:
             if link.peer.name in names:
                 link.fail("the peer is revoked")
 
-    def warm_link(self, peer: PeerInfo) -> None:
-        """Open a link to `peer` soon, and keep it open for the next 5 minutes."""
-        self._warmer.warm_link(peer)
+    def warm_link(self, peer: PeerInfo, serves_reads: bool = True) -> None:
+        """Open a link to `peer` soon, and keep it open for the next 5 minutes.
+
+        If `serves_reads`, `peer` also gets the clock samples that it needs to use its lease.
+        """
+        self._warmer.warm_link(peer, serves_reads)
 
     def is_connected(self, peer: PeerInfo) -> bool:
         remote = self._remotes.get(peer.name)

@@ -68,6 +68,7 @@ class Link:
         self.is_bulk = is_bulk
         self.ring_id: RingId | None = None  # The remote peer's.
         self.pending_count = 0
+        self.clock_sent_at = -math.inf  # Of the last request or PONG; each is a clock sample.
         self.is_finishing = False
         self.is_closed = False
         self._owner = owner
@@ -103,7 +104,7 @@ class Link:
         ):
             refuse_request(future, f"the queue for {self.peer.name} is full")
             return
-        now = self._used_at = self._get_time()
+        now = self._used_at = self.clock_sent_at = self._get_time()
         if future is None:
             header = HEADER.pack(frames.MESSAGE, method.number, 0, now)
         else:
@@ -231,6 +232,7 @@ class Link:
 
     def _handle_control(self, kind: int, argument: int, now: float) -> None:
         if kind == frames.PING:
+            self.clock_sent_at = now
             self.send_control(frames.PONG, argument)
         elif kind == frames.PONG:
             if argument == self._ping_sequence and self._ping_sent_at is not None:

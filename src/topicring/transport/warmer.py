@@ -2,15 +2,19 @@
 
 import asyncio
 import contextlib
+import math
 from dataclasses import dataclass
 
 from topicring.model.ring import PeerInfo
+from topicring.transport.link import Link
 from topicring.transport.pool import LinkPool, Remote
 
 WARM_DURATION = 300.0
 CHECK_INTERVAL = 5.0
 # With CHECK_INTERVAL, a remote peer's newest sample of this clock is at most about 30 s old.
 PING_INTERVAL_RANGE = (18.0, 25.0)
+# A link that needs no ping as a clock sample still gets one this often, for its round-trip time.
+MAX_PING_INTERVAL = 100.0
 REDIAL_INTERVAL = 5.0
 # A dial takes longer on a busy host, so a pause in proportion to it adapts to the load.
 DIAL_PAUSE_FACTOR = 4.0
@@ -26,6 +30,8 @@ class _WarmPeer:
     remote: Remote
     next_dial_time: float
     next_ping_time: float
+    pinged_at: float = -math.inf
+    serves_reads_until: float = -math.inf
 
 
 class LinkWarmer:
@@ -36,7 +42,7 @@ class LinkWarmer:
         self._has_new_peer = asyncio.Event()
         self._task: asyncio.Task[None] | None = None
 
-    def warm_link(self, peer: PeerInfo) -> None:
+    def warm_link(self, peer: PeerInfo, serves_reads: bool) -> None:
         if peer.name == self._pool.local.name or self._pool.greeter.is_closed:
             return
         now = self._runtime.get_time()
@@ -46,6 +52,8 @@ class LinkWarmer:
         if known is None or known.peer != peer or known.remote is not remote:
             self._peers[peer.name] = _WarmPeer(peer, remote, now, now)
             self._has_new_peer.set()
+        if serves_reads:
+            self._peers[peer.name].serves_reads_until = remote.warm_until
         if self._task is None:
             self._task = self._pool.tasks.spawn(self._maintain_links())
 
@@ -77,10 +85,21 @@ class LinkWarmer:
                 if now >= warm.next_dial_time:
                     unconnected.append(warm)
             elif now >= warm.next_ping_time:
-                warm.next_ping_time = now + self._runtime.rng.uniform(*PING_INTERVAL_RANGE)
-                if link.peer.host != self._pool.local.host:
-                    link.start_probe()
+                self._ping_if_needed(warm, link, now)
         return unconnected
+
+    def _ping_if_needed(self, warm: _WarmPeer, link: Link, now: float) -> None:
+        interval = self._runtime.rng.uniform(*PING_INTERVAL_RANGE)
+        warm.next_ping_time = now + interval
+        if now < warm.pinged_at + MAX_PING_INTERVAL:
+            if now >= warm.serves_reads_until:
+                return
+            if now < link.clock_sent_at + interval:
+                warm.next_ping_time = link.clock_sent_at + interval
+                return
+        if link.peer.host != self._pool.local.host:
+            warm.pinged_at = now
+            link.start_probe()
 
     async def _dial_peer(self, warm: _WarmPeer) -> None:
         started_at = self._runtime.get_time()

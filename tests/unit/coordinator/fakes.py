@@ -102,7 +102,7 @@ class FakeEndpoint:
         loop.call_later(timeout if fault is SILENT else self.delays[name], complete_call)
         return future
 
-    def warm_link(self, peer):
+    def warm_link(self, peer, serves_reads):
         self.warmed_names.add(peer.name)
         self.cold_names.discard(peer.name)
 

@@ -2,7 +2,8 @@ import asyncio
 
 import pytest
 
-from tests.unit.transport.support import DELAY, SLEEP, simulate, start_node
+from tests.simulation.runtime import SimulatedRuntime
+from tests.unit.transport.support import BOUND_AGE, DELAY, SLEEP, simulate, start_node
 from topicring.model.manifest import Manifest
 from topicring.transport.channel import MAX_BACKOFF
 from topicring.transport.endpoint import IncompatiblePeerError
@@ -94,6 +95,26 @@ async def test_warm_links_are_paced_measured_and_lapse(fabric, a, b):
         assert a.endpoint.get_round_trip(other.peer) == pytest.approx(2 * DELAY, rel=0.25)
     await asyncio.sleep(200)
     assert not a.network.connections
+
+
+@simulate
+async def test_requests_replace_most_pings(fabric, a, b):
+    await a.run_function(a.endpoint.warm_link, b.peer)
+    for _ in range(20):
+        await a.call(b)
+        await asyncio.sleep(10)
+    assert fabric.frame_count == 2 + 2 * 20 + 2 * 2  # Hellos, calls and pings.
+
+
+@simulate
+async def test_clock_samples_stay_usable_only_on_a_link_for_reads(fabric, a, b):
+    for other, serves_reads in ((b, True), (await start_node(fabric, "c"), False)):
+        await a.run_function(a.endpoint.warm_link, other.peer, serves_reads)
+        ages = []
+        for delay in (10, 20, 45, 65, 95):
+            await asyncio.sleep(delay)
+            ages.append(await a.call(other, BOUND_AGE, SimulatedRuntime(other.process).get_time()))
+        assert (None not in ages) == serves_reads
 
 
 @simulate
