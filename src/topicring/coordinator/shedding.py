@@ -51,6 +51,8 @@ class ReadShedding:
         names = admission.monitor.find_shedding_names(0, now)
         for name in late_names:
             admission.monitor.record_late_call(name, now)
+        if late_names and admission.monitor.shed_level:
+            return False  # This peer's own lag makes every reply late.
         return self._has_capacity(record, names, tried_names, now)
 
     def _has_capacity(

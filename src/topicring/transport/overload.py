@@ -17,10 +17,13 @@ LEVEL_COUNT = 256
 # Requests trigger the samples, so an idle peer never wakes for them.
 REQUESTS_PER_SAMPLE = 16
 SAMPLE_INTERVAL = 0.025
-TARGET_LAG = 0.015
+TARGET_LAG = 0.012
 # A pause or a burst adds few samples, each of at most MAX_SAMPLE, to the persistent lag.
-MAX_SAMPLE = 4 * TARGET_LAG
-PERSISTENT_WEIGHT = 0.05
+MAX_SAMPLE = 6 * TARGET_LAG
+# A sample's weight is the seconds of lag that it covers, within these bounds: a process that waits
+# for a core takes few samples.
+MIN_PERSISTENT_WEIGHT = 0.05
+MAX_PERSISTENT_WEIGHT = 0.1
 # The recent lag reacts before the persistent lag, which damps oscillation.
 RECENT_LAG_LIMIT = 2 * TARGET_LAG
 RECENT_WEIGHT = 0.4
@@ -100,9 +103,11 @@ class OverloadMonitor:
         now = self._runtime.get_time()
         if self._sample_time > max(due_time, now - SAMPLE_INTERVAL):
             return  # A request has just sampled this delay.
+        covered_time = min(now - self._sample_time, self._recent_lag)
+        weight = min(max(covered_time, MIN_PERSISTENT_WEIGHT), MAX_PERSISTENT_WEIGHT)
         self._sample_time, lag = now, max(0.0, now - due_time)
         self._recent_lag += RECENT_WEIGHT * (lag - self._recent_lag)
-        self._persistent_lag += PERSISTENT_WEIGHT * (min(lag, MAX_SAMPLE) - self._persistent_lag)
+        self._persistent_lag += weight * (min(lag, MAX_SAMPLE) - self._persistent_lag)
         share = compute_admitted_share(self._persistent_lag, self._recent_lag)
         self.shed_level = LEVEL_COUNT - math.ceil(LEVEL_COUNT * share)
 

@@ -101,3 +101,14 @@ async def test_latency_and_dead_ranges_cause_no_refusal():
     exchange.fail_group(3, SILENT)
     for group_id in (3, 3, 6):
         assert await measure_answered_share(exchange, group_id) == 1
+
+
+@run_in_virtual_time
+async def test_shedding_entry_peer_sends_no_hedges():
+    exchange = FakeExchange()
+    exchange.endpoint.delays.default_factory = lambda: 0.1
+    admission = exchange.coordinator.admission
+    await run_reads(admission)
+    admission.monitor.shed_level = 1
+    answer = await exchange.coordinator.query(exchange.get_vector(3), 1, 2.0)
+    assert answer.peers_contacted == 1

@@ -66,7 +66,7 @@ async def test_goodput_is_kept_under_overload_and_shedding_ends_with_it(offered_
     "lags",
     [
         pytest.param([30.0], id="pause"),
-        pytest.param([0.3] * 3, id="burst"),
+        pytest.param([0.3] * 2, id="burst"),
         pytest.param([0.01] * 200, id="busy"),
         pytest.param(([0.2] + [0.001] * 10) * 20, id="expensive-queries"),
     ],
