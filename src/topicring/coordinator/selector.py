@@ -36,15 +36,11 @@ class Candidate(NamedTuple):
 class ReplicaSelector:
     def __init__(self, endpoint: Endpoint) -> None:
         self.ranking_version = 0  # Rises whenever a ranking is recomputed.
+        self.local_round_trip = 0.0  # To the other hosts of this region, as last measured.
         self._endpoint = endpoint
         self._rankings: dict[GroupId, tuple[RangeRecord, list[Candidate]]] = {}
         self._region_round_trips: dict[str, float] = {}
         self._penalized_until: dict[str, float] = {}
-
-    @property
-    def local_round_trip(self) -> float:
-        """The round-trip time to the other hosts of this region; 0 until it is measured."""
-        return self._region_round_trips.get(self._endpoint.local.region, 0.0)
 
     def choose_peer(
         self, record: RangeRecord, excluded_names: Container[str], now: float
@@ -99,6 +95,8 @@ class ReplicaSelector:
 
     def set_region_round_trip(self, region: str, round_trip: float) -> None:
         """Store a measurement, unless it is so near the last that it would only reorder ties."""
+        if region == self._endpoint.local.region:
+            self.local_round_trip = round_trip
         if abs(round_trip - self._region_round_trips.get(region, math.inf)) > ROUND_TRIP_RESOLUTION:
             self._region_round_trips[region] = round_trip
             self._rankings.clear()
@@ -112,7 +110,7 @@ class ReplicaSelector:
 
     def get_region_round_trip(self, region: str) -> float:
         """No region is nearer than the local one. An unmeasured one is as near, so it is tried."""
-        local_round_trip = self.local_round_trip
+        local_round_trip = self._region_round_trips.get(self._endpoint.local.region, 0.0)
         round_trip = self._region_round_trips.get(region, 0.0)
         step_count = max(0, round((round_trip - local_round_trip) / ROUND_TRIP_RESOLUTION))
         return local_round_trip + step_count * ROUND_TRIP_RESOLUTION

@@ -94,10 +94,13 @@ async def test_partial_answer_is_exact_for_the_other_keys(monkeypatch, predicted
 async def test_mode_decides_the_round_count(mode, round_trip, service_time, is_predicted):
     exchange = FakeExchange()
     exchange.read_policy = ReadPolicy(mode)
-    for name in exchange.get_names(*range(8)):
+    # The first measurements are high, because all peers are opening links.
+    exchange.endpoint.round_trips = dict.fromkeys(exchange.get_names(*range(8)), 0.015)
+    exchange.coordinator.start()
+    await asyncio.sleep(60)
+    for name in exchange.endpoint.round_trips:
         exchange.endpoint.round_trips[name] = round_trip
         exchange.endpoint.delays[name] = round_trip + service_time
-    exchange.coordinator.start()
     await asyncio.sleep(60)
     await count_second_rounds(exchange, 50)
     second_round_count = await count_second_rounds(exchange, 50)
