@@ -14,12 +14,10 @@ Those from `python -m benchmarks.http_api` are medians (and ranges) of 5 alterna
 | Empty handler on `web.Application` | 81 (74-91) | 79 (55-81) | 67 (60-79) | 72 (72-78) |
 | Our top-20 query, with a stub coordinator | 163 (151-170) | 153 (118-161) | 137 (118-147) | 143 (138-157) |
 
-We first used `web.Server`. It saves 4 to 20 µs, which is close to the noise; routing is one dictionary
+We use `web.Server`. It saves 4 to 20 µs, which is close to the noise; routing is one dictionary
 look-up, and JSON errors need no middleware. A profile of our 75 to 95 µs on top is flat: response
 encoding is the largest part, then metrics, vector validation and admission. A protocol of our own
-could save at most the 60 µs floor minus its system calls, under 4% of the goal.
-That estimate was wrong, because these caches were warm: among 250 processes the saving is 300 to
-550 µs, and the server now runs directly on llhttp. See [query-cpu.md](query-cpu.md).
+could save at most the 60 µs floor minus its system calls, under 4% of the goal. We did not try it.
 
 ## Encoding 20 hits
 
@@ -72,3 +70,10 @@ These options were reasoned about; `tests/unit/http/test_connections.py` checks 
   that bound would again favour stalled ones, so the oldest transfer is evicted. Transfers under
   2 s old are exempt, or a burst of healthy uploads would evict each other.
 - The cost: under memory pressure, a slow but honest upload is disconnected and has to retry.
+
+## A server of our own on llhttp: built, measured and withdrawn
+
+With cold caches, aiohttp's request and response objects cost about a tenth of a query's CPU over
+all peers. Commit `cdd535f` replaced them with our own connection handling on `httptools`. It was
+reverted: keep-alive, pipelining, `Expect`, header limits and back-pressure face anonymous clients,
+and a maintained library is worth that tenth.

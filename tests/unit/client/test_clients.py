@@ -131,10 +131,10 @@ def test_deletion_with_a_lost_response_stays_unknown(client, server, monkeypatch
     descriptor_id = client.register([1, 2, 3], "s")
     run_operation = HttpServer._run_operation
 
-    async def drop_response(self, operation, connection, request):
-        response = await run_operation(self, operation, connection, request)
+    async def drop_response(self, operation, request):
+        response = await run_operation(self, operation, request)
         server.coordinator.error = topicring.RequestExpiredError("too old")
-        connection.abort()
+        request.transport.abort()
         return response
 
     monkeypatch.setattr(HttpServer, "_run_operation", drop_response)

@@ -1,60 +1,16 @@
-"""Receiving and sending large bodies at the client's pace, under a budget for their memory."""
+"""Receiving and sending bodies at the client's pace, under the transfer budget."""
 
+import asyncio
 import contextlib
-from collections.abc import Iterator
-from dataclasses import dataclass
+
+from aiohttp import hdrs, web
+from aiohttp.http import HttpProcessingError
 
 from topicring.model.errors import InvalidRequestError, OverloadedError, TooLargeError
-from topicring.runtime.environment import Runtime
-from topicring.server.http.connections import SMALL_BODY_BYTES, Connection
-from topicring.server.http.messages import Request, Response
+from topicring.server.http.connections import STALL_TIMEOUT, TransferBudget
 
-MAX_TRANSFER_BYTES = 128 << 20
-# Younger transfers are never evicted, so that a burst of healthy ones cannot evict each other.
-MIN_EVICTION_AGE = 2.0
-
-
-@dataclass(eq=False, slots=True)
-class Transfer:
-    connection: Connection
-    start_time: float
-    byte_count: int = 0
-
-
-class TransferBudget:
-    """Bounds the memory of the large bodies that are being received or sent."""
-
-    def __init__(self, runtime: Runtime) -> None:
-        self._runtime = runtime
-        self._transfers: list[Transfer] = []  # Oldest first.
-        self.byte_count = 0
-
-    @contextlib.contextmanager
-    def open_transfer(self, connection: Connection) -> Iterator[Transfer]:
-        transfer = Transfer(connection, self._runtime.get_time())
-        self._transfers.append(transfer)
-        try:
-            yield transfer
-        finally:
-            self._release_transfer(transfer)
-
-    def reserve_bytes(self, transfer: Transfer, byte_count: int) -> bool:
-        """Raise the share of `transfer` to `byte_count`. Return whether the total still fits."""
-        self.byte_count += byte_count - transfer.byte_count
-        transfer.byte_count = byte_count
-        while self.byte_count > MAX_TRANSFER_BYTES:
-            oldest = next((other for other in self._transfers if other is not transfer), None)
-            if oldest is None or self._runtime.get_time() - oldest.start_time < MIN_EVICTION_AGE:
-                return False
-            self._release_transfer(oldest)
-            oldest.connection.abort()
-        return True
-
-    def _release_transfer(self, transfer: Transfer) -> None:
-        self.byte_count -= transfer.byte_count
-        transfer.byte_count = 0
-        if transfer in self._transfers:
-            self._transfers.remove(transfer)
+# Bodies up to this size bypass the budget, since the number of connections bounds their total.
+SMALL_BODY_BYTES = 64 << 10
 
 
 def check_body_size(byte_count: int, max_bytes: int) -> None:
@@ -63,36 +19,41 @@ def check_body_size(byte_count: int, max_bytes: int) -> None:
 
 
 async def receive_body(
-    connection: Connection, request: Request, max_bytes: int, budget: TransferBudget
-) -> None:
-    """Complete `request.body`."""
-    body = request.body
-    with budget.open_transfer(connection) as transfer:
+    request: web.BaseRequest, max_bytes: int, budget: TransferBudget
+) -> bytearray:
+    body = bytearray()
+    with budget.open_transfer(request) as transfer:
         try:
-            if request.headers.pop(b"expect", b"").lower() == b"100-continue":
-                connection.write_data(b"HTTP/1.1 100 Continue\r\n\r\n")
-            while not request.is_complete:
-                await connection.extend_body(request)
+            if request.headers.get(hdrs.EXPECT, "").lower() == "100-continue":
+                await request.writer.write(b"HTTP/1.1 100 Continue\r\n\r\n")
+            while not request.content.at_eof():
+                async with asyncio.timeout(STALL_TIMEOUT):
+                    body += await request.content.readany()
                 check_body_size(len(body), max_bytes)
                 if len(body) > SMALL_BODY_BYTES and not budget.reserve_bytes(transfer, len(body)):
                     raise OverloadedError("too many large bodies are in transfer; retry later")
-        except OSError as error:
+        except (OSError, HttpProcessingError, web.RequestPayloadError) as error:
             raise InvalidRequestError(
                 f"body is incomplete after {len(body)} bytes: {type(error).__name__}"
             ) from None
+    return body
 
 
 async def send_large_response(
-    connection: Connection,
-    request: Request,
-    response: Response,
+    request: web.BaseRequest,
+    response: web.Response,
+    body: bytes,
     budget: TransferBudget,
     can_refuse: bool,
-) -> None:
-    with budget.open_transfer(connection) as transfer:
-        if not budget.reserve_bytes(transfer, len(response.body)) and can_refuse:
+) -> web.StreamResponse:
+    """Send `body` in chunks, so that the transport holds no copy and progress is observable."""
+    stream = web.StreamResponse(status=response.status, headers=response.headers)
+    stream.content_length = len(body)
+    with budget.open_transfer(request) as transfer, contextlib.suppress(ConnectionError):
+        if not budget.reserve_bytes(transfer, len(body)) and can_refuse:
             raise OverloadedError("too many large bodies are in transfer; retry later")
-        try:
-            await connection.send_response(request, response)
-        except (ConnectionError, TimeoutError):
-            connection.abort()
+        await stream.prepare(request)
+        if request.method != hdrs.METH_HEAD:
+            for offset in range(0, len(body), SMALL_BODY_BYTES):
+                await stream.write(body[offset : offset + SMALL_BODY_BYTES])
+    return stream

@@ -5,12 +5,12 @@ from importlib import resources
 from importlib.resources.abc import Traversable
 
 import psutil
+from aiohttp import hdrs, web
 
 from topicring.model import api
 from topicring.model.errors import UnavailableError
-from topicring.server.http.messages import Response
 from topicring.server.http.parameters import parse_boolean
-from topicring.server.http.responses import encode_json
+from topicring.server.http.responses import build_response, encode_json
 from topicring.server.http.routing import Call, Operation
 from topicring.server.metrics import CONTENT_TYPE, Metrics
 from topicring.server.peer import Peer
@@ -22,14 +22,16 @@ _ASSET_TYPES = {
     "js": "text/javascript",
     "svg": "image/svg+xml",
 }
-_ASSET_HEADERS = (
-    b"Content-Security-Policy: default-src 'none'; script-src 'self'; style-src 'self'; "
-    b"img-src 'self'; connect-src 'self'; base-uri 'none'; form-action 'none'; "
-    b"frame-ancestors 'none'; require-trusted-types-for 'script'",
-    b"X-Content-Type-Options: nosniff",
-    b"Referrer-Policy: no-referrer",
-    b"Cache-Control: no-cache",
-)
+_ASSET_HEADERS = {
+    "Content-Security-Policy": (
+        "default-src 'none'; script-src 'self'; style-src 'self'; img-src 'self'; "
+        "connect-src 'self'; base-uri 'none'; form-action 'none'; frame-ancestors 'none'; "
+        "require-trusted-types-for 'script'"
+    ),
+    "X-Content-Type-Options": "nosniff",
+    "Referrer-Policy": "no-referrer",
+    "Cache-Control": "no-cache",
+}
 
 
 class InspectionHandlers:
@@ -55,38 +57,38 @@ class InspectionHandlers:
             Operation("metrics", "GET", "/metrics", self._get_metrics, "local"),
         ]
 
-    async def _get_ring(self, call: Call) -> Response:
+    async def _get_ring(self, call: Call) -> web.Response:
         """Return this peer's map of the ring."""
-        return Response(encode_json(describe_ring(self._peer)))
+        return build_response(encode_json(describe_ring(self._peer)))
 
-    async def _get_exchange(self, call: Call) -> Response:
+    async def _get_exchange(self, call: Call) -> web.Response:
         """Return the exchange's manifest."""
-        return Response(encode_json(api.describe_exchange(self._peer.manifest)))
+        return build_response(encode_json(api.describe_exchange(self._peer.manifest)))
 
-    async def _get_status(self, call: Call) -> Response:
+    async def _get_status(self, call: Call) -> web.Response:
         """Return this peer's state."""
         pss_bytes = None
         if parse_boolean(call.parameters, "memory"):
             # The kernel walks the page tables for this, which takes milliseconds.
             memory = await self._peer.runtime.run_in_worker(psutil.Process().memory_full_info)
             pss_bytes = memory.pss
-        return Response(encode_json(describe_status(self._peer.get_status(), pss_bytes)))
+        return build_response(encode_json(describe_status(self._peer.get_status(), pss_bytes)))
 
-    async def _check_live(self, call: Call) -> Response:
+    async def _check_live(self, call: Call) -> web.Response:
         """Succeed while the process serves HTTP."""
-        return Response(encode_json(api.ProbeResponse("live")))
+        return build_response(encode_json(api.ProbeResponse("live")))
 
-    async def _check_ready(self, call: Call) -> Response:
+    async def _check_ready(self, call: Call) -> web.Response:
         """Succeed while this peer holds a read lease and knows an owner for every id."""
         reason = self._peer.get_status().unready_reason
         if reason is not None:
             raise UnavailableError(reason)
-        return Response(encode_json(api.ProbeResponse("ready")))
+        return build_response(encode_json(api.ProbeResponse("ready")))
 
-    async def _get_metrics(self, call: Call) -> Response:
+    async def _get_metrics(self, call: Call) -> web.Response:
         """Return metrics in the Prometheus text format."""
-        return Response(
-            self._metrics.render_text(), headers=(f"Content-Type: {CONTENT_TYPE}".encode(),)
+        return web.Response(
+            body=self._metrics.render_text(), headers={hdrs.CONTENT_TYPE: CONTENT_TYPE}
         )
 
 
@@ -105,6 +107,7 @@ def list_asset_operations() -> list[Operation]:
     ]
 
 
-async def _get_asset(asset: Traversable, content_type: str, call: Call) -> Response:
-    header = f"Content-Type: {content_type}; charset=utf-8".encode()
-    return Response(asset.read_bytes(), headers=(header, *_ASSET_HEADERS))
+async def _get_asset(asset: Traversable, content_type: str, call: Call) -> web.Response:
+    return web.Response(
+        body=asset.read_bytes(), content_type=content_type, charset="utf-8", headers=_ASSET_HEADERS
+    )

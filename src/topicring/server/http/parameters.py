@@ -3,20 +3,19 @@
 import ipaddress
 import re
 from collections.abc import Mapping
-from urllib.parse import parse_qsl
+
+from aiohttp import hdrs, web
 
 from topicring.model.api import MAX_PAGE_SIZE, MAX_TIMEOUT
 from topicring.model.errors import ForbiddenError, InvalidRequestError, UnauthenticatedError
-from topicring.server.http.connections import Connection
-from topicring.server.http.messages import Request
 
 MAX_VALUES = {"timeout_ms": int(MAX_TIMEOUT * 1000), "limit": MAX_PAGE_SIZE}
 
 
-def parse_parameters(query_string: str, names: tuple[str, ...]) -> dict[str, str]:
+def parse_parameters(request: web.BaseRequest, names: tuple[str, ...]) -> dict[str, str]:
     """Return the query parameters. Others than `names` are refused, as a misspelt filter is."""
     parameters: dict[str, str] = {}
-    for name, value in parse_qsl(query_string, keep_blank_values=True):
+    for name, value in request.query.items():
         if name not in names:
             raise InvalidRequestError(
                 f"unknown query parameter {name[:80]!r}; expected one of {', '.join(names)}"
@@ -46,22 +45,21 @@ def parse_boolean(parameters: Mapping[str, str], name: str) -> bool:
     return text == "true"
 
 
-def get_bearer_token(connection: Connection, request: Request, is_encrypted: bool) -> str:
-    scheme, _, token = request.headers.get(b"authorization", b"").decode("latin-1").partition(" ")
+def get_bearer_token(request: web.BaseRequest, is_encrypted: bool) -> str:
+    scheme, _, token = request.headers.get(hdrs.AUTHORIZATION, "").partition(" ")
     if scheme.lower() != "bearer" or not token.strip() or not token.isascii():
         raise UnauthenticatedError("a write needs the header 'Authorization: Bearer <token>'")
-    if not is_encrypted:
-        # Judged by the socket alone: any client can write a Forwarded header.
-        local_host, remote_host = connection.get_hosts()
-        if not _is_same_host(local_host, remote_host):
-            raise ForbiddenError(
-                f"a token is not accepted over plain HTTP from another host ({remote_host}); "
-                "use HTTPS, or have the peer's operator declare a TLS proxy"
-            )
+    if not is_encrypted and not _is_from_local_host(request):
+        raise ForbiddenError(
+            f"a token is not accepted over plain HTTP from another host ({request.remote}); "
+            "use HTTPS, or have the peer's operator declare a TLS proxy"
+        )
     return token.strip()
 
 
-def _is_same_host(local_host: str | None, remote_host: str | None) -> bool:
-    if remote_host is None:
+def _is_from_local_host(request: web.BaseRequest) -> bool:
+    """Judge by the socket alone: any client can write a Forwarded header."""
+    remote, local = request.get_extra_info("peername"), request.get_extra_info("sockname")
+    if not remote or not local:
         return False
-    return remote_host == local_host or ipaddress.ip_address(remote_host).is_loopback
+    return remote[0] == local[0] or ipaddress.ip_address(remote[0]).is_loopback

@@ -4,25 +4,30 @@ from binascii import hexlify
 from collections.abc import Sequence
 
 import msgspec
+from aiohttp import hdrs, web
 
 from topicring.curve.interval import Interval
 from topicring.model.api import ErrorDetail, ErrorResponse, QueryStats
 from topicring.model.batch import DescriptorBatch
 from topicring.model.errors import OverloadedError, TopicringError, UnauthenticatedError
-from topicring.server.http.messages import Response
 from topicring.server.views import describe_interval
 
 RETRY_AFTER_SECONDS = 1
 
+_JSON_HEADERS = {hdrs.CONTENT_TYPE: "application/json"}
 encode_json = msgspec.json.Encoder().encode
 
 
-def build_error_response(error: TopicringError) -> Response:
-    response = Response(encode_json(ErrorResponse(describe_error(error))), error.http_status)
+def build_response(json_body: bytes, status: int = 200) -> web.Response:
+    return web.Response(body=json_body, status=status, headers=_JSON_HEADERS)
+
+
+def build_error_response(error: TopicringError) -> web.Response:
+    response = build_response(encode_json(ErrorResponse(describe_error(error))), error.http_status)
     if isinstance(error, OverloadedError):
-        response.headers += (b"Retry-After: %d" % RETRY_AFTER_SECONDS,)
+        response.headers[hdrs.RETRY_AFTER] = str(RETRY_AFTER_SECONDS)
     elif isinstance(error, UnauthenticatedError):
-        response.headers += (b"WWW-Authenticate: Bearer",)
+        response.headers[hdrs.WWW_AUTHENTICATE] = "Bearer"
     return response
 
 

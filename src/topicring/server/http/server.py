@@ -1,11 +1,13 @@
 """The HTTP listener, and the steps of every request: route, authenticate, admit, receive, answer.
 
-It uses no web framework, which would add a tenth to the CPU of a query: journal/query-cpu.md.
+It uses aiohttp's low-level server, without `Application`; see journal/http-server.md.
 """
 
 import asyncio
 import logging
 from ssl import SSLContext
+
+from aiohttp import hdrs, web
 
 from topicring.model.api import DEFAULT_READ_TIMEOUT, DEFAULT_WRITE_TIMEOUT
 from topicring.model.errors import (
@@ -16,23 +18,17 @@ from topicring.model.errors import (
 )
 from topicring.model.request_id import generate_request_id, parse_request_id
 from topicring.server.http.bodies import (
-    TransferBudget,
+    SMALL_BODY_BYTES,
     check_body_size,
     receive_body,
     send_large_response,
 )
-from topicring.server.http.connections import (
-    SMALL_BODY_BYTES,
-    STALL_TIMEOUT,
-    Connection,
-    ConnectionManager,
-)
+from topicring.server.http.connections import STALL_TIMEOUT, ConnectionManager, TransferBudget
 from topicring.server.http.inspection import InspectionHandlers, list_asset_operations
-from topicring.server.http.messages import Request, Response
 from topicring.server.http.openapi import build_openapi
 from topicring.server.http.parameters import get_bearer_token, parse_integer, parse_parameters
 from topicring.server.http.reads import ReadHandlers
-from topicring.server.http.responses import build_error_response, encode_json
+from topicring.server.http.responses import build_error_response, build_response, encode_json
 from topicring.server.http.routing import Call, Operation, Router
 from topicring.server.http.writes import WriteHandlers
 from topicring.server.metrics import Metrics
@@ -77,7 +73,7 @@ class HttpServer:
         """Listen. Afterwards `port` is the bound port, also if the listen address had port 0."""
         self._connections = ConnectionManager(self._handle_request)
         self._listener = await asyncio.get_running_loop().create_server(
-            self._connections.create_connection,
+            self._connections,
             self._host,
             self.port,
             backlog=LISTEN_BACKLOG,
@@ -93,14 +89,15 @@ class HttpServer:
             self._listener = None
             await self._connections.shutdown(SHUTDOWN_TIMEOUT)
 
-    async def _handle_request(self, connection: Connection, request: Request) -> Response:
+    async def _handle_request(self, request: web.BaseRequest) -> web.StreamResponse:
         start_time = self._runtime.get_time()
+        self._connections.mark_used(request.protocol)
         operations = self._router.find_operations(request.path)
         operation = operations.get(request.method)
         if operation is None:
             return self._refuse_route(request, ", ".join(operations))
         try:
-            response = await self._run_operation(operation, connection, request)
+            response = await self._run_operation(operation, request)
         except TopicringError as error:
             response = self._report_error(error)
         except Exception:
@@ -112,21 +109,16 @@ class HttpServer:
         return response
 
     async def _run_operation(
-        self, operation: Operation, connection: Connection, request: Request
-    ) -> Response:
+        self, operation: Operation, request: web.BaseRequest
+    ) -> web.StreamResponse:
         is_write = operation.kind == "write"
-        claims, request_id = (
-            self._authenticate_write(connection, request) if is_write else (None, b"")
-        )
+        claims, request_id = self._authenticate_write(request) if is_write else (None, b"")
         timeout = DEFAULT_WRITE_TIMEOUT if is_write else DEFAULT_READ_TIMEOUT
         parameters = {}
-        if request.query_string and operation.kind != "asset":
-            parameters = parse_parameters(request.query_string, operation.parameters)
+        if request.rel_url.raw_query_string and operation.kind != "asset":
+            parameters = parse_parameters(request, operation.parameters)
             timeout = parse_integer(parameters, "timeout_ms", int(timeout * 1000)) / 1000
-        if operation.request_type and not request.is_complete:
-            await self._receive_body(operation, connection, request)
-        body, request.body = request.body, bytearray()
-        check_body_size(len(body), operation.max_body_bytes)
+        body = await self._receive_body(operation, request) if operation.request_type else b""
         deadline = self._runtime.get_time() + timeout
         call = Call(body, parameters, request.path, self._runtime, deadline, claims, request_id)
         if is_write or operation.kind == "read":
@@ -135,47 +127,52 @@ class HttpServer:
         else:
             response = await operation.handler(call)
         del call, body  # A client that reads slowly must not keep its request in memory.
-        if len(response.body) > SMALL_BODY_BYTES:
+        content = response.body
+        if isinstance(content, bytes) and len(content) > SMALL_BODY_BYTES:
             # 429 promises that nothing was written, so the response to a write is always sent.
-            await send_large_response(
-                connection, request, response, self._budget, can_refuse=not is_write
+            return await send_large_response(
+                request, response, content, self._budget, can_refuse=not is_write
             )
         return response
 
     async def _receive_body(
-        self, operation: Operation, connection: Connection, request: Request
-    ) -> None:
-        declared_bytes = request.get_content_length()
+        self, operation: Operation, request: web.BaseRequest
+    ) -> bytes | bytearray:
+        if request.content.is_eof():  # The body arrived with the headers.
+            body = request.content.read_nowait()
+            check_body_size(len(body), operation.max_body_bytes)
+            return body
+        declared_bytes = request.content_length or 0
         check_body_size(declared_bytes, operation.max_body_bytes)
         # Refuse before the transfer, but hold no admission during it: the client sets its pace.
         with self._admission.admit(declared_bytes):
             pass
-        await receive_body(connection, request, operation.max_body_bytes, self._budget)
+        return await receive_body(request, operation.max_body_bytes, self._budget)
 
-    def _authenticate_write(self, connection: Connection, request: Request) -> tuple[Claims, bytes]:
+    def _authenticate_write(self, request: web.BaseRequest) -> tuple[Claims, bytes]:
         """Return the token's claims and the request id."""
         wall_time = self._runtime.get_wall_time()
-        token = get_bearer_token(connection, request, self._is_encrypted)
+        token = get_bearer_token(request, self._is_encrypted)
         claims = self._verifier.verify_token(token, wall_time)
-        idempotency_key = request.headers.get(b"idempotency-key")
+        idempotency_key = request.headers.get("Idempotency-Key")
         if idempotency_key is None:
             return claims, generate_request_id(wall_time, self._runtime.rng)
-        return claims, parse_request_id(idempotency_key.decode("latin-1").strip())
+        return claims, parse_request_id(idempotency_key)
 
-    def _refuse_route(self, request: Request, allowed_methods: str) -> Response:
+    def _refuse_route(self, request: web.BaseRequest, allowed_methods: str) -> web.Response:
         if not allowed_methods:
             message = f"unknown path {request.path[:200]!r}; see /openapi.json"
             return self._report_error(NotFoundError(message))
         message = f"method must be one of {allowed_methods}, got {request.method}"
         response = self._report_error(InvalidRequestError(message))
-        response.status = 405
-        response.headers += (f"Allow: {allowed_methods}".encode(),)
+        response.set_status(405)
+        response.headers[hdrs.ALLOW] = allowed_methods
         return response
 
-    def _report_error(self, error: TopicringError) -> Response:
+    def _report_error(self, error: TopicringError) -> web.Response:
         self._metrics.record_error(error.code)
         return build_error_response(error)
 
-    async def _get_openapi(self, call: Call) -> Response:
+    async def _get_openapi(self, call: Call) -> web.Response:
         """Return this description."""
-        return Response(encode_json(build_openapi(self._operations)))
+        return build_response(encode_json(build_openapi(self._operations)))

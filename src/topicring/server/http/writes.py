@@ -4,6 +4,7 @@ import asyncio
 from collections.abc import Sequence
 
 import msgspec
+from aiohttp import web
 
 from topicring.coordinator.coordinator import Coordinator, RowResult
 from topicring.curve.interval import KEY_BYTES
@@ -26,8 +27,8 @@ from topicring.server.http.decoding import (
     BatchDecoder,
     decode_body,
 )
-from topicring.server.http.messages import Response
 from topicring.server.http.responses import (
+    build_response,
     describe_error,
     encode_json,
 )
@@ -88,20 +89,20 @@ class WriteHandlers:
             ),
         ]
 
-    async def _register_descriptor(self, call: Call) -> Response:
+    async def _register_descriptor(self, call: Call) -> web.Response:
         """Register a descriptor, or replace its metadata."""
         batch = self._build_batch(call, [decode_body(_REGISTER_DECODER, call.body)], None)
         (outcome,) = await self._coordinator.register(batch, call.request_id, call.get_timeout())
         if isinstance(outcome, TopicringError):
             raise outcome
-        return Response(encode_json(api.RegisterResponse(batch.get_key(0).hex())))
+        return build_response(encode_json(api.RegisterResponse(batch.get_key(0).hex())))
 
-    async def _register_batch(self, call: Call) -> Response:
+    async def _register_batch(self, call: Call) -> web.Response:
         """Register up to 10,000 descriptors. Not atomic."""
         slices = []
         for first_index, request in _BATCH_REGISTER_DECODER.decode_slices(call.body):
             if not request.descriptors:
-                return Response(encode_json(api.BatchResponse([])))
+                return build_response(encode_json(api.BatchResponse([])))
             slices.append(self._build_batch(call, request.descriptors, first_index))
             await self._yield_to_loop()
         batch = DescriptorBatch.concatenate(slices, self._manifest.dimensions)
@@ -109,14 +110,14 @@ class WriteHandlers:
         outcomes = await self._coordinator.register(batch, call.request_id, call.get_timeout())
         return await self._report_outcomes(batch.keys.tobytes(), outcomes, is_deletion=False)
 
-    async def _delete_descriptor(self, call: Call) -> Response:
+    async def _delete_descriptor(self, call: Call) -> web.Response:
         """Delete a descriptor."""
         (outcome,) = await self._delete_keys(call, [parse_id(call.get_path_id())])
         if isinstance(outcome, TopicringError):
             raise outcome
-        return Response(encode_json(api.DeleteResponse(outcome == RowOutcome.APPLIED)))
+        return build_response(encode_json(api.DeleteResponse(outcome == RowOutcome.APPLIED)))
 
-    async def _delete_batch(self, call: Call) -> Response:
+    async def _delete_batch(self, call: Call) -> web.Response:
         """Delete up to 10,000 descriptors. Not atomic."""
         keys = []
         for first_index, request in _BATCH_DELETE_DECODER.decode_slices(call.body):
@@ -167,7 +168,7 @@ class WriteHandlers:
 
     async def _report_outcomes(
         self, keys: bytes, outcomes: Sequence[RowResult], is_deletion: bool
-    ) -> Response:
+    ) -> web.Response:
         chunks = []
         status = 200
         for start in range(0, len(outcomes), SLICE_ITEM_COUNT):
@@ -184,4 +185,4 @@ class WriteHandlers:
                     results.append(api.BatchResult(descriptor_id, deleted))
             chunks.append(encode_json(results)[1:-1])
             await self._yield_to_loop()
-        return Response(b'{"results":[%b]}' % b",".join(chunks), status)
+        return build_response(b'{"results":[%b]}' % b",".join(chunks), status)
