@@ -25,6 +25,7 @@ MIN_FAILOVER_DELAY = 0.2
 MAX_STALL_DELAY = 0.25
 # A call outlives a shorter deadline, because its expiry makes the endpoint suspect the replica.
 MIN_CALL_TIMEOUT = 1.0
+LAG_RECHECK_INTERVAL = 0.05
 TIMER_RESOLUTION = 0.001
 
 
@@ -118,6 +119,9 @@ class Fanout(Generic[Request, Reply]):
         if route is None:
             self.last_failure = "no owner is known"
             self._handle_unreachable_range(subrequest, now)
+            return
+        if subrequest.pending_names and self._shedding.is_lag_local(now - subrequest.stall_time):
+            subrequest.retry_time = now + LAG_RECHECK_INTERVAL
             return
         is_retry = subrequest.pending_names or subrequest.failure_count
         if is_retry and not self._shedding.admit_retry(

@@ -6,9 +6,12 @@ from topicring.coordinator.context import CoordinatorContext
 from topicring.curve.interval import Interval
 from topicring.model.errors import OverloadedError
 from topicring.model.ring import RangeRecord
+from topicring.transport.overload import TARGET_LAG
 
 # One shedding member may be a slow machine, which is worth a handshake with another member.
 MIN_SHEDDING_MEMBERS = 2
+# Covers the time until shedding starts, in which failovers would open thousands of links.
+MAX_FAILOVER_POSTPONEMENT = 0.5
 
 
 def build_range_error(interval: Interval) -> OverloadedError:
@@ -40,6 +43,11 @@ class ReadShedding:
                 if route and not self._has_capacity(route.record, names, (), now):
                     raise build_range_error(interval)
         return names
+
+    def is_lag_local(self, stall_duration: float) -> bool:
+        """Return whether this peer's own lag explains a late call, so that a failover can wait."""
+        monitor = self._context.admission.monitor
+        return stall_duration < MAX_FAILOVER_POSTPONEMENT and monitor.loop_lag > TARGET_LAG
 
     def admit_retry(
         self, record: RangeRecord, tried_names: Sequence[str], late_names: Sequence[str], now: float

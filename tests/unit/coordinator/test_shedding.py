@@ -8,7 +8,7 @@ import pytest
 from tests.unit.coordinator.fakes import SILENT, FakeExchange, run_in_virtual_time
 from tests.unit.coordinator.test_admission import run_reads
 from topicring.model.errors import OverloadedError, UnavailableError
-from topicring.transport.overload import LEVEL_COUNT, REPORT_DOUBLING_TIME
+from topicring.transport.overload import LEVEL_COUNT, REPORT_DOUBLING_TIME, OverloadMonitor
 
 QUERY_COUNT = 200
 
@@ -112,3 +112,14 @@ async def test_shedding_entry_peer_sends_no_hedges():
     admission.monitor.shed_level = 1
     answer = await exchange.coordinator.query(exchange.get_vector(3), 1, 2.0)
     assert answer.peers_contacted == 1
+
+
+@pytest.mark.parametrize(("delay", "expected_count"), [(0.6, 1), (60.0, 2)])
+@run_in_virtual_time
+async def test_local_lag_postpones_a_failover(delay, expected_count, monkeypatch):
+    monkeypatch.setattr(OverloadMonitor, "loop_lag", 0.05)
+    exchange = FakeExchange(range_count=1)
+    vector = exchange.get_vector(0)
+    await exchange.coordinator.query(vector, 1, 2.0)
+    exchange.endpoint.delays[exchange.endpoint.calls[0].name] = delay
+    assert (await exchange.coordinator.query(vector, 1, 2.0)).peers_contacted == expected_count
