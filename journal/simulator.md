@@ -123,3 +123,17 @@ The crash matrix found nothing in its 720 runs.
 Seeds 1 to 12 without faults took 0.5 to 10 CPU-seconds each. A ring of 400 peers, with 20 operations
 a second and 300% churn an hour, took about 1.2 CPU-seconds per virtual second, and 660 MB after 40
 virtual seconds.
+
+At 4,000 peers a virtual second costs about 19 CPU-seconds, so those runs start from the disks of a
+ring that has already split. Equal ranges with skewed rows were tried first: 1,000 peers had not
+converged after 140 CPU-seconds, so the rows are now mostly uniform. The profiles showed:
+
+| Cost | Share | Action |
+|---|---|---|
+| The link warmer scanned all links after every dial | 15% at 1,000 peers | It now dials up to 8 for each scan. |
+| Each peer ranks all 4,000 members again when it first measures a region | 60% for a few virtual seconds, then 5% | None. |
+| Link maintenance in all, which visits every member every few seconds | 17% at 300% churn | None. |
+| Gossip | 16% at 300% churn | None. |
+
+`GLIBC_TUNABLES=glibc.malloc.hugetlb=1 PYTHONMALLOC=malloc` took a run of 300 peers from 43 to 38
+CPU-seconds (one run each). The runs of 4,000 peers used it.
