@@ -27,8 +27,10 @@ time with a mean of 0.3 s. Over 6,000 s:
 | Fixed timeouts | 96 |
 | **Timeouts extended by twice the largest recent delay, up to 2 s** | 15 |
 
-The extension does not prevent the first long stall of a quiet leader from causing an election. Its
-cost is that a real crash just after a stall is detected up to 2 s later, and then leases lapse.
+The extension's cost is that a real crash just after a stall is detected up to 2 s later, and then
+leases lapse. It does nothing for the first stall of a quiet leader, of which 0.7 s could cause an
+election. A group with short round trips needs little time for the election itself, so it waits 0.75 s
+longer and tolerates 1.1 s ([idle cost](idle-cost.md)). On a WAN the leases leave no room for that.
 
 ## Slow members
 
@@ -39,7 +41,12 @@ A fixed penalty after one late append punishes a member that has just returned f
 decaying score with two thresholds does neither. In `test_leases.py`, a member behind a 0.7 s link
 delays the first writes by 0.7 s, and after the tenth none by more than 10 ms.
 
-A member that is late by less than 0.4 s keeps its lease, and slows every write by that much.
+At first only appends that were 0.4 s late counted, so a member that was late by less slowed every
+write. A lower fixed limit would take the leases of a distant region. Lateness now starts at 50 ms
+plus the member's least recent round trip, capped at 0.2 s, and scores in proportion. The first version
+started the timing at the member's previous reply. It understated the lag of a member that was always
+behind, which regained its lease. Members that are late by 0.35 s, or by 0 to 0.3 s at random, now
+delay no write after the fortieth. A constant delay under 0.25 s cannot be told from distance.
 
 ## Retransmission
 
