@@ -115,7 +115,7 @@ async def run_phases(cluster, options):
         descriptor_count=ROWS_PER_PEER * options.peers,
         load_order=options.load_order,
         idle_duration=0,
-        query_rates=(3.0 * options.peers,),
+        query_rates=(options.query_rate or 3.0 * options.peers,),
         write_rate=options.peers / 2,
         hot_topic=options.hot_topic,
         warmup=1,
@@ -139,7 +139,8 @@ def main():
     parser.add_argument("--group-size", type=int)
     parser.add_argument("--load-order", choices=("random", "topic"), default="random")
     parser.add_argument("--hot-topic", type=int, default=0)
-    parser.add_argument("--surge-rate", type=float, default=1000, help="writes per second")
+    parser.add_argument("--surge-rate", type=float, default=500, help="writes per second")
+    parser.add_argument("--query-rate", type=float, help="per second; default: 3 for each peer")
     options = parser.parse_args()
     group_size = options.group_size or "auto"
     with LocalCluster(options.peers, bounds=(0.0, 1.0), group_size=group_size) as cluster:
