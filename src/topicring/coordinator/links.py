@@ -17,6 +17,8 @@ CHECK_INTERVAL = 5.0
 IDLE_UPDATE_INTERVAL = 30.0
 # If this many groups formed or dissolved between two checks, new links would soon be obsolete.
 REGROUPING_THRESHOLD = 3
+# The same holds while a range of this many times the mean size splits, which takes longer.
+OVERSIZED_RATIO = 2
 MAX_UPDATE_POSTPONEMENT = 120.0
 
 
@@ -34,6 +36,7 @@ async def maintain_links(context: CoordinatorContext) -> None:
         records = context.range_map.get_records()
         previous_ids, group_ids = group_ids, {record.group_id for record in records}
         is_regrouping = len(group_ids ^ previous_ids) >= REGROUPING_THRESHOLD
+        is_regrouping |= _is_rebalancing_oversized_range(records)
         if is_regrouping and now < next_update_time + MAX_UPDATE_POSTPONEMENT:
             continue
         context.selector.evict_stale_entries(records, now)
@@ -41,6 +44,12 @@ async def maintain_links(context: CoordinatorContext) -> None:
         is_complete = _warm_links(context, records)
         updated_versions = versions if is_complete else None
         next_update_time = now + IDLE_UPDATE_INTERVAL
+
+
+def _is_rebalancing_oversized_range(records: Sequence[RangeRecord]) -> bool:
+    sizes = [record.load.descriptor_count for record in records]
+    has_handoff = any(record.load.handoff for record in records)
+    return has_handoff and max(sizes) > OVERSIZED_RATIO * statistics.fmean(sizes)
 
 
 def _measure_regions(context: CoordinatorContext, records: Sequence[RangeRecord]) -> None:
