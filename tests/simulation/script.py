@@ -115,6 +115,9 @@ class Controller:
             side = "low" if target.interval < self.get_interval(source_id) else "high"
             is_merge = kind == "merge"
             action = Merge(target) if is_merge else Shift(target, Cut(side, 0.4, 0.6, "rows"))
+        return await self.begin_action(source_id, action)
+
+    async def begin_action(self, source_id, action):
         self._actions[source_id] = action
         return (await self.wait_for_step(Begin, "appended")).handoff
 

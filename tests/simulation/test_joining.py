@@ -1,4 +1,4 @@
-"""A joiner exits if its advertised address is unreachable, but not if it is only slow to answer."""
+"""Admission: the check of a joiner's advertised address, and the learners of a split."""
 
 import asyncio
 from unittest import mock
@@ -7,6 +7,7 @@ import pytest
 
 from tests.simulation.network import SimulatedNetwork
 from tests.simulation.script import define_script_test, run_script
+from topicring.overlay.balancer import Cut, Split
 
 
 def intercept_connections(intercepted_address, handle_attempt):
@@ -53,3 +54,14 @@ def test_joiner_with_an_unreachable_address_exits(handle_attempt, timeout):
         node.retire()
 
     run_script(add_unreachable_peer, [5], request_rate=1.0, convergence_timeout=200.0)
+
+
+@define_script_test(14, request_rate=1.0)
+async def test_learners_of_an_intermediate_split_join_after_the_handoff(controller):
+    exchange, [source_id] = controller.exchange, controller.get_group_ids()
+    split = Split(Cut("high", 0.4, 0.6, "rows"), member_count=8, is_intermediate=True)
+    handoff = await controller.begin_action(source_id, split)
+    assert len(handoff.target.members) == 5
+    await asyncio.sleep(10.0)
+    assert len(exchange.get_group_nodes(handoff.target.group_id)) == 8
+    assert len(exchange.get_group_nodes(source_id)) == 6

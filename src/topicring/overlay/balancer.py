@@ -59,6 +59,7 @@ URGENT_SPLIT_RATIO = 1.5
 JOIN_TRIGGER_RATIO = 2.0
 # No stale map explains a range of this size, so the merges that supply its splits are urgent.
 URGENT_MERGE_RATIO = 2.0
+INTERMEDIATE_SPLIT_RATIO = 3.0  # Both halves of such a range will split again.
 FULL_GROUP_RATIO = 3  # An empty group of this many times the group size splits without delay.
 
 Side = Literal["low", "high"]
@@ -89,6 +90,8 @@ class Merge:
 class Split:
     cut: Cut
     member_count: int  # Learners that form the new group.
+    # The parts will split again. So only voters found the group, and its learners join afterwards.
+    is_intermediate: bool = False
 
 
 @dataclass(frozen=True)
@@ -132,6 +135,8 @@ def choose_group(
 class Balancer:
     def __init__(self, manifest: Manifest, rng: random.Random) -> None:
         self.is_assigned = False  # Whether the last plan had a part for this group.
+        # If that part is to split, the range's size relative to the mean; otherwise 0.
+        self.split_ratio = 0.0
         self._manifest = manifest
         self._rng = rng
         self._map_revision: int | None = None
@@ -150,6 +155,7 @@ class Balancer:
         Call it about once a second, and more often while `is_assigned`.
         """
         if not range_map.is_complete or own.load.handoff is not None:
+            self.is_assigned, self.split_ratio = False, 0.0
             return None
         is_unchanged = range_map.revision == self._map_revision and not self._proposed_since
         if is_unchanged and now < self._planned_at + IDLE_PLANNING_INTERVAL:
@@ -185,7 +191,9 @@ class Balancer:
         quotas = MemberQuotas(view, plan)
         donations = plan_donations(view, plan, quotas, stalled_ids)
         self._history.track_assignments(view, plan, {donor for donor, _ in donations}, now)
-        self.is_assigned = plan.piece_counts[index] > 1  # It may be waiting for members.
+        self.is_assigned = plan.piece_counts[index] > 1
+        splits_rows = self.is_assigned and is_oversized(view, view.sizes[index], 1.0)
+        self.split_ratio = view.sizes[index] / view.mean_size if splits_rows else 0.0
 
         yield from _propose_repair_merge(view, index, donations, leaving_count)
         for (donor, recipient), count in donations.items():
@@ -262,7 +270,8 @@ def _propose_split(view: RingView, index: int, piece_count: int, is_growing: boo
         delay = min(max_delay, GROWTH_DELAY_PER_RANGE * (view.range_count - 1))
     if find_spreading_learner(members, record.leader_id):
         delay = DONATION_DELAY  # Only learners leave, so the voters should be spread first.
-    yield Split(Cut("high", *window, "rows"), member_count), delay
+    is_intermediate = is_oversized(view, view.sizes[index], INTERMEDIATE_SPLIT_RATIO)
+    yield Split(Cut("high", *window, "rows"), member_count, is_intermediate), delay
 
 
 def _propose_shift(view: RingView, index: int, target: int, row_count: float) -> Proposals:

@@ -12,8 +12,8 @@ from topicring.replica.compactor import Compactor
 from topicring.replica.context import ReplicaContext
 from topicring.replica.machine import RangeMachine
 from topicring.replica.meter import RateMeter
+from topicring.replica.pacing import GrowthLimiter, WriteBatcher
 from topicring.replica.state import RangeState
-from topicring.replica.write_batcher import WriteBatcher
 from topicring.replication.log import ReplicatedLog
 from topicring.runtime.tasks import Signal, TaskSet
 from topicring.storage.disk import StoredReplica
@@ -50,6 +50,7 @@ class Replica:
         self.read_policy = context.read_policy
         self.is_closed = False
         self.search_meter = RateMeter(context.runtime.get_time())
+        self.growth_limiter = GrowthLimiter(context.runtime)
         self.write_batcher = WriteBatcher(context.runtime)
         self.write_meter = RateMeter(context.runtime.get_time())
         # One key of each recent write that this member led: where to cut a write-hot range.

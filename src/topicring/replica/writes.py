@@ -2,6 +2,7 @@
 
 import asyncio
 
+from topicring.curve.interval import KEY_SPACE
 from topicring.model.batch import are_keys_ascending
 from topicring.model.errors import (
     ClockSkewError,
@@ -45,9 +46,8 @@ async def commit_write(
 ) -> WriteReply | None:
     """Return None, with nothing written, unless this member leads the owner of every key."""
     deadline = runtime.get_time() + request.timeout
-    if request.batching_period and len(write.keys) <= MAX_BATCHED_ENTRY_ROWS:
-        period = min(request.batching_period, request.timeout / 4)
-        await replica.write_batcher.wait_for_release(period)
+    if request.batching_period:
+        await _pace_bulk_write(replica, request, len(write.keys))
     while await _wait_until_writable(replica, write, deadline - runtime.get_time()):
         _check_admission(runtime, replica, request.write.request_id)
         result = await replica.propose(request.write, deadline - runtime.get_time())
@@ -98,6 +98,16 @@ def _check_admission(runtime: Runtime, replica: Replica, request_id: bytes) -> N
         )
     if replica.log.unapplied_bytes > MAX_UNAPPLIED_BYTES:
         raise OverloadedError(f"the range has {replica.log.unapplied_bytes} uncommitted bytes")
+
+
+async def _pace_bulk_write(replica: Replica, request: WriteRequest, row_count: int) -> None:
+    if replica.growth_limiter.is_enabled:
+        stored_count = replica.state.table.count_rows(KEY_SPACE)
+        delay = replica.growth_limiter.reserve_rows(row_count, stored_count, request.timeout / 2)
+        await asyncio.sleep(delay)
+    elif row_count <= MAX_BATCHED_ENTRY_ROWS:
+        period = min(request.batching_period, request.timeout / 4)
+        await replica.write_batcher.wait_for_release(period)
 
 
 async def _wait_until_writable(replica: Replica, write: Write, timeout: float) -> bool:

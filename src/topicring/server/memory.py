@@ -23,10 +23,10 @@ def tune_allocator() -> None:
         return
     # By default each thread retains its own arena, and both thresholds rise with the largest
     # freed block, so the temporary arrays of a bulk load are never returned to the kernel.
-    # The mmap threshold stays above the 256 KiB buffers that TLS reads allocate.
+    # These thresholds are above the size of a message, whose buffers then cause no page faults.
     _LIBC.mallopt(_M_ARENA_MAX, 1)
-    _LIBC.mallopt(_M_MMAP_THRESHOLD, 1 << 20)
-    _LIBC.mallopt(_M_TRIM_THRESHOLD, 2 << 20)
+    _LIBC.mallopt(_M_MMAP_THRESHOLD, 8 << 20)
+    _LIBC.mallopt(_M_TRIM_THRESHOLD, 16 << 20)
     _LIBC.malloc_trim(0)
 
 

@@ -5,7 +5,7 @@ import logging
 
 from topicring.curve.interval import Interval
 from topicring.model.errors import TopicringError
-from topicring.model.ring import RangeRecord, generate_id
+from topicring.model.ring import VOTER_COUNT, RangeRecord, generate_id
 from topicring.overlay.balancer import Balancer, Cut, Donate, Merge, Shift, Split
 from topicring.overlay.founding import enlist_peer, found_group
 from topicring.overlay.leadership.cuts import find_edge
@@ -28,6 +28,9 @@ logger = logging.getLogger(__name__)
 MIN_PLANNING_PERIOD = 0.1
 ASSIGNED_PLANNING_PERIOD = 0.25
 IDLE_PLANNING_PERIOD = 1.0
+# Sizes of a range that is due to split, relative to the mean.
+DEFERRED_SNAPSHOT_RATIO = 1.5
+LIMITED_GROWTH_RATIO = 4.0
 
 
 class Rebalancer:
@@ -49,6 +52,17 @@ class Rebalancer:
         self._driver = HandoffDriver(context, replica)
 
     async def run(self) -> None:
+        try:
+            await self._act_periodically()
+        finally:
+            self._prepare_for_split(0.0)
+
+    def _prepare_for_split(self, split_ratio: float) -> None:
+        # A new learner would copy rows that are leaving, and may itself leave in the next split.
+        self._replica.log.defers_snapshots = split_ratio > DEFERRED_SNAPSHOT_RATIO
+        self._replica.growth_limiter.is_enabled = split_ratio > LIMITED_GROWTH_RATIO
+
+    async def _act_periodically(self) -> None:
         period = MIN_PLANNING_PERIOD
         while True:
             generation = self._replica.state.generation
@@ -76,19 +90,28 @@ class Rebalancer:
         states = self._roster.get_states()
         leaving_count = sum(state.is_leaving and state.member.is_voter for state in states)
         now = self._runtime.get_time()
-        match self._balancer.plan_action(own, self._range_map, now, leaving_count):
+        action = self._balancer.plan_action(own, self._range_map, now, leaving_count)
+        self._prepare_for_split(self._balancer.split_ratio)
+        match action:
             case Shift(target=target, cut=cut):
                 if edge := self._find_edge(own, cut):
                     await self._hand_over(own, target, edge)
             case Merge(target=target):
                 await self._hand_over(own, target, own.interval)
-            case Split(cut=cut, member_count=member_count):
+            case Split(cut=cut, member_count=member_count, is_intermediate=is_intermediate):
                 if edge := self._find_edge(own, cut):
-                    await self._split_group(own, edge, member_count)
+                    founder_count = VOTER_COUNT if is_intermediate else member_count
+                    await self._split_group(own, edge, founder_count)
+                    route = self._range_map.find_route(edge.start)
+                    if route and route.record.group_id != own.group_id:
+                        await self._donate_learners(route.record, member_count - founder_count)
             case Donate(target=target, member_count=member_count):
-                if learners := choose_donated_members(states, member_count, target):
-                    await self._roster.remove_learners(learners)
-                    self._roster.dismiss_members(learners, target.group_id)
+                await self._donate_learners(target, member_count)
+
+    async def _donate_learners(self, target: RangeRecord, count: int) -> None:
+        if learners := choose_donated_members(self._roster.get_states(), count, target):
+            await self._roster.remove_learners(learners)
+            self._roster.dismiss_members(learners, target.group_id)
 
     def _find_edge(self, own: RangeRecord, cut: Cut) -> Interval | None:
         replica = self._replica
@@ -117,12 +140,7 @@ class Rebalancer:
         await found_group(
             self._endpoint, FoundRequest(ring_id, target.group_id, target.members, incoming)
         )
-        # A new learner would copy rows that are leaving, and may itself leave in the next split.
-        self._replica.log.defers_snapshots = True
-        try:
-            await self._driver.transfer_interval(outgoing)
-        finally:
-            self._replica.log.defers_snapshots = False
+        await self._driver.transfer_interval(outgoing)
 
     async def _resolve_handoff(self, outgoing: Outgoing) -> None:
         handoff = outgoing.handoff

@@ -1,11 +1,12 @@
 """Gets a peer without a group admitted to one."""
 
+import asyncio
 import logging
 from collections import deque
 from collections.abc import Callable, Iterable
 
 from topicring.model.errors import InvalidRequestError, TopicringError
-from topicring.model.ring import GroupId, Member, generate_id
+from topicring.model.ring import GroupId, Member, RangeRecord, generate_id
 from topicring.overlay.balancer import choose_group
 from topicring.overlay.leadership.roster import ADDRESS_CHECK_TIMEOUT
 from topicring.overlay.membership.messages import JOIN_GROUP, JoinRequest
@@ -19,6 +20,8 @@ logger = logging.getLogger(__name__)
 
 JOIN_TIMEOUT = 12.0
 MAX_AVOIDED_GROUPS = 4
+RECORD_POLL_COUNT = 15
+RECORD_POLL_INTERVAL = 0.1
 # One leader that cannot connect back may be at fault itself.
 MAX_ADDRESS_FAILURES = 3
 # A check times out behind a firewall, but also on an overloaded host. Only the firewall makes
@@ -47,7 +50,7 @@ class Joiner:
         """Make one attempt. Return the new, empty replica if it succeeds."""
         context, endpoint = self._context, self._context.endpoint
         group_id, self.next_group_id = self.next_group_id, None
-        record = self._range_map.get_record(group_id) if group_id else None
+        record = await self._wait_for_record(group_id) if group_id else None
         avoided_ids = {*dissolved_ids, *self._avoided_ids}
         record = record or choose_group(
             context.manifest, self._range_map, endpoint.local, context.runtime.rng, avoided_ids
@@ -72,6 +75,14 @@ class Joiner:
         self._avoided_ids.clear()
         identity = Identity(endpoint.ring_id, record.group_id, member.id)
         return await create_learner(context.disk, identity, reply.configuration)
+
+    async def _wait_for_record(self, group_id: GroupId) -> RangeRecord | None:
+        """The new group of a split may not be in this peer's map yet."""
+        for _ in range(RECORD_POLL_COUNT):
+            if record := self._range_map.get_record(group_id):
+                return record
+            await asyncio.sleep(RECORD_POLL_INTERVAL)
+        return None
 
     def _record_address_failure(self, error: InvalidRequestError, duration: float) -> None:
         if duration < ADDRESS_CHECK_TIMEOUT / 2:

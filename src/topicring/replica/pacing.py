@@ -1,0 +1,48 @@
+"""The delays that a leader adds to the parts of bulk requests. See journal/bulk-load.md."""
+
+import math
+
+from topicring.model.errors import OverloadedError
+from topicring.runtime.environment import Runtime
+from topicring.runtime.tasks import Signal
+
+# A limited range accepts this share of its rows each second, and at least this many rows.
+LIMITED_GROWTH_RATE = 0.1
+MIN_LIMITED_ROW_RATE = 4_000
+
+
+class GrowthLimiter:
+    """Slows a load into a range that awaits several splits, each of which would copy its rows."""
+
+    def __init__(self, runtime: Runtime) -> None:
+        self.is_enabled = False
+        self._runtime = runtime
+        self._reserved_until = -math.inf
+
+    def reserve_rows(self, row_count: int, stored_row_count: int, max_delay: float) -> float:
+        """Return the seconds for which a write of `row_count` rows must wait."""
+        now = self._runtime.get_time()
+        delay = max(0.0, self._reserved_until - now)
+        rate = max(MIN_LIMITED_ROW_RATE, LIMITED_GROWTH_RATE * stored_row_count)
+        if delay > max_delay:
+            raise OverloadedError(f"the range accepts {rate:.0f} rows a second until it has split")
+        self._reserved_until = now + delay + row_count / rate
+        return delay
+
+
+class WriteBatcher:
+    """Lets the parts of concurrent requests share one append and one fsync on every member."""
+
+    def __init__(self, runtime: Runtime) -> None:
+        self._runtime = runtime
+        self._released = Signal()
+        self._released_at = -math.inf
+
+    async def wait_for_release(self, period: float) -> None:
+        """Return together with all other waiters, at most `period` after the previous release."""
+        previous = self._released_at
+        delay = previous + period - self._runtime.get_time()
+        if delay > 0 and await self._released.wait_for(lambda: self._released_at > previous, delay):
+            return
+        self._released_at = self._runtime.get_time()
+        self._released.notify()
