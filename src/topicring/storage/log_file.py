@@ -11,12 +11,13 @@ from collections.abc import Sequence
 from pathlib import Path
 
 import msgspec
+import zstandard
 from msgspec.structs import replace
 
 from topicring.consensus.state import Entry, HardState
 from topicring.storage.disk import CorruptDataError, Identity
 from topicring.storage.records import decode_record, encode_record
-from topicring.storage.snapshot_file import SnapshotFile
+from topicring.storage.snapshot_file import COMPRESSION_LEVEL, SnapshotFile
 
 _SETTINGS = """
     PRAGMA locking_mode = EXCLUSIVE;  -- Before WAL is used: no shared memory, no lock calls.
@@ -32,6 +33,8 @@ _SCHEMA = """
     CREATE TABLE log (position INTEGER PRIMARY KEY, record BLOB NOT NULL);
 """
 _ROWS_PER_STATEMENT = 256
+# SQLite writes each byte twice, and rows compress to half. A smaller entry would save no page.
+_MIN_COMPRESSED_BYTES = 4096
 
 _Statement = tuple[str, Sequence[int | bytes]]
 
@@ -80,7 +83,7 @@ class LogFile:
             if position != self._next_index:
                 raise CorruptDataError(f"the log has row {position}, expected {self._next_index}")
             payload = decode_record(self._format_next_label(), record)
-            entries.append(msgspec.msgpack.decode(payload, type=Entry))
+            entries.append(_decode_entry(payload))
             self._terms.append(entries[-1].term)
         if (self._next_index, self._terms[-1]) != (trailer_position, self.trailer.last_term):
             raise CorruptDataError(f"entry {trailer_position - 1} is missing or outdated")
@@ -101,7 +104,7 @@ class LogFile:
             del self._terms[first_index - snapshot_index :]
         rows = []
         for entry in entries:
-            record = encode_record(self._format_next_label(), msgspec.msgpack.encode(entry))
+            record = encode_record(self._format_next_label(), _encode_entry(entry))
             rows.append((entry.index, record))
             self._terms.append(entry.term)
         self.trailer = replace(self.trailer, hard_state=hard_state, last_term=self._terms[-1])
@@ -146,3 +149,17 @@ class LogFile:
             statements = [("BEGIN", []), *statements, ("COMMIT", [])]
         for text, parameters in statements:
             self._database.execute(text, parameters)
+
+
+def _encode_entry(entry: Entry) -> bytes:
+    payload = msgspec.msgpack.encode(entry)
+    if len(payload) < _MIN_COMPRESSED_BYTES:
+        return payload
+    return zstandard.compress(payload, COMPRESSION_LEVEL)
+
+
+def _decode_entry(payload: memoryview) -> Entry:
+    # In MessagePack, the first byte of a zstd frame is an integer, which starts no entry.
+    is_compressed = payload[: len(zstandard.FRAME_HEADER)] == zstandard.FRAME_HEADER
+    encoded = zstandard.decompress(payload) if is_compressed else payload
+    return msgspec.msgpack.decode(encoded, type=Entry)

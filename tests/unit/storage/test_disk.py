@@ -12,7 +12,7 @@ from tests.unit.storage.support import (
     open_disk,
     read_state,
 )
-from topicring.consensus.state import HardState
+from topicring.consensus.state import Entry, HardState
 from topicring.storage import records
 from topicring.storage.disk import DiskFailedError, Identity
 from topicring.storage.records import UnsupportedFormatError
@@ -143,3 +143,11 @@ async def test_newer_format_is_refused_and_not_called_corrupt(tmp_path, monkeypa
     async with open_disk(tmp_path) as disk:
         with pytest.raises(UnsupportedFormatError, match="version 2"):
             await disk.load()
+
+
+async def test_large_entries_are_stored_compressed(disk, tmp_path):
+    hard_state, snapshot, log = await create_replica(disk)
+    entries = [Entry(12, 1, b"row" * 1_000_000), *build_entries(13, 15, size=5_000)]
+    await disk.append(hard_state, entries)
+    assert await read_state(disk) == (hard_state, snapshot, log + entries)
+    assert sum(path.stat().st_size for path in tmp_path.rglob("log.sqlite*")) < 300_000
