@@ -47,6 +47,8 @@ plus the member's least recent round trip, capped at 0.2 s, and scores in propor
 started the timing at the member's previous reply. It understated the lag of a member that was always
 behind, which regained its lease. Members that are late by 0.35 s, or by 0 to 0.3 s at random, now
 delay no write after the fortieth. A constant delay under 0.25 s cannot be told from distance.
+Overload did not trigger the rule: with 250 peers on 8 cores at 1, 2 and 4 times peak load, the ring
+listed no lagging member near the end of any run.
 
 ## Retransmission
 

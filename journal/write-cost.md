@@ -93,3 +93,7 @@ anonymous memory was 99 MiB at the start, two copies of an 88 MiB table during i
 deduplication records. The table was that large because one range took most rows before it shifted
 them. The leader peaked 60 to 150 MiB higher. Reducing its send window from 96 to 32 MiB changed
 nothing (406, 378, 476 MiB against 427, 419, 422), and that excess is not explained.
+
+A single group of 5 that loaded the same rows, with no handoff, had no such excess: 340 to 355 MiB on
+every member. In three runs the event loop's longest delay was 22 to 60 ms on a follower, checkpoints
+and compactions included, and 76 to 101 ms on the leader.
