@@ -52,7 +52,12 @@ Each further step, at 1,900/s, on both VMs. The runs were consecutive, so later 
 
 A target of 22 ms more than doubled the late answers. In a later pair of runs, postponing failovers while
 the entry lags cut the links opened from 2,907 to 1,726, and raised the goodput of the first seconds from
-200/s to 315/s.
+200/s to 315/s; a repeat gave 2,051 links and 241/s.
+
+Finally, the versions before and after ran alternately at 3 times the sustainable rate, each just after a
+restart. The later version also has unrelated changes. `topics` went from 0.4, 0.6 and 3.2/s to 1,677,
+1,339 and 1,447/s, and `uniform` from 0 in all runs to 377, 285 and 276/s. That is short of 90% of the
+sustainable rate, and for `uniform` of 70%. Links opened during the overload are the main suspect.
 
 ## One hot range
 
