@@ -1,6 +1,8 @@
 """Bulk loading of a profile through the HTTP batch API."""
 
 import asyncio
+import itertools
+import time
 from collections.abc import Iterator
 
 import msgspec
@@ -16,10 +18,15 @@ from topicring.model.api import BatchRegisterRequest, RegisterRequest
 Batch = tuple[NDArray[np.int64], workload.Vectors]  # Row indices and their vectors.
 
 
-async def load_share(target: Target, settings: Settings, worker_index: int) -> None:
-    """Register every row whose index is `worker_index` modulo the process count."""
+async def load_share(target: Target, settings: Settings, worker_index: int) -> float:
+    """Register every row whose index is `worker_index` modulo the process count.
+
+    Returns the monotonic time of the first request. Sorting the rows takes seconds before it.
+    """
     is_sorted = settings.load_order == "topic"
     batches = (generate_sorted_batches if is_sorted else generate_batches)(settings, worker_index)
+    batches = itertools.chain(list(itertools.islice(batches, 1)), batches)
+    started_at = time.monotonic()
 
     async def send_batches(api: ExchangeApi) -> None:
         for batch in batches:
@@ -28,6 +35,7 @@ async def load_share(target: Target, settings: Settings, worker_index: int) -> N
     async with HttpClient(target.urls) as client:
         apis = [ExchangeApi(client, target.token) for _ in range(settings.load_concurrency)]
         await asyncio.gather(*map(send_batches, apis))
+    return started_at
 
 
 def generate_batches(settings: Settings, worker_index: int) -> Iterator[Batch]:

@@ -124,11 +124,10 @@ class _Benchmark:
 
     async def _load_profile(self) -> float:
         self._report_progress(f"Loading {self._settings.descriptor_count:,} descriptors")
-        started_at = time.monotonic()
         loading = self._workers.run_shares(load_share, self._target, self._settings)
         while (await asyncio.wait([loading], timeout=PROGRESS_INTERVAL))[1]:
             self._report_progress(f"  about {await self._count_descriptors():,} so far")
-        await loading
+        started_at = min(await loading)
         return time.monotonic() - started_at
 
     async def _run_stage(self, stage_index: int) -> None:
