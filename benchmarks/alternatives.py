@@ -81,9 +81,9 @@ def build_qdrant(vectors):
         for start in range(0, len(vectors), UPSERT_ROWS):
             rows = enumerate(vectors[start : start + UPSERT_ROWS].tolist(), start)
             shard.update(qdrant.UpdateOperation.upsert_points([qdrant.Point(*row) for row in rows]))
-        yield Searcher("Qdrant Edge, exact", create_search(exact=True), SCAN_QUERIES_PER_PASS)
         shard.optimize()
         print(f"<!-- {shard.info().indexed_vectors_count} vectors are in HNSW graphs -->")
+        yield Searcher("Qdrant Edge, exact", create_search(exact=True), SCAN_QUERIES_PER_PASS)
         yield Searcher("Qdrant Edge, HNSW", create_search())
         yield Searcher("Qdrant Edge, HNSW, ef 512", create_search(hnsw_ef=512))
         shard.close()
