@@ -76,7 +76,14 @@ def build_qdrant(vectors):
         return find_rows
 
     with tempfile.TemporaryDirectory() as directory:
-        config = qdrant.EdgeConfig(qdrant.EdgeVectorParams(DIMENSIONS, qdrant.Distance.Euclid))
+        # The defaults spend CPU to lower the latency: several segments, searched in parallel.
+        config = qdrant.EdgeConfig(
+            qdrant.EdgeVectorParams(DIMENSIONS, qdrant.Distance.Euclid),
+            optimizers=qdrant.EdgeOptimizersConfig(
+                default_segment_number=1, max_segment_size=10**8
+            ),
+            max_search_threads=1,
+        )
         shard = qdrant.EdgeShard.create(directory, config)
         for start in range(0, len(vectors), UPSERT_ROWS):
             rows = enumerate(vectors[start : start + UPSERT_ROWS].tolist(), start)
