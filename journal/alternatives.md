@@ -1,0 +1,34 @@
+# Comparing with single-machine indexes
+
+## Problem
+
+The CPU per query should be compared with the best configuration of what a user could run instead.
+`benchmarks/alternatives.py` gives each system the same data and queries, one top-20 query per call, in
+process, and checks every answer by brute force.
+
+## Results
+
+CPU ms per query in three passes, on an otherwise idle 8-core AMD EPYC VM with 32 GiB. SciPy 1.17.1,
+faiss-cpu 1.16.1, qdrant-edge-py 0.10.0. A pass has 2,000 queries, or 50 for a full scan.
+
+| System | Data | One thread | 8 threads | Queries/s on 8 threads, median |
+|---|---|---|---|---|
+| `cKDTree`, presorted | 12.5M `topics` | 1.40, 1.30, 1.21 | 1.58, 1.72, 1.61 | 3,779 |
+| | 50M `topics` | 5.14, 5.02, 4.41 | 4.84, 4.95, 4.94 | 1,398 |
+| | 12.5M `blob` | 9.27, 9.45, 8.62 | 10.1, 10.1, 10.7 | 702 |
+| | 12.5M `sphere` | 1.23, 1.78, 1.52 | 1.81, 1.71, 1.75 | 3,657 |
+| | 12.5M `uniform` | 21.2, 21.6, 23.2 | 25.4, 23.3, 23.9 | 297 |
+| faiss flat | 12.5M `topics` | 34.8, 36.3, 36.2 | | |
+| | 50M `topics` | 292, 181, 215 | | |
+| Qdrant Edge, exact | 12.5M `topics` | 220, 213, 219 | | |
+| Qdrant Edge, HNSW: 9.9% of answers wrong | 12.5M `topics` | 0.56, 0.43, 0.40 | | |
+| The same with `hnsw_ef` 512: 3.0% wrong | 12.5M `topics` | 1.72, 1.91, 2.66 | | |
+
+No other answer was wrong. The 8 threads share one interpreter, and kept 6 to 7 cores busy. Qdrant was
+not measured at 50M: the machine had 17 GiB in use while it built the index of 12.5M.
+
+## A first run was unfair to Qdrant
+
+With its default segment and thread settings, HNSW cost 1.64 to 1.75 ms, four times as much as with one
+segment and one search thread. The exact search, also timed before `optimize` in that run, cost 331 to
+470 ms.
