@@ -1,1 +1,1 @@
-"""Injected clock, randomness and worker threads, and task supervision."""
+"""Injected clock, randomness and worker threads; task supervision; durable file operations."""

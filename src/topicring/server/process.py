@@ -107,7 +107,6 @@ class _PeerProcess:
     def _create_peer(self) -> Peer:
         settings, contexts = self._settings, self._peer_contexts
         data_directory = settings.data_directory
-        data_directory.mkdir(mode=0o700, parents=True, exist_ok=True)
         local = PeerInfo(
             self._credentials.name, settings.advertised_address, settings.host, settings.region
         )

@@ -13,7 +13,7 @@ from contextlib import closing
 from pathlib import Path
 
 from topicring.consensus.state import Entry, HardState
-from topicring.storage import files
+from topicring.runtime import files
 from topicring.storage.disk import (
     CorruptDataError,
     DiskFailedError,

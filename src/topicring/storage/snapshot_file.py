@@ -10,8 +10,8 @@ import zstandard
 
 from topicring.consensus.state import SnapshotPoint
 from topicring.model.ring import MemberId
+from topicring.runtime.files import get_next_numbered_path, write_file
 from topicring.storage.disk import CorruptDataError, Snapshot
-from topicring.storage.files import get_next_numbered_path, write_file
 from topicring.storage.records import decode_record, encode_record
 
 COMPRESSION_LEVEL = 1

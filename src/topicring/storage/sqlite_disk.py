@@ -15,7 +15,7 @@ from urllib.parse import quote
 
 from topicring.consensus.state import Entry, HardState
 from topicring.model.errors import TopicringError
-from topicring.storage import files
+from topicring.runtime import files
 from topicring.storage.disk import (
     CorruptDataError,
     DiskFailedError,

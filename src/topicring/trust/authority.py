@@ -5,6 +5,7 @@ for each certificate and token, without secrets) and `revocations.jwt` (the curr
 """
 
 import fcntl
+import os
 import secrets
 import time
 from collections.abc import Iterable
@@ -16,6 +17,7 @@ import msgspec
 from topicring.model.descriptor import validate_publisher
 from topicring.model.errors import InvalidRequestError
 from topicring.model.manifest import Manifest
+from topicring.runtime.files import create_directory, sync_directory
 from topicring.trust import certificates
 from topicring.trust.credentials import Credentials
 from topicring.trust.files import write_private_file
@@ -42,6 +44,7 @@ class Issuance(msgspec.Struct, frozen=True):
     name: str  # Of the peer or the publisher.
     expires_at: int
     token_id: str | None = None  # None for a peer certificate.
+    format_version: Literal[1] = 1
 
 
 def generate_exchange_id() -> str:
@@ -72,7 +75,7 @@ class Authority:
             ca_key=certificates.encode_private_key(ca_key),
             signing_key=certificates.encode_private_key(certificates.generate_key()),
         )
-        directory.mkdir(mode=0o700, parents=True, exist_ok=True)
+        create_directory(directory)
         content = msgspec.json.format(msgspec.json.encode(stored))
         try:
             write_private_file(directory / _AUTHORITY_FILE, content, overwrite=False)
@@ -185,5 +188,9 @@ class Authority:
         )
 
     def _record_issuance(self, issuance: Issuance) -> None:
+        """Without its record, a token would escape the revocation of its publisher."""
         with self._issuances_path.open("ab") as file:
             file.write(msgspec.json.encode(issuance) + b"\n")
+            file.flush()
+            os.fsync(file.fileno())
+        sync_directory(self._issuances_path.parent)

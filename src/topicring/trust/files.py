@@ -4,6 +4,8 @@ import os
 import tempfile
 from pathlib import Path
 
+from topicring.runtime.files import sync_directory
+
 
 def write_private_file(path: Path, content: bytes, *, overwrite: bool = True) -> None:
     """Write `path` with mode 0600. Raises `FileExistsError` if it exists and not `overwrite`."""
@@ -21,8 +23,4 @@ def write_private_file(path: Path, content: bytes, *, overwrite: bool = True) ->
             path.hardlink_to(temporary_path)
     finally:
         temporary_path.unlink(missing_ok=True)
-    directory_descriptor = os.open(path.parent, os.O_RDONLY)
-    try:
-        os.fsync(directory_descriptor)
-    finally:
-        os.close(directory_descriptor)
+    sync_directory(path.parent)

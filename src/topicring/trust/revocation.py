@@ -1,5 +1,7 @@
 """The revocation list: numbered, signed, and complete, so that the newest replaces all others."""
 
+from typing import Literal
+
 import msgspec
 
 from topicring.trust.signing import sign_document, verify_document
@@ -9,6 +11,7 @@ class RevocationList(msgspec.Struct, frozen=True):
     version: int = 0
     token_ids: frozenset[str] = frozenset()
     peer_names: frozenset[str] = frozenset()
+    format_version: Literal[1] = 1
 
     def includes(self, other: "RevocationList") -> bool:
         return self.token_ids >= other.token_ids and self.peer_names >= other.peer_names
