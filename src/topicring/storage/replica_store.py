@@ -52,19 +52,14 @@ class ReplicaStore:
         files.sync_directory(self._data_directory)
         if directory is None:
             return None
-        path = directory / LOG_NAME
-        if not path.exists():
-            raise CorruptDataError(f"{path} is missing")
-        log = LogFile(path)
         try:
-            replica = _read_replica(directory, log)
-        except Exception as error:
-            log.close()
-            if _is_corruption(error, path):
-                raise CorruptDataError(f"{path} is damaged: {error}") from error
-            raise
-        self._log = log
-        return replica
+            return self._open_replica(directory)
+        except CorruptDataError:
+            # SQLite reports a failed read as corruption. A lasting read error raises OSError here,
+            # and a transient one does not repeat.
+            for path in directory.glob(f"{LOG_NAME}*"):
+                path.read_bytes()
+        return self._open_replica(directory)
 
     def create(self, identity: Identity, hard_state: HardState, snapshot: Snapshot) -> None:
         self.close()
@@ -111,6 +106,21 @@ class ReplicaStore:
         log, self._log = self._log, None
         if log is not None:
             log.close()
+
+    def _open_replica(self, directory: Path) -> StoredReplica:
+        path = directory / LOG_NAME
+        if not path.exists():
+            raise CorruptDataError(f"{path} is missing")
+        log = LogFile(path)
+        try:
+            replica = _read_replica(directory, log)
+        except Exception as error:
+            log.close()
+            if _is_corruption(error, path):
+                raise CorruptDataError(f"{path} is damaged: {error}") from error
+            raise
+        self._log = log
+        return replica
 
     def _get_log(self) -> LogFile:
         if (log := self._log) is None:

@@ -9,6 +9,7 @@ import resource
 import shutil
 import sqlite3
 from concurrent.futures import ProcessPoolExecutor
+from unittest import mock
 
 import pytest
 
@@ -23,6 +24,7 @@ from tests.unit.storage.support import (
 from tests.unit.transport.support import limit_memory_growth
 from topicring.consensus.state import HardState
 from topicring.storage.disk import CorruptDataError, DiskFailedError
+from topicring.storage.log_file import LogFile
 
 SPAWN = multiprocessing.get_context("spawn")
 ENTRIES_PER_APPEND = 3
@@ -189,3 +191,26 @@ async def test_failed_fsync_of_a_snapshot_keeps_the_log(tmp_path, monkeypatch):
             patch.setattr(os, "fsync", fail_fsync)
             await disk.save_snapshot(build_snapshot(5), keep_later_entries=True)
         assert await read_state(disk) == expected
+
+
+@pytest.mark.parametrize("is_persistent", [False, True])
+async def test_read_error_is_not_corruption(tmp_path, is_persistent):
+    # SQLite's report of a read that failed with EIO.
+    errors = [sqlite3.DatabaseError("database disk image is malformed")]
+    load_entries = LogFile.load_entries
+
+    def fail_first_load(log):
+        if errors:
+            raise errors.pop()
+        return load_entries(log)
+
+    async with open_disk(tmp_path) as disk:
+        expected = await create_replica(disk)
+        with mock.patch.object(LogFile, "load_entries", fail_first_load):
+            if is_persistent:
+                with (
+                    mock.patch("pathlib.Path.read_bytes", side_effect=OSError(errno.EIO, "EIO")),
+                    pytest.raises(DiskFailedError, match="EIO"),
+                ):
+                    await disk.load()
+            assert await read_state(disk) == expected
