@@ -105,7 +105,7 @@ class _TlsConnection(asyncio.Protocol):
     """One connection. `outcome` receives the result of the handshake; the server side has none."""
 
     _transport: asyncio.Transport
-    _handshake_timer: asyncio.TimerHandle
+    _close_timer: asyncio.TimerHandle  # For the handshake, then for the certificate's expiry.
 
     def __init__(
         self,
@@ -163,7 +163,7 @@ class _TlsConnection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
-        self._handshake_timer = asyncio.get_running_loop().call_later(HANDSHAKE_TIMEOUT, self.close)
+        self._close_timer = asyncio.get_running_loop().call_later(HANDSHAKE_TIMEOUT, self.close)
         if not self._tls.server_side:
             self._pacer.schedule_step(self._advance_handshake)
 
@@ -225,7 +225,8 @@ class _TlsConnection(asyncio.Protocol):
                 self._tls.do_handshake()
             finally:
                 self._transport.write(self._outgoing.read())  # The next flight, or an alert.
-            self.remote_name = _get_common_name(self._tls.getpeercert() or {})
+            certificate: dict[str, Any] = self._tls.getpeercert() or {}
+            self.remote_name = _get_common_name(certificate)
         except ssl.SSLWantReadError:
             return
         except ssl.SSLError as error:
@@ -234,6 +235,9 @@ class _TlsConnection(asyncio.Protocol):
             self.close()
             return
         self._end_handshake(None)
+        # TLS checks the expiry only in the handshake, and a link may stay open for years.
+        lifetime = ssl.cert_time_to_seconds(certificate["notAfter"]) - time.time()
+        self._close_timer = asyncio.get_running_loop().call_later(lifetime, self.close)
         receiver = self._create_receiver(self)
         if self._is_closed:
             asyncio.get_running_loop().call_soon(receiver.handle_close)
@@ -242,7 +246,7 @@ class _TlsConnection(asyncio.Protocol):
         self._decrypt_data(b"")
 
     def _end_handshake(self, failure: OSError | None) -> None:
-        self._handshake_timer.cancel()
+        self._close_timer.cancel()
         if self._outcome is not None and not self._outcome.done():
             self._outcome.set_result(failure)
 

@@ -7,6 +7,7 @@ import socket
 import ssl
 import tempfile
 from pathlib import Path
+from unittest import mock
 
 import pytest
 import uvloop
@@ -17,7 +18,7 @@ from topicring.runtime.environment import SystemRuntime
 from topicring.transport.address import parse_address
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.frames import LENGTH, MAX_FRAME_BYTES
-from topicring.transport.method import NoReplyError, NotSentError
+from topicring.transport.method import CallError, NoReplyError, NotSentError
 from topicring.transport.tls import RECORD_BYTES, TlsNetwork
 from topicring.trust.authority import Authority
 
@@ -91,6 +92,17 @@ async def test_certificate_of_another_authority_is_refused(authority, a, b):
         for caller, callee in [(a, foreign), (foreign, a)]:
             with pytest.raises(NotSentError, match="certificate"):
                 await caller.call(callee.local, ECHO, b"", 30)
+
+
+@use_real_endpoints
+async def test_link_closes_when_the_certificate_expires(authority, a, b):
+    expires_at = max(issuance.expires_at for issuance in authority.read_issuances())
+    # OpenSSL reads the real clock, so the handshake succeeds.
+    with (
+        mock.patch("time.time", return_value=expires_at - 0.2),
+        pytest.raises(CallError, match="closed"),
+    ):
+        await a.call(b.local, SLEEP, 60.0, 10)
 
 
 @use_real_endpoints
