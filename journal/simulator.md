@@ -101,6 +101,11 @@ was detected under all 7 scheduler seeds that were tried.
    The peer could never lead, leave or rejoin again. `gather_results` keeps the cancellation.
 8. **One "overloaded" reply ended a member's standing checks**, so a removed member never rejoined.
    Found by reading while looking for other cases of defect 7.
+9. **A `leave` within 5 s of two failures stopped a 5-peer exchange for good.** The leader still counted
+   both voters as live, and appended a configuration with 2 live voters of 4. Seed 2865 was the case
+   with one failure, and was at first blamed on the fault model alone. The group now shrinks only once
+   each voter has answered since the leave request, or counts as dead. With that, the seed passes under
+   the earlier fault model.
 
 The crash matrix found nothing in its 720 runs.
 
@@ -113,10 +118,14 @@ The crash matrix found nothing in its 720 runs.
 - The fault model counted the voters of the applied configuration only. Seed 2865 destroyed 2 disks
   in a group whose shrink to 4 voters was appended before the first loss was noticed, and not yet
   committed. No Raft group survives that, and defect 6's fix does not change it. The model now also
-  counts appended configurations.
+  counts appended configurations. That is right for a failure after the append, but it hid defect 9,
+  which `test_leaving.py` now covers.
 - Convergence ignored addresses and range maps. In 3 of 80 runs the final write came before a moved
   group's record had spread (17 ms after its commit, in the one examined), and was refused, which no
   promise forbids. Convergence now requires both to be current.
+- The unit test of `confirm_read` got a longer wait after a failure. It then still passed with
+  `is_grant_usable` removed, and even without that wait the member had caught up before the read. The
+  member is now asserted to be behind, and the test fails without the rule.
 
 ## Cost
 

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 from collections.abc import Sequence
 
 import msgspec
@@ -56,6 +57,7 @@ class Roster:
         self._log = replica.log
         self._joiners: dict[MemberId, Member] = {}
         self._leave_expiries: dict[MemberId, float] = {}
+        self._leave_started_at = -math.inf  # Of the latest member that asked to leave.
         self._has_joiners = Signal()
         # Held from reading the configuration until its successor is applied.
         self._change_lock = asyncio.Lock()
@@ -110,7 +112,10 @@ class Roster:
                 return Standing.REMOVED if has_copies else Standing.REMOVED_WITH_FEW_COPIES
         if not request.is_leaving:
             return Standing.MEMBER
-        self._leave_expiries[member_id] = self._context.runtime.get_time() + LEAVE_REQUEST_LIFETIME
+        now = self._context.runtime.get_time()
+        if member_id not in self._leave_expiries:
+            self._leave_started_at = now
+        self._leave_expiries[member_id] = now + LEAVE_REQUEST_LIFETIME
         live_count = sum(state.silence < UNREACHABLE_AFTER for state in self.get_states())
         is_irreplaceable = self._is_only_group() and live_count <= COPY_COUNT
         return Standing.IRREPLACEABLE if is_irreplaceable else Standing.MEMBER
@@ -155,7 +160,7 @@ class Roster:
             if own_id in self._leave_expiries:
                 await self.transfer_leadership()
             members, states = self._log.configuration.members, self.get_states()
-            planned = plan_members(states, own_id, self._is_only_group()) or members
+            planned = plan_members(states, own_id, self._can_shrink(states)) or members
             planned = self._add_requested_changes(planned)
             if planned == members:
                 return False
@@ -185,6 +190,18 @@ class Roster:
         if removed_ids:
             # With fewer than 5 voters, a learner may have held the third copy of a write.
             await self._replica.propose(None, CHANGE_TIMEOUT)
+
+    def _can_shrink(self, states: Sequence[MemberState]) -> bool:
+        """Require that each voter has answered since the leave request, or counts as dead.
+
+        A configuration takes effect when it is appended. With undetected failures, a smaller one
+        may have no live majority, and could then never be undone.
+        """
+        leave_age = self._context.runtime.get_time() - self._leave_started_at
+        return self._is_only_group() and not any(
+            state.member.is_voter and state.is_reachable and state.silence > leave_age
+            for state in states
+        )
 
     def _is_only_group(self) -> bool:
         state = self._replica.state
