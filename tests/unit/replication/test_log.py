@@ -57,13 +57,14 @@ async def test_transfer_and_close_do_not_stall_writes(cluster):
 async def test_confirmed_read_sees_the_last_acknowledged_write(cluster):
     await cluster.found_group()
     cluster.fabric.add_partition(partition := Partition(frozenset({"p5"})))
-    await cluster[1].propose(b"second")
+    await cluster[1].propose(bytes(1 << 20))  # Heartbeats overtake an entry of this size.
+    acknowledged_index = cluster[1].log.last_index
     with pytest.raises(UnavailableError):
         await cluster[5].confirm_read()
     cluster.fabric.remove_partition(partition)
-    # The two directions of a connection resume independently.
     await cluster.wait_until(lambda: cluster[5].log.leader)
-    await cluster.wait_until(lambda: cluster[1].log.get_member_health(5).silence < 1)
+    assert cluster[5].log.last_index < acknowledged_index
+    assert acknowledged_index <= await cluster[5].confirm_read() <= cluster[5].log.last_index
     async with asyncio.timeout(0.05):
         await asyncio.gather(*(server.confirm_read() for server in cluster.servers * 10))
     assert cluster[5].log.last_index == cluster[1].log.last_index
