@@ -1,0 +1,1 @@
+"""Data directories written by earlier releases, which every later release must open."""

@@ -1,0 +1,95 @@
+import asyncio
+import contextlib
+import json
+import shutil
+from pathlib import Path
+from unittest import mock
+
+import numpy as np
+import pytest
+
+from tests.compatibility import write_sample
+from topicring.curve.interval import KEY_SPACE, KEY_SPACE_START
+from topicring.model.batch import DescriptorBatch, build_batch, decode_keys
+from topicring.model.descriptor import decode_payload
+from topicring.replica.commands import decode_write
+from topicring.replica.messages import Registration, RowOutcome
+from topicring.runtime.environment import SystemRuntime
+from topicring.server.peer import Peer
+from topicring.server.revocations import RevocationEnforcer
+from topicring.storage.sqlite_disk import SqliteDisk
+from topicring.transport.network import Network
+from topicring.trust.credentials import Credentials
+
+SAMPLES = sorted((Path(__file__).parent / "samples").iterdir())
+TIMEOUT = 60.0
+
+
+@pytest.fixture(params=SAMPLES, ids=lambda path: path.name)
+def sample(request, tmp_path):
+    return shutil.copytree(request.param, tmp_path / "sample")
+
+
+@pytest.fixture
+def expected(sample):
+    return json.loads((sample / "expected.json").read_bytes())
+
+
+@contextlib.asynccontextmanager
+async def start_peer(sample):
+    """Yield a peer without a network once it has replayed its log, and its token verifier."""
+    credentials = Credentials.load(sample / "credentials.json")
+    network = mock.AsyncMock(Network)
+    network.connect.side_effect = ConnectionRefusedError
+    disk = SqliteDisk(sample / "data", sample / "watermark")
+    peer = Peer(SystemRuntime(), network, disk, credentials.manifest, write_sample.MEMBER.peer, ())
+    verifier = credentials.create_token_verifier()
+    RevocationEnforcer(credentials, verifier, peer.endpoint, peer.gossip)
+    await peer.start()
+    try:
+        assert peer.membership.replica.identity == write_sample.IDENTITY
+        async with asyncio.timeout(TIMEOUT):
+            while peer.get_status().unready_reason or not peer.membership.replica.log.is_leader:
+                await asyncio.sleep(0.01)
+        yield peer, verifier
+    finally:
+        await peer.stop()
+
+
+async def test_every_descriptor_is_listed_and_keeps_its_id(sample, expected):
+    async with start_peer(sample) as (peer, _):
+        coordinator = peer.coordinator
+        rows, _ = await coordinator.list_descriptors(KEY_SPACE_START, 1000, None, None, TIMEOUT)
+        listed = {}
+        for row, vector in enumerate(rows.vectors.tolist()):
+            payload = decode_payload(rows.get_payload(row))
+            fields = [payload.publisher, payload.source, vector, payload.metadata]
+            listed[rows.get_key(row).hex()] = fields
+        assert listed == expected["descriptors"]
+
+        for descriptor_id, (publisher, source, vector, _) in expected["descriptors"].items():
+            batch = build_batch(peer.manifest, publisher, [vector], [source])
+            assert batch.get_key(0).hex() == descriptor_id
+            answer = await coordinator.query(batch.vectors[0], 1, TIMEOUT)
+            assert answer.hits[0][:2] == (0.0, batch.get_key(0))
+
+
+async def test_deduplication_records_survive(sample, expected):
+    async with start_peer(sample) as (peer, _):
+        state = peer.membership.replica.state
+        checksum = state.table.compute_checksum(KEY_SPACE)
+        for request_id, ids in expected["registrations"].items():
+            keys, vectors = decode_keys(bytes.fromhex("".join(ids))), np.zeros((len(ids), 4), "f4")
+            rows = DescriptorBatch.from_payloads(keys, vectors, [b"{}"] * len(ids))
+            repeat = decode_write(Registration(bytes.fromhex(request_id), rows.encode()), 4)
+            assert state.apply_write(repeat) == bytes([RowOutcome.APPLIED] * len(ids))
+        assert state.table.compute_checksum(KEY_SPACE) == checksum
+        assert state.history.floor == write_sample.REQUEST_FLOOR
+        assert state.history.evicted_spans == (write_sample.EVICTED_SPAN,)
+
+
+async def test_revocations_and_fences_survive(sample):
+    async with start_peer(sample) as (peer, verifier):
+        assert verifier.revocations.token_ids == {"5f0c1d2e3a4b6978"}
+        assert verifier.revocations.peer_names == {"tromso"}
+        assert peer.membership.fences.covers(write_sample.DEAD_GROUP_ID, 1, None)
