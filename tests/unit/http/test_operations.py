@@ -174,6 +174,8 @@ def test_metrics_count_requests_refusals_and_under_replication(server):
     assert samples["http_request_duration_seconds_count", "query", "200"] == 1
     assert samples["http_errors_total", "invalid_request"] == 1
     assert samples[("query_peers_contacted_sum",)] == 2
+    bounds = ("1.0", "2.0", "4.0", "+Inf")
+    assert [samples["query_peers_contacted_bucket", bound] for bound in bounds] == [0, 1, 1, 1]
     assert samples[("partial_answers_total",)] == 1
     assert samples[("ring_under_replicated_ranges",)] == 1
 
