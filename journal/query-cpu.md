@@ -1,0 +1,114 @@
+# CPU per query
+
+## Problem
+
+Timed alone with warm caches, the parts of a query add up to under 1 ms. Among hundreds of processes
+the whole cost 3 to 4.7 ms at under 4 ranges a query. The goal is 1.5 ms at 7 ranges.
+
+## Method
+
+250 peers in groups of 10, with 3.125M `topics` descriptors (25 ranges of 125,000), 750 queries a
+second and no writes, on an 8-core AMD EPYC virtual machine with Python 3.11 and OpenSSL 3.0. That is
+the density of 1,000 peers on 32 cores, but a query needs 3.8 ranges, not 7.
+
+Two such machines differed by up to 50%, and one of them by 40% from minute to minute. Separate runs
+cannot resolve a gain of a few percent. So the variants ran *in one ring at the same time*, each on a
+random share of the peers, and each peer's CPU above idle was regressed on its counts of coordinated
+queries and of searches. One such comparison is good to about 3%. It hides any effect on the cache
+lines that processes share.
+
+## Where the time goes
+
+| `perf`, share of the peers' CPU before the changes | % |
+|---|---|
+| Interpreter (the evaluation loop 24, the object allocator 4, no other function above 1.2) | 57 |
+| Linux | 14 |
+| libc, OpenSSL | 6, 6 |
+| uvloop and asyncio | 5 |
+| Compiled kernels | 4 |
+| msgspec; NumPy and numba's dispatcher | 3; 3 |
+
+A call makes the fewest system calls possible: `epoll_wait`, `read` and `write` on each side. A query
+causes 7 context switches and about one page fault. Garbage collection costs 3 µs a query, and a full
+collection about 4 ms.
+
+All of the code runs cold. A Python function of a few lines takes 2 to 5 µs, and constructing one
+aiohttp response took 40 µs. The coordinator ran 234 distinct functions for a query, and a replica 33.
+
+## Roofline
+
+`benchmarks/message_floor.py` forwards 200-byte messages among 250 processes that do nothing else.
+
+| µs of CPU per message, one run each | Faster machine | Slower machine |
+|---|---|---|
+| `epoll`, plain TCP | 71 | 134 |
+| uvloop, plain TCP | 83 | 169 |
+| `epoll`, TLS | 110 | 185 |
+| uvloop, TLS | 112 | 176 |
+
+A query over `n` ranges needs one HTTP exchange, `2n` TLS messages, one home search (91 µs) and
+`n - 1` searches with a radius (26 µs each; see [search-kernel.md](search-kernel.md)). The searches
+read about 240 KB and 65 KB each.
+
+| Faster machine, ms | Floor | Measured after the changes |
+|---|---|---|
+| 3.8 ranges | 1.1 | 2.9 to 3.0 |
+| 7 ranges | 1.9 | Not measured. Each further range costs its replica alone 0.37. |
+
+The floor charges each message a wake-up, although replies that arrive together share one. Even so,
+on these machines the messages of 7 ranges cost about as much as the whole goal.
+
+## What was tried
+
+Each figure is one comparison: the change in CPU per query over all peers, from that option alone.
+
+| Kept | % |
+|---|---|
+| The query vector canonicalized without NumPy, and histograms in plain lists | -7, -3, -2, -1 |
+| The search kernel called without numba's dispatcher, returning `bytes` | -3, -2, -1, 0 |
+| No closure or `memoryview` for each request, and no Python frame to read the clock | -6, -1, 0, +1 |
+
+The first row is two changes, each too small for this method. Timers around them fell from 77 to
+57 µs and from 48 to 19 µs. The last row is within the noise, and stays because it is no more code.
+
+| Rejected | % | Note |
+|---|---|---|
+| HTTP directly on llhttp instead of aiohttp | -10, -9, -9, -9 | Withdrawn: see [http-server.md](http-server.md) |
+| Replies delivered by callback instead of a future | -2, -1, -1, 0, 0, +3 | |
+| The transport flattened by about 8 calls a message, its checks removed | -2, 0, +3 | Meant as an upper bound |
+| Ranges bounded and sorted in one kernel call, with no NumPy on the path | -3, -1, 0, +1 | |
+| `__slots__` on the classes of the path | 0 | Three earlier runs showed +7 to +9: the variant had broken local calls |
+| Each peer pinned to one core | -5, -4, -2, -1, +2 | Useless with one peer on a host, and its worker threads would share the core |
+| `SCHED_BATCH`, so that a wake-up preempts nobody | -3, -2, -1, -1, 0, +3 | |
+| Garbage collection off | -4, 0, +4 | |
+| The whole heap on huge pages | -4, -4, -3, -3 | 50 to 65 MiB more for each peer |
+| The cache lines of the path's code and objects prefetched at each wake-up | +1 | -6 together with huge pages |
+| The allocator's free blocks filled before the fork, for a compact heap | +3 | |
+| Debian's interpreter, which is built with profile-guided optimization | -3, -2, +1 | |
+
+The callback, flattening, ranking and `__slots__` variants were built on the llhttp server. A lighter
+response class within aiohttp was not tried.
+
+## Wrong guesses
+
+- We expected system calls, timers, page faults and scheduling to matter. They were already minimal.
+- We then expected a process-wide remedy for cold memory: huge pages, prefetching or pinning. None
+  gave more than 6%. The virtual machines expose no hardware counters, so we do not know how the cost
+  divides among data misses, instruction misses and branch prediction.
+- Removing calls from the transport should have paid like removing aiohttp. It did not. Heartbeats run
+  the same code, which may keep it warmer.
+
+## Result
+
+CPU per query in ms, three runs each. "Before" already has the last of the kept changes.
+
+| Comparison | Before | After |
+|---|---|---|
+| Both versions in one ring | 3.07, 3.08, 3.15 | 2.89, 2.97, 3.02 |
+| Whole rings, alternately | 3.27, 3.03, 3.04 | 3.29, 3.15, 2.71 |
+| Whole rings, with the withdrawn llhttp server | 3.52, 3.34, 3.56 | 3.06, 2.89, 3.03 |
+| The same with 100 peers on 32 cores, 3,000 queries a second, 3.4 ranges | 2.28, 2.39, 2.48 | 1.76, 2.16, 2.03 |
+
+The kept changes gain 4 to 6%, which separate runs cannot resolve. The profile is flat, and the goal
+is missed. What remains is to send fewer messages: one range that a query avoids saves twice as much
+as all the kept changes together.
