@@ -7,7 +7,8 @@ _DELAY_DECAY = 0.992
 
 TOKENS_PER_REPLY = 0.05
 TOKENS_PER_SECOND = 2.0
-MAX_TOKENS = 100.0
+# The unreserved tokens cover the hedges for the links to one host that falls silent.
+MAX_TOKENS = 140.0
 # Only a failover to a healthy replica may spend these, so hedges never starve one.
 RESERVED_TOKENS = 80.0
 
