@@ -2,6 +2,7 @@
 
 import functools
 import hashlib
+import logging
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar, cast
@@ -26,6 +27,9 @@ def compile_kernel(**options: Any) -> Callable[[F], F]:
         )
         try:
             return cast(F, numba.njit(cache=True, error_model="numpy", **options)(function))
+        except RuntimeError:  # No locator has a writable directory.
+            _warn_about_missing_cache()
+            return cast(F, numba.njit(error_model="numpy", **options)(function))
         finally:
             numba.config.CACHE_LOCATOR_CLASSES = default_locators
 
@@ -39,6 +43,15 @@ def bind_kernel(kernel: F, *example_arguments: object) -> F:
     checks no array's type, so every call must pass the types of the examples.
     """
     return cast(F, cast(Any, kernel).compile(tuple(map(numba.typeof, example_arguments))))
+
+
+@functools.cache
+def _warn_about_missing_cache() -> None:
+    # The temporary directory is no fallback: another user could put machine code there.
+    logging.getLogger(__name__).warning(
+        "neither the package nor the home directory is writable, so every start compiles the "
+        "kernels; set NUMBA_CACHE_DIR to a writable directory"
+    )
 
 
 class _PackageStamp:

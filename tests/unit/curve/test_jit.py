@@ -2,6 +2,8 @@ import shutil
 import subprocess
 import sys
 
+import pytest
+
 from topicring.curve import jit
 
 CALLER = """
@@ -16,16 +18,31 @@ print(get_value(), sum(get_value.stats.cache_hits.values()))
 """
 
 
-def test_cached_kernel_is_recompiled_when_another_file_changes(tmp_path):
+@pytest.fixture
+def package(tmp_path):
     package = tmp_path / "topicring" / "curve"
     package.mkdir(parents=True)
     (package.parent / "__init__.py").touch()
     shutil.copy(jit.__file__, package)
     (package / "caller.py").write_text(CALLER)
+    return package
 
-    def run_kernel(value):
-        (package / "constant.py").write_text(f"VALUE = {value}")
-        command = [sys.executable, "-B", "-c", "import topicring.curve.caller"]
-        return subprocess.check_output(command, cwd=tmp_path, text=True).split()
 
-    assert [run_kernel(7), run_kernel(7), run_kernel(8)] == [["7", "0"], ["7", "1"], ["8", "0"]]
+def run_kernel(package, value):
+    (package / "constant.py").write_text(f"VALUE = {value}")
+    command = [sys.executable, "-B", "-c", "import topicring.curve.caller"]
+    return subprocess.run(command, cwd=package.parents[1], capture_output=True, text=True)
+
+
+def test_cached_kernel_is_recompiled_when_another_file_changes(package):
+    assert [run_kernel(package, value).stdout for value in (7, 7, 8)] == ["7 0\n", "7 1\n", "8 0\n"]
+
+
+def test_kernel_runs_without_a_writable_cache_directory(package, monkeypatch):
+    regular_file = package / "__pycache__"  # Unlike permissions, this also stops root.
+    regular_file.touch()
+    monkeypatch.setenv("XDG_CACHE_HOME", str(regular_file))
+    monkeypatch.delenv("NUMBA_CACHE_DIR", raising=False)
+    result = run_kernel(package, 7)
+    assert result.stdout == "7 0\n"
+    assert "set NUMBA_CACHE_DIR" in result.stderr
