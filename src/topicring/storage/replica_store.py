@@ -160,7 +160,10 @@ def _read_replica(directory: Path, log: LogFile) -> StoredReplica:
 def _is_corruption(error: Exception, path: Path) -> bool:
     if not isinstance(error, sqlite3.Error):
         return isinstance(error, UnicodeDecodeError)  # SQLite's message quotes a damaged schema.
-    code = getattr(error, "sqlite_errorcode", 0) & 0xFF
+    extended_code = getattr(error, "sqlite_errorcode", 0)
+    if extended_code == sqlite3.SQLITE_IOERR_SHORT_READ:
+        return True  # Newer SQLite versions report this for an overflow page past the file's end.
+    code = extended_code & 0xFF
     if code == sqlite3.SQLITE_READONLY:
         # With write permission, the cause is a damaged version byte in the file header.
         return all(os.access(file, os.W_OK) for file in [path.parent, *path.parent.iterdir()])
