@@ -58,6 +58,15 @@ def test_slider_and_more_like_this(page, server):
     expect(page.locator("#vector")).to_have_value("0.9, 0, 0")
 
 
+def test_more_like_this_scrolls_to_the_nearest_result(page, server):
+    for index in range(20):
+        server.register_descriptor([index, 1, 0], title=f"Set {index}")
+    page.get_by_role("slider", name="sea level").fill("1")
+    page.get_by_role("button", name="More like this").nth(19).click()
+    expect(page.locator(".title").first).to_have_text("Set 19")
+    expect(page.locator(".title").first).to_be_in_viewport()
+
+
 def test_publisher_text_stays_text(page, server):
     markup = "<img src=x><b>bold</b>"
     server.register_descriptor([0, 0, 0], "javascript:void(0)", title=markup, note=markup)

@@ -34,7 +34,6 @@ async function runQuery(getVector) {
     const startTime = performance.now();
     const answer = await fetchJson("v1/query", { vector, k, explain: true });
     if (queryNumber !== latestQueryNumber) return;
-    const queryLike = (id) => runQuery(() => fetchVector(id));
     showAnswer(answer, Math.round(performance.now() - startTime), queryLike);
     ringView.setAnswer(answer);
   } catch (error) {
@@ -43,6 +42,12 @@ async function runQuery(getVector) {
     ringView.setAnswer(null);
   }
   getElement("answer").ariaBusy = "false";
+}
+
+function queryLike(id) {
+  // The clicked result may be far down the list, and the new nearest ones are at its top.
+  getElement("answer").firstElementChild.scrollIntoView({ block: "nearest" });
+  runQuery(() => fetchVector(id));
 }
 
 function readVector() {
