@@ -4,9 +4,13 @@ INSTALLED := .venv/.installed
 # An integration test starts up to 20 peers, so each pytest worker gets 4 cores.
 JOBS ?= $(shell $(PYTHON) -c 'import os; print(max(2, len(os.sched_getaffinity(0)) // 4))')
 
-.PHONY: install demo kernels test lint lock
+.PHONY: install demo test lint lock
 
+# Compiles the kernels once, so that the demo, the pytest workers and their peers load the cache.
 install: $(INSTALLED)
+	$(BIN)/python -c "from topicring.model.manifest import Manifest; \
+		from topicring.server.preparation import prepare_process; \
+		prepare_process(Manifest(exchange_id='build'))"
 
 $(INSTALLED): pyproject.toml requirements.lock
 	$(PYTHON) -m venv .venv
@@ -14,22 +18,16 @@ $(INSTALLED): pyproject.toml requirements.lock
 	$(BIN)/pip install --quiet --no-deps --editable .
 	touch $@
 
-demo: install
+demo: $(INSTALLED)
 	$(BIN)/topicring demo
 
-lint: install
+lint: $(INSTALLED)
 	$(BIN)/ruff check
 	$(BIN)/ruff format --check
 	$(BIN)/mypy
 	$(BIN)/lint-imports
 
-# Compiles once, so that the pytest workers and their peers all load the cache.
-kernels: install
-	$(BIN)/python -c "from topicring.model.manifest import Manifest; \
-		from topicring.server.preparation import prepare_process; \
-		prepare_process(Manifest(exchange_id='build'))"
-
-test: lint kernels
+test: lint install
 	$(BIN)/pytest --numprocesses $(JOBS) --dist loadfile
 
 # Needs uv.
