@@ -8,6 +8,7 @@ import msgspec
 from topicring.cli.options import VECTOR_HELP, add_client_options, parse_vector, read_publisher
 from topicring.cli.terminal import print_json, print_line
 from topicring.client.sync_client import Client
+from topicring.model.descriptor import parse_id
 
 
 @click.command()
@@ -19,7 +20,7 @@ from topicring.client.sync_client import Client
 def register(
     client: Client, as_json: bool, source: str, vector: str, title: str | None, metadata: str | None
 ) -> None:
-    """Register a source under a topic, and print the descriptor's id.
+    """Register a source under a topic, and print its id.
 
     \b
     Example:
@@ -63,7 +64,7 @@ def delete(
         publisher = publisher or read_publisher(click.get_current_context().params["token"])
         matches = client.list_descriptors(publisher=publisher, source=source)
         ids = tuple(descriptor.id for descriptor in matches)
-    ids = tuple(dict.fromkeys(ids))
+    ids = tuple(dict.fromkeys(parse_id(text).hex() for text in ids))
     outcomes = dict(zip(ids, client.delete_many(ids), strict=True))
     if as_json:
         results = [{"id": key, "deleted": is_deleted} for key, is_deleted in outcomes.items()]

@@ -114,8 +114,10 @@ def _parse_coordinate(text: str) -> float:
 
 def read_publisher(token: str | None) -> str:
     """Return the subject of a JWT without verifying it: the peer does that for each write."""
+    if not token:
+        raise UnauthenticatedError("a publisher token is required: set TOPICRING_TOKEN or --token")
     try:
-        _, claims, _ = (token or "").split(".")
+        _, claims, _ = token.split(".")
         return str(msgspec.json.decode(base64.urlsafe_b64decode(claims + "=="))["sub"])
     except (ValueError, KeyError, TypeError, msgspec.DecodeError):
         raise UnauthenticatedError("--token must be a token from `topicring issue-token`") from None

@@ -35,6 +35,8 @@ def print_table(
 
 def escape_text(text: str) -> str:
     """Replace control and format characters, such as ESC or a bidirectional override."""
+    if text.isprintable():
+        return text
     return "".join(
         character
         if character.isprintable() or unicodedata.category(character) == "Zs"
@@ -53,6 +55,8 @@ def _shorten_boundary(boundary: str) -> str:
 
 def _measure_width(text: str) -> int:
     """Return the number of terminal cells that `text` occupies."""
+    if text.isascii():
+        return len(text)
     return sum(
         2 if unicodedata.east_asian_width(character) in ("W", "F") else 1
         for character in text

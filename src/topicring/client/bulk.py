@@ -5,7 +5,7 @@ from collections.abc import Callable, Iterable, Iterator, Sized
 from typing import Any
 
 from topicring.client.effects import Procedure
-from topicring.client.encoding import Metadata, Vector, convert_vector, encode_body
+from topicring.client.encoding import convert_descriptor, encode_body
 from topicring.client.errors import BulkWriteError
 from topicring.client.retry import Call, Session, is_retryable, merge_errors
 from topicring.model import api
@@ -122,7 +122,8 @@ class BulkWrite:
                 if not batch.pending or not (yield from call.wait_for_retry()):
                     break
         except TopicringError as error:
-            batch.record_error(type(error)(f"in the batch that starts at row {first_row}: {error}"))
+            prefix = f"in the batch that starts at row {first_row}: " if first_row else ""
+            batch.record_error(type(error)(f"{prefix}{error}"))
         self._outcomes[first_row] = [batch.get_outcome(index) for index in range(len(rows))]
         if len(batch.results) < len(rows):
             self._has_failed = True
@@ -136,15 +137,18 @@ class BulkWrite:
 
 def plan_registration(
     session: Session,
-    vectors: Iterable[Vector],
+    vectors: Any,
     sources: Iterable[str],
-    metadata: Iterable[Metadata | None] | None,
+    metadata: Any,
     batch_size: int,
     timeout: float | None,
 ) -> BulkWrite:
-    columns: dict[str, Iterable[Any]] = {"vectors": vectors, "sources": sources}
+    columns: dict[str, Iterable[Any]] = {
+        "vectors": vectors.to_numpy() if _is_data_frame(vectors) else vectors,
+        "sources": sources,
+    }
     if metadata is not None:
-        columns["metadata"] = metadata
+        columns["metadata"] = metadata.to_dict("records") if _is_data_frame(metadata) else metadata
     return BulkWrite(
         session, "/v1/descriptors/batch", columns, _build_registration, batch_size, timeout
     )
@@ -167,7 +171,7 @@ def _build_registration(rows: list[Row]) -> api.BatchRegisterRequest:
     items: list[api.RegisterRequest] = []
     try:
         for row in rows:
-            items.append(api.RegisterRequest(convert_vector(row[0]), *row[1:]))
+            items.append(convert_descriptor(*row))
     except InvalidRequestError as error:
         raise InvalidRequestError(f"descriptors[{len(items)}].{error}") from None
     return api.BatchRegisterRequest(items)
@@ -177,13 +181,20 @@ def _build_deletion(rows: list[Row]) -> api.BatchDeleteRequest:
     return api.BatchDeleteRequest([descriptor_id for (descriptor_id,) in rows])
 
 
+def _is_data_frame(value: object) -> bool:
+    return hasattr(type(value), "itertuples")
+
+
 def _count_rows(columns: dict[str, Iterable[Any]]) -> int:
     """Return the common length of the columns that have one; 0 if none has."""
     for name, column in columns.items():
-        if isinstance(column, str | dict):
+        is_table = hasattr(type(column), "columns")  # Iteration would give columns, not rows.
+        if is_table or isinstance(column, str | bytes | dict) or not isinstance(column, Iterable):
             raise InvalidRequestError(
                 f"{name} must hold one value for each row, got a single {type(column).__name__}"
             )
+        if isinstance(column, set | frozenset) and len(columns) > 1:
+            raise InvalidRequestError(f"{name} must be in row order, got an unordered set")
     lengths = {name: len(column) for name, column in columns.items() if isinstance(column, Sized)}
     if len(set(lengths.values())) > 1:
         raise InvalidRequestError(f"the arguments must have equal lengths, got {lengths}")

@@ -1,5 +1,6 @@
-"""Conversion of the caller's values to request bodies. Accepts NumPy without importing it."""
+"""Conversion of the caller's values to request bodies, without importing NumPy or pandas."""
 
+import datetime
 import math
 import reprlib
 from collections.abc import Iterable, Mapping
@@ -7,19 +8,28 @@ from typing import Any
 
 import msgspec
 
+from topicring.model.api import RegisterRequest
+from topicring.model.descriptor import validate_source
 from topicring.model.errors import InvalidRequestError
 
 Vector = Iterable[Any]  # Numbers: a list, a tuple, a one-dimensional array, ...
 Metadata = dict[str, Any]
 
+_NON_VECTOR_TYPES = (str, bytes, dict, set, frozenset)
 
-def convert_vector(vector: Vector) -> list[float]:
+
+def convert_vector(vector: Any) -> list[float]:
     """Return `vector` as a list. JSON cannot carry NaN or infinity; the peer checks the rest."""
+    if getattr(vector, "ndim", 1) != 1:  # Iterating over a DataFrame gives its column labels.
+        raise InvalidRequestError(f"vector must be one-dimensional, got shape {vector.shape}")
     try:
-        if isinstance(vector, str | bytes | dict | set):
+        if isinstance(vector, _NON_VECTOR_TYPES):
             raise TypeError
         values: list[float] = vector.tolist() if hasattr(vector, "tolist") else list(vector)
-        if not math.isfinite(sum(values)):
+        total = sum(values)
+        if type(total) is not float:  # Such as bool, Decimal or longdouble: not JSON numbers.
+            values = list(map(float, values))
+        if not math.isfinite(total):
             for index, value in enumerate(values):
                 if not math.isfinite(value):
                     raise InvalidRequestError(f"vector[{index}] must be finite, got {value}")
@@ -30,6 +40,15 @@ def convert_vector(vector: Vector) -> list[float]:
     return values
 
 
+def convert_descriptor(vector: Vector, source: str, metadata: Any = None) -> RegisterRequest:
+    values = convert_vector(vector)
+    if type(source) is not str:  # The encoder would turn bytes into base64, which a peer accepts.
+        validate_source(source)
+    if hasattr(metadata, "to_dict"):  # A row of a DataFrame.
+        metadata = metadata.to_dict()
+    return RegisterRequest(values, source, metadata)
+
+
 def encode_body(request: object) -> bytes:
     try:
         return msgspec.json.encode(request, enc_hook=_convert_unknown)
@@ -38,6 +57,12 @@ def encode_body(request: object) -> bytes:
 
 
 def _convert_unknown(value: Any) -> Any:
+    if type(value).__name__ in ("NAType", "NaTType"):  # The missing values of pandas.
+        return None
+    if isinstance(value, datetime.datetime):  # The encoder refuses subclasses, such as Timestamp.
+        return value.isoformat()
+    if str(getattr(value, "dtype", "")).startswith("datetime64"):  # `tolist` may give integers.
+        return value.astype(str).tolist()
     if hasattr(value, "tolist"):  # A NumPy array or scalar.
         return value.tolist()
     if isinstance(value, Mapping):

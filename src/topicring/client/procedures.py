@@ -5,7 +5,13 @@ from typing import TypeVar
 from urllib.parse import urlencode
 
 from topicring.client.effects import Procedure
-from topicring.client.encoding import Metadata, Vector, convert_vector, encode_body
+from topicring.client.encoding import (
+    Metadata,
+    Vector,
+    convert_descriptor,
+    convert_vector,
+    encode_body,
+)
 from topicring.client.errors import PartialResultError, PartialResultWarning
 from topicring.client.retry import Call, Session
 from topicring.model import api
@@ -43,7 +49,7 @@ def check_answer(answer: api.QueryResponse, allow_partial: bool) -> api.QueryRes
 def register_descriptor(
     session: Session, vector: Vector, source: str, metadata: Metadata | None, timeout: float | None
 ) -> Procedure[str]:
-    body = encode_body(api.RegisterRequest(convert_vector(vector), source, metadata))
+    body = encode_body(convert_descriptor(vector, source, metadata))
     call = Call(session, timeout, is_write=True)
     return (yield from call.send_request("POST", "/v1/descriptors", body, api.RegisterResponse)).id
 

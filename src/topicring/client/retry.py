@@ -65,7 +65,8 @@ class Session:
         allow_insecure_token: bool = False,
         clock: Callable[[], float] = time.monotonic,
     ) -> None:
-        self.urls = [normalize_url(url) for url in ([urls] if isinstance(urls, str) else urls)]
+        is_collection = isinstance(urls, Iterable) and not isinstance(urls, str)
+        self.urls = [normalize_url(str(url)) for url in (urls if is_collection else [urls])]
         if not self.urls:
             raise InvalidRequestError("urls must hold at least one URL, got none")
         self.write_urls = [url for url in self.urls if allow_insecure_token or is_confidential(url)]

@@ -10,6 +10,8 @@ import sys
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
+import pandas as pd
+import pyarrow as pa
 import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives import hashes, serialization
@@ -99,6 +101,46 @@ def test_bad_input_is_refused_before_any_write(client, server):
         client.delete("../status")
     with pytest.raises(topicring.InvalidRequestError, match="source"):
         list(client.list_descriptors(source=""))
+    assert server.coordinator.request_ids == []
+
+
+@pytest.mark.parametrize("dtype", [bool, "i1", "u8", "f2", "f4", ">f8", np.longdouble, object])
+def test_every_real_dtype_gives_the_same_descriptor(client, dtype):
+    expected = client.register([1.0, 0.0, 1.0], "s")
+    assert client.register_many(np.array([[1, 0, 1]], dtype), ["s"]) == [expected]
+
+
+def test_data_frames_are_read_by_row(client):
+    vectors = pd.DataFrame([[1, 2, 3], [4, 5, 6], [7, 8, 9]], index=[9, 0, 4])
+    metadata = pd.DataFrame({"year": pd.array([1, None, 3]), "share": [0.5, 1.5, 2.5]})
+    ids = client.register_many(vectors, pd.Series(["a", "b", "c"]), metadata)
+    row = client.get(ids[1])
+    assert (row.vector, row.source, row.metadata) == ([4, 5, 6], "b", {"year": None, "share": 1.5})
+    assert client.register(vectors.iloc[1], "b", pd.Series({"title": "Ice"})) == ids[1]
+    assert client.get(ids[1]).metadata == {"title": "Ice"}
+    with pytest.raises(topicring.InvalidRequestError, match=r"shape \(1, 3\)"):
+        client.query(vectors.head(1))  # Its column labels would be a valid vector.
+
+
+def test_timestamps_and_missing_values_in_metadata(client):
+    values = [pd.Timestamp("2020-01-02"), np.datetime64("2020-01-02", "ns"), pd.NA, pd.NaT]
+    stored = client.get(client.register([1, 2, 3], "s", {"values": values})).metadata["values"]
+    assert stored == ["2020-01-02T00:00:00", "2020-01-02T00:00:00.000000000", None, None]
+
+
+@pytest.mark.parametrize(
+    ("sources", "message"),
+    [
+        ([b"s"], "source must be a non-empty string, got b's'"),
+        ({"s"}, "unordered set"),
+        (None, "single NoneType"),
+        (pd.DataFrame({"source": ["s"]}), "single DataFrame"),
+        (pa.table({"source": ["s"]}), "single Table"),
+    ],
+)
+def test_sources_that_would_be_misread_are_refused(client, server, sources, message):
+    with pytest.raises(topicring.TopicringError, match=message):
+        client.register_many([[1, 2, 3]], sources)
     assert server.coordinator.request_ids == []
 
 

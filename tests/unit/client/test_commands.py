@@ -45,6 +45,11 @@ def test_exit_codes(run_command, server):
     assert "[8, end)" in partial.stderr
 
 
+def test_errors_name_the_argument(run_command):
+    assert run_command("delete", "abc").stderr.startswith("Error: id must be 96 hexadecimal")
+    assert "TOPICRING_TOKEN" in run_command("delete", "--source", "s", "--token", "").stderr
+
+
 def test_delete_by_source_spares_other_sources_and_publishers(run_command, server, authority):
     for vector in ([1, 0, 0], [0, 1, 0]):
         server.register_descriptor(vector, "s")

@@ -166,7 +166,9 @@ def test_token_needs_an_opt_in_for_plain_http_to_another_host(url):
     assert {request.url for request in mixed.requests} == {"http://[::1]:1"}
 
 
-@pytest.mark.parametrize("urls", [[], "a.test:80", "ftp://a.test", "http://a.test:x", "http://a b"])
+@pytest.mark.parametrize(
+    "urls", [None, [], "a.test:80", "ftp://a.test", "http://a.test:x", "http://a b"]
+)
 def test_malformed_urls_are_refused(urls):
     with pytest.raises(errors.InvalidRequestError, match="url"):
         Session(urls)
