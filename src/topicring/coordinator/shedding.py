@@ -71,4 +71,8 @@ class ReadShedding:
             return True
         selector, endpoint = self._context.selector, self._context.endpoint
         peer = selector.choose_peer(record, [*shedding_names, *tried_names], now)
-        return peer is not None and endpoint.is_connected(peer) and selector.is_healthy(peer, now)
+        if peer is None or not endpoint.is_connected(peer) or not selector.is_healthy(peer, now):
+            return False
+        # A read that waits both in queues and for a more distant region is answered too late.
+        nearest_round_trip = selector.rank_members(record)[0].region_round_trip
+        return selector.get_region_round_trip(peer.region) <= nearest_round_trip

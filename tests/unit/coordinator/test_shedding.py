@@ -5,8 +5,15 @@ import contextlib
 
 import pytest
 
-from tests.unit.coordinator.fakes import SILENT, FakeExchange, run_in_virtual_time
+from tests.unit.coordinator.fakes import (
+    SILENT,
+    FakeExchange,
+    build_peers,
+    build_record,
+    run_in_virtual_time,
+)
 from tests.unit.coordinator.test_admission import run_reads
+from topicring.curve.interval import KEY_SPACE
 from topicring.model.errors import OverloadedError, UnavailableError
 from topicring.transport.overload import LEVEL_COUNT, REPORT_DOUBLING_TIME, OverloadMonitor
 
@@ -69,6 +76,21 @@ async def test_overloaded_range_causes_no_handshakes():
     await report_level(exchange, names[:2], 128)
     await measure_answered_share(exchange, 3)
     assert {call.name for call in exchange.endpoint.calls} == set(names[:2])
+
+
+@run_in_virtual_time
+async def test_shed_queries_do_not_move_to_a_distant_region():
+    exchange = FakeExchange(1)
+    near, distant = build_peers("near", 2), build_peers("distant", 3, "east")
+    exchange.update_group(0, members=build_record(0, KEY_SPACE, distant + near).members)
+    exchange.gossip.merge_records(exchange.true_map.get_records())
+    for peer in near + distant:
+        exchange.endpoint.round_trips[peer.name] = 0.02 if peer in near else 0.16
+    exchange.coordinator.start()
+    await asyncio.sleep(60)
+    await report_level(exchange, [peer.name for peer in near], 128)
+    assert await measure_answered_share(exchange, 0) == pytest.approx(0.5, abs=0.1)
+    await exchange.coordinator.close()
 
 
 @pytest.mark.parametrize("fault", [None, UnavailableError("no lease")])
