@@ -86,7 +86,7 @@ def build_range_map(intervals):
             Member(index, PeerInfo(f"peer-{group_id}-{index}", "", "host", "region"), True)
             for index in range(GROUP_SIZE)
         )
-        range_map.merge(RangeRecord(group_id, interval, 1, 1, members, 1, 1, 0, RangeLoad()))
+        range_map.merge_record(RangeRecord(group_id, interval, 1, 1, members, 1, 1, 0, RangeLoad()))
     return range_map
 
 

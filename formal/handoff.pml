@@ -54,11 +54,11 @@ hidden byte i, writer_count, reader_count;
 #define IS_PROPOSED(step) (handoff.proposed & BIT(step))
 
 #ifdef WITHOUT_HANDOFF_ID
-#define IS_PARTY(group) (id <= handoff_count && group.phase != IDLE)
+#define IS_PARTICIPANT(group) (id <= handoff_count && group.phase != IDLE)
 #else
-#define IS_PARTY(group) (group.handoff_id == id)
+#define IS_PARTICIPANT(group) (group.handoff_id == id)
 #endif
-#define IS_IN(group, expected) (IS_PARTY(group) && group.phase == expected)
+#define IS_IN(group, expected) (IS_PARTICIPANT(group) && group.phase == expected)
 
 #ifdef WITHOUT_FREEZE
 #define IS_WRITABLE(group) (group.is_owner && group.phase != COMMITTED && group.phase != ADOPTED)
@@ -75,7 +75,7 @@ hidden byte i, writer_count, reader_count;
 #endif
 
 #ifdef WITHOUT_FINAL_COMMIT
-#define CAN_ABORT (IS_PARTY(source) && source.phase != RELEASED)
+#define CAN_ABORT (IS_PARTICIPANT(source) && source.phase != RELEASED)
 #else
 #define CAN_ABORT (IS_IN(source, COPYING) || IS_IN(source, FROZEN))
 #endif
@@ -185,9 +185,9 @@ end:
         propose_step(RELEASE)
     }
     :: d_step { IS_PROPOSED(ACTIVATE) && IS_IN(target, ADOPTED) -> end_handoff(target) }
-    :: d_step { IS_PROPOSED(ACTIVATE) && !IS_PARTY(target) -> propose_step(FINISH) }
+    :: d_step { IS_PROPOSED(ACTIVATE) && !IS_PARTICIPANT(target) -> propose_step(FINISH) }
     :: d_step {  /* The target polls the source, or consults its range map. */
-        IS_PARTY(target) &&
+        IS_PARTICIPANT(target) &&
         (IS_END_REPORTED || HAS_LATER_OWNER(handoff.source_generation, handoff.target_id)) ->
         propose_step(CANCEL)
     }

@@ -43,7 +43,7 @@ Callbacks of 90 idle peers after that change, timed on the standard asyncio loop
 |---|---|---|
 | Heartbeats, replies and the leaders' timers | 256 | 81 |
 | Gossip rounds and their replies | 43 | 13 |
-| Leaders' roster, balancer and record | 22 | 11 |
+| Leaders' reconfigurator, balancer and record | 22 | 11 |
 | Releasing free memory | 17 | 8 |
 | Link checks | 37 | 6 |
 | Two checks for a missing leader | 45 | 5 |

@@ -69,8 +69,8 @@ was detected under all 7 scheduler seeds that were tried.
 ## Defects found
 
 1. **Voters at new addresses never elected a leader** (seed 62). Only a leader could record an
-   address, and only when that member asked for its standing, so a leader never recorded its own.
-   The roster now reads addresses from the wire. Without a leader, the options were:
+   address, and only when that member asked for its status, so a leader never recorded its own.
+   The reconfigurator now reads addresses from the wire. Without a leader, the options were:
 
    | Option | Result |
    |---|---|
@@ -99,7 +99,7 @@ was detected under all 7 scheduler seeds that were tried.
    which a learner refused a split. The cancelled `asyncio.gather` raised the refusal instead of
    `CancelledError`, the rebalancer handled it and ran on, and the membership waited for that task.
    The peer could never lead, leave or rejoin again. `gather_results` keeps the cancellation.
-8. **One "overloaded" reply ended a member's standing checks**, so a removed member never rejoined.
+8. **One "overloaded" reply ended a member's status checks**, so a removed member never rejoined.
    Found by reading while looking for other cases of defect 7.
 9. **A `leave` within 5 s of two failures stopped a 5-peer exchange for good.** The leader still counted
    both voters as live, and appended a configuration with 2 live voters of 4. Seed 2865 was the case

@@ -86,10 +86,12 @@ class SampleBuilder:
         self.append_command(Deletion(self._build_request_id(), keys, publisher))
 
     def build_handoff(self, interval, *, is_outgoing):
-        own = steps.Party(IDENTITY.group_id, self.state.generation, (MEMBER,))
-        other = steps.Party(OTHER_GROUP_ID, self.state.generation, (Member(6, CONTACT, True),))
-        parties = (own, other) if is_outgoing else (other, own)
-        return steps.Handoff(len(self.entries), interval, *parties)
+        own = steps.Participant(IDENTITY.group_id, self.state.generation, (MEMBER,))
+        other = steps.Participant(
+            OTHER_GROUP_ID, self.state.generation, (Member(6, CONTACT, True),)
+        )
+        participants = (own, other) if is_outgoing else (other, own)
+        return steps.Handoff(len(self.entries), interval, *participants)
 
     def capture_snapshot(self):
         point = SnapshotPoint(self.entries[-1].index, 1, Configuration(1, (MEMBER,)))

@@ -18,7 +18,7 @@ STEP_NAMES = (
     *("Commit", "Adopt", "Release", "Activate", "Finish"),
 )
 EVENTS = ("appended", "applied")
-PARTIES = ("source", "target")
+PARTICIPANTS = ("source", "target")
 # Slices of the voters, of which the leader is the first. Two victims also lose their disks.
 VICTIMS = {"leader": slice(1), "leader_and_follower": slice(2), "followers": slice(1, 3)}
 # Shorter than an election, and longer than the timeout of a step.
@@ -29,7 +29,7 @@ class Case(NamedTuple):
     kind: str
     step_name: str
     event: str
-    party: str
+    participant: str
     victims: str
     seed: int = 0
 
@@ -38,7 +38,7 @@ class Case(NamedTuple):
 
 
 def list_cases(seed_count=1):
-    axes = GROUP_SIZES, STEP_NAMES, EVENTS, PARTIES, VICTIMS, range(seed_count)
+    axes = GROUP_SIZES, STEP_NAMES, EVENTS, PARTICIPANTS, VICTIMS, range(seed_count)
     return list(itertools.starmap(Case, itertools.product(*axes)))
 
 
@@ -62,11 +62,11 @@ async def _crash_during_handoff(case, controller):
     if (case.step_name, case.event) != ("Begin", "appended"):
         await controller.wait_for_step(getattr(steps, case.step_name), case.event)
 
-    party = getattr(handoff, case.party)
-    if party.group_id in exchange.monitor.groups:
-        voters = controller.get_voters(party.group_id)
+    participant = getattr(handoff, case.participant)
+    if participant.group_id in exchange.monitor.groups:
+        voters = controller.get_voters(participant.group_id)
     else:  # The split has not founded its target yet.
-        voters = [exchange.nodes[member.peer.name] for member in party.members]
+        voters = [exchange.nodes[member.peer.name] for member in participant.members]
     victims = voters[VICTIMS[case.victims]]
     for node in victims:
         node.kill()

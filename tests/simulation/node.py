@@ -88,7 +88,7 @@ class Node:
                 await self.process.run(self._stop_peer())
 
     async def leave(self):
-        """Hand the peer's duties over and retire it. It stays if it is refused or killed."""
+        """Leave the exchange and retire the peer. It stays if it is refused or killed."""
         if self.peer is None or self.is_leaving:
             return
         self.is_leaving = True

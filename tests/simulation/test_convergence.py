@@ -10,7 +10,7 @@ from tests.simulation.scenario import build_plain_scenario
 from tests.simulation.script import define_script_test, run_script
 from topicring.model.errors import OverloadedError
 from topicring.model.ring import COPY_COUNT
-from topicring.overlay.leadership.roster import Roster
+from topicring.overlay.leadership.reconfigurator import Reconfigurator
 from topicring.replica.handoff import steps
 
 
@@ -44,12 +44,12 @@ def test_moved_minority_that_first_reaches_only_itself_finds_the_majority(monkey
 
 
 @pytest.mark.parametrize("step_type", [steps.Seal, steps.Commit, steps.Release])
-@pytest.mark.parametrize("party", ["source", "target"])
-def test_group_restarts_at_new_addresses_during_a_split(party, step_type):
+@pytest.mark.parametrize("participant", ["source", "target"])
+def test_group_restarts_at_new_addresses_during_a_split(participant, step_type):
     async def move_group(controller):
         handoff = await controller.begin_handoff("split", *controller.get_group_ids())
         await controller.wait_for_step(step_type)
-        restart_at_new_addresses(controller.get_voters(getattr(handoff, party).group_id))
+        restart_at_new_addresses(controller.get_voters(getattr(handoff, participant).group_id))
 
     run_script(move_group, [10], convergence_timeout=60.0)
 
@@ -98,7 +98,9 @@ async def test_peer_returns_after_its_removal_although_the_leader_is_overloaded(
     node.kill()
     await exchange.wait_until(lambda: node not in exchange.get_group_nodes(group_id))
     node.start()
-    with mock.patch.object(Roster, "check_standing", side_effect=OverloadedError("busy")) as check:
+    with mock.patch.object(
+        Reconfigurator, "check_member_status", side_effect=OverloadedError("busy")
+    ) as check:
         await exchange.wait_until(lambda: check.called)
     await exchange.wait_until(lambda: node.is_ready)
     assert node.stored_identity != identity

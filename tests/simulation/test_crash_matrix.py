@@ -8,7 +8,9 @@ from tests.simulation import crash_matrix as matrix
 
 
 def select_cases():
-    variants = itertools.cycle(itertools.product(matrix.EVENTS, matrix.PARTIES, matrix.VICTIMS))
+    variants = itertools.cycle(
+        itertools.product(matrix.EVENTS, matrix.PARTICIPANTS, matrix.VICTIMS)
+    )
     steps = itertools.product(matrix.GROUP_SIZES, matrix.STEP_NAMES)
     return [matrix.Case(*step, *next(variants), index % 2) for index, step in enumerate(steps)]
 

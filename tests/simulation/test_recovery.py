@@ -358,17 +358,17 @@ def test_a_group_dies_during_a_handoff(harness, kind, phase, dead_role, survivor
         groups = await harness.start_groups(1 if kind == "split" else 2)
         monitor, lost, handoffs = harness.exchange.monitor, [], []
 
-        def get_nodes(party):
-            return harness.exchange.get_group_nodes(party.group_id)
+        def get_nodes(participant):
+            return harness.exchange.get_group_nodes(participant.group_id)
 
         def lose_group_at_phase(group_id):
             state = monitor.groups[group_id].state
             progress = state.outgoing or state.incoming
             if not lost and progress and progress.phase is phase:
-                party = getattr(progress.handoff, dead_role)
+                participant = getattr(progress.handoff, dead_role)
                 handoffs.append(progress.handoff)
-                lost.extend(get_nodes(party)[survivor_count:])
-                harness.scheduler.call_later(0, harness.lose_nodes, lost, party.group_id)
+                lost.extend(get_nodes(participant)[survivor_count:])
+                harness.scheduler.call_later(0, harness.lose_nodes, lost, participant.group_id)
 
         monitor.handoff_listeners.append(lose_group_at_phase)
         if kind == "split":

@@ -20,7 +20,7 @@ from topicring.server.pid_file import wait_for_exit
 def leave_exchange(data_directory: Path, timeout: float) -> None:
     """Remove a running peer permanently.
 
-    The peer hands its duties over to others, and the command returns once it has exited. Run it on
+    Other peers replace it in its group, and the command returns once it has exited. Run it on
     the peer's host, as the peer's user. To stop a peer that will return, send SIGTERM instead.
 
     \b

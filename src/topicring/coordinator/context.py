@@ -59,7 +59,7 @@ class CoordinatorContext:
         """Ask other peers who holds `interval`. Concurrent requests share the returned task."""
         task = self._refreshes.get(interval)
         if task is None:
-            task = self.tasks.spawn(self.gossip.refresh(interval, REFRESH_TIMEOUT))
+            task = self.tasks.spawn(self.gossip.refresh_routes(interval, REFRESH_TIMEOUT))
             task.add_done_callback(lambda _: self._refreshes.pop(interval))
             self._refreshes[interval] = task
         return task

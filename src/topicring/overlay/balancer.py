@@ -97,7 +97,7 @@ class Split:
 @dataclass(frozen=True)
 class Donate:
     target: RangeRecord
-    member_count: int  # Learners to dismiss toward `target`.
+    member_count: int  # Learners to move to `target`.
 
 
 Action = Shift | Merge | Split | Donate

@@ -48,7 +48,7 @@ async def found_ring(runtime: Runtime, endpoint: Endpoint, addresses: Sequence[s
         raise InvalidRequestError(f"a ring needs {COPY_COUNT} distinct peers, got {len(peers)}")
     members = await asyncio.gather(
         *(
-            enlist_peer(endpoint, peer, None, is_voter=index < VOTER_COUNT)
+            request_offer(endpoint, peer, None, is_voter=index < VOTER_COUNT)
             for index, peer in enumerate(peers)
         )
     )
@@ -57,7 +57,7 @@ async def found_ring(runtime: Runtime, endpoint: Endpoint, addresses: Sequence[s
     return ring_id
 
 
-async def enlist_peer(
+async def request_offer(
     endpoint: Endpoint, peer: PeerInfo, current_member_id: MemberId | None, *, is_voter: bool
 ) -> Member:
     """Return the membership that `peer` will accept in a group founded soon."""

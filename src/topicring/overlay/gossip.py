@@ -88,7 +88,7 @@ class Gossip:
             self._restart_rounds()
         self._partners.group_id, self._partners.members = group_id, members
 
-    def publish(self, record: RangeRecord) -> None:
+    def publish_record(self, record: RangeRecord) -> None:
         """Offer the local group's newest `record`. A minor change of load may be left out."""
         self.set_local_group(record.group_id, record.members)
         now, range_count = self._runtime.get_time(), len(self.range_map.routes)
@@ -112,7 +112,7 @@ class Gossip:
                 self._protocol.merge_record(record, is_urgent=False)
         return self.range_map.revision != revision
 
-    async def refresh(self, interval: Interval, timeout: float) -> None:
+    async def refresh_routes(self, interval: Interval, timeout: float) -> None:
         """Ask the ring neighbours of `interval`, and others, who holds it. Never raises."""
         if len(self._refresh_intervals) < MAX_REFRESH_INTERVALS:
             self._refresh_intervals[interval] = None
@@ -171,8 +171,8 @@ class Gossip:
             if rng.random() >= probability:
                 return
         contacts = [contact.address for contact in self._store.contacts]
-        if not (self._seeds or contacts) and self._protocol.inviter is not None:
-            contacts = [self._protocol.inviter.address]  # A founder that lost its disk.
+        if not (self._seeds or contacts) and self._protocol.last_announcer is not None:
+            contacts = [self._protocol.last_announcer.address]  # A founder that lost its disk.
         # One of each kind: all seeds may have left, or all contacts may have new addresses.
         for addresses in (self._seeds, contacts):
             if undialed := [each for each in addresses if each not in self._dialing_addresses]:

@@ -115,7 +115,7 @@ def find_spreading_learner(members: Sequence[Member], leader_id: MemberId | None
 
 def choose_split_members(states: Sequence[MemberState], count: int) -> tuple[Member, ...] | None:
     """Return `count` learners as a new group's configuration, voters first; None if too few."""
-    learners = _choose_departures(states, count, destination=())
+    learners = _choose_moved_learners(states, count, destination=())
     if len(learners) < count:
         return None
     voters: list[Member] = []
@@ -128,8 +128,8 @@ def choose_split_members(states: Sequence[MemberState], count: int) -> tuple[Mem
 def choose_donated_members(
     states: Sequence[MemberState], count: int, target: RangeRecord
 ) -> tuple[Member, ...]:
-    """Return up to `count` learners to dismiss toward `target`."""
-    return tuple(_choose_departures(states, count, get_live_members(target)))
+    """Return up to `count` learners to move to `target`."""
+    return tuple(_choose_moved_learners(states, count, get_live_members(target)))
 
 
 def choose_successor(states: Sequence[MemberState], leader_id: MemberId) -> MemberId | None:
@@ -219,7 +219,7 @@ def _rank_demotion(voters: Sequence[Member], state: MemberState) -> tuple[float,
     return (*concentration, state.is_caught_up, -state.silence)
 
 
-def _choose_departures(
+def _choose_moved_learners(
     states: Sequence[MemberState], count: int, destination: Sequence[Member]
 ) -> list[Member]:
     """Choose learners from the domains in which this group has most and `destination` least."""
@@ -229,7 +229,7 @@ def _choose_departures(
         members = [state.member for state in remaining]
         target = Spread([*destination, *chosen])
         ranks = {
-            index: _rank_departure(members, target, state)
+            index: _rank_move(members, target, state)
             for index, state in enumerate(remaining)
             if not state.member.is_voter
         }
@@ -239,9 +239,7 @@ def _choose_departures(
     return chosen
 
 
-def _rank_departure(
-    members: Sequence[Member], target: Spread, state: MemberState
-) -> tuple[int, ...]:
+def _rank_move(members: Sequence[Member], target: Spread, state: MemberState) -> tuple[int, ...]:
     peer = state.member.peer
     source = Spread(exclude_member(members, state.member))
     source_region_count, source_host_count = source.count_colocated(peer)

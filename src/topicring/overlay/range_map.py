@@ -76,7 +76,7 @@ class RangeMap:
         routes = self._routes
         return [routes[index].record for index in (first - 1, stop) if 0 <= index < len(routes)]
 
-    def merge(self, record: RangeRecord) -> bool:
+    def merge_record(self, record: RangeRecord) -> bool:
         """Route to `record` the keys for which it is the newest. Return whether there are any."""
         if self._is_excluded(record):
             return False

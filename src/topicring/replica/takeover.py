@@ -9,8 +9,8 @@ from topicring.replica.state import RangeState
 def apply_takeover(state: RangeState, takeover: Takeover) -> bool:
     """Return False if the interval has changed, or a handoff with a live group is in progress."""
     handoff = state.handoff
-    party_ids = (handoff.source.group_id, handoff.target.group_id) if handoff else ()
-    has_live_partner = party_ids and set(party_ids).isdisjoint(takeover.dead_ids)
+    participant_ids = (handoff.source.group_id, handoff.target.group_id) if handoff else ()
+    has_live_partner = participant_ids and set(participant_ids).isdisjoint(takeover.dead_ids)
     if has_live_partner or state.generation != takeover.previous_generation:
         return False
     if state.incoming and state.incoming.phase is TargetPhase.RESERVED:

@@ -13,7 +13,7 @@ from topicring.model.ring import GroupId, PeerInfo
 from topicring.model.status import PeerStatus, Role
 from topicring.overlay.gossip import Gossip
 from topicring.overlay.liveness import find_leaderless_ids
-from topicring.overlay.membership.lifecycle import Membership
+from topicring.overlay.membership.lifecycle import MembershipLifecycle
 from topicring.overlay.membership.service import MembershipService
 from topicring.overlay.recovery.procedure import RecoveryProcedure
 from topicring.overlay.recovery.service import RecoveryService
@@ -56,7 +56,7 @@ class Peer:
             read_policy=read_policy,
         )
         replicas = ReplicaService(self._context)
-        self.membership = Membership(self._context, self.gossip, replicas)
+        self.membership = MembershipLifecycle(self._context, self.gossip, replicas)
         self.recovery = RecoveryProcedure(self._context, self.gossip, self.membership.fences)
         HandoffService(endpoint, replicas, self.membership.fences.covers)
         RecoveryService(self._context, self.gossip.range_map, self.membership)
@@ -80,15 +80,15 @@ class Peer:
         await self._context.disk.close()
 
     async def leave(self) -> None:
-        """Hand this peer's duties over for good. Call `stop` afterwards."""
+        """Leave the exchange permanently. Call `stop` afterwards."""
         await self.membership.leave()
 
     async def wait_for_fatal_error(self) -> TopicringError:
         return await self.membership.wait_for_fatal_error()
 
     def find_leaderless_ids(self) -> set[GroupId]:
-        tenure = self.membership.tenure
-        local_reports = tenure.liveness.leaderless_groups if tenure else ()
+        current = self.membership.current
+        local_reports = current.liveness.leaderless_groups if current else ()
         return find_leaderless_ids(self.gossip.range_map, local_reports)
 
     def get_status(self) -> PeerStatus:

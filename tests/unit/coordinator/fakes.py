@@ -126,9 +126,9 @@ class FakeGossip:
     can_refresh: bool = True
 
     def merge_records(self, records):
-        return sum(map(self.range_map.merge, records)) > 0
+        return sum(map(self.range_map.merge_record, records)) > 0
 
-    async def refresh(self, interval, timeout):
+    async def refresh_routes(self, interval, timeout):
         await asyncio.sleep(0.01)
         if self.can_refresh:
             self.merge_records(self.true_map.get_records(interval))
@@ -153,7 +153,7 @@ class FakeExchange:
         inner = [find_shortest_boundary(self.keys[cut - 1], self.keys[cut]) for cut in cuts]
         edges = [KEY_SPACE_START, *inner, KEY_SPACE_END]
         for index, interval in enumerate(map(Interval, edges, edges[1:])):
-            self.true_map.merge(build_record(index, interval, build_peers(f"g{index}", 5)))
+            self.true_map.merge_record(build_record(index, interval, build_peers(f"g{index}", 5)))
         self.gossip = FakeGossip(self.true_map)
         self.gossip.merge_records(self.true_map.get_records())
         self.endpoint = FakeEndpoint(self._handle_call)
@@ -192,7 +192,7 @@ class FakeExchange:
         """Change a group without notifying the coordinator."""
         generation = max(record.generation for record in self.true_map.get_records()) + 1
         record = self.true_map.get_record(group_id)
-        self.true_map.merge(replace(record, generation=generation, **changes))
+        self.true_map.merge_record(replace(record, generation=generation, **changes))
 
     def replace_members(self, group_id):
         record = build_record(group_id, None, build_peers(f"new{group_id}", 5))

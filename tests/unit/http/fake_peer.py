@@ -114,7 +114,7 @@ class FakePeer:
     def set_records(self, records):
         range_map = RangeMap()
         for record in records:
-            range_map.merge(record)
+            range_map.merge_record(record)
         self.gossip = SimpleNamespace(range_map=range_map)
 
     def find_leaderless_ids(self):

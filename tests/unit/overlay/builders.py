@@ -34,5 +34,5 @@ def build_record(group_id, interval, generation=1, member_count=5, sequence=1, *
 def build_map(records):
     range_map = RangeMap()
     for record in records:
-        range_map.merge(record)
+        range_map.merge_record(record)
     return range_map

@@ -85,20 +85,22 @@ class GossipRing:
                 node.gossip.merge_records(self.records if has_full_maps else [record])
                 node.gossip.set_local_group(record.group_id, record.members)
 
-    def publish(self, index, **changes):
+    def publish_record(self, index, **changes):
         """Let the leader of range `index` publish its record with `changes`."""
         record = self.records[index]
         record = self.records[index] = replace(record, sequence=record.sequence + 1, **changes)
         for node in self.get_nodes([index]):
             node.gossip.set_local_group(record.group_id, record.members)
-        self.get_leader(index).gossip.publish(record)
+        self.get_leader(index).gossip.publish_record(record)
 
     def publish_load(self, index, **changes):
-        self.publish(index, load=replace(self.records[index].load, **changes))
+        self.publish_record(index, load=replace(self.records[index].load, **changes))
 
     def publish_members(self, index, members, **changes):
         configuration_index = self.records[index].configuration_index + 1
-        self.publish(index, configuration_index=configuration_index, members=members, **changes)
+        self.publish_record(
+            index, configuration_index=configuration_index, members=members, **changes
+        )
 
     async def wait_until(self, condition, timeout):
         """Return the virtual seconds until `condition` holds."""

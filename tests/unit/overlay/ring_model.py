@@ -127,7 +127,7 @@ class RingModel:
         # A revision continues the previous map's, as if one map had been updated.
         range_map.revision = self._maps[0].revision if self._maps else 0
         for group in self.ranges:
-            range_map.merge(group.gossiped_record)
+            range_map.merge_record(group.gossiped_record)
         return range_map
 
     def _get_map(self, age_ticks):

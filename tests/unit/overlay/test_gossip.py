@@ -43,8 +43,10 @@ async def test_boundary_shift_reaches_leaders_then_all_peers(ring):
     await ring.start()
     await asyncio.sleep(30)
     boundary = build_interval(7, 8, 2 * RANGE_COUNT).start
-    ring.publish(3, generation=2, interval=Interval(ring.records[3].interval.start, boundary))
-    ring.publish(4, generation=2, interval=Interval(boundary, ring.records[4].interval.end))
+    ring.publish_record(
+        3, generation=2, interval=Interval(ring.records[3].interval.start, boundary)
+    )
+    ring.publish_record(4, generation=2, interval=Interval(boundary, ring.records[4].interval.end))
     await ring.wait_until_known(1.5, ring.get_leaders())
     await ring.wait_until_known(1.5)
 
@@ -138,7 +140,7 @@ async def test_maps_converge_after_a_long_partition(ring):
     await asyncio.sleep(5)
     partition = isolate_nodes(ring, ring.get_nodes(range(5)))
     for index in range(RANGE_COUNT):
-        ring.publish(index, term=2, leader_id=ring.records[index].members[0].id)
+        ring.publish_record(index, term=2, leader_id=ring.records[index].members[0].id)
     await asyncio.sleep(600)
     assert ring.get_leader(0).gossip.range_map.get_records() != tuple(ring.records)
     ring.fabric.remove_partition(partition)
@@ -152,10 +154,10 @@ async def test_refresh_learns_the_owner_and_coalesces_callers(ring):
     # Merged directly into the maps, so that nobody announces it.
     record = replace(ring.records[6], group_id=99, generation=2)
     for node in ring.get_nodes([7]):
-        node.gossip.range_map.merge(record)
+        node.gossip.range_map.merge_record(record)
     node, frame_count = get_follower(ring, 0), ring.fabric.frame_count
     await asyncio.gather(
-        *(node.process.run(node.gossip.refresh(record.interval, 2.0)) for _ in range(500))
+        *(node.process.run(node.gossip.refresh_routes(record.interval, 2.0)) for _ in range(500))
     )
     assert node.gossip.range_map.get_records(record.interval) == (record,)
     assert ring.fabric.frame_count - frame_count < 200
@@ -167,7 +169,7 @@ async def test_refresh_returns_at_its_timeout_without_a_network(ring):
     node = ring.get_leader(0)
     isolate_nodes(ring, [node])
     start = ring.scheduler.now
-    await node.process.run(node.gossip.refresh(ring.records[6].interval, 0.3))
+    await node.process.run(node.gossip.refresh_routes(ring.records[6].interval, 0.3))
     assert ring.scheduler.now - start == pytest.approx(0.3, abs=0.01)
 
 

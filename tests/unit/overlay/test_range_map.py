@@ -39,23 +39,23 @@ def test_each_key_routes_to_its_newest_record_in_any_merge_order(seed):
     newest = {record.group_id: record for record in records if record in owners}
     for group_id in range(1, 5):
         assert range_map.get_record(group_id) == newest.get(group_id)
-    assert not any(map(range_map.merge, records))
+    assert not any(map(range_map.merge_record, records))
 
 
 def test_only_a_change_of_intervals_changes_the_layout():
     range_map = build_map([build_record(1, KEY_SPACE)])
     layout_version, routes = range_map.layout_version, range_map.routes
-    assert range_map.merge(build_record(1, KEY_SPACE, sequence=2))
-    assert range_map.merge(build_record(2, KEY_SPACE, generation=2))
+    assert range_map.merge_record(build_record(1, KEY_SPACE, sequence=2))
+    assert range_map.merge_record(build_record(2, KEY_SPACE, generation=2))
     assert range_map.layout_version == layout_version
-    assert range_map.merge(build_record(3, build_interval(8, 16), generation=3))
+    assert range_map.merge_record(build_record(3, build_interval(8, 16), generation=3))
     assert range_map.layout_version > layout_version
     assert [route.interval for route in routes] == [KEY_SPACE]
 
 
 def test_follower_record_keeps_the_rates_that_the_leader_measured():
     range_map = build_map([build_record(1, KEY_SPACE, descriptor_count=5, query_rate=80.0)])
-    range_map.merge(build_record(1, KEY_SPACE, generation=2, sequence=0, descriptor_count=9))
+    range_map.merge_record(build_record(1, KEY_SPACE, generation=2, sequence=0, descriptor_count=9))
     assert range_map.get_record(1).load == RangeLoad(descriptor_count=9, query_rate=80.0)
 
 

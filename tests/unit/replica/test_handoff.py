@@ -24,7 +24,7 @@ from topicring.runtime.environment import SystemRuntime
 ROWS = generate_rows(100)
 KEPT = Interval(KEY_SPACE_START, ROWS.get_key(30))
 MOVED = Interval(ROWS.get_key(30), ROWS.get_key(80))
-HANDOFF = steps.Handoff(7, MOVED, steps.Party(1, 3, ()), steps.Party(2, 5, ()))
+HANDOFF = steps.Handoff(7, MOVED, steps.Participant(1, 3, ()), steps.Participant(2, 5, ()))
 TARGET_RECORD = RangeRecord(
     2, Interval(MOVED.start, KEY_SPACE_END), 6, 1, (), 1, 0, None, RangeLoad()
 )

@@ -42,7 +42,7 @@ class GossipProtocol:
         self, endpoint: Endpoint, range_map: RangeMap, store: GossipStore, partners: Partners
     ) -> None:
         # The last peer of a ring that addressed this one while it had no ring id.
-        self.inviter: PeerInfo | None = None
+        self.last_announcer: PeerInfo | None = None
         self._endpoint = endpoint
         self._range_map = range_map
         self._store = store
@@ -69,7 +69,7 @@ class GossipProtocol:
     def merge_record(self, record: RangeRecord, *, is_urgent: bool) -> bool:
         """Merge `record` into the map. If it is new, a leader forwards it unless it can wait."""
         known = self._range_map.get_record(record.group_id)
-        if not self._range_map.merge(record):
+        if not self._range_map.merge_record(record):
             return False
         is_newest = known is None or known.version < record.version
         can_wait = not (is_urgent or is_significant_change(known, record))
@@ -141,7 +141,7 @@ class GossipProtocol:
     def _handle_announce(self, announcement: Announcement, sender: Sender) -> None:
         if self._endpoint.ring_id is None:
             # Links are not yet restricted to one ring, and the map must never mix two rings.
-            self.inviter = sender.peer
+            self.last_announcer = sender.peer
             return
         group_ids = self._apply_announcement(announcement)
         if group_ids and self._fetch_count < MAX_CONCURRENT_FETCHES:

@@ -1,4 +1,4 @@
-"""Turns the share of a range that the balancer wants moved into an interval of keys."""
+"""Converts a `Cut`, the balancer's share of a range, to an interval of keys."""
 
 from collections.abc import Callable, Iterable
 

@@ -6,7 +6,7 @@ import msgspec
 
 from topicring.model.ring import RangeRecord
 from topicring.overlay.gossip import Gossip
-from topicring.overlay.leadership.roster import Roster
+from topicring.overlay.leadership.reconfigurator import Reconfigurator
 from topicring.overlay.liveness import LivenessMonitor
 from topicring.overlay.placement import UNREACHABLE_AFTER
 from topicring.replica.replica import Replica
@@ -18,12 +18,16 @@ LAGGING_PUBLICATION_PERIOD = 0.5
 
 class RecordPublisher:
     def __init__(
-        self, gossip: Gossip, replica: Replica, roster: Roster, liveness: LivenessMonitor
+        self,
+        gossip: Gossip,
+        replica: Replica,
+        reconfigurator: Reconfigurator,
+        liveness: LivenessMonitor,
     ) -> None:
         self.record: RangeRecord | None = None  # The last one published.
         self._gossip = gossip
         self._replica = replica
-        self._roster = roster
+        self._reconfigurator = reconfigurator
         self._liveness = liveness
         self._sequence = 0
 
@@ -36,14 +40,14 @@ class RecordPublisher:
     def publish_record(self) -> None:
         self.record = self._measure_group() if self._replica.log.is_leader else None
         if self.record is not None:
-            self._gossip.publish(self.record)
+            self._gossip.publish_record(self.record)
 
     def _measure_group(self) -> RangeRecord | None:
         replica = self._replica
         if (record := replica.build_record()) is None:
             return None
         unreachable_ids, lagging_ids = [], []
-        for state in self._roster.get_states():
+        for state in self._reconfigurator.get_states():
             # A leaving member counts as gone, so that other groups see the need to replace it.
             if state.is_leaving or state.silence >= UNREACHABLE_AFTER:
                 unreachable_ids.append(state.member.id)

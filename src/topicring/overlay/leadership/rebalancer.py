@@ -7,18 +7,25 @@ from topicring.curve.interval import Interval
 from topicring.model.errors import TopicringError
 from topicring.model.ring import VOTER_COUNT, RangeRecord, generate_id
 from topicring.overlay.balancer import Balancer, Cut, Donate, Merge, Shift, Split
-from topicring.overlay.founding import enlist_peer, found_group
+from topicring.overlay.founding import found_group, request_offer
 from topicring.overlay.leadership.cuts import find_edge
 from topicring.overlay.leadership.publisher import RecordPublisher
-from topicring.overlay.leadership.roster import Roster
-from topicring.overlay.membership.messages import DISMISS_MEMBER, Dismissal, FoundRequest
+from topicring.overlay.leadership.reconfigurator import Reconfigurator
+from topicring.overlay.membership.messages import NOTIFY_REMOVAL, FoundRequest, RemovalNotice
 from topicring.overlay.placement import choose_donated_members, choose_split_members
 from topicring.overlay.range_map import RangeMap
 from topicring.replica.commands import encode_command
 from topicring.replica.context import ReplicaContext
 from topicring.replica.handoff.driver import HandoffDriver
 from topicring.replica.handoff.messages import STEP_TIMEOUT
-from topicring.replica.handoff.steps import Begin, Handoff, Incoming, Outgoing, Party, SourcePhase
+from topicring.replica.handoff.steps import (
+    Begin,
+    Handoff,
+    Incoming,
+    Outgoing,
+    Participant,
+    SourcePhase,
+)
 from topicring.replica.replica import Replica
 from topicring.runtime.tasks import gather_results
 
@@ -39,21 +46,21 @@ class Rebalancer:
         context: ReplicaContext,
         range_map: RangeMap,
         replica: Replica,
-        roster: Roster,
+        reconfigurator: Reconfigurator,
         publisher: RecordPublisher,
     ) -> None:
         self._runtime = context.runtime
         self._endpoint = context.endpoint
         self._range_map = range_map
         self._replica = replica
-        self._roster = roster
+        self._reconfigurator = reconfigurator
         self._publisher = publisher
         self._balancer = Balancer(context.manifest, context.runtime.rng)
         self._driver = HandoffDriver(context, replica)
 
     async def run(self) -> None:
         try:
-            await self._act_periodically()
+            await self._rebalance_periodically()
         finally:
             self._prepare_for_split(0.0)
 
@@ -62,7 +69,7 @@ class Rebalancer:
         self._replica.log.defers_snapshots = split_ratio > DEFERRED_SNAPSHOT_RATIO
         self._replica.growth_limiter.is_enabled = split_ratio > LIMITED_GROWTH_RATIO
 
-    async def _act_periodically(self) -> None:
+    async def _rebalance_periodically(self) -> None:
         period = MIN_PLANNING_PERIOD
         while True:
             generation = self._replica.state.generation
@@ -87,7 +94,7 @@ class Rebalancer:
         return ASSIGNED_PLANNING_PERIOD if self._balancer.is_assigned else IDLE_PLANNING_PERIOD
 
     async def _balance_group(self, own: RangeRecord) -> None:
-        states = self._roster.get_states()
+        states = self._reconfigurator.get_states()
         leaving_count = sum(state.is_leaving and state.member.is_voter for state in states)
         now = self._runtime.get_time()
         action = self._balancer.plan_action(own, self._range_map, now, leaving_count)
@@ -95,9 +102,9 @@ class Rebalancer:
         match action:
             case Shift(target=target, cut=cut):
                 if edge := self._find_edge(own, cut):
-                    await self._hand_over(own, target, edge)
+                    await self._hand_off_edge(own, target, edge)
             case Merge(target=target):
-                await self._hand_over(own, target, own.interval)
+                await self._hand_off_edge(own, target, own.interval)
             case Split(cut=cut, member_count=member_count, is_intermediate=is_intermediate):
                 if edge := self._find_edge(own, cut):
                     founder_count = VOTER_COUNT if is_intermediate else member_count
@@ -109,30 +116,32 @@ class Rebalancer:
                 await self._donate_learners(target, member_count)
 
     async def _donate_learners(self, target: RangeRecord, count: int) -> None:
-        if learners := choose_donated_members(self._roster.get_states(), count, target):
-            await self._roster.remove_learners(learners)
-            self._roster.dismiss_members(learners, target.group_id)
+        if learners := choose_donated_members(self._reconfigurator.get_states(), count, target):
+            await self._reconfigurator.remove_learners(learners)
+            self._reconfigurator.send_removal_notices(learners, target.group_id)
 
     def _find_edge(self, own: RangeRecord, cut: Cut) -> Interval | None:
         replica = self._replica
         return find_edge(cut, own.interval, replica.state.table, replica.written_key_sample)
 
-    async def _hand_over(self, own: RangeRecord, target: RangeRecord, edge: Interval) -> None:
+    async def _hand_off_edge(self, own: RangeRecord, target: RangeRecord, edge: Interval) -> None:
         handoff_id = generate_id(self._runtime.rng)
-        handoff = Handoff(handoff_id, edge, _describe_party(own), _describe_party(target))
+        handoff = Handoff(handoff_id, edge, _build_participant(own), _build_participant(target))
         await self._replica.propose(Begin(handoff.id, handoff), STEP_TIMEOUT)
         await self._driver.transfer_interval(self._driver.get_outgoing(handoff))
 
     async def _split_group(self, own: RangeRecord, edge: Interval, member_count: int) -> None:
-        learners = choose_split_members(self._roster.get_states(), member_count)
+        learners = choose_split_members(self._reconfigurator.get_states(), member_count)
         if learners is None:
             return
         founders = await gather_results(
-            *(enlist_peer(self._endpoint, m.peer, m.id, is_voter=m.is_voter) for m in learners)
+            *(request_offer(self._endpoint, m.peer, m.id, is_voter=m.is_voter) for m in learners)
         )
-        target = Party(generate_id(self._runtime.rng), 0, tuple(founders))
-        handoff = Handoff(generate_id(self._runtime.rng), edge, _describe_party(own), target)
-        await self._roster.remove_learners(learners, encode_command(Begin(handoff.id, handoff)))
+        target = Participant(generate_id(self._runtime.rng), 0, tuple(founders))
+        handoff = Handoff(generate_id(self._runtime.rng), edge, _build_participant(own), target)
+        await self._reconfigurator.remove_learners(
+            learners, encode_command(Begin(handoff.id, handoff))
+        )
         outgoing = self._driver.get_outgoing(handoff)
         # The new group starts out reserved, so it dissolves if the handoff aborts.
         incoming = Incoming(handoff, outgoing.begin_index)
@@ -154,9 +163,9 @@ class Rebalancer:
         # The new group may lack a quorum, so its members are told one by one.
         for member in handoff.target.members:
             self._endpoint.send(
-                member.peer, DISMISS_MEMBER, Dismissal(handoff.target.group_id, None)
+                member.peer, NOTIFY_REMOVAL, RemovalNotice(handoff.target.group_id, None)
             )
 
 
-def _describe_party(record: RangeRecord) -> Party:
-    return Party(record.group_id, record.generation, record.members)
+def _build_participant(record: RangeRecord) -> Participant:
+    return Participant(record.group_id, record.generation, record.members)

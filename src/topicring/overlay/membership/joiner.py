@@ -8,7 +8,7 @@ from collections.abc import Callable, Iterable
 from topicring.model.errors import InvalidRequestError, TopicringError
 from topicring.model.ring import GroupId, Member, RangeRecord, generate_id
 from topicring.overlay.balancer import choose_group
-from topicring.overlay.leadership.roster import ADDRESS_CHECK_TIMEOUT
+from topicring.overlay.leadership.reconfigurator import ADDRESS_CHECK_TIMEOUT
 from topicring.overlay.membership.messages import JOIN_GROUP, JoinRequest
 from topicring.overlay.range_map import RangeMap
 from topicring.replica.context import ReplicaContext

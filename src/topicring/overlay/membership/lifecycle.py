@@ -9,9 +9,9 @@ from topicring.model.errors import TopicringError, UnavailableError
 from topicring.model.ring import COPY_COUNT, GroupId, Member, MemberId, generate_id
 from topicring.overlay.gossip import Gossip
 from topicring.overlay.membership.joiner import Joiner
-from topicring.overlay.membership.locator import Locator
-from topicring.overlay.membership.messages import Dismissal, FoundRequest, Standing
-from topicring.overlay.membership.tenure import Tenure
+from topicring.overlay.membership.locator import MemberLocator
+from topicring.overlay.membership.membership import Membership
+from topicring.overlay.membership.messages import FoundRequest, MemberStatus, RemovalNotice
 from topicring.overlay.recovery.fences import FenceSet
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import Replica
@@ -32,9 +32,9 @@ RECOVERY_CHECK_PERIOD = 0.5
 DISK_PROBE_BYTES = 2 << 20
 
 
-class Membership:
+class MembershipLifecycle:
     def __init__(self, context: ReplicaContext, gossip: Gossip, service: ReplicaService) -> None:
-        self.tenure: Tenure | None = None
+        self.current: Membership | None = None
         self.fences = FenceSet(context.endpoint, gossip, self._handle_new_fence)
         # Closed, but still on disk: a recovery may need it until its keys have a new owner.
         self.fenced_replica: Replica | None = None
@@ -45,7 +45,7 @@ class Membership:
         self._gossip = gossip
         self._service = service
         self._joiner = Joiner(context, gossip.range_map, self._report_fatal_error)
-        self._locator = Locator(context, gossip.range_map)
+        self._locator = MemberLocator(context, gossip.range_map)
         self._fatal_error: asyncio.Future[TopicringError] = asyncio.Future()
         self._tasks = TaskSet()
         self._changed = Signal()
@@ -73,30 +73,30 @@ class Membership:
                 next(changes, stored.snapshot.point.configuration.members)
             )
         await self._open_replica(stored)
-        self._tasks.spawn(self._run())
+        self._tasks.spawn(self._run_lifecycle())
 
     async def close(self) -> None:
-        if self.tenure and self.tenure.leader:
-            await self.tenure.leader.roster.transfer_leadership()
+        if self.current and self.current.leader:
+            await self.current.leader.reconfigurator.transfer_leadership()
         await self._tasks.close()
         await self._close_replica()
 
     async def leave(self) -> None:
-        """Return once this peer's duties are handed over and its data is deleted."""
+        """Return once this peer is removed from its group and its replica is deleted."""
         self._is_leaving = True
         self._changed.notify()
         try:
             while not self._has_left:
                 if self.disk_error:
                     raise UnavailableError("the disk failed: stop the peer, and it is replaced")
-                if self.tenure and not await self.tenure.request_removal():
+                if self.current and not await self.current.request_removal():
                     raise UnavailableError(f"the exchange would have fewer than {COPY_COUNT} peers")
                 await asyncio.sleep(FIRST_JOIN_DELAY)
         finally:
             self._is_leaving = False
 
     async def wait_for_fatal_error(self) -> TopicringError:
-        """Return an error that only the operator, or a restart, can mend."""
+        """Return an error that only the operator, or a restart, can resolve."""
         return await asyncio.shield(self._fatal_error)
 
     def offer_member_id(self, current_member_id: MemberId | None) -> MemberId:
@@ -119,9 +119,11 @@ class Membership:
         if self._offered_id is not None and self._offered_id in member_ids:
             self._founding, self._offered_id = (request, self._offered_id), None
             self._changed.notify()
-            if self.tenure:
-                identity = self.tenure.replica.identity
-                self.tenure.handle_dismissal(Dismissal(identity.group_id, identity.member_id))
+            if self.current:
+                identity = self.current.replica.identity
+                self.current.handle_removal_notice(
+                    RemovalNotice(identity.group_id, identity.member_id)
+                )
         await self._changed.wait_until(lambda: self._founding is None)
         if self._service.get_replica(request.group_id) is None:
             raise UnavailableError(f"peer {self._context.endpoint.local.name} withdrew its offer")
@@ -129,35 +131,35 @@ class Membership:
     async def found_recovered_group(self, state: RangeState, replaced: Replica | None) -> None:
         """Become the only member of a new group with `state`, in place of a fenced replica."""
         await self._changed.wait_until(lambda: replaced is None or self.replica is not replaced)
-        if self.fenced_replica is replaced and not (self.tenure or self.disk_error):
+        if self.fenced_replica is replaced and not (self.current or self.disk_error):
             self._recovered_state = state
             self._changed.notify()
             try:
                 await self._changed.wait_until(
-                    lambda: self._recovered_state is None or self.tenure or self.disk_error
+                    lambda: self._recovered_state is None or self.current or self.disk_error
                 )
             finally:
                 self._recovered_state = None
         if self.replica is None or self.replica.state.generation != state.generation:
             raise UnavailableError(f"peer {self._context.endpoint.local.name} cannot found a group")
 
-    def _has_duties(self) -> bool:
-        return bool(
-            self.tenure
+    def _is_unassigned(self) -> bool:
+        return not (
+            self.current
             or self.fenced_replica
             or self.disk_error
             or self._founding
             or self._recovered_state
         )
 
-    async def _run(self) -> None:
-        while self._has_duties() or not self._is_leaving:
+    async def _run_lifecycle(self) -> None:
+        while not (self._is_leaving and self._is_unassigned()):
             self._changed.notify()
             try:
                 if self.disk_error:
                     await self._reopen_disk()
-                elif self.tenure:
-                    await self._hold_membership(self.tenure)
+                elif self.current:
+                    await self._hold_membership(self.current)
                 elif self._recovered_state:
                     await self._create_recovered_group(self._recovered_state)
                 elif self.fenced_replica:
@@ -179,25 +181,25 @@ class Membership:
             self._fatal_error.set_result(error)
 
     def _handle_new_fence(self) -> None:
-        if self.tenure:
-            self.tenure.replica.changed.notify()
+        if self.current:
+            self.current.replica.changed.notify()
 
-    async def _hold_membership(self, tenure: Tenure) -> None:
+    async def _hold_membership(self, membership: Membership) -> None:
         try:
-            dismissal = await tenure.run()
-            if tenure.is_fenced:
-                self.fenced_replica = tenure.replica
+            notice = await membership.run()
+            if membership.is_fenced:
+                self.fenced_replica = membership.replica
         finally:
             await self._close_replica()
         if self.fenced_replica:
             return
-        logger.info("left group %x", dismissal.group_id)
-        if dismissal.member_id is None:
-            self.dissolved_group_ids.append(dismissal.group_id)
-        self._joiner.next_group_id = dismissal.next_group_id
-        if tenure.final_standing is Standing.REMOVED_WITH_FEW_COPIES or (
+        logger.info("left group %x", notice.group_id)
+        if notice.member_id is None:
+            self.dissolved_group_ids.append(notice.group_id)
+        self._joiner.next_group_id = notice.next_group_id
+        if membership.final_status is MemberStatus.REMOVED_WITH_FEW_COPIES or (
             # After a recovery, other owners of all keys do not prove that this copy is redundant.
-            tenure.final_standing is Standing.GROUP_GONE and self.fences.fences
+            membership.final_status is MemberStatus.GROUP_DISSOLVED and self.fences.fences
         ):
             await self._context.disk.quarantine()
         else:
@@ -219,7 +221,7 @@ class Membership:
         delay = FIRST_JOIN_DELAY
 
         def is_finished() -> bool:
-            return self._has_duties() or self._is_leaving
+            return self._is_leaving or not self._is_unassigned()
 
         while not is_finished():
             if self._offered_id is None or runtime.get_time() > self._offer_expiry:
@@ -271,17 +273,17 @@ class Membership:
         if stored is None:
             return
         self._context.endpoint.set_ring_id(stored.identity.ring_id)
-        tenure = Tenure(self._context, self._gossip, self._locator, self.fences, stored)
-        await tenure.replica.start()
-        if tenure.is_fenced:
-            self.fenced_replica = tenure.replica
-            await tenure.replica.close()  # Stops the log before it has sent a message.
+        membership = Membership(self._context, self._gossip, self._locator, self.fences, stored)
+        await membership.replica.start()
+        if membership.is_fenced:
+            self.fenced_replica = membership.replica
+            await membership.replica.close()  # Stops the log before it has sent a message.
             return
-        self.tenure, self._service.replica = tenure, tenure.replica
+        self.current, self._service.replica = membership, membership.replica
         self._joiner.is_address_verified = True
         logger.info("member %x of group %x", stored.identity.member_id, stored.identity.group_id)
 
     async def _close_replica(self) -> None:
-        tenure, self.tenure, self._service.replica = self.tenure, None, None
-        if tenure:
-            await tenure.close()
+        membership, self.current, self._service.replica = self.current, None, None
+        if membership:
+            await membership.close()

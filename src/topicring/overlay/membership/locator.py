@@ -19,7 +19,7 @@ from topicring.transport.method import Sender
 CALL_TIMEOUT = 1.5
 
 
-class Locator:
+class MemberLocator:
     def __init__(self, context: ReplicaContext, range_map: RangeMap) -> None:
         self._endpoint = context.endpoint
         self._rng = context.runtime.rng

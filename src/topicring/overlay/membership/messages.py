@@ -34,26 +34,26 @@ class JoinReply(msgspec.Struct, array_like=True, tag=1):
     configuration: Configuration  # Committed, and includes the new member.
 
 
-class StandingRequest(msgspec.Struct, array_like=True):
+class MemberStatusRequest(msgspec.Struct, array_like=True):
     group_id: GroupId
     member_id: MemberId
     is_leaving: bool
 
 
-class Standing(enum.IntEnum):
+class MemberStatus(enum.IntEnum):
     MEMBER = 0
     IRREPLACEABLE = 1  # A member without which the exchange would have fewer than 3 peers.
     REMOVED = 2  # The member's data is committed elsewhere.
-    GROUP_GONE = 3  # The result of a sweep: other groups own every key.
+    GROUP_DISSOLVED = 3  # The result of a sweep: other groups own every key.
     # Removed from a group that now lacks a third disk, which this peer can supply by joining anew.
     REMOVED_WITH_FEW_COPIES = 4
 
 
-class StandingReply(msgspec.Struct, array_like=True, tag=1):
-    standing: Standing
+class MemberStatusReply(msgspec.Struct, array_like=True, tag=1):
+    status: MemberStatus
 
 
-class Dismissal(msgspec.Struct, array_like=True):
+class RemovalNotice(msgspec.Struct, array_like=True):
     """Tells a member that its data is committed elsewhere."""
 
     group_id: GroupId
@@ -75,10 +75,10 @@ FOUND_GROUP: Method[FoundRequest, bool] = Method(51, FoundRequest, bool)
 JOIN_GROUP: Method[JoinRequest, JoinReply | Redirect] = Method(
     52, JoinRequest, JoinReply | Redirect
 )
-GET_STANDING: Method[StandingRequest, StandingReply | Redirect] = Method(
-    53, StandingRequest, StandingReply | Redirect
+GET_MEMBER_STATUS: Method[MemberStatusRequest, MemberStatusReply | Redirect] = Method(
+    53, MemberStatusRequest, MemberStatusReply | Redirect
 )
-DISMISS_MEMBER: Method[Dismissal, None] = Method(54, Dismissal, None)
+NOTIFY_REMOVAL: Method[RemovalNotice, None] = Method(54, RemovalNotice, None)
 GET_FRESH_RECORD: Method[GroupId, RecordReply | Redirect] = Method(
     55, GroupId, RecordReply | Redirect
 )

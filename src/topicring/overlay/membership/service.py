@@ -1,11 +1,16 @@
 """Routes membership calls to the lifecycle, to the current membership or to its leader."""
 
 from topicring.model.ring import GroupId, MemberId
-from topicring.overlay.leadership.leader import Leader
+from topicring.overlay.leadership.tasks import LeaderTasks
 from topicring.overlay.membership import messages
-from topicring.overlay.membership.lifecycle import Membership
-from topicring.overlay.membership.messages import JoinReply, RecordReply, Standing, StandingReply
-from topicring.overlay.membership.standing import CALL_TIMEOUT
+from topicring.overlay.membership.lifecycle import MembershipLifecycle
+from topicring.overlay.membership.messages import (
+    JoinReply,
+    MemberStatus,
+    MemberStatusReply,
+    RecordReply,
+)
+from topicring.overlay.membership.status import CALL_TIMEOUT
 from topicring.replica.messages import Redirect
 from topicring.replica.service import ReplicaService
 from topicring.transport.endpoint import Endpoint
@@ -14,21 +19,25 @@ from topicring.transport.method import Sender
 
 class MembershipService:
     def __init__(
-        self, endpoint: Endpoint, membership: Membership, replicas: ReplicaService
+        self, endpoint: Endpoint, membership: MembershipLifecycle, replicas: ReplicaService
     ) -> None:
         self._membership = membership
         self._replicas = replicas
         endpoint.register(messages.OFFER_MEMBERSHIP, self._handle_offer)
         endpoint.register(messages.FOUND_GROUP, self._handle_founding)
         endpoint.register(messages.JOIN_GROUP, self._handle_join)
-        endpoint.register(messages.GET_STANDING, self._handle_standing)
-        endpoint.register(messages.DISMISS_MEMBER, self._handle_dismissal)
+        endpoint.register(messages.GET_MEMBER_STATUS, self._handle_member_status)
+        endpoint.register(messages.NOTIFY_REMOVAL, self._handle_removal_notice)
         endpoint.register(messages.GET_FRESH_RECORD, self._handle_record)
         endpoint.register(messages.HAS_LEASE, self._handle_lease_probe)
 
-    def _get_leader(self, group_id: GroupId) -> Leader | None:
-        tenure = self._membership.tenure
-        return tenure.leader if tenure and tenure.replica.identity.group_id == group_id else None
+    def _get_leader(self, group_id: GroupId) -> LeaderTasks | None:
+        membership = self._membership.current
+        return (
+            membership.leader
+            if membership and membership.replica.identity.group_id == group_id
+            else None
+        )
 
     def _handle_offer(self, request: messages.OfferRequest, _: Sender) -> MemberId:
         return self._membership.offer_member_id(request.current_member_id)
@@ -40,20 +49,20 @@ class MembershipService:
     async def _handle_join(self, request: messages.JoinRequest, _: Sender) -> JoinReply | Redirect:
         if (leader := self._get_leader(request.group_id)) is None:
             return self._replicas.redirect_to_leader(request.group_id)
-        return JoinReply(await leader.roster.admit_member(request))
+        return JoinReply(await leader.reconfigurator.admit_member(request))
 
-    async def _handle_standing(
-        self, request: messages.StandingRequest, _: Sender
-    ) -> StandingReply | Redirect:
+    async def _handle_member_status(
+        self, request: messages.MemberStatusRequest, _: Sender
+    ) -> MemberStatusReply | Redirect:
         if request.group_id in self._membership.dissolved_group_ids:
-            return StandingReply(Standing.REMOVED)
+            return MemberStatusReply(MemberStatus.REMOVED)
         if (leader := self._get_leader(request.group_id)) is None:
             return self._replicas.redirect_to_leader(request.group_id)
-        return StandingReply(await leader.roster.check_standing(request))
+        return MemberStatusReply(await leader.reconfigurator.check_member_status(request))
 
-    def _handle_dismissal(self, dismissal: messages.Dismissal, _: Sender) -> None:
-        if self._membership.tenure:
-            self._membership.tenure.handle_dismissal(dismissal)
+    def _handle_removal_notice(self, notice: messages.RemovalNotice, _: Sender) -> None:
+        if self._membership.current:
+            self._membership.current.handle_removal_notice(notice)
 
     def _handle_lease_probe(self, group_id: GroupId, _: Sender) -> bool:
         replica = self._replicas.get_replica(group_id)

@@ -71,12 +71,12 @@ def plan_donations(
         heap = [(quotas.retained[i] - counts[i], i) for i in donors if counts[i] > floors[i]]
         heapq.heapify(heap)
         # If learners are scarce, the groups that are furthest below their quota get them.
-        vacancies = sorted(
+        deficits = sorted(
             (count / quota, index)
             for index, quota in enumerate(required)
             for count in range(counts[index], VOTER_COUNT if index in plan.merge_targets else quota)
         )
-        for _, recipient in vacancies:
+        for _, recipient in deficits:
             if not heap:
                 break
             priority, donor = heapq.heappop(heap)
@@ -124,14 +124,16 @@ def choose_range(
         for index, record in enumerate(view.records)
         if index not in plan.merge_targets and record.group_id not in avoided_ids
     ]
-    weights = _weigh_needs(view, MemberQuotas(view, plan), indices or range(len(view.records)), rng)
+    weights = _compute_join_weights(
+        view, MemberQuotas(view, plan), indices or range(len(view.records)), rng
+    )
     for index in weights:
         spread = Spread(get_live_members(view.records[index]))
         weights[index] *= 3 ** spread.compute_gain(peer) / (1 + sum(spread.count_colocated(peer)))
     return rng.choices(list(weights), list(weights.values()))[0]
 
 
-def _weigh_needs(
+def _compute_join_weights(
     view: RingView, quotas: MemberQuotas, indices: Sequence[int], rng: random.Random
 ) -> dict[int, float]:
     """Return weights for those of `indices` that miss the most urgent quota, or the rest."""

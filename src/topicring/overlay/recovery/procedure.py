@@ -69,7 +69,7 @@ class RecoveryProcedure:
         endpoint, range_map, fences = self._context.endpoint, self._gossip.range_map, self._fences
         if endpoint.ring_id is None:
             raise UnavailableError(f"peer {endpoint.local.name} belongs to no ring")
-        await self._gossip.refresh(KEY_SPACE, REFRESH_TIMEOUT)
+        await self._gossip.refresh_routes(KEY_SPACE, REFRESH_TIMEOUT)
         peers = [
             endpoint.local,
             *(member.peer for record in range_map.get_records() for member in record.members),

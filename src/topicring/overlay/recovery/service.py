@@ -6,7 +6,7 @@ from topicring.curve.interval import KEY_SPACE
 from topicring.model.errors import UnavailableError
 from topicring.model.request_id import get_issue_time
 from topicring.model.ring import PeerInfo
-from topicring.overlay.membership.lifecycle import Membership
+from topicring.overlay.membership.lifecycle import MembershipLifecycle
 from topicring.overlay.range_map import RangeMap
 from topicring.overlay.recovery import messages
 from topicring.overlay.recovery.messages import MemberReport, StateSummary, SurveyReply
@@ -26,7 +26,7 @@ CONFIRMATION_TIMEOUT = 6.0
 
 class RecoveryService:
     def __init__(
-        self, context: ReplicaContext, range_map: RangeMap, membership: Membership
+        self, context: ReplicaContext, range_map: RangeMap, membership: MembershipLifecycle
     ) -> None:
         self._context = context
         self._range_map = range_map

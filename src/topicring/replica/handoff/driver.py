@@ -20,7 +20,7 @@ from topicring.replica.handoff.messages import (
     PhaseRequest,
     StepRequest,
 )
-from topicring.replica.handoff.steps import Handoff, Incoming, Outgoing, Party, SourcePhase
+from topicring.replica.handoff.steps import Handoff, Incoming, Outgoing, Participant, SourcePhase
 from topicring.replica.replica import Replica
 
 logger = logging.getLogger(__name__)
@@ -119,7 +119,7 @@ class HandoffDriver:
             await self._send_step(target, steps.Activate(handoff.id))
         await self._propose_step(steps.Finish(handoff.id))
 
-    def _has_later_owner(self, handoff: Handoff, generation: int, own: Party) -> bool:
+    def _has_later_owner(self, handoff: Handoff, generation: int, own: Participant) -> bool:
         """Whether another group has owned some of the interval above `generation`."""
         return any(
             record.generation > generation and record.group_id != own.group_id
@@ -140,5 +140,5 @@ class HandoffDriver:
             raise HandoffRefusedError(f"group {target.group_id:x} refused {type(step).__name__}")
         return reply.record
 
-    def _create_caller(self, party: Party) -> GroupCaller:
-        return GroupCaller(self._context, party.group_id, party.members)
+    def _create_caller(self, participant: Participant) -> GroupCaller:
+        return GroupCaller(self._context, participant.group_id, participant.members)

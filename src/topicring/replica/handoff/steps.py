@@ -36,7 +36,7 @@ from topicring.model.ring import GroupId, Member, RangeRecord
 from topicring.replica.history import TimeSpan
 
 
-class Party(msgspec.Struct, frozen=True, array_like=True):
+class Participant(msgspec.Struct, frozen=True, array_like=True):
     """One of the two groups, as it was when the handoff began."""
 
     group_id: GroupId
@@ -47,8 +47,8 @@ class Party(msgspec.Struct, frozen=True, array_like=True):
 class Handoff(msgspec.Struct, frozen=True, array_like=True):
     id: int
     interval: Interval
-    source: Party
-    target: Party
+    source: Participant
+    target: Participant
 
     @property
     def generation(self) -> int:

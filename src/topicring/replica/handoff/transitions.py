@@ -9,7 +9,7 @@ from topicring.replica.state import RangeState, remove_edge
 
 def apply_source_step(state: RangeState, step: steps.SourceStep, index: int) -> bool:
     if isinstance(step, steps.Begin):
-        if not _can_give(state, step.handoff):
+        if not _can_begin_handoff(state, step.handoff):
             return False
         state.outgoing = Outgoing(step.handoff, index)
         return True
@@ -39,7 +39,7 @@ def apply_source_step(state: RangeState, step: steps.SourceStep, index: int) -> 
 
 def apply_target_step(state: RangeState, step: steps.TargetStep) -> bool:
     """Apply `step`. Repeating the latest step succeeds, because its reply may have been lost."""
-    if isinstance(step, steps.Reserve) and _can_take(state, step.handoff):
+    if isinstance(step, steps.Reserve) and _can_reserve_interval(state, step.handoff):
         state.incoming = Incoming(step.handoff, step.begin_index)
 
     incoming = state.incoming
@@ -53,7 +53,7 @@ def apply_target_step(state: RangeState, step: steps.TargetStep) -> bool:
                 incoming.stage_count += 1
                 _apply_stage(state, stage)
             return stage.sequence < incoming.stage_count
-        case steps.Seal() as seal, TargetPhase.RESERVED if _is_copy_whole(state, incoming, seal):
+        case steps.Seal() as seal, TargetPhase.RESERVED if _is_copy_complete(state, incoming, seal):
             incoming.phase = TargetPhase.SEALED
             state.history.raise_floor(seal.request_floor)
             state.history.add_evicted_spans(seal.evicted_spans)
@@ -77,7 +77,7 @@ def apply_target_step(state: RangeState, step: steps.TargetStep) -> bool:
     return True
 
 
-def _can_give(state: RangeState, handoff: Handoff) -> bool:
+def _can_begin_handoff(state: RangeState, handoff: Handoff) -> bool:
     owned, edge = state.interval, handoff.interval
     return (
         state.handoff is None
@@ -88,7 +88,7 @@ def _can_give(state: RangeState, handoff: Handoff) -> bool:
     )
 
 
-def _can_take(state: RangeState, handoff: Handoff) -> bool:
+def _can_reserve_interval(state: RangeState, handoff: Handoff) -> bool:
     owned, edge = state.interval, handoff.interval
     return (
         state.handoff is None
@@ -107,7 +107,7 @@ def _apply_stage(state: RangeState, stage: steps.Stage) -> None:
     state.history.import_records(stage.requests)
 
 
-def _is_copy_whole(state: RangeState, incoming: Incoming, seal: steps.Seal) -> bool:
+def _is_copy_complete(state: RangeState, incoming: Incoming, seal: steps.Seal) -> bool:
     interval = incoming.handoff.interval
     return (
         incoming.stage_count == seal.stage_count

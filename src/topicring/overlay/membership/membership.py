@@ -4,11 +4,11 @@ import asyncio
 
 from topicring.model.ring import GroupId
 from topicring.overlay.gossip import Gossip
-from topicring.overlay.leadership.leader import Leader
+from topicring.overlay.leadership.tasks import LeaderTasks
 from topicring.overlay.liveness import LivenessMonitor
-from topicring.overlay.membership.locator import Locator
-from topicring.overlay.membership.messages import DISMISS_MEMBER, Dismissal, Standing
-from topicring.overlay.membership.standing import fetch_standing
+from topicring.overlay.membership.locator import MemberLocator
+from topicring.overlay.membership.messages import NOTIFY_REMOVAL, MemberStatus, RemovalNotice
+from topicring.overlay.membership.status import fetch_member_status
 from topicring.overlay.recovery.fences import FenceSet
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import Replica
@@ -21,31 +21,31 @@ LEAVE_REQUEST_PERIOD = 0.5
 MAX_LEAVE_REFUSALS = 10
 
 
-class Tenure:
+class Membership:
     def __init__(
         self,
         context: ReplicaContext,
         gossip: Gossip,
-        locator: Locator,
+        locator: MemberLocator,
         fences: FenceSet,
         stored: StoredReplica,
     ) -> None:
-        self.replica = Replica(context, stored, self._end_tenure)
+        self.replica = Replica(context, stored, self._end_membership)
         self.liveness = LivenessMonitor(context, gossip.range_map, self.replica)
-        self.leader: Leader | None = None  # Set while this member leads.
-        self.final_standing: Standing | None = None  # Set if it ended the membership.
+        self.leader: LeaderTasks | None = None  # Set while this member leads.
+        self.final_status: MemberStatus | None = None  # Set if it ended the membership.
         self._context = context
         self._fences = fences
         self._gossip = gossip
         self._locator = locator
         self._tasks = TaskSet()
-        self._outcome: Dismissal | Exception | None = None
+        self._outcome: RemovalNotice | Exception | None = None
 
     @property
     def is_fenced(self) -> bool:
         return bool(self._fences.find_covering(self.replica))
 
-    async def run(self) -> Dismissal:
+    async def run(self) -> RemovalNotice:
         """Follow the started replica until the membership ends. Raises if the replica fails."""
         self._tasks.spawn(self._watch_leader_silence())
         self._tasks.spawn(self.liveness.run())
@@ -61,24 +61,24 @@ class Tenure:
         await self.replica.close()
         self._gossip.set_local_group(None, ())
 
-    def handle_dismissal(self, dismissal: Dismissal) -> None:
+    def handle_removal_notice(self, notice: RemovalNotice) -> None:
         identity = self.replica.identity
-        if dismissal.group_id == identity.group_id and dismissal.member_id in (
+        if notice.group_id == identity.group_id and notice.member_id in (
             None,
             identity.member_id,
         ):
-            self._end_tenure(dismissal)
+            self._end_membership(notice)
 
     async def request_removal(self) -> bool:
         """Ask to be replaced until the membership ends. Return False if nobody can replace it."""
         refusal_count = 0
         while self._outcome is None and refusal_count < MAX_LEAVE_REFUSALS:
-            standing = await self._check_standing(is_leaving=True)
-            refusal_count = refusal_count + 1 if standing is Standing.IRREPLACEABLE else 0
+            status = await self._check_member_status(is_leaving=True)
+            refusal_count = refusal_count + 1 if status is MemberStatus.IRREPLACEABLE else 0
             await asyncio.sleep(LEAVE_REQUEST_PERIOD)
         return self._outcome is not None
 
-    def _end_tenure(self, outcome: Dismissal | Exception) -> None:
+    def _end_membership(self, outcome: RemovalNotice | Exception) -> None:
         if self._outcome is None:
             self._outcome = outcome
             self.replica.changed.notify()
@@ -87,7 +87,9 @@ class Tenure:
         """Act on the replica's state, then wait until it changes."""
         replica, log = self.replica, self.replica.log
         if self.is_fenced:
-            self._end_tenure(Dismissal(replica.identity.group_id, replica.identity.member_id))
+            self._end_membership(
+                RemovalNotice(replica.identity.group_id, replica.identity.member_id)
+            )
             return
         observed = self._observe_replica()
         self._gossip.set_local_group(replica.identity.group_id, log.configuration.members)
@@ -97,7 +99,9 @@ class Tenure:
         if self.leader and not (log.is_leader and log.term == self.leader.term):
             await self._stop_leading()
         if log.is_leader:
-            self.leader = self.leader or Leader(self._context, self._gossip, replica, self.liveness)
+            self.leader = self.leader or LeaderTasks(
+                self._context, self._gossip, replica, self.liveness
+            )
             self.leader.publisher.publish_record()
         elif record := replica.build_record():
             self._gossip.merge_records([record])
@@ -122,11 +126,11 @@ class Tenure:
             await leader.close()
 
     def _dissolve_group(self, group_id: GroupId) -> None:
-        dismissal = Dismissal(group_id, None)
+        notice = RemovalNotice(group_id, None)
         if self.replica.log.is_leader:
             for member in self.replica.log.configuration.members:
-                self._context.endpoint.send(member.peer, DISMISS_MEMBER, dismissal)
-        self._end_tenure(dismissal)
+                self._context.endpoint.send(member.peer, NOTIFY_REMOVAL, notice)
+        self._end_membership(notice)
 
     async def _watch_leader_silence(self) -> None:
         while True:
@@ -134,12 +138,20 @@ class Tenure:
             await asyncio.sleep(SILENCE_CHECK_PERIOD * self._context.runtime.rng.uniform(1, 1.5))
             if self.replica.log.get_leader_silence() >= SILENCE_CHECK_PERIOD:
                 await self._locator.connect_members(self.replica)
-                await self._check_standing(is_leaving=False)
+                await self._check_member_status(is_leaving=False)
 
-    async def _check_standing(self, is_leaving: bool) -> Standing | None:
+    async def _check_member_status(self, is_leaving: bool) -> MemberStatus | None:
         replica = self.replica
-        standing = await fetch_standing(self._context, self._gossip.range_map, replica, is_leaving)
-        if standing in (Standing.REMOVED, Standing.REMOVED_WITH_FEW_COPIES, Standing.GROUP_GONE):
-            self.final_standing = standing
-            self._end_tenure(Dismissal(replica.identity.group_id, replica.identity.member_id))
-        return standing
+        status = await fetch_member_status(
+            self._context, self._gossip.range_map, replica, is_leaving
+        )
+        if status in (
+            MemberStatus.REMOVED,
+            MemberStatus.REMOVED_WITH_FEW_COPIES,
+            MemberStatus.GROUP_DISSOLVED,
+        ):
+            self.final_status = status
+            self._end_membership(
+                RemovalNotice(replica.identity.group_id, replica.identity.member_id)
+            )
+        return status

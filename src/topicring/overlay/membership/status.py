@@ -7,9 +7,9 @@ from topicring.model.errors import TopicringError
 from topicring.model.ring import GroupId, RangeRecord
 from topicring.overlay.membership.messages import (
     GET_FRESH_RECORD,
-    GET_STANDING,
-    Standing,
-    StandingRequest,
+    GET_MEMBER_STATUS,
+    MemberStatus,
+    MemberStatusRequest,
 )
 from topicring.overlay.range_map import RangeMap
 from topicring.replica.context import ReplicaContext
@@ -17,33 +17,35 @@ from topicring.replica.group_caller import GroupCaller
 from topicring.replica.replica import Replica
 
 CALL_TIMEOUT = 3.0
-# Far above the duration of a sweep, as `_is_group_gone` requires.
-SILENCE_BEFORE_SWEEP = 10.0
+# Far above the duration of a sweep, as `_is_group_dissolved` requires.
+MIN_SILENCE_BEFORE_SWEEP = 10.0
 
 
-async def fetch_standing(
+async def fetch_member_status(
     context: ReplicaContext, range_map: RangeMap, replica: Replica, is_leaving: bool
-) -> Standing | None:
-    """Return None if nobody can tell."""
+) -> MemberStatus | None:
+    """Return None if neither the group nor a sweep of the ring determines the status."""
     group_id, member_id = replica.identity.group_id, replica.identity.member_id
-    request = StandingRequest(group_id, member_id, is_leaving)
+    request = MemberStatusRequest(group_id, member_id, is_leaving)
     group = GroupCaller(context, group_id, replica.log.configuration.members)
     try:
-        return (await group.call(GET_STANDING, request, CALL_TIMEOUT)).standing
+        return (await group.call(GET_MEMBER_STATUS, request, CALL_TIMEOUT)).status
     except TopicringError:
         pass
 
-    def is_cut_off() -> bool:
-        return replica.log.get_leader_silence() > SILENCE_BEFORE_SWEEP
+    def is_leader_silent() -> bool:
+        return replica.log.get_leader_silence() > MIN_SILENCE_BEFORE_SWEEP
 
     is_on_map = range_map.get_record(group_id) is not None
-    if is_cut_off() and range_map.is_complete and not is_on_map:
-        is_gone = await _is_group_gone(context, range_map, group_id)
-        return Standing.GROUP_GONE if is_gone and is_cut_off() else None
+    if is_leader_silent() and range_map.is_complete and not is_on_map:
+        is_dissolved = await _is_group_dissolved(context, range_map, group_id)
+        return MemberStatus.GROUP_DISSOLVED if is_dissolved and is_leader_silent() else None
     return None
 
 
-async def _is_group_gone(context: ReplicaContext, range_map: RangeMap, group_id: GroupId) -> bool:
+async def _is_group_dissolved(
+    context: ReplicaContext, range_map: RangeMap, group_id: GroupId
+) -> bool:
     """Sweep the ring: do other groups own every key, with none in a handoff with `group_id`?
 
     The sweep is not atomic. But a group that evades it has committed a handoff on 3 disks

@@ -1,4 +1,4 @@
-"""Keeps a group's configuration: admits, promotes, replaces and dismisses members."""
+"""Keeps a group's configuration: admits, promotes, replaces and removes members."""
 
 import asyncio
 import contextlib
@@ -20,11 +20,11 @@ from topicring.model.errors import (
 from topicring.model.ring import COPY_COUNT, GroupId, Member, MemberId, PeerInfo
 from topicring.overlay.balancer import compute_group_size
 from topicring.overlay.membership.messages import (
-    DISMISS_MEMBER,
-    Dismissal,
+    NOTIFY_REMOVAL,
     JoinRequest,
-    Standing,
-    StandingRequest,
+    MemberStatus,
+    MemberStatusRequest,
+    RemovalNotice,
 )
 from topicring.overlay.placement import (
     UNREACHABLE_AFTER,
@@ -45,11 +45,11 @@ CHECK_PERIOD = 1.0
 FIRST_CHECK_DELAY = 0.1
 CHANGE_TIMEOUT = 7.0
 ADDRESS_CHECK_TIMEOUT = 4.0
-# A member repeats its wish to leave; the wish lapses if its operator cancels.
+# A member repeats its leave request, which therefore expires if its operator cancels.
 LEAVE_REQUEST_LIFETIME = 8.0
 
 
-class Roster:
+class Reconfigurator:
     def __init__(self, context: ReplicaContext, range_map: RangeMap, replica: Replica) -> None:
         self._context = context
         self._range_map = range_map
@@ -66,7 +66,7 @@ class Roster:
         delay = FIRST_CHECK_DELAY
         while True:
             try:
-                if await self._improve_configuration():
+                if await self._reconcile_configuration():
                     delay = FIRST_CHECK_DELAY
                     continue
             except TopicringError as error:
@@ -104,21 +104,21 @@ class Roster:
             raise OutcomeUnknownError(f"the admission was not committed in {CHANGE_TIMEOUT} s")
         return self._log.configuration
 
-    async def check_standing(self, request: StandingRequest) -> Standing:
+    async def check_member_status(self, request: MemberStatusRequest) -> MemberStatus:
         member_id = request.member_id
         if self._log.configuration.get_member(member_id) is None:
             has_copies = await self._confirm_leadership()
             if self._log.configuration.get_member(member_id) is None:
-                return Standing.REMOVED if has_copies else Standing.REMOVED_WITH_FEW_COPIES
+                return MemberStatus.REMOVED if has_copies else MemberStatus.REMOVED_WITH_FEW_COPIES
         if not request.is_leaving:
-            return Standing.MEMBER
+            return MemberStatus.MEMBER
         now = self._context.runtime.get_time()
         if member_id not in self._leave_expiries:
             self._leave_started_at = now
         self._leave_expiries[member_id] = now + LEAVE_REQUEST_LIFETIME
         live_count = sum(state.silence < UNREACHABLE_AFTER for state in self.get_states())
         is_irreplaceable = self._is_only_group() and live_count <= COPY_COUNT
-        return Standing.IRREPLACEABLE if is_irreplaceable else Standing.MEMBER
+        return MemberStatus.IRREPLACEABLE if is_irreplaceable else MemberStatus.MEMBER
 
     async def remove_learners(self, learners: Sequence[Member], command: bytes = b"") -> None:
         """Commit the removal of `learners`, and `command` in the same entry."""
@@ -129,13 +129,13 @@ class Roster:
                 raise UnavailableError("a learner was promoted before its removal")
             await self._change_members([m for m in members if m.id not in removed_ids], command)
 
-    def dismiss_members(
+    def send_removal_notices(
         self, removed: Sequence[Member], next_group_id: GroupId | None = None
     ) -> None:
         """Tell `removed` members to delete their copies."""
         for member in removed:
-            dismissal = Dismissal(self._replica.identity.group_id, member.id, next_group_id)
-            self._context.endpoint.send(member.peer, DISMISS_MEMBER, dismissal)
+            notice = RemovalNotice(self._replica.identity.group_id, member.id, next_group_id)
+            self._context.endpoint.send(member.peer, NOTIFY_REMOVAL, notice)
 
     async def transfer_leadership(self) -> None:
         """Spare the group an election timeout, if another voter is ready to lead."""
@@ -153,7 +153,7 @@ class Roster:
             raise UnavailableError("leadership ended during its confirmation")
         return False
 
-    async def _improve_configuration(self) -> bool:
+    async def _reconcile_configuration(self) -> bool:
         """Take one step toward a healthy configuration. Return whether there was one to take."""
         own_id = self._replica.identity.member_id
         async with self._change_lock:
@@ -166,7 +166,7 @@ class Roster:
                 return False
             await self._change_members(planned)
         if removed := [m for m in members if self._log.configuration.get_member(m.id) is None]:
-            self.dismiss_members(removed)
+            self.send_removal_notices(removed)
         return True
 
     def _add_requested_changes(self, members: tuple[Member, ...]) -> tuple[Member, ...]:
@@ -208,7 +208,7 @@ class Roster:
         return state.interval == KEY_SPACE and state.handoff is None
 
     def _check_capacity(self) -> None:
-        """Refuse more members than a leader can feed; the group splits, and they retry."""
+        """Refuse more members than a leader can replicate to; the group splits, and they retry."""
         peer_count = sum(len(record.members) for record in self._range_map.get_records())
         capacity = 4 * compute_group_size(self._context.manifest, peer_count) + 10
         if len(self._log.configuration.members) + len(self._joiners) >= capacity:
