@@ -1,25 +1,20 @@
-"""`topicring import`, `topicring sync` and `topicring export`."""
+"""`topicring import` and `topicring sync`."""
 
-import contextlib
 import functools
-import gc
-import signal
-import sys
-from collections.abc import Callable, Iterator
+from collections.abc import Callable
 from pathlib import Path
-from typing import Any, BinaryIO, cast, get_args
+from typing import Any, BinaryIO, cast
 
 import click
 
+from topicring.cli.file_options import add_format_option, defer_garbage_collection, infer_format
 from topicring.cli.options import add_client_options, read_publisher
 from topicring.cli.progress import show_progress
 from topicring.cli.terminal import escape_text, print_json, print_line
-from topicring.client.files.exporting import export_descriptors, open_atomically
 from topicring.client.files.formats import (
     FileFormat,
     InvalidFileError,
     ReadOptions,
-    get_file_format,
 )
 from topicring.client.files.importing import import_file
 from topicring.client.files.numbers import SEPARATOR_NAMES
@@ -27,26 +22,7 @@ from topicring.client.files.reader import DescriptorReader
 from topicring.client.files.syncing import SyncPlan, apply_plan, check_plan, plan_sync
 from topicring.client.sync_client import Client
 
-_STANDARD_STREAM = Path("-")
 _SEPARATORS = {name: separator for separator, name in SEPARATOR_NAMES.items()}
-
-_add_format_option = click.option(
-    "--format",
-    "file_format",
-    type=click.Choice(get_args(FileFormat), case_sensitive=False),
-    help="Default: from the file's extension; jsonl for a standard stream.",
-)
-
-
-@contextlib.contextmanager
-def _defer_garbage_collection() -> Iterator[None]:
-    """Rows form no cycles, yet collections at the default threshold take a third of the CPU."""
-    thresholds = gc.get_threshold()
-    gc.set_threshold(500_000)
-    try:
-        yield
-    finally:
-        gc.set_threshold(*thresholds)
 
 
 def _check_encoding(context: click.Context, parameter: click.Parameter, encoding: str) -> str:
@@ -63,7 +39,7 @@ def _add_input_options(command: Callable[..., None]) -> Callable[..., None]:
     @click.argument(
         "file", type=click.Path(exists=True, dir_okay=False, allow_dash=True, path_type=Path)
     )
-    @_add_format_option
+    @add_format_option
     @click.option(
         "--metadata-column",
         "metadata_columns",
@@ -92,7 +68,7 @@ def _add_input_options(command: Callable[..., None]) -> Callable[..., None]:
         decimal: str | None,
         **arguments: Any,
     ) -> None:
-        file_format = file_format or _infer_format(file)
+        file_format = file_format or infer_format(file)
         separator = _SEPARATORS[decimal] if decimal else None
         options = ReadOptions(file_format, metadata_columns, encoding, separator)
         _get_publisher()  # Report a missing token before a long validation.
@@ -110,7 +86,7 @@ def _add_input_options(command: Callable[..., None]) -> Callable[..., None]:
 @click.command("import")
 @add_client_options
 @_add_input_options
-@_defer_garbage_collection()
+@defer_garbage_collection()
 def run_import(client: Client, as_json: bool, reader: DescriptorReader) -> None:
     """Register the rows of a CSV, TSV, JSON Lines or Parquet file.
 
@@ -138,7 +114,7 @@ def run_import(client: Client, as_json: bool, reader: DescriptorReader) -> None:
     metavar="N",
     help="Withdraw at most N sources. Default: 10% of them, and an empty file is refused.",
 )
-@_defer_garbage_collection()
+@defer_garbage_collection()
 def run_sync(
     client: Client, as_json: bool, reader: DescriptorReader, dry_run: bool, max_delete: int | None
 ) -> None:
@@ -161,77 +137,8 @@ def run_sync(
         check_plan(plan, max_delete)
 
 
-@click.command("export")
-@click.option(
-    "--output",
-    "-o",
-    type=click.Path(dir_okay=False, writable=True, allow_dash=True, path_type=Path),
-    default="-",
-    help="The file to write. It is replaced only if the export succeeds.",
-)
-@_add_format_option
-@click.option("--publisher", metavar="NAME", help="Export only this publisher's descriptors.")
-@click.option("--source", metavar="URL", help="Export only this source's descriptors.")
-@add_client_options
-@_defer_garbage_collection()
-def run_export(
-    client: Client,
-    as_json: bool,
-    output: Path,
-    file_format: FileFormat | None,
-    publisher: str | None,
-    source: str | None,
-) -> None:
-    """Write descriptors as JSON Lines, CSV, TSV or Parquet.
-
-    \b
-    Examples:
-      topicring export | head -1
-      topicring export --publisher polar-institute --output catalog.csv
-    """
-    file_format = file_format or _infer_format(output)
-    with _open_output(output) as stream, show_progress(not stream.isatty()) as on_progress:
-        if file_format == "parquet" and stream.isatty():
-            raise click.UsageError("Parquet is binary; pass --output FILE")
-        descriptor_count = export_descriptors(
-            client, stream, file_format, publisher=publisher, source=source, on_progress=on_progress
-        )
-    if output == _STANDARD_STREAM:
-        return
-    if as_json:
-        print_json({"exported": descriptor_count, "output": str(output), "format": file_format})
-    else:
-        print_line(f"Descriptors exported to {output}: {descriptor_count:,}.")
-
-
 def _get_publisher() -> str:
     return read_publisher(click.get_current_context().params["token"])
-
-
-def _infer_format(path: Path) -> FileFormat:
-    file_format = "jsonl" if path == _STANDARD_STREAM else get_file_format(path)
-    if file_format is None:
-        raise click.UsageError(
-            f"the extension of {path.name!r} is not .csv, .tsv, .jsonl or .parquet; "
-            "use one of these formats, and name it with the extension or --format"
-        )
-    return file_format
-
-
-@contextlib.contextmanager
-def _open_output(path: Path) -> Iterator[BinaryIO]:
-    if not path.parent.is_dir():
-        raise click.BadParameter(f"{str(path.parent)!r} is not a directory", param_hint="--output")
-    # As an exception, SIGTERM also removes the partial file or marks the stream as failed.
-    previous_handler = signal.signal(signal.SIGTERM, signal.default_int_handler)
-    try:
-        if path == _STANDARD_STREAM:
-            yield sys.stdout.buffer
-        else:
-            with open_atomically(path) as stream:
-                yield stream
-    finally:
-        signal.signal(signal.SIGTERM, previous_handler)
 
 
 def _print_plan(reader: DescriptorReader, as_json: bool, plan: SyncPlan, dry_run: bool) -> None:

@@ -16,7 +16,7 @@ _COMMANDS = {
     "delete": "descriptors:delete",
     "import": "files:run_import",
     "sync": "files:run_sync",
-    "export": "files:run_export",
+    "export": "export:run_export",
     "status": "status:status",
     "cluster": "cluster:manage_cluster",
     "serve": "serve:serve_peer",

@@ -241,8 +241,9 @@ def test_every_export_resolves():
     assert [getattr(topicring, name).__name__ for name in topicring.__all__] == topicring.__all__
 
 
-def test_client_and_query_command_load_nothing_of_the_server():
-    code = "from topicring import Client; import sys, topicring.cli.query; print(*sys.modules)"
+@pytest.mark.parametrize("module", ["query", "descriptors", "export"])
+def test_client_and_its_commands_load_nothing_of_the_server(module):
+    code = f"from topicring import Client; import sys, topicring.cli.{module}; print(*sys.modules)"
     modules = set(subprocess.check_output([sys.executable, "-c", code], text=True).split())
     assert not modules & {"numba", "numpy", "aiohttp", "asyncio", "rich", "cryptography"}
     packages = {name.split(".")[1] for name in modules if name.startswith("topicring.")}

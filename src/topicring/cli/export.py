@@ -1,0 +1,84 @@
+"""`topicring export`. It is separate from `import` and `sync`, so that it starts without NumPy."""
+
+import contextlib
+import signal
+import sys
+from collections.abc import Iterator
+from pathlib import Path
+from typing import BinaryIO
+
+import click
+
+from topicring.cli.file_options import (
+    STANDARD_STREAM,
+    add_format_option,
+    defer_garbage_collection,
+    infer_format,
+)
+from topicring.cli.options import add_client_options
+from topicring.cli.progress import show_progress
+from topicring.cli.terminal import print_json, print_line
+from topicring.client.files.exporting import export_descriptors, open_atomically
+from topicring.client.files.formats import (
+    FileFormat,
+)
+from topicring.client.sync_client import Client
+
+
+@click.command("export")
+@click.option(
+    "--output",
+    "-o",
+    type=click.Path(dir_okay=False, writable=True, allow_dash=True, path_type=Path),
+    default="-",
+    help="The file to write. It is replaced only if the export succeeds.",
+)
+@add_format_option
+@click.option("--publisher", metavar="NAME", help="Export only this publisher's descriptors.")
+@click.option("--source", metavar="URL", help="Export only this source's descriptors.")
+@add_client_options
+@defer_garbage_collection()
+def run_export(
+    client: Client,
+    as_json: bool,
+    output: Path,
+    file_format: FileFormat | None,
+    publisher: str | None,
+    source: str | None,
+) -> None:
+    """Write descriptors as JSON Lines, CSV, TSV or Parquet.
+
+    \b
+    Examples:
+      topicring export | head -1
+      topicring export --publisher polar-institute --output catalog.csv
+    """
+    file_format = file_format or infer_format(output)
+    with _open_output(output) as stream, show_progress(not stream.isatty()) as on_progress:
+        if file_format == "parquet" and stream.isatty():
+            raise click.UsageError("Parquet is binary; pass --output FILE")
+        descriptor_count = export_descriptors(
+            client, stream, file_format, publisher=publisher, source=source, on_progress=on_progress
+        )
+    if output == STANDARD_STREAM:
+        return
+    if as_json:
+        print_json({"exported": descriptor_count, "output": str(output), "format": file_format})
+    else:
+        print_line(f"Descriptors exported to {output}: {descriptor_count:,}.")
+
+
+@contextlib.contextmanager
+def _open_output(path: Path) -> Iterator[BinaryIO]:
+    if not path.parent.is_dir():
+        raise click.BadParameter(f"{str(path.parent)!r} is not a directory", param_hint="--output")
+    # As an exception, SIGTERM also removes the partial file or marks the stream as failed.
+    previous_handler = signal.signal(signal.SIGTERM, signal.default_int_handler)
+    try:
+        if path == STANDARD_STREAM:
+            yield sys.stdout.buffer
+        else:
+            with open_atomically(path) as stream:
+                yield stream
+    finally:
+        signal.signal(signal.SIGTERM, previous_handler)

@@ -1,0 +1,44 @@
+"""The options and process settings that `import`, `sync` and `export` share."""
+
+import contextlib
+import gc
+from collections.abc import Iterator
+from pathlib import Path
+from typing import get_args
+
+import click
+
+from topicring.client.files.formats import (
+    FileFormat,
+    get_file_format,
+)
+
+STANDARD_STREAM = Path("-")
+
+add_format_option = click.option(
+    "--format",
+    "file_format",
+    type=click.Choice(get_args(FileFormat), case_sensitive=False),
+    help="Default: from the file's extension; jsonl for a standard stream.",
+)
+
+
+@contextlib.contextmanager
+def defer_garbage_collection() -> Iterator[None]:
+    """Rows form no cycles, yet collections at the default threshold take a third of the CPU."""
+    thresholds = gc.get_threshold()
+    gc.set_threshold(500_000)
+    try:
+        yield
+    finally:
+        gc.set_threshold(*thresholds)
+
+
+def infer_format(path: Path) -> FileFormat:
+    file_format = "jsonl" if path == STANDARD_STREAM else get_file_format(path)
+    if file_format is None:
+        raise click.UsageError(
+            f"the extension of {path.name!r} is not .csv, .tsv, .jsonl or .parquet; "
+            "use one of these formats, and name it with the extension or --format"
+        )
+    return file_format
