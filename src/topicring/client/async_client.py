@@ -125,7 +125,7 @@ class AsyncClient:
             page = await self._run_procedure(
                 procedures.get_page(self._session, cursor, page_size, publisher, source, timeout)
             )
-            for descriptor in page.descriptors:
+            for descriptor in page.decode_descriptors():
                 yield descriptor
             if (cursor := page.next_cursor) is None:
                 return

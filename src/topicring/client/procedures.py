@@ -1,8 +1,11 @@
 """The single-request operations of the API, as procedures that both clients run."""
 
 import warnings
+from collections.abc import Iterator
 from typing import TypeVar
 from urllib.parse import urlencode
+
+import msgspec
 
 from topicring.client.effects import Procedure
 from topicring.client.encoding import (
@@ -16,8 +19,26 @@ from topicring.client.errors import PartialResultError, PartialResultWarning
 from topicring.client.retry import Call, Session
 from topicring.model import api
 from topicring.model.descriptor import parse_id, validate_publisher, validate_source
+from topicring.model.errors import TopicringError
 
 T = TypeVar("T")
+
+
+class EncodedPage(msgspec.Struct):
+    """A `DescriptorPage` that is decoded one row at a time.
+
+    That takes less than half the time of decoding it whole, because each row reuses the memory of
+    the previous one and triggers no garbage collection.
+    """
+
+    descriptors: list[msgspec.Raw]
+    next_cursor: str | None
+
+    def decode_descriptors(self) -> Iterator[api.Descriptor]:
+        try:
+            yield from map(msgspec.json.Decoder(api.Descriptor).decode, self.descriptors)
+        except (msgspec.DecodeError, UnicodeDecodeError) as error:
+            raise TopicringError(f"a page has an invalid descriptor: {error}") from None
 
 
 def query_nearest(
@@ -75,7 +96,7 @@ def get_page(
     publisher: str | None,
     source: str | None,
     timeout: float | None,
-) -> Procedure[api.DescriptorPage]:
+) -> Procedure[EncodedPage]:
     # A peer reads an empty filter as no filter, and would list everything.
     if publisher is not None:
         validate_publisher(publisher)
@@ -84,7 +105,7 @@ def get_page(
     parameters = {"limit": limit, "cursor": cursor, "publisher": publisher, "source": source}
     query = urlencode({name: value for name, value in parameters.items() if value is not None})
     call = Call(session, timeout, is_bulk=True)
-    return call.send_request("GET", f"/v1/descriptors?{query}", None, api.DescriptorPage)
+    return call.send_request("GET", f"/v1/descriptors?{query}", None, EncodedPage)
 
 
 def get_status(session: Session, memory: bool, timeout: float | None) -> Procedure[api.Status]:

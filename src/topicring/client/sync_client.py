@@ -132,7 +132,7 @@ class Client:
             page = self._run_procedure(
                 procedures.get_page(self._session, cursor, page_size, publisher, source, timeout)
             )
-            yield from page.descriptors
+            yield from page.decode_descriptors()
             if (cursor := page.next_cursor) is None:
                 return
 

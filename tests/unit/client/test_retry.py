@@ -207,3 +207,10 @@ def test_row_refused_after_a_lost_batch_response_is_unknown():
     with pytest.raises(BulkWriteError) as raised:
         shell.register_rows(2)
     assert (list(raised.value.saved), list(raised.value.unknown)) == ([0], [1])
+
+
+def test_invalid_row_of_a_page_raises_a_topicring_error():
+    shell = ScriptedShell(HttpResponse(200, b'{"descriptors":[{"id":1}],"next_cursor":null}'))
+    page = shell.run_procedure(procedures.get_page(shell.session, None, 10, None, None, None))
+    with pytest.raises(errors.TopicringError, match="invalid descriptor"):
+        list(page.decode_descriptors())

@@ -1,12 +1,13 @@
 """Response bodies. Stored payloads are JSON objects, so they are spliced in without parsing."""
 
+import itertools
 from binascii import hexlify
 from collections.abc import Sequence
 
 import msgspec
 from aiohttp import hdrs, web
 
-from topicring.curve.interval import Interval
+from topicring.curve.interval import KEY_BYTES, Interval
 from topicring.model.api import ErrorDetail, ErrorResponse, QueryStats
 from topicring.model.batch import DescriptorBatch
 from topicring.model.errors import OverloadedError, TopicringError, UnauthenticatedError
@@ -54,8 +55,9 @@ def encode_query_response(
 
 def encode_descriptors(batch: DescriptorBatch) -> bytes:
     """Return the JSON of a `Descriptor` for each row, separated by commas."""
-    return b",".join(
-        b'{"id":"%b",%b,"vector":%b}'
-        % (batch.get_key(row).hex().encode(), batch.get_payload(row)[1:-1], encode_json(vector))
-        for row, vector in enumerate(batch.vectors.tolist())
-    )
+    ids = hexlify(batch.keys.tobytes(), b" ", KEY_BYTES).split()
+    spans = itertools.pairwise(batch.offsets.tolist())
+    fields = [batch.payloads[start + 1 : stop - 1] for start, stop in spans]
+    vectors = map(encode_json, batch.vectors.tolist())
+    rows = zip(ids, fields, vectors, strict=True)
+    return b",".join([b'{"id":"%b",%b,"vector":%b}' % row for row in rows])
