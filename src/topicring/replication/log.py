@@ -1,17 +1,15 @@
 """A group's replicated log, as the rest of a peer uses it."""
 
 import math
-from collections.abc import Awaitable
 from dataclasses import dataclass
 
 from topicring.consensus import rules
 from topicring.consensus.errors import NotLeaderError
 from topicring.consensus.leader import Leader
 from topicring.consensus.state import Configuration
-from topicring.model.errors import OverloadedError, UnavailableError
-from topicring.model.ring import VOTER_COUNT, Member, MemberId, PeerInfo
+from topicring.model.errors import UnavailableError
+from topicring.model.ring import Member, MemberId, PeerInfo
 from topicring.replication.driver import Driver
-from topicring.replication.methods import Chunk, ChunkRequest
 from topicring.transport.method import Sender
 
 __all__ = ["MemberHealth", "NotLeaderError", "ReplicatedLog"]
@@ -28,9 +26,6 @@ class MemberHealth:
 
 
 class ReplicatedLog(Driver):
-    # While set, new members wait for their snapshot, unless the group needs another voter.
-    defers_snapshots = False
-
     @property
     def term(self) -> int:
         return self._local.term
@@ -164,20 +159,6 @@ class ReplicatedLog(Driver):
             successor = self._messenger.get_peer(member_id)
             if successor is None or not self._messenger.endpoint.is_connected(successor):
                 return  # For example, because the whole group is stopping.
-
-    def handle_chunk_request(self, request: ChunkRequest) -> Awaitable[Chunk]:
-        if self.defers_snapshots and self._count_healthy_voters() >= VOTER_COUNT:
-            raise OverloadedError("snapshots are deferred until the range has split")
-        return super().handle_chunk_request(request)
-
-    def _count_healthy_voters(self) -> int:
-        leader, now = self._node.leader, self._runtime.get_time()
-        if leader is None:
-            return 0
-        return sum(
-            leader.tracker.is_reachable(voter, now) and leader.is_caught_up(voter, now)
-            for voter in leader.tracker.voters
-        )
 
     def has_lease(self) -> bool:
         """Check the local clock only, which is enough for readiness but not for a read."""

@@ -75,14 +75,3 @@ async def test_removed_members_release_their_transfers(cluster):
     await cluster[1].process.run(cluster[1].log.change_members(voters, b""))
     await cluster.add_learners(1)
     await cluster.wait_until_converged(timeout=2.0)
-
-
-@run_in_simulation
-async def test_deferred_snapshot_is_sent_once_a_voter_fails(cluster):
-    await cluster.found_group()
-    cluster[1].log.defers_snapshots = True
-    (learner,) = await cluster.add_learners(1)
-    await asyncio.sleep(5.0)
-    assert learner.log.applied_index == 0
-    cluster[2].process.kill()
-    await cluster.wait_until(lambda: learner.log.applied_index, timeout=5.0)

@@ -35,8 +35,7 @@ logger = logging.getLogger(__name__)
 MIN_PLANNING_PERIOD = 0.1
 ASSIGNED_PLANNING_PERIOD = 0.25
 IDLE_PLANNING_PERIOD = 1.0
-# Sizes of a range that is due to split, relative to the mean.
-DEFERRED_SNAPSHOT_RATIO = 1.5
+# A range that is due to split slows bulk writes above this many times the mean size.
 LIMITED_GROWTH_RATIO = 4.0
 
 
@@ -62,12 +61,7 @@ class Rebalancer:
         try:
             await self._rebalance_periodically()
         finally:
-            self._prepare_for_split(0.0)
-
-    def _prepare_for_split(self, split_ratio: float) -> None:
-        # A new learner would copy rows that are leaving, and may itself leave in the next split.
-        self._replica.log.defers_snapshots = split_ratio > DEFERRED_SNAPSHOT_RATIO
-        self._replica.growth_limiter.is_enabled = split_ratio > LIMITED_GROWTH_RATIO
+            self._replica.growth_limiter.is_enabled = False
 
     async def _rebalance_periodically(self) -> None:
         period = MIN_PLANNING_PERIOD
@@ -98,7 +92,7 @@ class Rebalancer:
         leaving_count = sum(state.is_leaving and state.member.is_voter for state in states)
         now = self._runtime.get_time()
         action = self._balancer.plan_action(own, self._range_map, now, leaving_count)
-        self._prepare_for_split(self._balancer.split_ratio)
+        self._replica.growth_limiter.is_enabled = self._balancer.split_ratio > LIMITED_GROWTH_RATIO
         match action:
             case Shift(target=target, cut=cut):
                 if edge := self._find_edge(own, cut):
