@@ -24,6 +24,27 @@ took that for a wrong `--advertise`. Batches saved no time at 150 peers, but cut
 to 12, and the 16 failed address checks disappeared. After the last run each peer had about 280 open descriptors,
 and together they still used 12 cores. Opening links is the likely remaining cost; that run was not profiled.
 
+## From 80 s to 35 s
+
+| Change | Effect |
+|---|---|
+| A joiner exits after 3 refused address checks, but only after 20 consecutive ones that time out | All peers can join at once |
+| A leader with a part in the plan checks every 0.1-0.25 s instead of every second, and an empty group splits after 0.4 s once peers have stopped joining | 250 peers on 8 cores: 23, 30, 36 s before; 15 to 21 s in 6 runs after. 1,000 peers: 59 s |
+| No batches, and no warm links while groups form (bulk-load.md); not measured apart | 1,000 peers: 28, 35, 36, 37, 37, 38 and 45 s, with 320-480 s of CPU |
+| No garbage collection while the fork server imports | 0.7 of its 4.8 s |
+| A stopping leader no longer waits for a successor whose link has closed | `cluster down` of 15 peers: 3.0 s to 0.5 s |
+
+15 peers now start in 4 s, over half of it imports. A restart of 1,000 peers with 12.5M rows takes 67 s and
+1,600 s of CPU: each peer rebuilds its index from a snapshot and a log, and opens its links.
+
+Two attempts failed:
+
+- Pausing each child until the last is forked, so that running peers neither starve the fork server nor replace
+  the absent ones. The restart took 64 s and the empty start 46 s (one run each). It did show that 980 peers
+  can join in the same instant.
+- Filling the holes of the fork server's heap, so that children would allocate from fresh pages. A child's
+  private memory stayed at 16.8 MiB, so reference counts are the likelier cause of its copied pages.
+
 ## Reasoned, not measured
 
 - The fork server is a separate process, because the owner of a `LocalCluster` may have threads. It kills its
