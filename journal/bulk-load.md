@@ -49,8 +49,8 @@ over 21.6M rows, because every topic unbalances the ring again.
 ## Each change by itself
 
 120 peers in groups of 10, 1.5M rows, one run on each of three 8-core virtual machines. Rates include
-rebalancing, in thousands of rows a second. Runs of one version differ by up to 15%, so most of these
-differences are noise.
+rebalancing, in thousands of rows a second. Runs of one version on one machine differ by up to 15%,
+so most of these differences are noise.
 
 | Version | Random order | Sorted | PSS, MiB |
 |---|---|---|---|
