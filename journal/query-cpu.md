@@ -112,3 +112,6 @@ CPU per query in ms, three runs each. "Before" already has the last of the kept 
 The kept changes gain 4 to 6%, which separate runs cannot resolve. The profile is flat, and the goal
 is missed. What remains is to send fewer messages: one range that a query avoids saves twice as much
 as all the kept changes together.
+
+The histograms in plain lists were withdrawn as well: they saved about 1% by duplicating
+prometheus-client.

@@ -1,17 +1,15 @@
 """Prometheus metrics. Each server has its own registry; gauges are computed at scrape time."""
 
-import itertools
-from bisect import bisect_left
-from collections import defaultdict
-from collections.abc import Iterator, Sequence
+from collections.abc import Iterator
 
-from prometheus_client import CollectorRegistry, Counter, ProcessCollector, generate_latest
-from prometheus_client.core import (
-    CounterMetricFamily,
-    GaugeMetricFamily,
-    HistogramMetricFamily,
-    Metric,
+from prometheus_client import (
+    CollectorRegistry,
+    Counter,
+    Histogram,
+    ProcessCollector,
+    generate_latest,
 )
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
 from topicring.model.api import QueryStats
 from topicring.server.peer import Peer
@@ -25,33 +23,19 @@ _PEER_BUCKETS = (1, 2, 4, 8, 16, 32, 64, 128, 256)
 _ROUND_BUCKETS = (1, 2, 3, 5, 8)
 
 
-class _Histogram:
-    """Replaces the library's histogram, whose locks and object for each bucket slow every query."""
-
-    __slots__ = ("_bounds", "_counts", "_sum")
-
-    def __init__(self, bounds: Sequence[float]) -> None:
-        self._bounds = bounds
-        self._counts = [0] * (len(bounds) + 1)
-        self._sum = 0.0
-
-    def observe(self, value: float) -> None:
-        self._counts[bisect_left(self._bounds, value)] += 1
-        self._sum += value
-
-    def export_samples(self, family: HistogramMetricFamily, *labels: str) -> None:
-        bounds = [*(str(float(bound)) for bound in self._bounds), "+Inf"]
-        buckets = list(zip(bounds, itertools.accumulate(self._counts), strict=True))
-        family.add_metric(labels, buckets, self._sum)
-
-
 class Metrics:
     def __init__(self, peer: Peer) -> None:
         self._peer = peer
         self._registry = registry = CollectorRegistry()
-        self._durations: defaultdict[tuple[str, int], _Histogram] = defaultdict(
-            lambda: _Histogram(_LATENCY_BUCKETS)
+        self._durations = Histogram(
+            "topicring_http_request_duration_seconds",
+            "Time from a request's headers to its response.",
+            ["operation", "status"],
+            buckets=_LATENCY_BUCKETS,
+            registry=registry,
         )
+        # `labels` takes a lock and converts its arguments, so its results are kept.
+        self._labelled_durations: dict[tuple[str, int], Histogram] = {}
         self._errors = Counter(
             "topicring_http_errors_total",
             "Requests answered with an error, by code.",
@@ -64,8 +48,18 @@ class Metrics:
             ["code"],
             registry=registry,
         )
-        self._peers_contacted = _Histogram(_PEER_BUCKETS)
-        self._rounds = _Histogram(_ROUND_BUCKETS)
+        self._peers_contacted = Histogram(
+            "topicring_query_peers_contacted",
+            "Peers asked for one query, hedges and retries included.",
+            buckets=_PEER_BUCKETS,
+            registry=registry,
+        )
+        self._rounds = Histogram(
+            "topicring_query_rounds",
+            "Sequential peer round trips of one query.",
+            buckets=_ROUND_BUCKETS,
+            registry=registry,
+        )
         self._partial_answers = Counter(
             "topicring_partial_answers_total",
             "Queries answered with missing ranges.",
@@ -75,7 +69,11 @@ class Metrics:
         registry.register(self)
 
     def record_request(self, operation: str, status: int, duration: float) -> None:
-        self._durations[operation, status].observe(duration)
+        labels = operation, status
+        histogram = self._labelled_durations.get(labels)
+        if histogram is None:
+            histogram = self._labelled_durations[labels] = self._durations.labels(*labels)
+        histogram.observe(duration)
 
     def record_error(self, code: str) -> None:
         self._errors.labels(code).inc()
@@ -93,31 +91,6 @@ class Metrics:
         return generate_latest(self._registry)
 
     def collect(self) -> Iterator[Metric]:
-        yield from self._collect_histograms()
-        yield from self._collect_status()
-
-    def _collect_histograms(self) -> Iterator[Metric]:
-        durations = HistogramMetricFamily(
-            "topicring_http_request_duration_seconds",
-            "Time from a request's headers to its response.",
-            labels=["operation", "status"],
-        )
-        for (operation, status), histogram in self._durations.items():
-            histogram.export_samples(durations, operation, str(status))
-        yield durations
-        for name, description, histogram in (
-            (
-                "peers_contacted",
-                "Peers asked for one query, hedges and retries included.",
-                self._peers_contacted,
-            ),
-            ("rounds", "Sequential peer round trips of one query.", self._rounds),
-        ):
-            family = HistogramMetricFamily(f"topicring_query_{name}", description, labels=[])
-            histogram.export_samples(family)
-            yield family
-
-    def _collect_status(self) -> Iterator[Metric]:
         status = self._peer.get_status()
         ring = describe_ring(self._peer)
         ranges = ring.ranges
