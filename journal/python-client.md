@@ -46,3 +46,38 @@ Three cases needed care:
 - **A partial answer has status 200**, so the first version kept preferring a peer that was itself
   cut off. Such a URL is now avoided like a failed one. The query is not repeated, because that
   would multiply the latency of every query while a range is really down.
+
+## Input that was misread
+
+The first version iterated over every argument and passed the values to the JSON encoder. Using it
+as an analyst would, and then reading the code, showed three cases that could store or query wrong
+data with no error: a `bytes` source became base64, a set of sources was paired in hash order, and
+iterating over a DataFrame gives its column labels, which with default labels are a valid vector.
+The first two are now refused, and DataFrames are read by row.
+
+## Listing
+
+`benchmarks/client_paths.py` compares each operation with plain HTTP. The largest gap was a listing
+of 1,000,000 descriptors: 10.7 s through `Client`, against 5.5 s to fetch the pages.
+
+| Decoding a page of 10,000 rows | CPU ms, three runs |
+|---|---|
+| Whole | 70, 62, 64 |
+| Whole, with `gc=False` structs | 50, 52, 49 |
+| **Split into `msgspec.Raw` rows, each decoded when it is consumed** | 26, 28, 27 |
+
+Milliseconds to list 200,000 descriptors from 5 peers on an 8-core AMD EPYC VM, with each change by
+itself. The versions alternated three times, and each figure is a median of three listings. Another
+job ran on the VM during part of the third round.
+
+| Version | HTTP | `Client`, rows discarded | `Client`, rows kept | `export` |
+|---|---|---|---|---|
+| Before | 1081, 1192, 1289 | 1827, 1637, 1706 | 2693, 2430, 2120 | 1784, 1590, 1660 |
+| The client decodes by row | 1076, 1265, 949 | 1186, 1337, 1263 | 2498, 2608, 2733 | 1856, 1833, 1561 |
+| The peer converts keys and offsets by column | 861, 824, 801 | 1477, 1577, 1576 | 2099, 2237, 2580 | 1403, 1423, 1440 |
+
+We kept both. Decoding by row gains nothing for a caller that keeps the rows, as `export` does for a
+batch; there its medians are 7 to 10% worse, with overlapping ranges. Prefetching the next page in
+the clients was only reasoned about: it needs a thread in one and a task in the other.
+
+`export` also loaded NumPy (93 ms) because it shared a module with `import`. It now has its own.
