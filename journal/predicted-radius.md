@@ -1,0 +1,67 @@
+# Two rounds or a predicted radius
+
+## Problem
+
+A query asks its home range for a radius, and then the other ranges: 89% of `topics` queries need that
+second round. With 20 ms between hosts, three round trips, the client's included, use up nearly all of
+an 80 ms target.
+
+## Predictors, offline
+
+100 ranges on real keys, boundaries on short prefixes, 6,000 top-20 queries. Each predictor is scaled
+until 0.8% of the queries need a second round. Cells are ranges contacted, mean / p99.
+
+| First round | 50M `topics` | 12.5M `topics` | 12.5M `blob` | 12.5M `sphere` |
+|---|---|---|---|---|
+| The home range only (two rounds) | 5.6 / 27 | 6.4 / 31 | 16.3 / 40 | 3.3 / 11 |
+| A fixed number of nearest ranges | 26.0 / 26 | 29.0 / 29 | 39.0 / 39 | 11.0 / 11 |
+| **One radius for all queries** | 12.2 / 38 | 14.7 / 40 | 21.5 / 43 | 5.1 / 16 |
+| One radius for each home range | 11.3 / 38 | 13.1 / 39 | 20.7 / 40 | 5.3 / 17 |
+| A radius that falls with the range's rank | 11.4 / 34 | 13.1 / 36 | 20.9 / 40 | 5.3 / 14 |
+| Both of these | 11.0 / 33 | 12.8 / 37 | 20.0 / 40 | 5.3 / 14 |
+| The radius of the nearest of 300 earlier queries | 15.1 / 49 | 17.9 / 55 | 23.6 / 42 | 7.3 / 27 |
+| The same with 6,000 | 8.8 / 36 | 9.9 / 38 | 19.7 / 40 | 4.5 / 17 |
+
+We expected one round for a few more peers, and expected a radius for each range to get there. Both were
+wrong: a range holds about 20 topics of different density. The last row needs half an hour of one
+coordinator's queries at peak load. So one quantile of the last 256 radii is used, which needs no gossip.
+
+## Across regions
+
+1,000 peers and 50M descriptors, as in [wide-area.md](wide-area.md), at 3,000 queries and 500 writes a
+second. The variants alternated in one ring. Each pair is one run before and one after unrelated CPU
+work; that is too few to rank p99 values on these noisy machines.
+
+| Variant | p50, ms | p99, ms | Peers contacted | Second round | Cores in use |
+|---|---|---|---|---|---|
+| Two rounds | 81, 84 | 148, 106 | 5.6, 5.7 | 87%, 87% | 42, 36 |
+| 90th percentile | 58, 62 | 99, 134 | 9.4, 9.1 | 5%, 15% | 45, 43 |
+| **98th percentile** | 60, 60 | 130, 97 | 11.4, 12.4 | 14%, 4% | 51, 46 |
+
+The 14% and 15% include coordinators on slow machines that had turned prediction off. Without writes, a
+query cost 6.1 ms of CPU with two rounds and 7.1 ms at the 70th percentile (one run each; p50 57 ms, but
+24% second rounds). A low percentile thus buys the median cheaply. Only a high one can move the p99 below
+the 80 ms median of two rounds, and the p99 is the figure that matters most.
+
+## On one machine
+
+250 peers and 3.1M descriptors at 750 queries and 125 writes a second, on each of four 8-core machines,
+in a different order on each.
+
+| Variant | p50, ms | p99, ms | CPU per query, writes included, ms |
+|---|---|---|---|
+| **Two rounds** | 3.9, 4.6, 5.5, 9.6 | 20, 28, 62, 104 | 5.3, 5.3, 6.4, 7.0 |
+| Predicted | 10.4, 9.2, 19.3, 208 | 72, 113, 102, overloaded | 6.7, 7.0, 7.7, 13.2 |
+
+Here the additional calls take longer than the round that they save. With prediction, 1.0 to 2.1% of the
+queries still counted two rounds, so the goal of one round at p99 is narrowly missed even then.
+
+## Decision
+
+`auto` predicts while the hedge delay, which tracks the replicas' service time, is below the round trip
+within the region. It chose two rounds on one machine. Across regions it contacted 12.4 peers at 3,000
+queries a second, 7.0 at 10,000 and 5.9 at 14,000, so it uses only spare CPU. After an overload, the hedge
+delay takes a few hundred replies to fall, and prediction stays off that long.
+
+Speculative requests carry a radius, so that a range that is not needed returns nothing. Sending none is
+simpler, but makes each such range find and send k hits. That option was only reasoned about.

@@ -1,0 +1,31 @@
+# Leases or quorum reads
+
+## Problem
+
+A lease lets any member answer locally, but assumes that monotonic clocks drift by under 1% and stop on
+one host at a time ([read-leases.md](read-leases.md)). A quorum read assumes nothing about clocks. The
+code for it exists as the fallback, so we measured it as the only read path.
+
+## Measurements
+
+Both variants used two rounds. The setups are those of [predicted-radius.md](predicted-radius.md).
+
+| Four regions, 3,000 queries a second, no writes, one run each | p50, ms | p99, ms | Peers contacted | CPU per query, ms |
+|---|---|---|---|---|
+| **Leases** | 80 | 257 | 5.6 | 6.1 |
+| Quorum reads | 700 | 1,106 | 9.3 | 15.7 |
+
+| One machine, 750 queries and 125 writes a second, four machines | p50, ms | Refused | CPU per answer, writes included, ms |
+|---|---|---|---|
+| **Leases** | 3.9 to 9.6 | None | 5.3 to 7.0 |
+| Quorum reads | 244 or more | 9 to 58% | 9.3 to 18.7 |
+
+Each of a query's two rounds waits for its slowest range's round trip to the leader, and the leader's to
+a majority. That exceeds the delays after which the coordinator hedges and widens the search, which are
+tuned for leases; hence the additional peers. On one machine the additional messages saturate the CPU.
+
+## Decision
+
+Leases are the default, and `serve --quorum-reads` selects the other path. Members still hold leases
+with it, so that peers can switch one at a time. Writes therefore gain nothing. Granting no leases would
+let a write wait for a majority instead of all members; that was only reasoned about.
