@@ -20,7 +20,8 @@ from topicring.curve.grid import Grid
 from topicring.curve.hilbert import encode_vectors
 from topicring.curve.interval import KEY_SPACE, Interval, find_shortest_boundary
 from topicring.index.table import DescriptorTable
-from topicring.model.batch import build_batch, search_keys, sort_unique_keys
+from topicring.model.batch import build_batch
+from topicring.model.keys import search_keys, sort_unique_keys
 from topicring.model.manifest import Manifest
 from topicring.model.ring import Member, PeerInfo, RangeLoad, RangeRecord
 from topicring.overlay.range_map import RangeMap

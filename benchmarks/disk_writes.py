@@ -9,7 +9,8 @@ import uvloop
 
 from topicring.bench.workload import format_source, generate_vectors
 from topicring.consensus.state import Configuration, Entry, HardState, SnapshotPoint
-from topicring.model.batch import build_batch, sort_unique_keys
+from topicring.model.batch import build_batch
+from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
 from topicring.storage.disk import Identity, Snapshot
 from topicring.storage.sqlite_disk import SqliteDisk

@@ -18,7 +18,7 @@ from aiohttp import web
 
 from tests.unit.http.fake_peer import FakePeer
 from topicring import Client
-from topicring.coordinator.coordinator import QueryAnswer
+from topicring.coordinator.search import QueryAnswer
 from topicring.model.descriptor import encode_payload
 from topicring.model.manifest import Manifest
 from topicring.replica.messages import RowOutcome

@@ -29,7 +29,8 @@ from topicring.curve.grid import Grid
 from topicring.curve.hilbert import encode_vectors
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE, Interval
 from topicring.index.table import DescriptorTable, warm_up_kernels
-from topicring.model.batch import build_batch, sort_unique_keys
+from topicring.model.batch import build_batch
+from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
 from topicring.model.vectors import canonicalize_vectors
 

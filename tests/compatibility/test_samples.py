@@ -10,8 +10,8 @@ import pytest
 
 from tests.compatibility import write_sample
 from topicring.curve.interval import KEY_SPACE, KEY_SPACE_START
-from topicring.model.batch import DescriptorBatch, build_batch, decode_keys
-from topicring.model.descriptor import decode_payload
+from topicring.model.batch import DescriptorBatch, build_batch
+from topicring.model.keys import decode_keys
 from topicring.replica.commands import decode_write
 from topicring.replica.messages import Registration, RowOutcome
 from topicring.runtime.environment import SystemRuntime
@@ -62,8 +62,8 @@ async def test_every_descriptor_is_listed_and_keeps_its_id(sample, expected):
         rows, _ = await coordinator.list_descriptors(KEY_SPACE_START, 1000, None, None, TIMEOUT)
         listed = {}
         for row, vector in enumerate(rows.vectors.tolist()):
-            payload = decode_payload(rows.get_payload(row))
-            fields = [payload.publisher, payload.source, vector, payload.metadata]
+            payload = json.loads(rows.get_payload(row))
+            fields = [payload["publisher"], payload["source"], vector, payload["metadata"]]
             listed[rows.get_key(row).hex()] = fields
         assert listed == expected["descriptors"]
 

@@ -12,7 +12,8 @@ import numpy as np
 
 from topicring.consensus.state import Configuration, Entry, HardState, SnapshotPoint
 from topicring.curve.interval import KEY_SPACE, KEY_SPACE_END, Interval
-from topicring.model.batch import build_batch, sort_unique_keys
+from topicring.model.batch import build_batch
+from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
 from topicring.model.ring import Member, PeerInfo, RangeLoad, RangeRecord
 from topicring.overlay.dissemination.messages import SharedValue

@@ -14,15 +14,14 @@ from topicring.coordinator.scan import run_scan
 from topicring.coordinator.search import QueryAnswer, run_search
 from topicring.coordinator.writes import RoutedWrite, RowResult
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE_END, Interval, increment_key
-from topicring.model.batch import DescriptorBatch, decode_keys, sort_unique_keys
+from topicring.model.batch import DescriptorBatch
+from topicring.model.keys import decode_keys, sort_unique_keys
 from topicring.model.manifest import Manifest
 from topicring.model.read_policy import DEFAULT_READ_POLICY, ReadPolicy
 from topicring.overlay.gossip import Gossip
 from topicring.replica.messages import MAX_WRITE_BYTES, Deletion, Registration, ScanRequest
 from topicring.runtime.environment import Runtime
 from topicring.transport.endpoint import Endpoint
-
-__all__ = ["Coordinator", "QueryAnswer", "RowResult", "warm_up_kernels"]
 
 MIN_SEARCH_HEDGE_DELAY = 0.008
 MIN_SCAN_HEDGE_DELAY = 0.2

@@ -85,10 +85,9 @@ def _choose_readers(
 
 
 def _find_distant_leader(context: CoordinatorContext, record: RangeRecord) -> PeerInfo | None:
-    for member in record.members:
-        if member.id == record.leader_id:
-            round_trip = context.selector.get_region_round_trip(member.peer.region)
-            return member.peer if round_trip >= MIN_LEADER_ROUND_TRIP else None
+    leader = record.get_leader()
+    if leader and context.selector.get_region_round_trip(leader.region) >= MIN_LEADER_ROUND_TRIP:
+        return leader
     return None
 
 

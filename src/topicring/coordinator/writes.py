@@ -8,9 +8,8 @@ import asyncio
 from collections.abc import Callable, Iterator, Sequence
 
 from topicring.coordinator.context import IMMEDIATE_RETRY_COUNT, CoordinatorContext
-from topicring.coordinator.leader import LeaderLocator
+from topicring.coordinator.leader_locator import LeaderLocator
 from topicring.curve.interval import Interval, increment_key
-from topicring.model.batch import Keys, search_keys
 from topicring.model.errors import (
     ClockSkewError,
     OutcomeUnknownError,
@@ -19,6 +18,7 @@ from topicring.model.errors import (
     TopicringError,
     UnavailableError,
 )
+from topicring.model.keys import Keys, search_keys
 from topicring.model.ring import PeerInfo
 from topicring.overlay.range_map import Route
 from topicring.replica.messages import (

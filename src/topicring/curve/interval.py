@@ -39,6 +39,10 @@ class Interval(msgspec.Struct, frozen=True, array_like=True, order=True, gc=Fals
         start, end = max(self.start, other.start), min(self.end, other.end)
         return Interval(start, end) if start < end else None
 
+    def join(self, other: "Interval") -> "Interval":
+        """Return the smallest interval that covers this one and `other`."""
+        return Interval(min(self.start, other.start), max(self.end, other.end))
+
     def subtract(self, other: "Interval") -> list["Interval"]:
         """Return the zero, one or two parts of this interval outside `other`, in key order."""
         parts = []

@@ -6,7 +6,7 @@ from numpy.typing import NDArray
 from topicring.curve.interval import KEY_BYTES
 from topicring.curve.jit import compile_kernel
 from topicring.index.columns import DELETED, KEY_WORDS, Columns, Rows
-from topicring.model.batch import Keys
+from topicring.model.keys import Keys
 
 KeyWords = NDArray[np.uint64]  # Shape (row count, KEY_WORDS).
 

@@ -34,7 +34,7 @@ from topicring.index.records import (
     has_bytes_at,
     hash_field,
 )
-from topicring.model.batch import Keys
+from topicring.model.keys import Keys
 from topicring.model.vectors import Vectors
 
 OUTCOME_DELETED = 0

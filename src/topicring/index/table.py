@@ -18,14 +18,9 @@ from topicring.index.keys import ABSENT_ROW, find_rows
 from topicring.index.rows import delete_rows, filter_rows, sum_checksums
 from topicring.index.search import search_segments
 from topicring.index.segment import Segment, list_columns
-from topicring.model.batch import (
-    DescriptorBatch,
-    Keys,
-    are_keys_ascending,
-    build_batch,
-    sort_unique_keys,
-)
+from topicring.model.batch import DescriptorBatch, build_batch
 from topicring.model.descriptor import encode_payload_prefix, encode_source_field
+from topicring.model.keys import Keys, are_keys_ascending, sort_unique_keys
 from topicring.model.manifest import Manifest
 from topicring.model.vectors import Vectors
 

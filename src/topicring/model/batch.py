@@ -14,7 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from topicring.curve.hilbert import encode_vectors
-from topicring.curve.interval import DIGEST_BYTES, KEY_BYTES, KEY_SPACE_END
+from topicring.curve.interval import DIGEST_BYTES, KEY_BYTES
 from topicring.curve.jit import compile_kernel
 from topicring.model.descriptor import (
     MAX_PAYLOAD_BYTES,
@@ -25,18 +25,15 @@ from topicring.model.descriptor import (
 )
 from topicring.model.errors import InvalidRequestError
 from topicring.model.grid import build_grid
+from topicring.model.keys import Keys, decode_keys
 from topicring.model.manifest import Manifest
 from topicring.model.vectors import MAX_MAGNITUDE, Vectors, canonicalize_vectors
-
-Keys = NDArray[np.uint8]  # Shape (row count, KEY_BYTES).
-Indices = NDArray[np.intp]
 
 FORMAT_VERSION = 1
 
 _HEADER = struct.Struct("<HHI")
 _UINT32 = struct.Struct("<I")
 _EMPTY_BATCH_BYTES = _HEADER.size + _UINT32.size
-_KEY_STRING = np.dtype(f"S{KEY_BYTES}")
 
 
 class DescriptorBatch:
@@ -239,45 +236,3 @@ def _compute_digests(publisher: bytes, sources: list[bytes], vectors: Vectors) -
         state.update(b"".join((pack_length(len(source)), source, vector_prefix, vector)))
         digests.append(state.digest())
     return np.frombuffer(b"".join(digests), np.uint8).reshape(-1, DIGEST_BYTES)
-
-
-def decode_keys(data: bytes) -> Keys:
-    """Return a read-only view of concatenated keys, or raise ValueError."""
-    if len(data) % KEY_BYTES:
-        raise ValueError(f"keys must be a multiple of {KEY_BYTES} bytes, got {len(data)}")
-    return np.frombuffer(data, np.uint8).reshape(-1, KEY_BYTES)
-
-
-def sort_unique_keys(keys: Keys) -> tuple[Indices, Indices]:
-    """Return the index of each key's last occurrence, ascending by key, and the inverse mapping.
-
-    `keys[indices[inverse]]` equals `keys`.
-    """
-    strings = _view_strings(keys)
-    order = strings.argsort(kind="stable")
-    ascending = strings[order]
-    is_last = np.ones(len(keys), np.bool_)
-    is_last[:-1] = ascending[:-1] != ascending[1:]
-    inverse = np.empty_like(order)
-    inverse[order] = is_last.cumsum() - is_last
-    return order[is_last], inverse
-
-
-def are_keys_ascending(keys: Keys) -> bool:
-    """Return whether `keys` is strictly ascending."""
-    if len(keys) < 2:
-        return True
-    strings = _view_strings(keys)
-    return bool((strings[:-1] < strings[1:]).all())
-
-
-def search_keys(sorted_keys: Keys, boundary: bytes) -> int:
-    """Return the number of keys below `boundary`, which is a key or KEY_SPACE_END."""
-    if boundary == KEY_SPACE_END:
-        return len(sorted_keys)
-    return int(_view_strings(sorted_keys).searchsorted(np.frombuffer(boundary, _KEY_STRING))[0])
-
-
-def _view_strings(keys: Keys) -> NDArray[np.bytes_]:
-    """View `keys` as fixed-width strings, which NumPy orders by unsigned bytes."""
-    return keys.ravel().view(_KEY_STRING)

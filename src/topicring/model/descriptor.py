@@ -6,7 +6,6 @@ and without whitespace. A reply can therefore splice it unparsed, and a filter i
 
 import re
 import reprlib
-from typing import Any
 
 import msgspec
 
@@ -24,15 +23,6 @@ EMPTY_METADATA = b"{}"
 _PUBLISHER_PATTERN = re.compile(rf"[A-Za-z0-9][A-Za-z0-9._@-]{{0,{MAX_PUBLISHER_BYTES - 1}}}")
 _CONTROL_CHARACTER_PATTERN = re.compile(r"[\x00-\x1f\x7f-\x9f]")
 _ID_PATTERN = re.compile(rf"[0-9a-fA-F]{{{2 * KEY_BYTES}}}")
-
-
-class Payload(msgspec.Struct, frozen=True):
-    publisher: str
-    source: str
-    metadata: dict[str, Any]
-
-
-_PAYLOAD_DECODER = msgspec.json.Decoder(Payload)
 
 
 def validate_publisher(name: object) -> None:
@@ -112,7 +102,3 @@ def encode_payload_prefix(publisher: str) -> bytes:
 def encode_source_field(source: str) -> bytes:
     """Return the bytes that start at a payload's first comma if and only if it has `source`."""
     return b',"source":%b' % msgspec.json.encode(source)
-
-
-def decode_payload(payload: bytes) -> Payload:
-    return _PAYLOAD_DECODER.decode(payload)

@@ -6,6 +6,7 @@ import re
 from topicring.model.errors import InvalidRequestError
 
 REQUEST_ID_BYTES = 16
+ISSUE_TIME_BYTES = 6
 
 _UUID7_PATTERN = r"[0-9a-f]{8}-?[0-9a-f]{4}-?7[0-9a-f]{3}-?[89ab][0-9a-f]{3}-?[0-9a-f]{12}"
 
@@ -28,6 +29,10 @@ def format_request_id(request_id: bytes) -> str:
     return f"{digits[:8]}-{digits[8:12]}-{digits[12:16]}-{digits[16:20]}-{digits[20:]}"
 
 
+def get_issue_time_ms(request_id: bytes) -> int:
+    return int.from_bytes(request_id[:ISSUE_TIME_BYTES])
+
+
 def get_issue_time(request_id: bytes) -> float:
     """Return the issue time in Unix seconds, by the issuer's wall clock."""
-    return int.from_bytes(request_id[:6]) / 1000
+    return get_issue_time_ms(request_id) / 1000

@@ -73,3 +73,9 @@ class RangeRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
     @property
     def version(self) -> tuple[int, int, int, int]:
         return self.generation, self.configuration_index, self.term, self.sequence
+
+    def get_leader(self) -> PeerInfo | None:
+        for member in self.members:
+            if member.id == self.leader_id:
+                return member.peer
+        return None

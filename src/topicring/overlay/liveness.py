@@ -9,7 +9,6 @@ import asyncio
 
 from topicring.model.errors import TopicringError
 from topicring.model.ring import GroupId, GroupTerm, PeerInfo, RangeRecord
-from topicring.overlay.dissemination.partners import get_leader
 from topicring.overlay.membership.messages import HAS_LEASE
 from topicring.overlay.range_map import RangeMap
 from topicring.replica.context import ReplicaContext
@@ -80,7 +79,7 @@ class LivenessMonitor:
 
     async def _probe_group(self, record: RangeRecord) -> bool:
         """Any member's lease shows that a majority confirmed a leader within the last seconds."""
-        leader = get_leader(record)
+        leader = record.get_leader()
         if leader and await self._probe_peer(leader, record.group_id):
             return True
         voters = [each.peer for each in record.members if each.is_voter and each.peer != leader]

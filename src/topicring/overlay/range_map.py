@@ -6,7 +6,8 @@ from collections.abc import Callable, Sequence
 import msgspec
 from msgspec.structs import replace
 
-from topicring.curve.interval import KEY_SPACE, KEY_SPACE_END, KEY_SPACE_START, Interval
+from topicring.curve.interval import KEY_SPACE, Interval
+from topicring.curve.interval_set import IntervalSet
 from topicring.model.ring import GroupId, RangeRecord
 
 
@@ -36,9 +37,7 @@ class RangeMap:
     def gaps(self) -> Sequence[Interval]:
         """The intervals for which no record is known, in key order."""
         if self._gaps is None:
-            ends = [KEY_SPACE_START, *(route.interval.end for route in self._routes)]
-            pairs = zip(ends, [*self._starts, KEY_SPACE_END], strict=True)
-            self._gaps = [Interval(end, start) for end, start in pairs if end < start]
+            self._gaps = IntervalSet(_get_layout(self._routes)).find_gaps(KEY_SPACE)
         return self._gaps
 
     @property

@@ -3,11 +3,10 @@
 from dataclasses import dataclass, field
 
 import msgspec
-import numpy as np
-from numpy.typing import NDArray
 
 from topicring.curve.interval import KEY_BYTES, Interval, increment_key
-from topicring.model.batch import DescriptorBatch, decode_keys
+from topicring.model.batch import DescriptorBatch
+from topicring.model.keys import Keys, decode_keys
 from topicring.model.ring import GroupId
 from topicring.replica.handoff.steps import SourceStep, TargetStep
 from topicring.replica.messages import Deletion, Registration
@@ -34,7 +33,7 @@ class Write:
 
     # The request id and the kind of write, so that one id used for both kinds is two requests.
     request_key: bytes
-    keys: NDArray[np.uint8]  # Ascending.
+    keys: Keys  # Ascending.
     rows: DescriptorBatch | None  # None in a deletion.
     publisher: str | None = None  # Of a deletion.
     first_key: bytes = field(init=False)

@@ -12,9 +12,10 @@ from itertools import pairwise
 import numpy as np
 from numpy.typing import NDArray
 
-from topicring.curve.interval import KEY_BYTES, Interval
+from topicring.curve.interval import Interval
+from topicring.model.keys import KEY_STRING, Keys, view_key_strings
+from topicring.model.request_id import ISSUE_TIME_BYTES, get_issue_time_ms
 
-ISSUE_TIME_BYTES = 6  # A request key starts with its issue time, in big-endian Unix milliseconds.
 NOT_APPLIED = 255  # In place of a RowOutcome.
 
 # Above a soft limit, records older than the retention are evicted; above a hard limit, any are.
@@ -29,9 +30,8 @@ MAX_EVICTED_SPANS = 16
 
 TimeSpan = tuple[int, int]  # The first and the last issue time, in Unix milliseconds.
 
-_KEY = np.dtype(f"S{KEY_BYTES}")
 # The record of a request is an array of these, in key order.
-_ROW = np.dtype([("key", _KEY), ("outcome", np.uint8)])
+_ROW = np.dtype([("key", KEY_STRING), ("outcome", np.uint8)])
 
 
 class RequestHistory:
@@ -45,7 +45,7 @@ class RequestHistory:
         self._byte_count = 0
 
     def is_expired(self, request_key: bytes) -> bool:
-        issue_time_ms = _get_issue_time_ms(request_key)
+        issue_time_ms = get_issue_time_ms(request_key)
         for first, last in self.evicted_spans:
             if first <= issue_time_ms <= last:
                 return True
@@ -68,18 +68,16 @@ class RequestHistory:
             merged[index : index + 2] = [(merged[index][0], merged[index + 1][1])]
         self.evicted_spans = tuple(merged)
 
-    def get_outcomes(self, request_key: bytes, keys: NDArray[np.uint8]) -> NDArray[np.uint8]:
+    def get_outcomes(self, request_key: bytes, keys: Keys) -> NDArray[np.uint8]:
         """Return the recorded outcome, or NOT_APPLIED, for each key of a recorded request."""
         rows = np.frombuffer(self.records[request_key], _ROW)
-        key_strings = np.frombuffer(keys.tobytes(), _KEY)
+        key_strings = view_key_strings(keys)
         nearest = rows[np.searchsorted(rows["key"], key_strings).clip(max=len(rows) - 1)]
         return np.where(nearest["key"] == key_strings, nearest["outcome"], np.uint8(NOT_APPLIED))
 
-    def record_outcomes(
-        self, request_key: bytes, keys: NDArray[np.uint8], outcomes: NDArray[np.uint8]
-    ) -> None:
+    def record_outcomes(self, request_key: bytes, keys: Keys, outcomes: NDArray[np.uint8]) -> None:
         self._add_record(request_key, np.concatenate((keys, outcomes[:, None]), axis=1).tobytes())
-        self._evict_records(_get_issue_time_ms(request_key))
+        self._evict_records(get_issue_time_ms(request_key))
 
     def import_records(self, records: dict[bytes, bytes]) -> None:
         for request_key, record in records.items():
@@ -99,7 +97,7 @@ class RequestHistory:
         for _ in range(MAX_EVICTIONS_PER_WRITE):
             if not self._exceeds_limits(SOFT_REQUEST_LIMIT, SOFT_BYTE_LIMIT):
                 return
-            oldest_ms = _get_issue_time_ms(self._eviction_heap[0])
+            oldest_ms = get_issue_time_ms(self._eviction_heap[0])
             is_retained = now_ms - oldest_ms < RETENTION_MS
             if is_retained and not self._exceeds_limits(HARD_REQUEST_LIMIT, HARD_BYTE_LIMIT):
                 return
@@ -136,7 +134,3 @@ def group_records(
             group, byte_count = {}, 0
     if group:
         yield group
-
-
-def _get_issue_time_ms(request_key: bytes) -> int:
-    return int.from_bytes(request_key[:ISSUE_TIME_BYTES])

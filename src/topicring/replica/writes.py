@@ -3,7 +3,6 @@
 import asyncio
 
 from topicring.curve.interval import KEY_SPACE
-from topicring.model.batch import are_keys_ascending
 from topicring.model.errors import (
     ClockSkewError,
     InvalidRequestError,
@@ -12,7 +11,8 @@ from topicring.model.errors import (
     RequestExpiredError,
     UnavailableError,
 )
-from topicring.model.request_id import get_issue_time
+from topicring.model.keys import are_keys_ascending
+from topicring.model.request_id import REQUEST_ID_BYTES, get_issue_time
 from topicring.model.ring import PeerInfo
 from topicring.replica.commands import Write, decode_write
 from topicring.replica.messages import (
@@ -84,7 +84,8 @@ def validate_write(message: Registration | Deletion, dimensions: int) -> Write:
         write = decode_write(message, dimensions)
     except ValueError as error:
         raise InvalidRequestError(f"malformed write: {error}") from error
-    if len(message.request_id) != 16 or not len(write.keys) or not are_keys_ascending(write.keys):
+    has_valid_keys = len(write.keys) > 0 and are_keys_ascending(write.keys)
+    if len(message.request_id) != REQUEST_ID_BYTES or not has_valid_keys:
         raise InvalidRequestError("a write needs a 16-byte request_id and strictly ascending keys")
     return write
 

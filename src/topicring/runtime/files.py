@@ -1,9 +1,13 @@
 """Durable file operations. A new or changed name is durable once its directory is synced."""
 
+import contextlib
+import functools
 import os
+import secrets
 import shutil
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
+from typing import BinaryIO
 
 # Marks a file or directory that is not yet complete, or is being deleted.
 TEMPORARY_SUFFIX = ".tmp"
@@ -35,17 +39,42 @@ def rename_path(source: Path, target: Path) -> None:
         sync_directory(source.parent)
 
 
-def write_file(path: Path, chunks: Iterable[bytes]) -> None:
-    """Replace the file at `path` atomically."""
-    temporary_path = get_temporary_path(path)
+@contextlib.contextmanager
+def open_replacement(
+    path: Path, temporary_path: Path, mode: int = 0o666, *, overwrite: bool = True
+) -> Iterator[BinaryIO]:
+    """Yield a new file at `temporary_path`, which becomes `path` only if the block succeeds.
+
+    Syncs the content, but not the directory.
+    """
+    temporary_path.unlink(missing_ok=True)  # A crash may have left it.
     try:
-        with temporary_path.open("wb") as file:
-            file.writelines(chunks)
+        with open(temporary_path, "xb", opener=functools.partial(os.open, mode=mode)) as file:
+            yield file
             file.flush()
             os.fsync(file.fileno())
-        rename_path(temporary_path, path)
+        if overwrite:
+            temporary_path.replace(path)
+        else:
+            # Unlike a rename, a link fails if the target exists.
+            path.hardlink_to(temporary_path)
     finally:
         temporary_path.unlink(missing_ok=True)
+
+
+def write_file(path: Path, chunks: Iterable[bytes]) -> None:
+    """Replace the file at `path` atomically."""
+    with open_replacement(path, get_temporary_path(path)) as file:
+        file.writelines(chunks)
+    sync_directory(path.parent)
+
+
+def write_private_file(path: Path, content: bytes, *, overwrite: bool = True) -> None:
+    """Write `path` with mode 0600. Raises `FileExistsError` if it exists and not `overwrite`."""
+    temporary_path = path.with_name(f".{path.name}.{secrets.token_hex(8)}")
+    with open_replacement(path, temporary_path, 0o600, overwrite=overwrite) as file:
+        file.write(content)
+    sync_directory(path.parent)
 
 
 def delete_directory(directory: Path) -> None:

@@ -25,8 +25,8 @@ from topicring.model.errors import (
     UnavailableError,
     build_error,
 )
+from topicring.runtime.files import write_private_file
 from topicring.runtime.tasks import TaskSet
-from topicring.trust.files import write_private_file
 
 # Takes the command's arguments, and returns a JSON-serialisable result.
 CommandHandler = Callable[[dict[str, Any]], Awaitable[Any]]

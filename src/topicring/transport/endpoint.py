@@ -9,13 +9,11 @@ from topicring.model.ring import PeerInfo, RingId
 from topicring.runtime.environment import Runtime
 from topicring.transport.calls import refuse_request
 from topicring.transport.frames import MAX_BODY_BYTES, RING
-from topicring.transport.hello import Hello, IncompatiblePeerError
+from topicring.transport.hello import Hello
 from topicring.transport.method import Method, Reply, Request, Sender
 from topicring.transport.network import Network
 from topicring.transport.pool import LinkPool
 from topicring.transport.warmer import LinkWarmer
-
-__all__ = ["Endpoint", "Hello", "IncompatiblePeerError"]
 
 
 class Endpoint:

@@ -17,10 +17,9 @@ import msgspec
 from topicring.model.descriptor import validate_publisher
 from topicring.model.errors import InvalidRequestError
 from topicring.model.manifest import Manifest
-from topicring.runtime.files import create_directory, sync_directory
+from topicring.runtime.files import create_directory, sync_directory, write_private_file
 from topicring.trust import certificates
 from topicring.trust.credentials import Credentials
-from topicring.trust.files import write_private_file
 from topicring.trust.revocation import RevocationList, sign_revocations, verify_revocations
 from topicring.trust.signing import sign_document, verify_document
 from topicring.trust.tokens import Claims

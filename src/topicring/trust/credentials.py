@@ -10,7 +10,7 @@ import msgspec
 
 from topicring.model.errors import InvalidRequestError
 from topicring.model.manifest import Manifest
-from topicring.trust.files import write_private_file
+from topicring.runtime.files import write_private_file
 from topicring.trust.revocation import RevocationList, verify_revocations
 from topicring.trust.tokens import TokenVerifier
 

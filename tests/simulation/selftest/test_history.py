@@ -3,7 +3,8 @@ import pytest
 
 from tests.simulation.history import History, Outcome, ViolationError
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE, Interval
-from topicring.model.batch import DescriptorBatch, decode_keys
+from topicring.model.batch import DescriptorBatch
+from topicring.model.keys import decode_keys
 
 A, B, C, D = (bytes([index]) * KEY_BYTES for index in (1, 2, 3, 4))
 ORIGIN = np.zeros(2, np.float32)

@@ -18,7 +18,8 @@ from topicring.curve.interval import (
     find_shortest_boundary,
     increment_key,
 )
-from topicring.model.batch import DescriptorBatch, build_batch, decode_keys, sort_unique_keys
+from topicring.model.batch import DescriptorBatch, build_batch
+from topicring.model.keys import decode_keys, sort_unique_keys
 from topicring.model.manifest import Manifest
 from topicring.model.read_policy import ReadPolicy
 from topicring.model.ring import Member, PeerInfo, RangeLoad, RangeRecord
@@ -253,7 +254,7 @@ class FakeExchange:
         assert list(rows) == sorted(rows)
         if not all(key in record.interval for key in rows):
             return None
-        leader = next((m.peer for m in record.members if m.id == record.leader_id), None)
+        leader = record.get_leader()
         if peer != leader and not request.may_relay:
             return Redirect((), leader)
         return WriteReply(bytes(self._apply_row(key, payload) for key, payload in rows.items()))

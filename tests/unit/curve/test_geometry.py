@@ -20,8 +20,9 @@ from topicring.curve.interval import (
 )
 from topicring.curve.planes import PlaneTree
 from topicring.index.table import DescriptorTable
-from topicring.model.batch import build_batch, sort_unique_keys
+from topicring.model.batch import build_batch
 from topicring.model.grid import build_grid
+from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
 
 BOUNDS = [(-1.0, 2.0), (0.0, 1.0), (-1.0, 1.0), (0.1, 0.7), (1e6, 1e6 + 1), (-1e-30, 1e-30)]

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+import json
 import threading
 from types import SimpleNamespace
 
@@ -10,10 +11,9 @@ import numpy as np
 import uvloop
 
 from topicring.coordinator.admission import Admission
-from topicring.coordinator.coordinator import QueryAnswer
+from topicring.coordinator.search import QueryAnswer
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE, KEY_SPACE_END, Interval
 from topicring.model.batch import DescriptorBatch, build_batch
-from topicring.model.descriptor import decode_payload
 from topicring.model.ring import Member, PeerInfo, RangeLoad, RangeRecord
 from topicring.model.status import PeerStatus
 from topicring.overlay.range_map import RangeMap
@@ -67,13 +67,13 @@ class FakeCoordinator:
 
     async def list_descriptors(self, start, limit, publisher, source, timeout):
         self._record_call(timeout)
-        payloads = {key: decode_payload(row.get_payload(0)) for key, row in self.rows.items()}
+        payloads = {key: json.loads(row.get_payload(0)) for key, row in self.rows.items()}
         keys = sorted(
             key
             for key, payload in payloads.items()
             if key >= start
-            and publisher in (None, payload.publisher)
-            and source in (None, payload.source)
+            and publisher in (None, payload["publisher"])
+            and source in (None, payload["source"])
         )
         page = DescriptorBatch.concatenate(map(self.rows.get, keys[:limit]), self.dimensions)
         return page, keys[limit] if len(keys) > limit else None
@@ -95,7 +95,7 @@ class FakeCoordinator:
     def _delete_row(self, key, publisher):
         if key not in self.rows:
             return RowOutcome.ABSENT
-        if publisher not in (None, decode_payload(self.rows[key].get_payload(0)).publisher):
+        if publisher not in (None, json.loads(self.rows[key].get_payload(0))["publisher"]):
             return RowOutcome.FORBIDDEN
         del self.rows[key]
         return RowOutcome.APPLIED

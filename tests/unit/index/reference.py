@@ -5,7 +5,8 @@ import json
 import numpy as np
 
 from topicring.curve.interval import KEY_SPACE, KEY_SPACE_END, KEY_SPACE_START, Interval
-from topicring.model.batch import build_batch, sort_unique_keys
+from topicring.model.batch import build_batch
+from topicring.model.keys import sort_unique_keys
 
 
 def list_rows(batch):

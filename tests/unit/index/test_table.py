@@ -21,8 +21,9 @@ from tests.unit.index.reference import (
 )
 from topicring.curve.interval import KEY_SPACE
 from topicring.index.table import CAPTURE_BATCH_BYTES, DescriptorTable, warm_up_kernels
-from topicring.model.batch import DescriptorBatch, decode_keys, sort_unique_keys
+from topicring.model.batch import DescriptorBatch
 from topicring.model.descriptor import encode_metadata, encode_payload
+from topicring.model.keys import decode_keys, sort_unique_keys
 from topicring.model.manifest import Manifest
 
 MANIFEST = Manifest(exchange_id="test", dimensions=3)

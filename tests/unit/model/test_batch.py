@@ -10,15 +10,9 @@ from hypothesis import strategies as st
 
 from tests.unit.index.reference import list_rows
 from topicring.curve.interval import KEY_SPACE_END
-from topicring.model.batch import (
-    DescriptorBatch,
-    are_keys_ascending,
-    build_batch,
-    decode_keys,
-    search_keys,
-    sort_unique_keys,
-)
+from topicring.model.batch import DescriptorBatch, build_batch
 from topicring.model.errors import InvalidRequestError
+from topicring.model.keys import are_keys_ascending, decode_keys, search_keys, sort_unique_keys
 from topicring.model.manifest import Manifest
 
 MANIFEST = Manifest(exchange_id="test", dimensions=2)

@@ -1,9 +1,9 @@
+import json
+
 import pytest
 
 from topicring.model.descriptor import (
     MAX_PAYLOAD_BYTES,
-    Payload,
-    decode_payload,
     encode_metadata,
     encode_payload,
     parse_id,
@@ -17,7 +17,11 @@ from topicring.model.errors import InvalidRequestError
 def test_valid_source_is_kept_verbatim(source):
     assert validate_source(source) == source.encode()
     payload = encode_payload("alice", source, encode_metadata({"title": "é"}))
-    assert decode_payload(payload) == Payload("alice", source, {"title": "é"})
+    assert json.loads(payload) == {
+        "publisher": "alice",
+        "source": source,
+        "metadata": {"title": "é"},
+    }
 
 
 @pytest.mark.parametrize("source", ["", None, 1, "é" * 1024 + "a", "a\n", "\x7f", "\x85", "\ud800"])

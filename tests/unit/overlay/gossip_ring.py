@@ -11,7 +11,6 @@ from tests.simulation.runtime import SimulatedRuntime
 from tests.unit.overlay.builders import build_interval
 from topicring.model.manifest import Manifest
 from topicring.model.ring import VOTER_COUNT, Member, PeerInfo, RangeLoad, RangeRecord, generate_id
-from topicring.overlay.dissemination.partners import get_leader
 from topicring.overlay.gossip import Gossip
 from topicring.transport.endpoint import Endpoint
 
@@ -68,7 +67,7 @@ class GossipRing:
         return Member(generate_id(self.rng), node.peer, is_voter)
 
     def get_leader(self, index):
-        return self.nodes[get_leader(self.records[index]).name]
+        return self.nodes[self.records[index].get_leader().name]
 
     def get_leaders(self):
         return [self.get_leader(index) for index in range(len(self.records))]

@@ -3,7 +3,8 @@ import asyncio
 import numpy as np
 
 from topicring.index.table import DescriptorTable
-from topicring.model.batch import build_batch, sort_unique_keys
+from topicring.model.batch import build_batch
+from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
 from topicring.replica.compactor import Compactor
 

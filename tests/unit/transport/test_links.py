@@ -6,8 +6,8 @@ from tests.simulation.runtime import SimulatedRuntime
 from tests.unit.transport.support import BOUND_AGE, DELAY, SLEEP, simulate, start_node
 from topicring.model.manifest import Manifest
 from topicring.transport.channel import MAX_BACKOFF
-from topicring.transport.endpoint import IncompatiblePeerError
 from topicring.transport.frames import FINISH, IDLE
+from topicring.transport.hello import IncompatiblePeerError
 from topicring.transport.method import NotSentError
 from topicring.transport.warmer import MIN_DIAL_PAUSE, WARM_DURATION
 

@@ -1,7 +1,6 @@
 """`export`: write the published descriptors so that a failure never leaves a valid, short file."""
 
 import contextlib
-import os
 import secrets
 import shutil
 from collections.abc import Iterable, Iterator
@@ -14,6 +13,7 @@ from topicring.client.files.formats import FileFormat, ProgressCallback, ignore_
 from topicring.client.files.listing import list_batches
 from topicring.client.sync_client import Client
 from topicring.model.api import Descriptor
+from topicring.runtime.files import open_replacement
 
 # Invalid at the end of every format: it is not JSON, has too few cells, and is no Parquet footer.
 _FAILURE_MARKER = b"\nEXPORT FAILED\n"
@@ -61,16 +61,10 @@ def open_atomically(path: Path) -> Iterator[BinaryIO]:
     path = path.resolve()
     # After SIGKILL this file remains, but its suffix is not that of a readable format.
     partial_path = path.with_name(f".{path.name}.{secrets.token_hex(4)}.partial")
-    try:
-        with partial_path.open("xb") as stream:
-            if path.exists():
-                shutil.copymode(path, partial_path)
-            yield stream
-            stream.flush()
-            os.fsync(stream.fileno())
-        partial_path.replace(path)
-    finally:
-        partial_path.unlink(missing_ok=True)
+    with open_replacement(path, partial_path) as stream:
+        if path.exists():
+            shutil.copymode(path, partial_path)
+        yield stream
 
 
 def _write_batches(

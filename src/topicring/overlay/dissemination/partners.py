@@ -4,7 +4,7 @@ import heapq
 from collections.abc import Sequence
 
 from topicring.curve.interval import Interval
-from topicring.model.ring import GroupId, Member, PeerInfo, RangeRecord
+from topicring.model.ring import GroupId, Member, PeerInfo
 from topicring.overlay.placement import get_live_members
 from topicring.overlay.range_map import RangeMap
 from topicring.runtime.environment import Runtime
@@ -20,12 +20,6 @@ LEADER_PARTNER_PROBABILITY = 0.75
 CONTACT_COUNT = 16
 
 
-def get_leader(record: RangeRecord | None) -> PeerInfo | None:
-    if record is None:
-        return None
-    return next((member.peer for member in record.members if member.id == record.leader_id), None)
-
-
 class Partners:
     def __init__(self, runtime: Runtime, endpoint: Endpoint, range_map: RangeMap) -> None:
         self.group_id: GroupId | None = None
@@ -36,7 +30,7 @@ class Partners:
 
     @property
     def is_leader(self) -> bool:
-        leader = get_leader(self._range_map.get_record(self.group_id))
+        leader = self._get_own_leader()
         return leader is not None and not self._is_remote(leader)
 
     def get_group_peers(self) -> list[PeerInfo]:
@@ -60,19 +54,18 @@ class Partners:
             ),
             key=lambda record: hash((own.group_id, record.group_id)),
         )
-        leaders = map(get_leader, neighbours + shortcuts)
+        leaders = (record.get_leader() for record in neighbours + shortcuts)
         return [leader for leader in leaders if leader is not None and self._is_remote(leader)]
 
     def is_leader_missing(self) -> bool:
         """Return whether a leader that should announce to this member is unknown or suspected."""
-        record = self._range_map.get_record(self.group_id)
-        if (leader := get_leader(record)) is None:
-            return record is not None
+        if (leader := self._get_own_leader()) is None:
+            return self._range_map.get_record(self.group_id) is not None
         return any(map(self._endpoint.is_suspected, self._get_announcers(leader)))
 
     def choose_partner(self) -> PeerInfo | None:
         """Return the peer for a periodic comparison of digests."""
-        leader = get_leader(self._range_map.get_record(self.group_id))
+        leader = self._get_own_leader()
         if leader is not None and self._rng.random() < LEADER_PARTNER_PROBABILITY:
             leaders = self._get_announcers(leader)
             if usable := list(filter(self._is_usable, leaders)):
@@ -96,6 +89,10 @@ class Partners:
         records = self._range_map.get_records()
         peers = (member.peer for record in records for member in record.members)
         return [peer for peer in peers if self._is_remote(peer)]
+
+    def _get_own_leader(self) -> PeerInfo | None:
+        record = self._range_map.get_record(self.group_id)
+        return record.get_leader() if record else None
 
     def _get_announcers(self, own_leader: PeerInfo) -> list[PeerInfo]:
         return [own_leader] if self._is_remote(own_leader) else self.get_leader_peers()

@@ -8,7 +8,6 @@ from topicring.model.ring import RangeRecord
 from topicring.overlay.gossip import Gossip
 from topicring.overlay.leadership.reconfigurator import Reconfigurator
 from topicring.overlay.liveness import LivenessMonitor
-from topicring.overlay.placement import UNREACHABLE_AFTER
 from topicring.replica.replica import Replica
 
 PUBLICATION_PERIOD = 2.0
@@ -49,7 +48,7 @@ class RecordPublisher:
         unreachable_ids, lagging_ids = [], []
         for state in self._reconfigurator.get_states():
             # A leaving member counts as gone, so that other groups see the need to replace it.
-            if state.is_leaving or state.silence >= UNREACHABLE_AFTER:
+            if state.is_leaving or not state.is_reachable:
                 unreachable_ids.append(state.member.id)
             elif not state.is_caught_up:
                 lagging_ids.append(state.member.id)

@@ -27,7 +27,6 @@ from topicring.overlay.membership.messages import (
     RemovalNotice,
 )
 from topicring.overlay.placement import (
-    UNREACHABLE_AFTER,
     MemberState,
     choose_successor,
     plan_members,
@@ -116,7 +115,7 @@ class Reconfigurator:
         if member_id not in self._leave_expiries:
             self._leave_started_at = now
         self._leave_expiries[member_id] = now + LEAVE_REQUEST_LIFETIME
-        live_count = sum(state.silence < UNREACHABLE_AFTER for state in self.get_states())
+        live_count = sum(state.is_reachable for state in self.get_states())
         is_irreplaceable = self._is_only_group() and live_count <= COPY_COUNT
         return MemberStatus.IRREPLACEABLE if is_irreplaceable else MemberStatus.MEMBER
 

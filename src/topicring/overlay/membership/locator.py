@@ -9,7 +9,6 @@ import asyncio
 
 from topicring.model.errors import TopicringError
 from topicring.model.ring import PeerInfo
-from topicring.overlay.dissemination.partners import get_leader
 from topicring.overlay.membership.messages import LOCATE_PEERS, LocateReply
 from topicring.overlay.range_map import RangeMap
 from topicring.replica.context import ReplicaContext
@@ -43,7 +42,7 @@ class MemberLocator:
         state = replica.state
         interval = state.interval or (state.handoff.interval if state.handoff else None)
         neighbours = self._range_map.get_neighbours(interval) if interval else []
-        return list(filter(None, map(get_leader, neighbours)))
+        return [leader for record in neighbours if (leader := record.get_leader())]
 
     def _sample_connected_peers(self, count: int) -> list[PeerInfo]:
         peers = self._endpoint.get_connected_peers()

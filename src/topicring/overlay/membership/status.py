@@ -2,7 +2,8 @@
 
 import asyncio
 
-from topicring.curve.interval import KEY_SPACE_END, KEY_SPACE_START
+from topicring.curve.interval import KEY_SPACE
+from topicring.curve.interval_set import IntervalSet
 from topicring.model.errors import TopicringError
 from topicring.model.ring import GroupId, RangeRecord
 from topicring.overlay.membership.messages import (
@@ -59,11 +60,10 @@ async def _is_group_dissolved(
         except TopicringError:
             return None
 
-    records = await asyncio.gather(*map(fetch_record, range_map.get_records()))
-    covered_end = KEY_SPACE_START
-    for record in sorted(filter(None, records), key=lambda record: record.interval):
-        handoff = record.load.handoff
-        if record.interval.start > covered_end or (handoff and handoff.partner_id == group_id):
+    replies = await asyncio.gather(*map(fetch_record, range_map.get_records()))
+    owned = IntervalSet()
+    for record in filter(None, replies):
+        if record.load.handoff and record.load.handoff.partner_id == group_id:
             return False
-        covered_end = max(covered_end, record.interval.end)
-    return covered_end == KEY_SPACE_END
+        owned.add(record.interval)
+    return not owned.find_gaps(KEY_SPACE)

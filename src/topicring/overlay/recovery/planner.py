@@ -26,9 +26,8 @@ class Assignment(msgspec.Struct):
 
     def extend_interval(self, part: Interval) -> bool:
         """Add `part` if it is adjacent."""
-        start, end = self.interval.start, self.interval.end
-        if is_adjacent := part.end == start or part.start == end:
-            self.interval = Interval(min(start, part.start), max(end, part.end))
+        if is_adjacent := part.end == self.interval.start or part.start == self.interval.end:
+            self.interval = self.interval.join(part)
         return is_adjacent
 
 

@@ -11,6 +11,7 @@ from topicring.consensus.rules import add_drift
 from topicring.curve.interval import KEY_SPACE
 from topicring.model.errors import OutcomeUnknownError, TopicringError, UnavailableError
 from topicring.model.recovery import RecoveryReport, TakeoverReport
+from topicring.model.request_id import ISSUE_TIME_BYTES
 from topicring.overlay.gossip import Gossip
 from topicring.overlay.recovery.fences import FenceSet
 from topicring.overlay.recovery.messages import TAKE_OVER, Fence, SurveyRequest, TakeoverRequest
@@ -18,7 +19,6 @@ from topicring.overlay.recovery.planner import Assignment, Plan, plan_recovery
 from topicring.overlay.recovery.survey import COPY_TIMEOUT, SURVEY_TIMEOUT, Survey, survey_peers
 from topicring.replica.commands import Takeover
 from topicring.replica.context import ReplicaContext
-from topicring.replica.history import ISSUE_TIME_BYTES
 
 logger = logging.getLogger(__name__)
 

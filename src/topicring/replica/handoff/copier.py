@@ -6,11 +6,11 @@ from collections import deque
 from collections.abc import Awaitable, Callable, Iterable
 
 import numpy as np
-from numpy.typing import NDArray
 
-from topicring.curve.interval import KEY_BYTES, Interval, increment_key
-from topicring.model.batch import DescriptorBatch, search_keys, sort_unique_keys
+from topicring.curve.interval import Interval, increment_key
+from topicring.model.batch import DescriptorBatch
 from topicring.model.errors import TopicringError
+from topicring.model.keys import Keys, search_keys, sort_unique_keys, view_key_strings
 from topicring.replica.commands import Write
 from topicring.replica.handoff.messages import HandoffRefusedError
 from topicring.replica.handoff.steps import Handoff, Seal, Stage
@@ -141,13 +141,12 @@ class Copier:
                 raise error
 
 
-def _collect_keys(writes: list[Write], interval: Interval) -> NDArray[np.uint8]:
+def _collect_keys(writes: list[Write], interval: Interval) -> Keys:
     """Return the distinct keys of `writes` that lie in `interval`, in ascending order."""
     keys = np.concatenate([write.keys for write in writes])
     keys = keys[sort_unique_keys(keys)[0]]
     return keys[search_keys(keys, interval.start) : search_keys(keys, interval.end)]
 
 
-def _subtract_keys(keys: NDArray[np.uint8], present_keys: NDArray[np.uint8]) -> bytes:
-    strings, present = (np.frombuffer(k.tobytes(), f"S{KEY_BYTES}") for k in (keys, present_keys))
-    return keys[~np.isin(strings, present)].tobytes()
+def _subtract_keys(keys: Keys, present_keys: Keys) -> bytes:
+    return keys[~np.isin(view_key_strings(keys), view_key_strings(present_keys))].tobytes()

@@ -1,7 +1,7 @@
 """The effect of each handoff step on a group's state. A step that is out of turn returns False."""
 
-from topicring.curve.interval import Interval
-from topicring.model.batch import DescriptorBatch, decode_keys
+from topicring.model.batch import DescriptorBatch
+from topicring.model.keys import decode_keys
 from topicring.replica.handoff import steps
 from topicring.replica.handoff.steps import Handoff, Incoming, Outgoing, SourcePhase, TargetPhase
 from topicring.replica.state import RangeState, remove_edge
@@ -62,7 +62,7 @@ def apply_target_step(state: RangeState, step: steps.TargetStep) -> bool:
             state.table.delete_interval(handoff.interval)
         case steps.Adopt(), TargetPhase.SEALED:
             incoming.phase = TargetPhase.ADOPTED
-            state.interval = _add_edge(state.interval, handoff.interval)
+            state.interval = handoff.interval.join(state.interval or handoff.interval)
             state.generation = handoff.generation
         case steps.Activate(), TargetPhase.ADOPTED:
             state.incoming = None
@@ -114,9 +114,3 @@ def _is_copy_complete(state: RangeState, incoming: Incoming, seal: steps.Seal) -
         and state.table.count_rows(interval) == seal.row_count
         and state.table.compute_checksum(interval) == seal.checksum
     )
-
-
-def _add_edge(interval: Interval | None, edge: Interval) -> Interval:
-    if interval is None:
-        return edge
-    return Interval(min(interval.start, edge.start), max(interval.end, edge.end))

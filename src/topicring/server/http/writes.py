@@ -6,7 +6,8 @@ from collections.abc import Sequence
 import msgspec
 from aiohttp import web
 
-from topicring.coordinator.coordinator import Coordinator, RowResult
+from topicring.coordinator.coordinator import Coordinator
+from topicring.coordinator.writes import RowResult
 from topicring.curve.interval import KEY_BYTES
 from topicring.model import api
 from topicring.model.batch import DescriptorBatch, build_batch

@@ -25,12 +25,9 @@ class LeaderLocator:
         hint, self._hint = self._hint, None
         if hint and not self._is_silent(hint, now):
             return hint
-        for member in record.members:
-            is_untried_leader = (
-                member.id == record.leader_id and member.peer.name not in self._tried_names
-            )
-            if is_untried_leader and not self._context.endpoint.is_suspected(member.peer):
-                return member.peer
+        leader, endpoint = record.get_leader(), self._context.endpoint
+        if leader and leader.name not in self._tried_names and not endpoint.is_suspected(leader):
+            return leader
         peer = self._context.selector.choose_peer(record, self._tried_names, now)
         if peer is None:
             self._tried_names = {name for name, until in self._silent_until.items() if now < until}
