@@ -64,7 +64,7 @@ async def send_surge(experiment):
     await asyncio.gather(*(send_registrations() for _ in range(SURGE_CONCURRENCY)))
 
 
-async def disturb_exchange(experiment, phase):
+async def run_phase_load(experiment, phase):
     if phase == "write-surge":
         await send_surge(experiment)
     elif phase == "growth":
@@ -94,7 +94,7 @@ async def measure_window(experiment, settings):
 
 async def run_phase(experiment, phase):
     settings = replace(experiment.settings, hot_share=0.3 if phase == "flash-crowd" else 0.0)
-    disturbance = asyncio.create_task(disturb_exchange(experiment, phase))
+    load_task = asyncio.create_task(run_phase_load(experiment, phase))
     started_at, elapsed = time.monotonic(), 0.0
     while elapsed < experiment.options.phase_duration:
         figures = await measure_window(experiment, settings)
@@ -104,9 +104,9 @@ async def run_phase(experiment, phase):
         elapsed = time.monotonic() - started_at
         cells = (f"{round(value, 2):,}" for value in figures.values())
         print(f"| {elapsed:.0f} | {' | '.join(cells)} |", flush=True)
-    disturbance.cancel()
+    load_task.cancel()
     with contextlib.suppress(asyncio.CancelledError):
-        await disturbance
+        await load_task
 
 
 async def run_phases(cluster, options):

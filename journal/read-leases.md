@@ -73,7 +73,7 @@ predecessor's crash were acknowledged, so reads that they could change wait for 
 
 - **Incarnations cannot be counters**, because a rolled-back disk reuses them. They are random. The
   leader accepts a different one only if it echoes a round that began after the known one replied.
-  Without this, a delayed surrender cancels the wait for a newer lease.
+  Without this, a delayed release cancels the wait for a newer lease.
 - **A removed member must drop its lease when it appends the removal.** Its acknowledgement lets the
   removal commit, and it may never learn of that commit.
 - **Truncation needs no rule.** It removes no committed entry, and the new leader waits for the

@@ -4,7 +4,7 @@
 
 Leases, recovery and handoffs fail only in rare interleavings, which real processes reach slowly and
 never twice. Peers are ordinary asyncio code, and the simulator must kill and pause them without
-their cooperation. Cancelling a task is not a crash: its `finally` blocks run, and may surrender a
+their cooperation. Cancelling a task is not a crash: its `finally` blocks run, and may release a
 lease or flush a write.
 
 ## Assigning callbacks to processes

@@ -77,7 +77,9 @@ class CheckedClient:
         """Make one attempt, and return whether every row was acknowledged."""
         tick = self.history.begin_attempt(request.writes)
         label = f"write {request.id[-4:].hex()}"
-        reply = await self._call(label, tick, node, lambda target: request.send(target, timeout))
+        reply = await self._call_coordinator(
+            label, tick, node, lambda target: request.send(target, timeout)
+        )
         results = [reply] * len(request.writes) if isinstance(reply, Exception) else reply
         acknowledged = []
         for write, result in zip(request.writes, results, strict=True):
@@ -98,7 +100,7 @@ class CheckedClient:
     async def delete_as_other_publisher(self, key):
         """Send a deletion that must have no effect; the history therefore omits it."""
         request_id = self._generate_request_id()
-        reply = await self._call(
+        reply = await self._call_coordinator(
             "forbidden deletion",
             self.history.take_tick(),
             None,
@@ -110,7 +112,7 @@ class CheckedClient:
     async def query(self, vector, k, timeout=READ_TIMEOUT, node=None):
         """Return whether the answer was complete."""
         tick = self.history.take_tick()
-        answer = await self._call(
+        answer = await self._call_coordinator(
             f"query {k=}", tick, node, lambda target: target.query(vector, k, timeout)
         )
         if isinstance(answer, Exception):
@@ -122,7 +124,7 @@ class CheckedClient:
 
     async def get_descriptor(self, key, node=None):
         tick = self.history.take_tick()
-        rows = await self._call(
+        rows = await self._call_coordinator(
             "get", tick, node, lambda target: target.get_descriptor(key, READ_TIMEOUT)
         )
         if not isinstance(rows, Exception):
@@ -132,7 +134,7 @@ class CheckedClient:
     async def list_page(self, start, limit, publisher=None, source=None, timeout=READ_TIMEOUT):
         """Return the start of the next page: None after the last, and `start` after an error."""
         tick = self.history.take_tick()
-        reply = await self._call(
+        reply = await self._call_coordinator(
             "list",
             tick,
             None,
@@ -153,7 +155,7 @@ class CheckedClient:
         self.history.check_listing(interval, rows, tick, is_match)
         return next_start
 
-    async def _call(self, label, tick, node, send):
+    async def _call_coordinator(self, label, tick, node, send):
         """Run `send(coordinator)` on `node` or a random one. Returns an expected error too."""
         node = node or self._choose_node()
         if node.peer is None:

@@ -40,7 +40,7 @@ class SimulatedConnection:
     def open_pair(cls, client_network, server_network, create_receiver):
         client, server = cls(client_network, server_network), cls(server_network, client_network)
         client._remote, server._remote = server, client
-        client._transmit(0.0, server._accept)
+        client._schedule_delivery(0.0, server._accept_connection)
         client._receiver = create_receiver(client)
 
     def send_frame(self, frame):
@@ -69,7 +69,9 @@ class SimulatedConnection:
         if conditions.stall_rate and draw() < conditions.stall_rate:
             self.stall(conditions.max_stall * draw())
         self._unread_bytes += size
-        self._transmit(size / conditions.bytes_per_second, self._remote._receive_frame, frame)
+        self._schedule_delivery(
+            size / conditions.bytes_per_second, self._remote._receive_frame, frame
+        )
 
     def get_queued_bytes(self):
         return max(0, self._unread_bytes - _SOCKET_BUFFER_BYTES)
@@ -77,7 +79,7 @@ class SimulatedConnection:
     def close(self):
         if not self._is_closed and self._process.is_alive:
             self._close_locally()
-            self._transmit(0.0, self._remote._close_locally)
+            self._schedule_delivery(0.0, self._remote._close_locally)
 
     def stall(self, duration):
         """Deliver nothing that is sent from now on until `duration` seconds have passed."""
@@ -95,15 +97,15 @@ class SimulatedConnection:
     def handle_process_exit(self):
         self._close_locally()
         if self._process.host.is_powered:
-            self._transmit(0.0, self._remote._close_locally)
+            self._schedule_delivery(0.0, self._remote._close_locally)
 
     def retransmit(self):
         blocked, self._blocked = self._blocked, None
         self.stall(self._fabric.rng.expovariate(1 / _RETRANSMISSION_TIMEOUT))
         for event in blocked:
-            self._transmit(*event)
+            self._schedule_delivery(*event)
 
-    def _transmit(self, duration, callback, *args):
+    def _schedule_delivery(self, duration, callback, *args):
         """Call `callback` at the remote end, in stream order. It occupies `duration` seconds."""
         fabric, remote = self._fabric, self._remote
         if self._is_black_hole:
@@ -125,7 +127,9 @@ class SimulatedConnection:
         if not remote._is_closed:
             scheduler.deliver_at(time, remote._process, callback, *args)
         elif remote._process.host.is_powered and not self._is_closed:
-            scheduler.deliver_at(time, scheduler.driver, remote._transmit, 0.0, self._close_locally)
+            scheduler.deliver_at(
+                time, scheduler.driver, remote._schedule_delivery, 0.0, self._close_locally
+            )
 
     def _is_partitioned(self):
         return self._fabric.is_blocked(self._network.name, self.remote_name)
@@ -139,7 +143,7 @@ class SimulatedConnection:
         self._unread_bytes += len(frame)
         scheduler.deliver_at(time, remote._process, remote._receive_frame, frame)
 
-    def _accept(self):
+    def _accept_connection(self):
         if self._network.create_receiver is None:
             self.close()
         elif not self._is_closed:

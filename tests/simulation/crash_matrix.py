@@ -19,8 +19,8 @@ STEP_NAMES = (
 )
 EVENTS = ("appended", "applied")
 PARTICIPANTS = ("source", "target")
-# Slices of the voters, of which the leader is the first. Two victims also lose their disks.
-VICTIMS = {"leader": slice(1), "leader_and_follower": slice(2), "followers": slice(1, 3)}
+# Slices of the voters, of which the leader is the first. Two crashed voters also lose their disks.
+CRASHED_VOTERS = {"leader": slice(1), "leader_and_follower": slice(2), "followers": slice(1, 3)}
 # Shorter than an election, and longer than the timeout of a step.
 _DOWNTIMES = (0.3, 15.0)
 
@@ -30,7 +30,7 @@ class Case(NamedTuple):
     step_name: str
     event: str
     participant: str
-    victims: str
+    crashed_voters: str
     seed: int = 0
 
     def __str__(self):
@@ -38,7 +38,7 @@ class Case(NamedTuple):
 
 
 def list_cases(seed_count=1):
-    axes = GROUP_SIZES, STEP_NAMES, EVENTS, PARTICIPANTS, VICTIMS, range(seed_count)
+    axes = GROUP_SIZES, STEP_NAMES, EVENTS, PARTICIPANTS, CRASHED_VOTERS, range(seed_count)
     return list(itertools.starmap(Case, itertools.product(*axes)))
 
 
@@ -67,13 +67,13 @@ async def _crash_during_handoff(case, controller):
         voters = controller.get_voters(participant.group_id)
     else:  # The split has not founded its target yet.
         voters = [exchange.nodes[member.peer.name] for member in participant.members]
-    victims = voters[VICTIMS[case.victims]]
-    for node in victims:
+    crashed_voters = voters[CRASHED_VOTERS[case.crashed_voters]]
+    for node in crashed_voters:
         node.kill()
-        if len(victims) > 1:
+        if len(crashed_voters) > 1:
             node.drive.wipe()
     await asyncio.sleep(_DOWNTIMES[case.seed % len(_DOWNTIMES)])
-    for node in victims:
+    for node in crashed_voters:
         node.start()
 
 

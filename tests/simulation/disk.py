@@ -80,7 +80,7 @@ class SimulatedDisk:
             snapshot = Snapshot(snapshot.point, iter(snapshot.segments))
             return replace(image.replica, snapshot=snapshot, entries=list(image.replica.entries))
 
-        return await self._submit("load", read_replica)
+        return await self._submit_operation("load", read_replica)
 
     async def create(self, identity, hard_state, snapshot):
         def write_replica():
@@ -88,7 +88,7 @@ class SimulatedDisk:
             self._drive.update_image(replica=replica, is_corrupt=False)
             self._is_log_open = True
 
-        await self._submit("create", write_replica)
+        await self._submit_operation("create", write_replica)
 
     async def append(self, hard_state, entries):
         entries = tuple(entries)
@@ -107,7 +107,7 @@ class SimulatedDisk:
             self._drive.update_image(replica=replace(replica, hard_state=hard_state, entries=log))
             self._record_sync(entry.command for entry in entries)
 
-        await self._submit("append", write_entries)
+        await self._submit_operation("append", write_entries)
 
     async def save_snapshot(self, snapshot, *, keep_later_entries):
         def write_snapshot():
@@ -119,10 +119,10 @@ class SimulatedDisk:
             replica = replace(replica, snapshot=self._consume_snapshot(snapshot), entries=log)
             self._drive.update_image(replica=replica)
 
-        await self._submit("save_snapshot", write_snapshot)
+        await self._submit_operation("save_snapshot", write_snapshot)
 
     async def delete(self):
-        await self._submit(
+        await self._submit_operation(
             "delete", lambda: self._drive.update_image(replica=None, is_corrupt=False)
         )
 
@@ -137,17 +137,19 @@ class SimulatedDisk:
             self._drive.watermarks[self._drive.host.boot_count] = watermark
 
     async def read_value(self, name):
-        return await self._submit("read_value", lambda: self._drive.image.values.get(name))
+        return await self._submit_operation(
+            "read_value", lambda: self._drive.image.values.get(name)
+        )
 
     async def write_value(self, name, value):
         def store_value():
             self._drive.update_image(values={**self._drive.image.values, name: value})
 
-        await self._submit("write_value", store_value)
+        await self._submit_operation("write_value", store_value)
 
     async def close(self):
         if not self._is_closed:
-            drained = self._submit("close", lambda: None)
+            drained = self._submit_operation("close", lambda: None)
             self._is_closed = True
             await drained
 
@@ -168,7 +170,7 @@ class SimulatedDisk:
     def _record_sync(self, chunks):
         self._drive.sync_records += [(self._scheduler.now, chunk) for chunk in chunks]
 
-    def _submit(self, name, apply):
+    def _submit_operation(self, name, apply):
         if self._is_closed:
             raise DiskFailedError("the disk is closed")
         future = self._process.create_future()
@@ -192,7 +194,7 @@ class SimulatedDisk:
             return
         operation = self._pending.pop(0)
         try:
-            result = self._apply(operation)
+            result = self._apply_operation(operation)
         except (CorruptDataError, DiskFailedError) as error:
             if not operation.future.done():
                 operation.future.set_exception(error)
@@ -200,7 +202,7 @@ class SimulatedDisk:
             if not operation.future.done():
                 operation.future.set_result(result)
 
-    def _apply(self, operation):
+    def _apply_operation(self, operation):
         if self._drive.is_failing and operation.name not in _READ_OPERATIONS:
             if self._rng.random() < 0.5:
                 operation.apply()
@@ -213,5 +215,5 @@ class SimulatedDisk:
         """Keep a random prefix of the operations in flight, and drop the rest."""
         for operation in self._pending[: self._rng.randint(0, len(self._pending))]:
             with contextlib.suppress(CorruptDataError, DiskFailedError):
-                self._apply(operation)
+                self._apply_operation(operation)
         self._pending.clear()

@@ -44,18 +44,18 @@ class Exchange:
         self.counters = collections.Counter()
         self.traffic = {}
         self.hosts = []
-        self.nodes = {}  # By name, without the retired ones.
-        self.drives = []  # With those of retired nodes.
+        self.nodes = {}  # By name, without the decommissioned ones.
+        self.drives = []  # With those of decommissioned nodes.
         self._node_indices = itertools.count()
         self._rng = scheduler.create_rng("exchange")
         self.monitor.handoff_listeners.append(lambda _: self.counters.update(["handoff_steps"]))
 
-    async def found(self, founder_count):
+    async def found_ring(self, founder_count):
         """Start `founder_count` peers, found the ring on them, and wait until they are ready."""
         founders = [self.add_node() for _ in range(founder_count)]
         await self._wait_for_nodes(lambda node: node.peer is not None, "has not started")
         process = self.hosts[0].start_process("administrator")
-        await process.run(self._bootstrap(process, [node.address for node in founders]))
+        await process.run(self._run_bootstrap(process, [node.address for node in founders]))
         process.kill()
         await self._wait_for_nodes(lambda node: node.is_ready, "is not ready after founding")
 
@@ -168,7 +168,7 @@ class Exchange:
             await process.run(create_founder(disk, identity, members, segments))
             process.kill()
 
-    async def _bootstrap(self, process, addresses):
+    async def _run_bootstrap(self, process, addresses):
         runtime = SimulatedRuntime(process)
         local = PeerInfo(process.name, "", process.host.name, process.host.region)
         endpoint = Endpoint(runtime, SimulatedNetwork(self.fabric, process), local, self.manifest)

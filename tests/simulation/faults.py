@@ -179,8 +179,8 @@ async def add_node(injector, nodes):
 
 
 async def remove_node(injector, nodes):
-    staying_count = sum(not node.is_leaving for node in injector.exchange.nodes.values())
-    if staying_count > COPY_COUNT and injector.model.can_lose_disks(nodes[:1]):
+    remaining_count = sum(not node.is_leaving for node in injector.exchange.nodes.values())
+    if remaining_count > COPY_COUNT and injector.model.can_lose_disks(nodes[:1]):
         injector.record_fault("leave", nodes[:1])
         await nodes[0].leave()
 
@@ -188,7 +188,7 @@ async def remove_node(injector, nodes):
 async def replace_node(injector, nodes):
     """Destroy a node for good, and later add a new one."""
     if _kill_for_disk_damage(injector, "replace", nodes[:1]):
-        nodes[0].retire()
+        nodes[0].decommission()
         await injector.hold_fault()
         injector.exchange.add_node()
 

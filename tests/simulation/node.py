@@ -61,7 +61,7 @@ class Node:
         return replica and replica.identity
 
     def start(self):
-        """Start the peer, unless it is running, is retired or has no power."""
+        """Start the peer, unless it is running, is decommissioned or has no power."""
         exchange = self._exchange
         if self.is_running or self.name not in exchange.nodes or not self.host.is_powered:
             return
@@ -70,13 +70,13 @@ class Node:
         self.process = self.host.start_process(self.name)
         self.process.exit_callbacks.append(self._clear_peer)
         self.network = SimulatedNetwork(exchange.fabric, self.process, self.address)
-        self.process.spawn(self._serve())
+        self.process.spawn(self._run_peer())
 
     def kill(self):
         if self.process is not None:
             self.process.kill()
 
-    def retire(self):
+    def decommission(self):
         """Remove the node for good."""
         self._exchange.nodes.pop(self.name, None)
         self.kill()
@@ -88,7 +88,7 @@ class Node:
                 await self.process.run(self._stop_peer())
 
     async def leave(self):
-        """Leave the exchange and retire the peer. It stays if it is refused or killed."""
+        """Leave the exchange and decommission the peer. It stays if it is refused or killed."""
         if self.peer is None or self.is_leaving:
             return
         self.is_leaving = True
@@ -98,10 +98,10 @@ class Node:
             logger.info("%s did not leave: %r", self.name, error)
         else:
             await self.stop()
-            self.retire()
+            self.decommission()
         self.is_leaving = False
 
-    async def _serve(self):
+    async def _run_peer(self):
         peer = Peer(
             SimulatedRuntime(self.process),
             self.network,

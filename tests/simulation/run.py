@@ -62,7 +62,7 @@ async def start_ring(exchange):
         return
     founder_count = round(scenario.founder_fraction * min(scenario.peer_count, _MAX_FOUNDERS))
     founder_count = max(founder_count, COPY_COUNT)
-    await exchange.found(founder_count)
+    await exchange.found_ring(founder_count)
     for _ in range(scenario.peer_count - founder_count):
         exchange.add_node()
 

@@ -80,7 +80,7 @@ def test_exchange_shrinks_to_three_peers_and_grows_again(is_concurrent):
 
 def test_peers_join_at_once():
     async def add_peers(exchange):
-        await exchange.found(COPY_COUNT)
+        await exchange.found_ring(COPY_COUNT)
         async with apply_load(exchange):
             for _ in range(47):
                 exchange.add_node()
@@ -113,19 +113,19 @@ async def test_removed_peer_returns_to_a_group_that_needs_its_disk(controller):
     await exchange.wait_until(lambda: node.replica, poll_interval=0.0001)
     node.kill()
     await exchange.wait_until(lambda: node not in exchange.get_group_nodes(group_id))
-    controller.get_voters(group_id)[1].retire()
+    controller.get_voters(group_id)[1].decommission()
     node.start()
 
 
-@pytest.mark.parametrize("is_dissolution_forgotten", [False, True])
-def test_peer_returns_after_its_group_dissolved(is_dissolution_forgotten):
+@pytest.mark.parametrize("is_dissolution_unknown", [False, True])
+def test_peer_returns_after_its_group_dissolved(is_dissolution_unknown):
     async def merge_without_member(controller):
         source_id, target_id = controller.get_group_ids()
         *others, node = controller.get_voters(source_id)
         node.kill()
         await controller.complete_handoff("merge", source_id, target_id)
         await asyncio.sleep(5.0)
-        if is_dissolution_forgotten:
+        if is_dissolution_unknown:
             for other in others:
                 await other.stop()
                 other.start()

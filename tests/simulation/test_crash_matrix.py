@@ -1,4 +1,4 @@
-"""A part of the crash matrix: every step of each kind of handoff, with varying victims."""
+"""A part of the crash matrix: every step of each kind of handoff, with varying voters."""
 
 import itertools
 
@@ -9,7 +9,7 @@ from tests.simulation import crash_matrix as matrix
 
 def select_cases():
     variants = itertools.cycle(
-        itertools.product(matrix.EVENTS, matrix.PARTICIPANTS, matrix.VICTIMS)
+        itertools.product(matrix.EVENTS, matrix.PARTICIPANTS, matrix.CRASHED_VOTERS)
     )
     steps = itertools.product(matrix.GROUP_SIZES, matrix.STEP_NAMES)
     return [matrix.Case(*step, *next(variants), index % 2) for index, step in enumerate(steps)]

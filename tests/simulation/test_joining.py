@@ -51,7 +51,7 @@ def test_joiner_with_an_unreachable_address_exits(handle_attempt, timeout):
             async with asyncio.timeout(timeout):
                 await exchange.wait_until(lambda: exchange.counters["fatal_exits"])
         assert node.stored_identity is None
-        node.retire()
+        node.decommission()
 
     run_script(add_unreachable_peer, [5], request_rate=1.0, convergence_timeout=200.0)
 

@@ -9,7 +9,7 @@ from tests.simulation.script import define_script_test
 async def test_leave_after_two_undetected_failures_is_refused(controller):
     _, _, leaving, *failed = controller.get_voters(controller.get_group_ids()[0])
     for node in failed:
-        node.retire()
+        node.decommission()
     await asyncio.sleep(0.1)
     await asyncio.wait_for(leaving.leave(), 60)
     assert leaving.is_ready
@@ -19,7 +19,7 @@ async def test_leave_after_two_undetected_failures_is_refused(controller):
 async def test_leave_after_an_undetected_failure_removes_the_failed_voter_first(controller):
     leader, _, _, leaving, failed = controller.get_voters(controller.get_group_ids()[0])
     log, failed_id = leader.replica.log, failed.stored_identity.member_id
-    failed.retire()
+    failed.decommission()
     await asyncio.sleep(0.1)
     leave = asyncio.create_task(leaving.leave())
     await controller.exchange.wait_until(lambda: log.is_changing_members, poll_interval=0.0005)

@@ -64,7 +64,7 @@ class Harness:
 
     async def start_groups(self, group_count, founder_count=5):
         """Return the nodes of each group, in key order."""
-        await self.exchange.found(founder_count)
+        await self.exchange.found_ring(founder_count)
         await self.register_rows(200)
         for _ in range(group_count - 1):
             await self.add_group()
@@ -114,7 +114,7 @@ class Harness:
         self._dead_ids.append(group_id)
         self.exchange.monitor.groups.pop(group_id, None)
         for node in nodes:
-            node.retire()
+            node.decommission()
 
     def return_nodes(self, nodes):
         for node in nodes:
@@ -232,11 +232,11 @@ def test_the_most_advanced_copy_wins_under_load(harness):
         await harness.check_nothing_is_lost()
 
 
-@pytest.mark.parametrize(("lost_index", "is_forgotten"), [(0, False), (0, True), (1, True)])
+@pytest.mark.parametrize(("lost_index", "is_record_lost"), [(0, False), (0, True), (1, True)])
 def test_a_returning_majority_never_opens_its_replicas(
-    harness, monkeypatch, lost_index, is_forgotten
+    harness, monkeypatch, lost_index, is_record_lost
 ):
-    if is_forgotten:  # As when every other peer has restarted from a recent checkpoint.
+    if is_record_lost:  # As when every other peer has restarted from a recent checkpoint.
         monkeypatch.setattr(planner, "_find_dead_ids", lambda *_: set())
 
     @harness.run_test

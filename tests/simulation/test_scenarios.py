@@ -91,7 +91,7 @@ def test_group_recovers_when_its_leader_dies_while_leaving(phase):
             "promotion": lambda: len(controller.get_voters(group_id)) > VOTER_COUNT,
         }
         await controller.exchange.wait_until(conditions[phase], poll_interval=0.005)
-        leader.retire()
+        leader.decommission()
         await departure
 
     run_script(kill_leaving_leader, [6], region_count=6)

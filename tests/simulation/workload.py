@@ -91,26 +91,26 @@ class Workload:
 
     async def _load_initial_rows(self):
         for remaining in range(self._exchange.scenario.initial_row_count, 0, -_MAX_BATCH_ROWS):
-            await self._write(self._create_new_rows(min(remaining, _MAX_BATCH_ROWS)))
+            await self._send_write(self._create_new_rows(min(remaining, _MAX_BATCH_ROWS)))
 
     async def _register_row(self):
-        await self._write(self._create_new_rows(1))
+        await self._send_write(self._create_new_rows(1))
 
     async def _register_batch(self):
-        await self._write(self._create_new_rows(self._rng.randint(2, 40)))
+        await self._send_write(self._create_new_rows(self._rng.randint(2, 40)))
 
     async def _register_surge(self):
         self._vectors.move_hot_topic()
-        await self._write(self._create_new_rows(self._rng.randint(100, _MAX_BATCH_ROWS)))
+        await self._send_write(self._create_new_rows(self._rng.randint(100, _MAX_BATCH_ROWS)))
 
     async def _register_again(self):
-        await self._write(self.client.create_update(self._choose_key()))
+        await self._send_write(self.client.create_update(self._choose_key()))
 
     async def _delete_rows(self):
         key_count = self._rng.choice((1, 1, 1, 10))
         keys = list(dict.fromkeys(self._choose_key() for _ in range(key_count)))
         publisher = self.client.origins[keys[0]][0] if len(keys) == 1 else None
-        await self._write(self.client.create_deletion(keys, publisher))
+        await self._send_write(self.client.create_deletion(keys, publisher))
 
     async def _delete_as_other_publisher(self):
         await self.client.delete_as_other_publisher(self._choose_key())
@@ -137,7 +137,7 @@ class Workload:
             self._rng.choice((None, None, None, source)),
         )
 
-    async def _write(self, request):
+    async def _send_write(self, request):
         """Send `request` with retries under one id, then read one of its keys at once."""
         key = self._rng.choice(request.writes).key
         self._requests.append(request)

@@ -103,9 +103,7 @@ class ExchangeApi:
                 return response
             cause = get_failure_cause(status, response)
             if cause == "request_expired":
-                key = generate_idempotency_key(
-                    self._rng
-                )  # Copies with the old key are refused too.
+                key = generate_idempotency_key(self._rng)  # Delayed copies are refused too.
             if time.monotonic() > deadline or not (
                 is_retryable(status) or cause == "request_expired"
             ):

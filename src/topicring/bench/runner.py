@@ -20,7 +20,7 @@ from topicring.bench.workers import WorkerPool
 from topicring.model import api as bodies
 
 PREPARATION_TIME = 0.5
-# With `start_at`, stages follow a fixed timetable with this gap, so that instances stay in step.
+# With `start_at`, stages follow a fixed schedule with this gap, so that instances stay aligned.
 STAGE_GAP = 10.0
 PROGRESS_INTERVAL = 10.0
 CLEANUP_CONCURRENCY = 64

@@ -19,6 +19,7 @@ from topicring.bench.measurements import Measurements, merge_measurements
 from topicring.bench.report import Report, build_report, build_table
 from topicring.bench.runner import run_benchmark
 from topicring.bench.settings import BenchmarkError, Settings, Target
+from topicring.cli.operator_options import EXISTING_FILE
 from topicring.cluster.local import LocalCluster
 from topicring.model.api import MAX_BATCH_SIZE, MAX_K
 from topicring.model.manifest import MAX_SAMPLE_ROWS, MIN_SAMPLE_ROWS
@@ -48,7 +49,6 @@ class _UrlFile(msgspec.Struct):
 
 _NUMBER = _NumberRange(min=0)
 _COUNT = click.IntRange(min=0)
-_INPUT_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 
 
 def _add_setting(flag: str, value_type: Any, help_text: str, name: str = "") -> Callable[[F], F]:
@@ -61,7 +61,7 @@ def _parse_rates(context: click.Context, option: click.Parameter, text: str) -> 
     return tuple(_NUMBER.convert(part, option, context) for part in text.split(","))
 
 
-@click.command()
+@click.command("bench")
 @click.option("--peers", type=click.IntRange(min=3), help="Start a local exchange of this size.")
 @click.option("--group-size", type=int, help="Of the local exchange.")
 @click.option(
@@ -71,9 +71,9 @@ def _parse_rates(context: click.Context, option: click.Parameter, text: str) -> 
 )
 @click.option("--data-dir", type=Path, help="Keep the local exchange here, for later runs.")
 @click.option("--url", "urls", multiple=True, help="A peer of a running exchange. Repeatable.")
-@click.option("--url-file", type=_INPUT_FILE, help="A cluster.json, or one URL per line.")
+@click.option("--url-file", type=EXISTING_FILE, help="A cluster.json, or one URL per line.")
 @click.option("--entry-url", "entry_urls", multiple=True, help="Send timed requests only here.")
-@click.option("--entry-url-file", type=_INPUT_FILE, help="The same, in the format of --url-file.")
+@click.option("--entry-url-file", type=EXISTING_FILE, help="The same, in the format of --url-file.")
 @click.option("--token", envvar="TOPICRING_TOKEN", help="A publisher token.")
 @_add_setting("--profile", click.Choice(workload.PROFILES), "The distribution of vectors.")
 @_add_setting("--descriptors", _COUNT, "The number of descriptors to load.", "descriptor_count")
@@ -108,7 +108,7 @@ def _parse_rates(context: click.Context, option: click.Parameter, text: str) -> 
 @click.option(
     "--merge",
     "report_paths",
-    type=_INPUT_FILE,
+    type=EXISTING_FILE,
     multiple=True,
     help="Run nothing; combine the JSON reports of concurrent instances. Repeatable.",
 )
@@ -116,7 +116,7 @@ def _parse_rates(context: click.Context, option: click.Parameter, text: str) -> 
     "--output", type=click.File("wb", lazy=False), help="Also write the JSON report to this file."
 )
 @click.option("--json", "as_json", is_flag=True, help="Print JSON instead of tables.")
-def bench(
+def run_bench(
     report_paths: tuple[Path, ...], output: IO[bytes] | None, as_json: bool, **options: Any
 ) -> None:
     """Measure an exchange under open-loop load, and check its answers.

@@ -11,13 +11,13 @@ from topicring.client.sync_client import Client
 from topicring.model.descriptor import parse_id
 
 
-@click.command()
+@click.command("register")
 @click.option("--source", required=True, metavar="URL", help="Where the data is.")
 @click.option("--vector", required=True, help=VECTOR_HELP)
 @click.option("--title", help="Published as the metadata field 'title'.")
 @click.option("--metadata", metavar="JSON", help="A JSON object of up to 1 KiB. It is public.")
 @add_client_options
-def register(
+def register_descriptor(
     client: Client, as_json: bool, source: str, vector: str, title: str | None, metadata: str | None
 ) -> None:
     """Register a source under a topic, and print its id.
@@ -39,7 +39,7 @@ def register(
         print_line(descriptor_id)
 
 
-@click.command()
+@click.command("delete")
 @click.argument("ids", metavar="[ID]...", nargs=-1)
 @click.option("--source", metavar="URL", help="Delete the publisher's descriptors of this source.")
 @click.option(
@@ -48,7 +48,7 @@ def register(
     help="With --source, for an administrator. Default: the token's publisher.",
 )
 @add_client_options
-def delete(
+def delete_descriptors(
     client: Client, as_json: bool, ids: tuple[str, ...], source: str | None, publisher: str | None
 ) -> None:
     """Delete descriptors, by id or by source.

@@ -11,13 +11,13 @@ from topicring.model.errors import TopicringError
 # Command name -> "module:attribute" within topicring.cli, in the order of `--help`.
 _COMMANDS = {
     "demo": "demo:run_demo",
-    "query": "query:query",
-    "register": "descriptors:register",
-    "delete": "descriptors:delete",
+    "query": "query:run_query",
+    "register": "descriptors:register_descriptor",
+    "delete": "descriptors:delete_descriptors",
     "import": "files:run_import",
     "sync": "files:run_sync",
     "export": "export:run_export",
-    "status": "status:status",
+    "status": "status:show_status",
     "cluster": "cluster:manage_cluster",
     "serve": "serve:serve_peer",
     "leave": "leave:leave_exchange",
@@ -27,7 +27,7 @@ _COMMANDS = {
     "issue-token": "admin:issue_token",
     "bootstrap": "bootstrap:bootstrap_ring",
     "revoke": "revoke:revoke_access",
-    "bench": "bench:bench",
+    "bench": "bench:run_bench",
 }
 
 

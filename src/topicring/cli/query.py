@@ -12,14 +12,14 @@ PARTIAL_EXIT_CODE = 3
 MAX_TITLE_LENGTH = 48
 
 
-@click.command()
+@click.command("query")
 @click.argument("vector_argument", metavar="[VECTOR]", required=False)
 @click.option("--vector", help=VECTOR_HELP)
 @click.option("--like", metavar="ID", help="Use the vector of the descriptor with this id.")
 @click.option("-k", "--k", type=click.IntRange(1, MAX_K), default=DEFAULT_K, help="Result count.")
 @click.option("--ids", "show_ids", is_flag=True, help="Show each result's id.")
 @add_client_options
-def query(
+def run_query(
     client: Client,
     as_json: bool,
     vector_argument: str | None,

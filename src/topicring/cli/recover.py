@@ -31,14 +31,14 @@ from topicring.server.control import send_command
     is_flag=True,
     help="Let a range of which no copy survives restart empty.",
 )
-@click.option("--json", "is_json", is_flag=True, help="Print JSON. Needs --yes or --dry-run.")
+@click.option("--json", "as_json", is_flag=True, help="Print JSON. Needs --yes or --dry-run.")
 @click.option("--timeout", type=SECONDS, default=600.0, help="In seconds.")
 def recover_ranges(
     data_directory: Path,
     is_dry_run: bool,
     is_confirmed: bool,
     is_empty_allowed: bool,
-    is_json: bool,
+    as_json: bool,
     timeout: float,
 ) -> None:
     """Restore the ranges whose majority is permanently lost.
@@ -51,13 +51,13 @@ def recover_ranges(
       topicring recover --data-dir /var/lib/topicring --dry-run
       topicring recover --data-dir /var/lib/topicring
     """
-    if is_json and not (is_confirmed or is_dry_run):
+    if as_json and not (is_confirmed or is_dry_run):
         raise click.UsageError("--json needs --yes or --dry-run")
     reply = send_command(data_directory, "preview-recovery", timeout)
     report = msgspec.convert(reply, RecoveryReport)
     if not report.takeovers:
         raise InvalidRequestError("nothing to recover: every range has a leader")
-    if not is_json:
+    if not as_json:
         for line in _describe_report(report):
             print_line(line)
     if not is_dry_run:
@@ -65,7 +65,7 @@ def recover_ranges(
         if not is_confirmed:
             click.confirm("Are the unreachable peers permanently lost? Recover", abort=True)
         send_command(data_directory, "recover", timeout, plan_id=report.plan_id)
-    if is_json:
+    if as_json:
         print_json({**reply, "is_executed": not is_dry_run})
     elif is_dry_run:
         print_line("Dry run: nothing was changed.")

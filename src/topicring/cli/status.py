@@ -23,7 +23,7 @@ class RingSummary(msgspec.Struct, frozen=True):
     write_rate: float
 
 
-@click.command()
+@click.command("status")
 @click.option("--ranges", "show_ranges", is_flag=True, help="List healthy ranges too.")
 @click.option(
     "--safe-to-stop",
@@ -31,7 +31,7 @@ class RingSummary(msgspec.Struct, frozen=True):
     help="Exit with 0 only if the peer's range stays writable without it.",
 )
 @add_client_options
-def status(client: Client, as_json: bool, show_ranges: bool, safe_to_stop: bool) -> None:
+def show_status(client: Client, as_json: bool, show_ranges: bool, safe_to_stop: bool) -> None:
     """Show a peer's state, and the balance and health of its ring.
 
     \b
@@ -43,20 +43,22 @@ def status(client: Client, as_json: bool, show_ranges: bool, safe_to_stop: bool)
         raise click.UsageError("--safe-to-stop needs exactly one --url: that of the peer to stop")
     peer, ring = client.get_status(), client.get_ring()
     summary = summarize_ring(ring)
-    risk = find_stop_risk(peer, ring)
+    unsafe_reason = find_unsafe_reason(peer, ring)
     if as_json:
-        verdict = {"safe_to_stop": risk is None, "unsafe_reason": risk}
-        print_json({"peer": peer, "summary": summary, "ring": ring, **verdict})
+        stop_check = {"safe_to_stop": unsafe_reason is None, "unsafe_reason": unsafe_reason}
+        print_json({"peer": peer, "summary": summary, "ring": ring, **stop_check})
     elif safe_to_stop:
         print_line(
-            f"{peer.name} is NOT safe to stop: {risk}" if risk else f"{peer.name} is safe to stop"
+            f"{peer.name} is NOT safe to stop: {unsafe_reason}"
+            if unsafe_reason
+            else f"{peer.name} is safe to stop"
         )
     else:
         _print_summary(peer, ring, summary)
         _print_ranges([entry for entry in ring.ranges if show_ranges or _list_conditions(entry)])
         if summary.leaderless_count:
-            _print_recovery_advice()
-    if safe_to_stop and risk:
+            _print_recovery_hint()
+    if safe_to_stop and unsafe_reason:
         raise click.exceptions.Exit(1)
 
 
@@ -78,7 +80,7 @@ def summarize_ring(ring: Ring) -> RingSummary:
     )
 
 
-def find_stop_risk(peer: Status, ring: Ring) -> str | None:
+def find_unsafe_reason(peer: Status, ring: Ring) -> str | None:
     """Return why stopping `peer` now could interrupt service, or None."""
     ranges = [entry for entry in ring.ranges if peer.name in entry.voters + entry.learners]
     if not ranges and peer.group_id is None:
@@ -139,7 +141,7 @@ def _print_ranges(ranges: list[RingRange]) -> None:
     print_table(("Range", *numeric_headers, "Leader", "Conditions"), rows, numeric_headers)
 
 
-def _print_recovery_advice() -> None:
+def _print_recovery_hint() -> None:
     print_line()
     print_line("A range with no live leader is unavailable. Restart or reconnect its voters.")
     print_line("If most of them are permanently lost, run `topicring recover` on a peer's host.")

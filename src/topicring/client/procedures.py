@@ -53,7 +53,7 @@ def query_nearest(
     body = encode_body(api.QueryRequest(values, like, k, explain))
     call = Call(session, timeout)
     answer = yield from call.send_request("POST", "/v1/query", body, api.QueryResponse)
-    if answer.partial:  # It may be this peer that is cut off, rather than the ranges.
+    if answer.partial:  # It may be this peer that is partitioned, rather than the ranges.
         call.avoid_peer()
     return answer
 

@@ -135,7 +135,7 @@ class Call:
     def send_request(
         self, method: str, target: str, body: bytes | None, response_type: type[T]
     ) -> Procedure[T]:
-        """Repeat the request until it succeeds, is refused for good, or the deadline passes."""
+        """Repeat the request until it succeeds, is refused permanently, or the deadline passes."""
         session = self._session
         while True:
             request = self._build_request(method, target, body)

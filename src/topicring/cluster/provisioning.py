@@ -7,7 +7,7 @@ from pathlib import Path
 
 from topicring.cluster.ports import PortReservations
 from topicring.cluster.state import ClusterDirectory, ClusterPeer, ClusterSettings, ClusterState
-from topicring.transport.address import parse_address
+from topicring.transport.address import format_address, parse_address
 from topicring.trust.authority import Authority
 
 # -P keeps modules in the working directory from shadowing installed ones.
@@ -28,7 +28,7 @@ def provision_peers(
     authority = Authority.load(Path(state.exchange_dir))
     ports = _choose_ports(settings, len(state.peers), peer_count, reservations)
     advertised_host = settings.advertise_host or settings.listen_host
-    addresses = [_format_address(advertised_host, port) for port in ports[1::2]]
+    addresses = [format_address(advertised_host, port) for port in ports[1::2]]
     directory.credentials_directory.mkdir(mode=0o700, exist_ok=True)
     peers = []
     for offset, address in enumerate(addresses):
@@ -40,9 +40,9 @@ def provision_peers(
             "--data-dir": str(directory.data_directory / name),
             "--credentials": str(credentials_path),
             "--pid-file": str(directory.credentials_directory / f"{name}.pid"),
-            "--peer-listen": _format_address(settings.listen_host, peer_port),
+            "--peer-listen": format_address(settings.listen_host, peer_port),
             "--advertise": address,
-            "--http-listen": _format_address(settings.listen_host, http_port),
+            "--http-listen": format_address(settings.listen_host, http_port),
         }
         # Seeds precede the peer, so every chain of seeds leads to a founder.
         candidates = running_addresses or addresses[: max(offset, _SEED_COUNT + 1)]
@@ -50,7 +50,7 @@ def provision_peers(
         peers.append(
             ClusterPeer(
                 name=name,
-                url=f"http://{_format_address(advertised_host, http_port)}",
+                url=f"http://{format_address(advertised_host, http_port)}",
                 address=address,
                 data_dir=options["--data-dir"],
                 log_file=str(directory.log_directory / f"{name}.log"),
@@ -107,7 +107,3 @@ def _build_command(
     for seed in seeds:
         command += ["--join", seed]
     return command
-
-
-def _format_address(host: str, port: int) -> str:
-    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"

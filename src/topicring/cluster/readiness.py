@@ -23,7 +23,7 @@ Body = TypeVar("Body")
 _POLL_INTERVAL = 0.1
 _REQUEST_TIMEOUT = 5.0
 _SAMPLED_MAP_COUNT = 32
-# A ring that is under load or has dead members may never settle. It serves all the same.
+# A ring that is under load or has dead members may never settle. It still serves requests.
 _SETTLE_TIMEOUT = 15.0
 
 

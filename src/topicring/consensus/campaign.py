@@ -49,7 +49,7 @@ class Campaign:
             if voter_id not in self.votes:
                 local.send_message(voter_id, request)
 
-    def defer(self, now: float) -> None:
+    def defer_requests(self, now: float) -> None:
         """Let another candidate finish first. Only once, because that one may be unable to win."""
         if self._deferred_until == -math.inf:
             self._deferred_until = now + self._local.timing.heartbeat_interval

@@ -125,7 +125,7 @@ class Follower:
         self._is_member = local.log.configuration.get_member(local.id) is not None
         if local.id not in rules.get_lease_holder_ids(local.log):
             # Its acknowledgement lets the removal commit; no later commit waits for it.
-            local.lease.surrender()
+            local.lease.release()
 
     def _reject_append(self, append: Append, now: float) -> None:
         log = self._local.log

@@ -82,6 +82,6 @@ class LeaseHolder:
         self._request_times.clear()
         self._unmatched_grants.clear()
 
-    def surrender(self) -> None:
+    def release(self) -> None:
         self.cancel_requests()
         self.started_at = self.expiry = -math.inf

@@ -17,7 +17,7 @@ _MAX_ALLOWANCE = 2.0
 _MIN_DELAY = 0.005
 
 
-class Outgoing(NamedTuple):
+class OutgoingMessage(NamedTuple):
     receiver_id: MemberId
     message: Message
     is_bulk: bool = False  # Belongs on the bulk connection, where it delays no heartbeat.
@@ -39,7 +39,7 @@ class LocalState:
         self.rng = rng
         self.log = log
         self.lease = LeaseHolder(timing)
-        self.outbox: list[Outgoing] = []
+        self.outbox: list[OutgoingMessage] = []
 
         self.term = hard_state.term
         self.vote = hard_state.vote
@@ -106,4 +106,4 @@ class LocalState:
             self._allowance.set_value(min(2 * delay, _MAX_ALLOWANCE), now)
 
     def send_message(self, receiver_id: MemberId, message: Message, is_bulk: bool = False) -> None:
-        self.outbox.append(Outgoing(receiver_id, message, is_bulk))
+        self.outbox.append(OutgoingMessage(receiver_id, message, is_bulk))

@@ -55,7 +55,7 @@ class Status(_Message, frozen=True, tag=1):
     request: int  # The latest request for a grant; 0 if there is none.
     is_urgent: bool  # The grant should not wait for the next heartbeats.
     lease_remaining: float
-    is_closing: bool  # This incarnation has surrendered its lease permanently.
+    is_closing: bool  # This incarnation has released its lease permanently.
     read_rate: float
 
 
@@ -81,8 +81,8 @@ class TimeoutNow(_Message, frozen=True, tag=4):
     """From a leader to its successor: campaign without a pre-vote."""
 
 
-class Announcement(_Message, frozen=True, tag=5):
+class TermAnnouncement(_Message, frozen=True, tag=5):
     """The sender is running in `term`. Sent at its start, and in reply to an older term."""
 
 
-Message = Append | Status | VoteRequest | Vote | TimeoutNow | Announcement
+Message = Append | Status | VoteRequest | Vote | TimeoutNow | TermAnnouncement

@@ -11,12 +11,12 @@ from topicring.consensus.campaign import Campaign, build_vote
 from topicring.consensus.errors import InvariantError
 from topicring.consensus.follower import Follower
 from topicring.consensus.leader import Leader
-from topicring.consensus.local import LocalState, Outgoing
+from topicring.consensus.local import LocalState, OutgoingMessage
 from topicring.consensus.messages import (
-    Announcement,
     Append,
     Message,
     Status,
+    TermAnnouncement,
     TimeoutNow,
     Vote,
     VoteRequest,
@@ -25,7 +25,7 @@ from topicring.consensus.state import Entry, HardState, SnapshotPoint
 from topicring.model.ring import MemberId
 
 # A voter refuses pre-votes until a heartbeat is late by this fraction of the election timeout.
-_LEADER_STICKINESS = 0.38
+_PRE_VOTE_REFUSAL_FRACTION = 0.38
 _MAX_ELECTION_BACKOFF = 8
 _MAX_DEFERRED_BYTES = 1 << 20
 
@@ -37,7 +37,7 @@ class Node:
         self.leader: Leader | None = None
         self.is_installing = False
         self._campaign: Campaign | None = None
-        self._unsynced_vote: Outgoing | None = None
+        self._unsynced_vote: OutgoingMessage | None = None
         self._written_hard_state = local.hard_state
         self._write_deadline = math.inf
         self._election_count = 0  # Terms that this member has started since it knew a leader.
@@ -46,7 +46,7 @@ class Node:
         voter_ids = local.get_voter_ids()
         for voter_id in voter_ids:
             if voter_id != local.id:
-                local.send_message(voter_id, Announcement(local.term))
+                local.send_message(voter_id, TermAnnouncement(local.term))
         # A new or restarted group need not wait for a timeout; a running one refuses the pre-vote.
         if voter_ids[0] == local.id and self._can_campaign():
             self._campaign = Campaign(local, None, now)
@@ -61,13 +61,13 @@ class Node:
         if isinstance(message, Vote):
             if self._campaign is not None:
                 self._campaign.handle_vote(sender_id, message, now)
-        elif isinstance(message, Announcement):
+        elif isinstance(message, TermAnnouncement):
             if self.leader is not None:
                 self.leader.schedule_heartbeat(sender_id)
         elif message.term == local.term:
             self._handle_current_message(sender_id, message, now)
         elif isinstance(message, Append | VoteRequest):
-            local.send_message(sender_id, Announcement(local.term))
+            local.send_message(sender_id, TermAnnouncement(local.term))
 
     def handle_stall(self, duration: float, now: float) -> None:
         """Record that the driver could not process events for the last `duration` seconds."""
@@ -75,7 +75,7 @@ class Node:
         if self.leader is not None:
             self.leader.tracker.discount_silence(duration, now)
 
-    def advance(self, now: float) -> list[Outgoing]:
+    def advance(self, now: float) -> list[OutgoingMessage]:
         local = self.local
         if self.leader is None:
             self.follower.advance(now)
@@ -104,9 +104,9 @@ class Node:
             return True
         return self.local.leader_id is not None and self.follower.can_request_grant()
 
-    def close(self, now: float) -> list[Outgoing]:
-        """Surrender the lease, and return the last messages. No event may follow."""
-        self.local.lease.surrender()
+    def close(self, now: float) -> list[OutgoingMessage]:
+        """Release the lease, and return the last messages. No event may follow."""
+        self.local.lease.release()
         self.local.outbox = []
         self.follower.send_status(now, is_closing=True)
         self._step_down(now)
@@ -182,16 +182,16 @@ class Node:
     ) -> None:
         local = self.local
         if request.term <= local.term:
-            local.send_message(candidate_id, Announcement(local.term))
+            local.send_message(candidate_id, TermAnnouncement(local.term))
             return
         if self._has_live_leader(now) or not rules.is_candidate_current(request, local.log):
             return
         local.send_message(candidate_id, build_vote(local, request.campaign_id, now))
         # Of two concurrent pre-votes the lower one waits, which avoids most split votes.
         candidate_rank = (request.last_term, request.last_index, candidate_id)
-        is_outranked = candidate_rank > (*local.log.last_position, local.id)
-        if is_outranked and self._campaign is not None and self._campaign.is_pre_vote:
-            self._campaign.defer(now)
+        has_lower_rank = candidate_rank > (*local.log.last_position, local.id)
+        if has_lower_rank and self._campaign is not None and self._campaign.is_pre_vote:
+            self._campaign.defer_requests(now)
 
     def _handle_vote_request(
         self, candidate_id: MemberId, request: VoteRequest, now: float
@@ -201,13 +201,15 @@ class Node:
         if is_available and rules.is_candidate_current(request, local.log):
             local.vote = candidate_id
             vote = build_vote(local, request.campaign_id, now)
-            self._unsynced_vote = Outgoing(candidate_id, vote)
+            self._unsynced_vote = OutgoingMessage(candidate_id, vote)
             self._campaign = None
             self._reset_election_timer(now)
 
     def _has_live_leader(self, now: float) -> bool:
         local = self.local
-        timeout = local.heartbeat_interval + local.timing.election_timeout * _LEADER_STICKINESS
+        timeout = (
+            local.heartbeat_interval + local.timing.election_timeout * _PRE_VOTE_REFUSAL_FRACTION
+        )
         is_recent = now - local.leader_heard_at < timeout + local.get_delay_allowance(now)
         return self.leader is not None or (local.leader_id is not None and is_recent)
 

@@ -1,7 +1,7 @@
 """Forms a group from running peers: the first group of a ring, or the new group of a split.
 
 Each peer first issues a member id that it holds only in memory and accepts once. So a repeated
-or delayed request can never recreate a voter that has forgotten its votes.
+or delayed request can never recreate a voter that has lost its votes.
 """
 
 import asyncio

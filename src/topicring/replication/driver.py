@@ -1,6 +1,6 @@
 """Runs the consensus core on the event loop.
 
-Events change the core at once. Their effects follow in one `_flush` per loop iteration, which
+Events change the core at once. One `_flush_effects` per loop iteration follows them, which
 batches messages. Disk writes run in a task of their own, so no heartbeat waits for an fsync.
 """
 
@@ -16,8 +16,8 @@ from topicring.consensus.timing import Timing
 from topicring.model.ring import PeerInfo
 from topicring.replication.applier import Applier
 from topicring.replication.machine import StateMachine
+from topicring.replication.messages import Chunk, ChunkRequest, Envelope
 from topicring.replication.messenger import Messenger
-from topicring.replication.methods import Chunk, ChunkRequest, Envelope
 from topicring.replication.router import LogRouter
 from topicring.replication.snapshots import SnapshotManager
 from topicring.replication.transfer import SnapshotSource
@@ -98,8 +98,8 @@ class Driver:
         self._schedule_flush()
 
     async def close(self) -> None:
-        """Surrender the lease, and fail all waiting proposals and reads."""
-        self._stop()
+        """Release the lease, and fail all waiting proposals and reads."""
+        self._stop_member()
         await self._tasks.close()
 
     def handle_envelope(self, envelope: Envelope, peer: PeerInfo) -> None:
@@ -109,14 +109,14 @@ class Driver:
         try:
             self._node.handle_message(envelope.sender_id, envelope.message, now)
         except Exception as error:
-            self._fail(error)
+            self._handle_failure(error)
             return
         if self._local.term != term:
             self._snapshots.cancel_download()
         # A leader's replies arrive together. A follower has nothing to batch outside a burst.
         if self._node.leader is None and now > self._flushed_at + _BURST_WINDOW:
             self._track_new_entries()
-            self._flush()
+            self._flush_effects()
         else:
             self._finish_event()
 
@@ -133,14 +133,14 @@ class Driver:
             if self._applier.track_new_entries():
                 self._messenger.refresh_members()
         except Exception as error:
-            self._fail(error)
+            self._handle_failure(error)
 
     def _schedule_flush(self) -> None:
         if not self._is_flush_scheduled:
             self._is_flush_scheduled = True
-            asyncio.get_running_loop().call_soon(self._flush)
+            asyncio.get_running_loop().call_soon(self._flush_effects)
 
-    def _flush(self) -> None:
+    def _flush_effects(self) -> None:
         self._is_flush_scheduled = False
         if not self._is_running:
             return
@@ -153,7 +153,7 @@ class Driver:
             self._start_jobs(now)
             self._arm_timer(now)
         except Exception as error:
-            self._fail(error)
+            self._handle_failure(error)
         self._notify_waiters()
 
     def _apply_entries(self) -> None:
@@ -186,15 +186,15 @@ class Driver:
         try:
             await job()
         except Exception as error:
-            self._fail(error)
+            self._handle_failure(error)
         del self._running_jobs[job]
-        self._flush()
+        self._flush_effects()
 
     async def _write_log(self) -> None:
         while await self._is_write_due.wait():
             await self._writer.sync_log()
             self._is_write_due.clear()
-            self._flush()
+            self._flush_effects()
 
     def _arm_timer(self, now: float) -> None:
         """Postpone the timer only if it would otherwise fire before the next heartbeat arrives."""
@@ -212,7 +212,7 @@ class Driver:
 
     def _handle_timer(self) -> None:
         self._timer = None
-        self._flush()
+        self._flush_effects()
 
     def _expire_timer(self, now: float) -> None:
         if now - self._timer_deadline > _MIN_STALL:
@@ -234,12 +234,12 @@ class Driver:
             self._role_changed.notify()
         self._read_progress.notify_satisfied()
 
-    def _fail(self, error: Exception) -> None:
+    def _handle_failure(self, error: Exception) -> None:
         if self._is_running:
-            self._stop()
+            self._stop_member()
             self._on_failure(error)
 
-    def _stop(self) -> None:
+    def _stop_member(self) -> None:
         if not self._is_running:
             return
         self._is_running = False

@@ -12,8 +12,6 @@ from topicring.model.ring import Member, MemberId, PeerInfo
 from topicring.replication.driver import Driver
 from topicring.transport.method import Sender
 
-__all__ = ["MemberHealth", "NotLeaderError", "ReplicatedLog"]
-
 _LINK_CHECK_PERIOD = 0.1
 
 
@@ -102,7 +100,7 @@ class ReplicatedLog(Driver):
         await self._role_changed.wait_until(lambda: local.leader_id in (None, local.id))
 
     def get_member_health(self, member_id: MemberId) -> MemberHealth:
-        """Return the leader's view. After a deposition no member is silent or caught up."""
+        """Return the leader's view. On any other member, no member is silent or caught up."""
         leader, peer = self._node.leader, self._messenger.get_peer(member_id)
         if leader is None:
             return MemberHealth(0.0, False, peer, 0.0)

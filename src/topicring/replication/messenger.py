@@ -2,11 +2,11 @@
 
 from collections.abc import Iterable
 
-from topicring.consensus.local import Outgoing
+from topicring.consensus.local import OutgoingMessage
 from topicring.consensus.log import EntryLog
 from topicring.consensus.state import Configuration
 from topicring.model.ring import MemberId, PeerInfo
-from topicring.replication.methods import SEND_BULK_MESSAGE, SEND_MESSAGE, Envelope
+from topicring.replication.messages import SEND_BULK_MESSAGE, SEND_MESSAGE, Envelope
 from topicring.storage.disk import Identity
 from topicring.transport.endpoint import Endpoint
 
@@ -62,7 +62,7 @@ class Messenger:
             self._update_single_host()
         return True
 
-    def send_messages(self, messages: Iterable[Outgoing]) -> None:
+    def send_messages(self, messages: Iterable[OutgoingMessage]) -> None:
         identity = self.identity
         for receiver_id, message, is_bulk in messages:
             if (peer := self.get_peer(receiver_id)) is not None:

@@ -5,7 +5,7 @@ from typing import Protocol
 
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import GroupId, MemberId, PeerInfo
-from topicring.replication.methods import (
+from topicring.replication.messages import (
     FETCH_CHUNK,
     SEND_BULK_MESSAGE,
     SEND_MESSAGE,

@@ -8,8 +8,8 @@ from topicring.consensus.node import Node
 from topicring.model.errors import TopicringError
 from topicring.model.ring import generate_id
 from topicring.replication.applier import Applier
+from topicring.replication.messages import ChunkRequest
 from topicring.replication.messenger import Messenger
-from topicring.replication.methods import ChunkRequest
 from topicring.replication.transfer import fetch_snapshot
 from topicring.replication.writer import LogWriter
 from topicring.runtime.environment import Runtime

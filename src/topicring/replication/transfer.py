@@ -11,7 +11,7 @@ from topicring.consensus.local import LocalState
 from topicring.model.errors import OverloadedError, UnavailableError
 from topicring.model.ring import MemberId, PeerInfo
 from topicring.replication.applier import Applier
-from topicring.replication.methods import FETCH_CHUNK, Chunk, ChunkRequest
+from topicring.replication.messages import FETCH_CHUNK, Chunk, ChunkRequest
 from topicring.runtime.environment import Runtime
 from topicring.storage.disk import CorruptDataError, Snapshot
 from topicring.transport.endpoint import Endpoint
@@ -64,7 +64,7 @@ class SnapshotSource:
         transfer = self._claim_transfer(request)
         try:
             chunk = await self._runtime.run_in_worker(transfer.read_chunk)
-            await self._throttle(sum(map(len, chunk.segments)))
+            await self._throttle_transfer(sum(map(len, chunk.segments)))
         finally:
             transfer.expiry = -math.inf
         if not chunk.is_last:
@@ -108,7 +108,7 @@ class SnapshotSource:
         self._transfers[request.sender_id] = transfer
         return transfer
 
-    async def _throttle(self, byte_count: int) -> None:
+    async def _throttle_transfer(self, byte_count: int) -> None:
         now = self._runtime.get_time()
         delay = max(self._throttled_until - now, 0.0)
         self._throttled_until = now + delay + byte_count / _MAX_BYTES_PER_SECOND

@@ -1,4 +1,4 @@
-"""The restart watermark: a copy, outside the data directory, of how far the disk had got."""
+"""The restart watermark: a copy, outside the data directory, of the disk's synced state."""
 
 import msgspec
 

@@ -2,7 +2,7 @@
 
 import asyncio
 import contextlib
-from collections.abc import Awaitable, Callable, Coroutine
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from typing import Any, TypeVar
 
 T = TypeVar("T")
@@ -19,6 +19,15 @@ async def gather_results(*awaitables: Awaitable[T]) -> list[T]:
     return [future.result() for future in futures]
 
 
+async def cancel_tasks(tasks: Iterable[asyncio.Future[Any]]) -> None:
+    """Cancel all `tasks` but the calling one, and wait until they have ended."""
+    others = [task for task in tasks if task is not asyncio.current_task()]
+    for task in others:
+        task.cancel()
+    if others:
+        await asyncio.wait(others)
+
+
 class TaskSet:
     """The background tasks of one component. A failure goes to the loop's exception handler."""
 
@@ -33,12 +42,7 @@ class TaskSet:
         return task
 
     async def close(self) -> None:
-        """Cancel every task but the calling one, and wait until they have ended."""
-        tasks = [task for task in self._tasks if task is not asyncio.current_task()]
-        for task in tasks:
-            task.cancel()
-        if tasks:
-            await asyncio.wait(tasks)
+        await cancel_tasks(self._tasks)
 
     def _remove_task(self, task: asyncio.Task[Any]) -> None:
         del self._tasks[task]

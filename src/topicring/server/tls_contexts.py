@@ -10,12 +10,12 @@ import time
 from pathlib import Path
 
 from topicring.model.errors import InvalidRequestError
+from topicring.trust.authority import SECONDS_PER_DAY
 from topicring.trust.credentials import Credentials
 
 logger = logging.getLogger(__name__)
 
 _EXPIRY_WARNING_DAYS = 30
-_SECONDS_PER_DAY = 86_400
 
 
 class PeerContexts:
@@ -44,7 +44,7 @@ class PeerContexts:
     async def monitor_expiry(self) -> None:
         """Repeat the check daily, because a peer may run for the certificate's whole lifetime."""
         while True:
-            await asyncio.sleep(_SECONDS_PER_DAY)
+            await asyncio.sleep(SECONDS_PER_DAY)
             try:
                 _check_expiry(self._credentials)
             except InvalidRequestError as error:
@@ -80,7 +80,7 @@ class HttpsContext:
 
 
 def _check_expiry(credentials: Credentials) -> None:
-    remaining_days = (credentials.expires_at - time.time()) / _SECONDS_PER_DAY
+    remaining_days = (credentials.expires_at - time.time()) / SECONDS_PER_DAY
     if remaining_days <= 0:
         raise InvalidRequestError(
             f"the certificate of peer {credentials.name!r} expired {-remaining_days:.1f} days ago; "

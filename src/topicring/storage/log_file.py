@@ -66,9 +66,9 @@ class LogFile:
     def load_entries(self) -> list[Entry]:
         """Verify the whole log, set `trailer` and return the entries."""
         self._database.executescript(_SETTINGS)
-        (verdict,) = self._database.execute("PRAGMA quick_check(1)").fetchone()
-        if verdict != "ok":
-            raise CorruptDataError(f"the log fails SQLite's integrity check: {verdict}")
+        (check_result,) = self._database.execute("PRAGMA quick_check(1)").fetchone()
+        if check_result != "ok":
+            raise CorruptDataError(f"the log fails SQLite's integrity check: {check_result}")
         rows = self._database.execute("SELECT position, record FROM log ORDER BY 1 DESC")
         trailer_position, record = rows.fetchone() or (0, None)
         payload = decode_record(f"trailer {trailer_position}", record)

@@ -69,7 +69,7 @@ class SqliteDisk:
 
     async def append(self, hard_state: HardState, entries: Sequence[Entry]) -> None:
         entries = tuple(entries)
-        await self._submit(lambda: self._store.append(hard_state, entries))
+        await self._submit_operation(lambda: self._store.append(hard_state, entries))
 
     async def save_snapshot(self, snapshot: Snapshot, *, keep_later_entries: bool) -> None:
         future = self._create_future()
@@ -104,10 +104,10 @@ class SqliteDisk:
             raise DiskFailedError(f"cannot write the watermark: {error}") from error
 
     async def read_value(self, name: str) -> bytes | None:
-        return await self._submit(lambda: self._read_value(name))
+        return await self._submit_operation(lambda: self._read_value(name))
 
     async def write_value(self, name: str, value: bytes) -> None:
-        await self._submit(lambda: self._write_value(name, value))
+        await self._submit_operation(lambda: self._write_value(name, value))
 
     async def close(self) -> None:
         if self._is_closed:
@@ -145,20 +145,20 @@ class SqliteDisk:
             raise DiskFailedError(f"the data directory {self._directory} is closed")
         return asyncio.get_running_loop().create_future()
 
-    def _submit(self, operation: Callable[[], T]) -> asyncio.Future[T]:
+    def _submit_operation(self, operation: Callable[[], T]) -> asyncio.Future[T]:
         future = self._create_future()
         self._jobs.put(lambda: self._run_job(operation, future))
         return future
 
     def _submit_exclusive(self, operation: Callable[[], T]) -> asyncio.Future[T]:
-        """Like `_submit`, but `operation` also waits for the snapshots being saved."""
+        """Like `_submit_operation`, but `operation` also waits for the snapshots being saved."""
 
         def run_after_snapshots() -> T:
             if self._snapshot_thread is not None:
                 self._snapshot_thread.join()
             return operation()
 
-        return self._submit(run_after_snapshots)
+        return self._submit_operation(run_after_snapshots)
 
     def _run_jobs(self) -> None:
         while job := self._jobs.get():

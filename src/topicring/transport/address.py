@@ -16,3 +16,7 @@ def parse_address(text: str) -> tuple[str, int]:
             f"address must be HOST:PORT or [IPV6]:PORT with a port in 0..65535, got {text!r}"
         )
     return host, int(port)
+
+
+def format_address(host: str, port: int) -> str:
+    return f"[{host}]:{port}" if ":" in host else f"{host}:{port}"

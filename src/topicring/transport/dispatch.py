@@ -9,6 +9,7 @@ from typing import Any, Protocol
 import msgspec
 
 from topicring.model.errors import OverloadedError, TopicringError, UnavailableError, build_error
+from topicring.runtime.tasks import cancel_tasks
 from topicring.transport.frames import ERROR, MAX_BODY_BYTES, REPLY, ProtocolError
 from topicring.transport.method import Method, Sender
 
@@ -79,16 +80,7 @@ class Dispatcher:
 
     async def close(self) -> None:
         """Cancel every running handler but the calling one, and wait until they have ended."""
-        running = [
-            future
-            for registration in self._registrations.values()
-            for future in registration.running
-            if future is not asyncio.current_task()
-        ]
-        for future in running:
-            future.cancel()
-        if running:
-            await asyncio.wait(running)
+        await cancel_tasks(task for each in self._registrations.values() for task in each.running)
 
     def _finish_handler(
         self,

@@ -44,7 +44,7 @@ class Fuzzer:
 
     def _check_liveness(self):
         group = self.group
-        group.heal()
+        group.heal_partitions()
         group.delay = 0.001
         group.intercept_messages(lambda *_: False)
         for server in group.servers.values():
@@ -55,7 +55,7 @@ class Fuzzer:
             group.run_for(5.0)
             self._start_admitted_members()
         group.run_until(lambda: group.leader)
-        group.write()
+        group.commit_write()
         servers = [group[member.id] for member in group.leader.log.configuration.members]
         index = group.leader.log.commit_index
         group.run_until(lambda: all(s.has_lease and s.log.commit_index >= index for s in servers))
@@ -146,16 +146,16 @@ class Fuzzer:
             server.sync_delay = self._rng.choice((0.001, 0.001, 0.02, 0.3, 2.0))
 
     def _do_partition(self):
-        self.group.heal()
+        self.group.heal_partitions()
         servers = self._sample_running() + self._sample_running()
-        self.group.partition(*(server.id for server in servers))
+        self.group.isolate_members(*(server.id for server in servers))
 
     def _do_block_links(self):
         for _ in range(self._rng.randint(1, 4)):
             self.group.blocked_links.add(tuple(self._rng.sample(list(self.group.servers), 2)))
 
     def _do_heal(self):
-        self.group.heal()
+        self.group.heal_partitions()
 
     def _do_change_network(self):
         rng = self._rng

@@ -123,15 +123,15 @@ class Server:
         self.log.trim(self.local.trim_index)
         if node.is_write_due(self.now) and not self._is_writing:
             self._is_writing = True
-            self._schedule(self.sync_delay, self._finish_write, *node.begin_write())
+            self._schedule_callback(self.sync_delay, self._finish_write, *node.begin_write())
         if node.follower.needs_snapshot and not self._is_downloading:
             self._begin_download()
         delay = max(node.get_deadline(self.now) - self.now, 0) / self.clock_rate + 1e-6
         if group.now + delay < self._timer_time - 1e-5:
             self._timer_time = group.now + delay
-            self._schedule(delay, self._handle_timer, self._timer_time)
+            self._schedule_callback(delay, self._handle_timer, self._timer_time)
 
-    def _schedule(self, delay, function, *args):
+    def _schedule_callback(self, delay, function, *args):
         """Run `function` and then `advance`, unless the process has ended."""
         node, group = self.node, self._group
 
@@ -164,16 +164,18 @@ class Server:
         if source and source.node and source.log.commit_index >= self.log.configuration.index:
             self._is_downloading = True
             point = source.log.get_point(source.log.commit_index)
-            self._schedule(2 * self._group.delay, self._begin_install, point, source.local.term)
+            self._schedule_callback(
+                2 * self._group.delay, self._begin_install, point, source.local.term
+            )
 
     def _begin_install(self, point, source_term):
         self._is_downloading = self.node.begin_install(point, source_term)
         if self._is_downloading:
-            self._schedule(self.sync_delay, self._finish_install, point)
+            self._schedule_callback(self.sync_delay, self._finish_install, point)
 
     def _finish_install(self, point):
         if self._is_writing:
-            self._schedule(self.sync_delay, self._finish_install, point)
+            self._schedule_callback(self.sync_delay, self._finish_install, point)
             return
         self.images.append(DiskImage(self.images[-1].hard_state, point))
         self._is_downloading = False
@@ -227,11 +229,11 @@ class Group:
         server.start()
         return server
 
-    def partition(self, *member_ids):
+    def isolate_members(self, *member_ids):
         for inside, outside in itertools.product(member_ids, self.servers.keys() - set(member_ids)):
             self.blocked_links |= {(inside, outside), (outside, inside)}
 
-    def heal(self):
+    def heal_partitions(self):
         self.blocked_links.clear()
 
     def intercept_messages(self, predicate):
@@ -279,7 +281,7 @@ class Group:
         assert self.run_for(timeout, condition), f"condition is still false after {timeout} s"
         return self.now - start_time
 
-    def write(self, command=b"command"):
+    def commit_write(self, command=b"command"):
         """Return the virtual seconds until the leader could acknowledge `command`."""
         leader = self.leader.node.leader
         index = self.leader.propose(command)

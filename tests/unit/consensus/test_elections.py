@@ -34,7 +34,7 @@ def test_leader_crash_leaves_no_lease_gap_and_stalls_writes_under_four_seconds(s
 
     group.run_until(lambda: has_gap() or group.leader)
     assert not has_gap()
-    group.write()
+    group.commit_write()
     assert group.now - crash_time < 4.0
 
 
@@ -43,7 +43,7 @@ def test_isolated_voter_does_not_depose_the_leader():
     term = group[1].local.term
     group.blocked_links.add((1, 5))
     group.run_for(20)
-    group.heal()
+    group.heal_partitions()
     group.run_until(lambda: group[5].has_lease)
     assert {server.local.term for server in group.running} == {term}
 
@@ -70,11 +70,11 @@ def test_voter_votes_once_per_term_even_across_a_restart():
 
 def test_voter_without_a_committed_entry_cannot_win():
     group = Group().start()
-    group.partition(4, 5)
-    group.write()
+    group.isolate_members(4, 5)
+    group.commit_write()
     group[1].crash()
     group[2].crash()
-    group.heal()
+    group.heal_partitions()
     group.intercept_messages(lambda sender, _, m: sender == 3 and isinstance(m, VoteRequest))
     assert not group.run_for(15, lambda: group.leader)
 
@@ -102,7 +102,7 @@ def test_transfer_stalls_writes_for_round_trips_only():
     group[1].transfer_leadership(3)
     with pytest.raises(NotLeaderError):
         group[1].propose()
-    assert group.run_until(lambda: group[3].is_leader) + group.write() < 0.02
+    assert group.run_until(lambda: group[3].is_leader) + group.commit_write() < 0.02
 
 
 def test_transfer_to_a_dead_voter_is_abandoned():
@@ -110,7 +110,7 @@ def test_transfer_to_a_dead_voter_is_abandoned():
     group[3].crash()
     group[1].transfer_leadership(3)
     group.run_for(TIMING.election_timeout + 0.01)
-    group.write()
+    group.commit_write()
     assert group[1].is_leader
 
 
@@ -124,7 +124,7 @@ def test_leader_with_a_hung_disk_steps_down_before_its_memory_grows_without_boun
     group[1].sync_delay = 1000.0
     command = bytes(1 << 20)
     for _ in range(260):
-        group.write(command)
+        group.commit_write(command)
     group.run_until(lambda: group.leader not in (None, group[1]))
 
 

@@ -7,40 +7,40 @@ from topicring.model.ring import MAX_CLOCK_DRIFT
 
 def test_commit_waits_for_an_unreachable_lease_holder():
     group = Group(5, 1).start()
-    group.partition(6)
-    assert TIMING.lease_duration - 0.1 < group.write() < TIMING.lease_duration + 0.1
-    assert group.write() < 0.01
+    group.isolate_members(6)
+    assert TIMING.lease_duration - 0.1 < group.commit_write() < TIMING.lease_duration + 0.1
+    assert group.commit_write() < 0.01
 
 
 def test_lease_wait_allows_for_clock_drift():
     group = Group(5, 1)
     group[1].clock_rate, group[6].clock_rate = 1 + MAX_CLOCK_DRIFT, 1 - MAX_CLOCK_DRIFT
-    group.start().partition(6)
-    group.write()
+    group.start().isolate_members(6)
+    group.commit_write()
     assert not group[6].has_lease
 
 
 @pytest.mark.parametrize("method", ["close", "start"])
-def test_leaving_or_restarting_member_surrenders_its_lease(method):
+def test_leaving_or_restarting_member_releases_its_lease(method):
     group = Group(5, 1).start()
     getattr(group[6], method)()
-    assert group.write() < 0.02
+    assert group.commit_write() < 0.02
 
 
-def test_surrender_of_an_earlier_incarnation_is_ignored():
+def test_release_of_an_earlier_incarnation_is_ignored():
     group = Group(5, 1).start()
     delayed = group.intercept_messages(lambda _, __, m: isinstance(m, Status) and m.is_closing)
     group[6].close()
     group[6].start()
     group.run_until(lambda: group[6].has_lease)
-    group.partition(6)
+    group.isolate_members(6)
     group.deliver_messages(delayed)
-    assert group.write() > 3
+    assert group.commit_write() > 3
 
 
 def test_new_leader_honours_the_lease_of_the_deposed_leader():
     group = Group().start()
-    group.partition(1)
+    group.isolate_members(1)
     group.run_until(lambda: group.leader not in (None, group[1]))
     assert not group[1].has_lease
 
@@ -49,10 +49,10 @@ def test_deposed_leader_cannot_grant_with_replayed_replies():
     group = Group(5, 1).start()
     replies = group.intercept_messages(lambda sender, receiver, _: receiver == 1 and sender != 6)
     group.run_for(0.6)
-    group.partition(1, 6)
+    group.isolate_members(1, 6)
     group[1].paused_until = group.now + 8
     group.run_for(7.9)
-    group.write()
+    group.commit_write()
     request = group[6].request_read()
     group.run_for(0.01)
     group.deliver_messages(replies)
@@ -70,7 +70,7 @@ def test_lease_is_unusable_until_the_log_matches_the_grant():
     group.run_for(0.01)
     # One round confirms the pending request and commits an entry that member 6 never receives.
     group.intercept_messages(lambda _, receiver, m: receiver == 6 and m.previous_index)
-    group.write(bytes(100_000))
+    group.commit_write(bytes(100_000))
     group.run_for(0.1)
     assert group[1].node.leader.tracker.followers[6].grant.is_lease
     assert not group[6].has_lease
@@ -81,7 +81,7 @@ def test_new_leader_grants_safely_before_it_knows_the_commit_index():
     group.run_for(0.1)
     group[6].close()
     group.intercept_messages(lambda sender, _, m: sender == 1 and not m.entries)
-    group.write()
+    group.commit_write()
     group[1].crash()
     group[6].start()
     group.intercept_messages(
@@ -105,12 +105,12 @@ def test_leases_are_renewed_while_the_log_is_seconds_ahead_of_the_commit_index()
 
 def test_lease_survives_the_truncation_of_the_log():
     group = Group(5, 1).start()
-    group.partition(1, 6)
+    group.isolate_members(1, 6)
     index = group[1].propose()
     group.run_until(lambda: group[6].log.last_index == index)
     old_position = group[6].log.last_position
     group[1].crash()
-    group.heal()
+    group.heal_partitions()
     assert not group.run_for(10, lambda: not group[6].has_lease)
     assert group[6].log.last_position == (old_position[0] + 1, index)
 
@@ -128,7 +128,7 @@ def test_read_confirmations_are_batched():
 def measure_writes(group, count):
     latencies = []
     for _ in range(count):
-        latencies.append(group.write())
+        latencies.append(group.commit_write())
         group.run_for(0.2)
     return latencies
 
@@ -166,7 +166,7 @@ def test_slow_disks_delay_no_lease_and_a_minority_of_them_no_write():
     group = Group(5, 1).start()
     for member_id in (1, 2, 6):
         group[member_id].sync_delay = 30.0
-    assert group.write() < 0.01
+    assert group.commit_write() < 0.01
     group[3].sync_delay = 30.0
     index = group[1].propose()
     assert not group.run_for(20, lambda: not all(server.has_lease for server in group.running))
@@ -205,7 +205,7 @@ def test_write_costs_an_append_a_reply_and_a_commit_notification_per_member():
     group = Group(5, 6).start()
     group.run_for(2.1)
     group.counters.clear()
-    group.write()
+    group.commit_write()
     group.run_for(0.01)
     assert group.counters["messages"] == 3 * 10
     assert {server.log.commit_index for server in group.running} == {group[1].log.last_index}
@@ -222,6 +222,6 @@ def test_heartbeats_overtake_bulk_appends_without_causing_retransmission():
         return [2.0 if is_bulk and message.commit_index == 2 else 0.001]
 
     group.get_delays = get_delays
-    assert group.write(bytes(1 << 20)) == pytest.approx(2.0, abs=0.01)
+    assert group.commit_write(bytes(1 << 20)) == pytest.approx(2.0, abs=0.01)
     assert bulk_count == 5
     assert all(server.has_lease and server.local.leader_id == 1 for server in group.running)

@@ -18,12 +18,12 @@ def test_rebooted_member_recovers_in_round_trips(voter_count):
 def test_rolled_back_voter_forms_no_quorum_with_lagging_voters():
     group = Group().start()
     old_image = group[3].images[-1]
-    group.partition(4, 5)
-    group.write()
+    group.isolate_members(4, 5)
+    group.commit_write()
     group[1].crash()
     group[2].crash()
     group[3].restart_with_image(old_image)
-    group.heal()
+    group.heal_partitions()
     assert not group.run_for(20, lambda: group.leader)
     group[2].start()
     group.run_until(lambda: is_recovered(group))
@@ -31,7 +31,7 @@ def test_rolled_back_voter_forms_no_quorum_with_lagging_voters():
 
 def test_member_does_not_recover_from_a_leader_that_cannot_commit():
     group = Group().start()
-    group.partition(1, 2, 3)
+    group.isolate_members(1, 2, 3)
     group[3].start(has_watermark=False)
     assert not group.run_for(20, lambda: not group[3].local.is_recovering)
 
@@ -40,7 +40,7 @@ def test_leader_forgets_the_entries_that_a_rolled_back_disk_lost():
     group = Group().start()
     old_image = group[3].images[-1]
     for _ in range(3):
-        group.write()
+        group.commit_write()
     group.run_for(2)
     group[3].restart_with_image(old_image)
     group.run_until(lambda: is_recovered(group), timeout=0.1)
@@ -51,12 +51,12 @@ def test_leader_forgets_the_entries_that_a_rolled_back_disk_lost():
 def test_all_voters_elect_a_leader_after_a_majority_reboots(voter_count, rebooted_ids):
     group = Group(voter_count, 1).start()
     old_image = group[2].images[-1]
-    group.write()
+    group.commit_write()
     for member_id in rebooted_ids:
         group[member_id].start(has_watermark=False)
     group[2].restart_with_image(old_image)
     group.run_until(lambda: is_recovered(group) and group.leader)
-    group.write()
+    group.commit_write()
 
 
 def test_power_cut_with_one_voter_missing_elects_no_leader():

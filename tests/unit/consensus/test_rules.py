@@ -48,7 +48,7 @@ MUTATIONS = {
         allow_all,
         membership.test_change_is_refused_until_the_previous_one_and_the_term_have_committed,
     ),
-    "is_status_current": (allow_all, leases.test_surrender_of_an_earlier_incarnation_is_ignored),
+    "is_status_current": (allow_all, leases.test_release_of_an_earlier_incarnation_is_ignored),
     "can_finish_recovery": (
         allow_all,
         recovery.test_member_does_not_recover_from_a_leader_that_cannot_commit,

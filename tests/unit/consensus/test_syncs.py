@@ -5,7 +5,7 @@ def count_syncs(group, write_count):
     group.run_for(5)
     initial_counts = {server.id: len(server.images) for server in group.running}
     for _ in range(write_count):
-        group.write()
+        group.commit_write()
     group.run_for(TIMING.learner_sync_delay + group[1].local.heartbeat_interval + 0.1)
     assert all(server.log.synced_index == group[1].log.last_index for server in group.running)
     return [len(server.images) - initial_counts[server.id] for server in group.running]
@@ -21,13 +21,13 @@ def test_learner_syncs_every_write_if_it_may_hold_the_third_copy():
 
 def test_learner_does_not_defer_a_large_entry():
     group = Group(5, 1).start()
-    group.write(bytes(1 << 20))
+    group.commit_write(bytes(1 << 20))
     group.run_until(lambda: group[6].log.synced_index == group[1].log.last_index, timeout=0.01)
 
 
 def test_promoted_learner_syncs_at_once():
     group = Group(5, 1).start()
-    group.write()
+    group.commit_write()
     index = group[1].remove_member(5)
     group.run_until(lambda: group[1].log.commit_index == index)
     index = group[1].change_members(create_member(each, True) for each in (1, 2, 3, 4, 6))

@@ -68,7 +68,7 @@ class RingModel:
 
     def get_peer_names(self):
         names = (member.peer.name for group in self.groups.values() for member in group.members)
-        return [name for name in names if self._is_staying(name)]
+        return [name for name in names if self._is_active(name)]
 
     def compute_imbalance(self):
         counts = [self.workload.count_rows(group.interval) for group in self.ranges]
@@ -87,7 +87,9 @@ class RingModel:
 
     def add_peers(self, count, host="host", region="region"):
         for _ in range(count):
-            self._schedule(self.rng.random(), self._join_group, self._create_peer(host, region))
+            self._schedule_callback(
+                self.rng.random(), self._join_group, self._create_peer(host, region)
+            )
 
     def kill_peer(self, name):
         self._death_times[name] = self.now
@@ -182,7 +184,7 @@ class RingModel:
         live = [voter for voter in voters if voter.peer.name not in self._death_times]
         if 2 * len(live) <= len(voters):
             return None
-        return max(live, key=lambda voter: self._is_staying(voter.peer.name)).id
+        return max(live, key=lambda voter: self._is_active(voter.peer.name)).id
 
     def _balance_group(self, group):
         states, range_map = self._get_states(group), self._get_map(group.map_age_ticks)
@@ -207,7 +209,7 @@ class RingModel:
                 for member in placement.choose_donated_members(states, member_count, target):
                     self.action_counts["Donate"] += 1
                     self._remove_members(group, [member])
-                    self._schedule(TICK, self._join_group, member.peer, target.group_id)
+                    self._schedule_callback(TICK, self._join_group, member.peer, target.group_id)
 
     def _find_edge(self, group, cut):
         written_keys = self.workload.get_written_keys() if cut.basis == "writes" else ()
@@ -222,7 +224,9 @@ class RingModel:
         source.handoff = HandoffSummary("source", target.id, edge)
         target.handoff = HandoffSummary("target", source.id, edge)
         source.measured_at = target.measured_at = -PUBLICATION_PERIOD
-        self._schedule(self._compute_copy_time(edge), self._finish_handoff, source, target, edge)
+        self._schedule_callback(
+            self._compute_copy_time(edge), self._finish_handoff, source, target, edge
+        )
 
     def _finish_handoff(self, source, target, edge):
         self.copied_row_count += self.workload.count_rows(edge) * len(target.members)
@@ -234,10 +238,10 @@ class RingModel:
         source.measured_at = target.measured_at = -PUBLICATION_PERIOD
         if source.interval is None:
             for member in self.groups.pop(source.id).members:
-                self._schedule(self.rng.random(), self._join_group, member.peer)
+                self._schedule_callback(self.rng.random(), self._join_group, member.peer)
 
     def _join_group(self, peer, group_id=None):
-        if not self._is_staying(peer.name):
+        if not self._is_active(peer.name):
             return
         if group_id is None:
             range_map = self._get_map(self.rng.choice(MAP_AGE_TICKS))
@@ -247,7 +251,7 @@ class RingModel:
         peer_count = sum(len(each.members) for each in self.ranges)
         capacity = 4 * balancer.compute_group_size(self.manifest, peer_count) + 10
         if group is None or len(group.members) >= capacity or not self._find_leader(group):
-            self._schedule(self.rng.uniform(0.5, 2.0), self._join_group, peer)
+            self._schedule_callback(self.rng.uniform(0.5, 2.0), self._join_group, peer)
             return
         member = Member(next(self._ids), peer, is_voter=False)
         self.copied_row_count += self.workload.count_rows(group.interval)
@@ -261,7 +265,7 @@ class RingModel:
         name = f"peer{next(self._ids)}"
         return PeerInfo(name, f"{name}:7000", host, region)
 
-    def _is_staying(self, name):
+    def _is_active(self, name):
         return name not in self._leaving_names and name not in self._death_times
 
     def _create_group(self, interval, members):
@@ -284,5 +288,5 @@ class RingModel:
         group.measured_at = -PUBLICATION_PERIOD
         self.last_change_time = self.now
 
-    def _schedule(self, delay, callback, *arguments):
+    def _schedule_callback(self, delay, callback, *arguments):
         heapq.heappush(self._events, (self.now + delay, next(self._ids), callback, arguments))

@@ -91,15 +91,17 @@ async def test_many_peers_join_through_one_seed(ring):
 
 
 @run_in_simulator
-async def test_seeds_may_be_down_unfounded_or_the_peer_itself(ring):
-    joiner, unfounded = create_node(ring), create_node(ring)
-    await unfounded.start()
-    await joiner.start([node.peer.address for node in (joiner, unfounded, ring.get_leader(0))])
+async def test_seeds_may_be_down_without_a_ring_or_the_peer_itself(ring):
+    joiner, node_without_ring = create_node(ring), create_node(ring)
+    await node_without_ring.start()
+    await joiner.start(
+        [node.peer.address for node in (joiner, node_without_ring, ring.get_leader(0))]
+    )
     await asyncio.sleep(20)
     assert joiner.endpoint.ring_id is None
     await ring.start()
     await ring.wait_until_known(20, [joiner])
-    assert unfounded.endpoint.ring_id is None
+    assert node_without_ring.endpoint.ring_id is None
 
 
 @run_in_simulator

@@ -94,7 +94,7 @@ async def test_local_clock_is_enough_on_a_single_host(cluster):
 
 
 @run_in_simulation
-async def test_disk_failure_stops_the_member_and_surrenders_its_lease(cluster):
+async def test_disk_failure_stops_the_member_and_releases_its_lease(cluster):
     await cluster.found_group()
     cluster[3].drive.is_failing = True
     await cluster[1].propose(b"second")

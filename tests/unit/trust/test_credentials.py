@@ -17,9 +17,9 @@ def test_strict_handshake_names_both_peers(authority):
 
 
 def test_peer_of_another_exchange_is_refused_in_both_directions(authority, other_authority):
-    member, outsider = authority.issue_peer("oslo"), other_authority.issue_peer("bergen")
-    server_context = outsider.create_server_context()
-    client_context = outsider.create_client_context()
+    member, foreign_peer = authority.issue_peer("oslo"), other_authority.issue_peer("bergen")
+    server_context = foreign_peer.create_server_context()
+    client_context = foreign_peer.create_client_context()
     for context in (server_context, client_context):
         context.verify_mode = ssl.CERT_NONE  # So that only the member can refuse.
     with pytest.raises(ssl.SSLCertVerificationError):

@@ -25,7 +25,7 @@ def read_sample(path: Path, exchange: api.Exchange, max_row_count: int) -> Vecto
 
 
 def _fill_reservoir(reader: DescriptorReader, capacity: int) -> list[bytes]:
-    """The first rows would not do, because a file may be sorted by topic."""
+    """Sample all rows, because a file may be sorted by topic."""
     rng, reservoir = random.Random(0), []
     vectors = (vector for rows in reader.read_batches() for _, vector, _ in rows)
     for row_count, vector in enumerate(vectors, 1):

@@ -77,11 +77,11 @@ def check_plan(plan: SyncPlan, max_delete: int | None) -> None:
     """Raise SyncRefusedError if `plan` is what a truncated file would produce."""
     source_count = plan.changed + plan.unchanged + plan.withdrawn
     withdrawal = f"the file withdraws {plan.withdrawn:,} of {source_count:,} sources"
-    remedy = f"pass --max-delete {plan.withdrawn}"
+    hint = f"pass --max-delete {plan.withdrawn}"
     reason = None
     if plan.may_be_truncated:
         reason = "the last row is new or changed and has no line break, so it may be truncated"
-        remedy = "end it with a line break"
+        hint = "end it with a line break"
     elif max_delete is not None:
         if plan.withdrawn > max_delete:
             reason = f"{withdrawal}, more than --max-delete {max_delete}"
@@ -98,7 +98,7 @@ def check_plan(plan: SyncPlan, max_delete: int | None) -> None:
             f"without a replacement, more than {MAX_WITHDRAWN_PERCENT}%"
         )
     if reason:
-        raise SyncRefusedError(f"{reason}; nothing was written. If the file is complete, {remedy}")
+        raise SyncRefusedError(f"{reason}; nothing was written. If the file is complete, {hint}")
 
 
 def apply_plan(

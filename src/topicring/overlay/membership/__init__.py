@@ -1,1 +1,1 @@
-"""A peer's life in groups: founding, joining, removal and leaving."""
+"""A peer's membership lifecycle: founding, joining, removal and leaving."""

@@ -8,7 +8,7 @@ from topicring.model.ring import GroupId
 from topicring.overlay.policy.ranges import TRIGGER_RATIO, RangeLimits, RangePlan
 from topicring.overlay.policy.view import RingView, compute_range_count
 
-# Peers count for this long after they vanish: they may be between groups, or briefly cut off.
+# Peers count for this long after they vanish: they may be between groups, or partitioned.
 TRANSIT_WINDOW = 8.0
 SHRINK_WINDOW = 60.0
 JOIN_WINDOW = 1.0  # Peers have stopped joining if their count has had no new peak for this long.
