@@ -47,7 +47,7 @@ class Harness:
 
         async def balance_on_request(rebalancer, own):
             if request := self._requested_handoffs.pop(own.group_id, None):
-                await rebalancer._hand_over(own, *request)
+                await rebalancer._hand_off_edge(own, *request)
             elif self.is_balancing:
                 await balance_group(rebalancer, own)
 
