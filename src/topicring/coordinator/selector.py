@@ -53,7 +53,8 @@ class ReplicaSelector:
                 break
             if peer.name in excluded_names:
                 continue
-            if pending_count := endpoint.get_pending_count(peer):
+            # Calls that wait for a handshake are no reason to start another one.
+            if (pending_count := endpoint.get_pending_count(peer)) and endpoint.is_connected(peer):
                 cost += MAX_LOAD_COST * pending_count / (pending_count + 1)
             if not self.is_healthy(peer, now):
                 cost += UNHEALTHY_COST

@@ -48,6 +48,14 @@ def test_load_moves_reads_to_another_open_link_but_opens_none():
         assert choose_peer(endpoint, PEERS) == less_loaded
 
 
+def test_calls_that_wait_for_a_handshake_cause_no_second_handshake():
+    endpoint = FakeEndpoint()
+    endpoint.cold_names = {peer.name for peer in PEERS}
+    first_choice = choose_peer(endpoint, PEERS)
+    endpoint.pending_counts[first_choice.name] = 3
+    assert choose_peer(endpoint, PEERS) == first_choice
+
+
 def test_round_trip_decides_without_region_labels():
     for nearest in PEERS:
         endpoint = FakeEndpoint()
