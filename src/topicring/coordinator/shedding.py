@@ -11,7 +11,7 @@ from topicring.transport.overload import TARGET_LAG
 # One shedding member may be a slow machine, which is worth a handshake with another member.
 MIN_SHEDDING_MEMBERS = 2
 # Covers the time until shedding starts, in which failovers would open thousands of links.
-MAX_FAILOVER_POSTPONEMENT = 0.5
+MAX_FAILOVER_POSTPONEMENT = 1.0
 
 
 def build_range_error(interval: Interval) -> OverloadedError:

@@ -125,7 +125,9 @@ class Link:
     def send_reply(self, kind: int, call_id: int, body: bytes) -> None:
         # Requests stop at half of this limit, so they cannot crowd out replies.
         if self._connection.get_queued_bytes() <= 2 * MAX_QUEUED_BYTES:
-            header = HEADER.pack(kind, self._owner.overload.shed_level, call_id, self._get_time())
+            header = HEADER.pack(
+                kind, self._owner.overload.reported_level, call_id, self._get_time()
+            )
             self._connection.send_frame(header + body)
 
     def send_control(self, kind: int, argument: int = 0) -> None:

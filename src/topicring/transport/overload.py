@@ -17,32 +17,39 @@ LEVEL_COUNT = 256
 # Requests trigger the samples, so an idle peer never wakes for them.
 REQUESTS_PER_SAMPLE = 16
 SAMPLE_INTERVAL = 0.025
+# While a peer with few requests sheds, its timer would otherwise cause many of its wake-ups.
+SPARSE_SAMPLE_INTERVAL = 0.05
 TARGET_LAG = 0.012
-# A pause or a burst adds few samples, each of at most MAX_SAMPLE, to the persistent lag.
-MAX_SAMPLE = 6 * TARGET_LAG
-# A sample's weight is the seconds of lag that it covers, within these bounds: a process that waits
-# for a core takes few samples.
-MIN_PERSISTENT_WEIGHT = 0.05
-MAX_PERSISTENT_WEIGHT = 0.1
+# Shedding starts once the loop has been late for this much longer than it has been on time.
+ONSET_DURATION = 0.55
+# One stall counts for at most this duration and this lag, however long it lasts.
+MAX_SAMPLE_DURATION = 0.1
+MAX_SAMPLE_LAG = 6 * TARGET_LAG
+PERSISTENT_WEIGHT = 0.05
 # The recent lag reacts before the persistent lag, which damps oscillation.
 RECENT_LAG_LIMIT = 2 * TARGET_LAG
 RECENT_WEIGHT = 0.4
 MAX_READ_LAG = 0.25
+# A peer reports this multiple of its admitted share. Peers that are about equally overloaded then
+# refuse a read only at its entry, where no work has been spent on it.
+REPORTED_SHARE_FACTOR = 16.0
 # A saturated peer may not reply for seconds, so its report decays instead of expiring at once.
 REPORT_DOUBLING_TIME = 1.0
 
 
 class OverloadMonitor:
     def __init__(self, runtime: Runtime) -> None:
-        self.shed_level = 0
+        self.shed_level = 0  # For the reads that enter at this peer.
+        self.reported_level = 0  # For the reads that other peers send to it.
         # The nonzero levels of other peers by name, each with its time of receipt.
         self.reports: dict[str, tuple[int, float]] = {}
         self._runtime = runtime
-        self._request_count = 0
+        self._request_count = 0  # Since the timer was last armed.
         self._due_time: float | None = None  # Of the sampling timer, if it is armed.
         self._sample_time = -math.inf
         self._recent_lag = 0.0
         self._persistent_lag = 0.0
+        self._late_duration = 0.0
 
     @property
     def loop_lag(self) -> float:
@@ -55,13 +62,17 @@ class OverloadMonitor:
             # Under overload each loop iteration is longer than the last, so its end is too late.
             if self._runtime.get_time() > self._due_time + SAMPLE_INTERVAL:
                 self._take_sample(self._due_time)
-        elif self._request_count % REQUESTS_PER_SAMPLE == 0:
+        elif self._request_count >= REQUESTS_PER_SAMPLE:
+            self._arm_timer()
+
+    def request_sample(self) -> None:
+        if self._due_time is None:
             self._arm_timer()
 
     def admit_remote_read(self) -> None:
         """Refuse the backlog that was sent before the reports arrived, so that leases survive."""
         self.count_request()
-        if self.shed_level and self._due_time is not None:
+        if self._persistent_lag > TARGET_LAG and self._due_time is not None:
             lag = self._runtime.get_time() - self._due_time
             if lag > MAX_READ_LAG:
                 raise OverloadedError(f"the event loop lags by {1000 * lag:.0f} ms")
@@ -90,26 +101,39 @@ class OverloadMonitor:
         return names
 
     def _arm_timer(self) -> None:
-        self._due_time = due_time = self._runtime.get_time() + SAMPLE_INTERVAL
-        asyncio.get_running_loop().call_later(SAMPLE_INTERVAL, self._handle_timer, due_time)
+        is_sparse = self.shed_level and self._request_count < REQUESTS_PER_SAMPLE
+        interval = SPARSE_SAMPLE_INTERVAL if is_sparse else SAMPLE_INTERVAL
+        self._request_count = 0
+        self._due_time = due_time = self._runtime.get_time() + interval
+        asyncio.get_running_loop().call_later(interval, self._handle_timer, due_time)
 
     def _handle_timer(self, due_time: float) -> None:
         self._due_time = None
         self._take_sample(due_time)
-        if max(self._recent_lag, self._persistent_lag) > TARGET_LAG / 2:
+        if self._late_duration or self._persistent_lag > TARGET_LAG / 2:
             self._arm_timer()
 
     def _take_sample(self, due_time: float) -> None:
         now = self._runtime.get_time()
         if self._sample_time > max(due_time, now - SAMPLE_INTERVAL):
             return  # A request has just sampled this delay.
-        covered_time = min(now - self._sample_time, self._recent_lag)
-        weight = min(max(covered_time, MIN_PERSISTENT_WEIGHT), MAX_PERSISTENT_WEIGHT)
-        self._sample_time, lag = now, max(0.0, now - due_time)
+        lag = max(0.0, now - due_time)
+        duration = min(now - self._sample_time, SAMPLE_INTERVAL + lag, MAX_SAMPLE_DURATION)
+        late_duration = self._late_duration + (duration if lag > TARGET_LAG else -duration)
+        self._late_duration = min(max(late_duration, 0.0), 2 * ONSET_DURATION)
+        self._sample_time = now
         self._recent_lag += RECENT_WEIGHT * (lag - self._recent_lag)
-        self._persistent_lag += weight * (min(lag, MAX_SAMPLE) - self._persistent_lag)
-        share = compute_admitted_share(self._persistent_lag, self._recent_lag)
-        self.shed_level = LEVEL_COUNT - math.ceil(LEVEL_COUNT * share)
+        capped_lag = min(lag, MAX_SAMPLE_LAG)
+        self._persistent_lag += PERSISTENT_WEIGHT * (capped_lag - self._persistent_lag)
+        share = 1.0
+        if self._late_duration > ONSET_DURATION:
+            share = compute_admitted_share(self._persistent_lag, self._recent_lag)
+        self.shed_level = compute_level(share)
+        self.reported_level = compute_level(REPORTED_SHARE_FACTOR * share)
+
+
+def compute_level(admitted_share: float) -> int:
+    return max(0, LEVEL_COUNT - math.ceil(LEVEL_COUNT * admitted_share))
 
 
 def compute_admitted_share(persistent_lag: float, recent_lag: float) -> float:

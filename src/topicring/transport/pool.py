@@ -113,6 +113,7 @@ class LinkPool:
         if peer.address in addresses:
             return None
         addresses.append(peer.address)
+        self.overload.request_sample()  # A handshake costs as much CPU as many requests.
         return self.tasks.spawn(self._dial_peer(peer, remote, is_bulk))
 
     def is_kept_warm(self, link: Link) -> bool:

@@ -1,5 +1,6 @@
 import asyncio
 import contextlib
+from unittest import mock
 
 import pytest
 
@@ -66,7 +67,9 @@ async def test_goodput_is_kept_under_overload_and_shedding_ends_with_it(offered_
     "lags",
     [
         pytest.param([30.0], id="pause"),
-        pytest.param([0.3] * 2, id="burst"),
+        pytest.param([0.3] * 3, id="burst"),
+        pytest.param([0.3] * 5, id="consecutive-stalls"),
+        pytest.param(([0.3] * 3 + [0.005] * 12) * 20, id="repeated-bursts"),
         pytest.param([0.01] * 200, id="busy"),
         pytest.param(([0.2] + [0.001] * 10) * 20, id="expensive-queries"),
     ],
@@ -75,6 +78,34 @@ async def test_goodput_is_kept_under_overload_and_shedding_ends_with_it(offered_
 async def test_transient_or_small_lag_sheds_nothing(lags):
     runtime = LaggingRuntime()
     assert {await runtime.add_sample(lag) for lag in lags + [0.0] * 10} == {0}
+
+
+@run_in_virtual_time
+async def test_burst_of_requests_in_one_loop_iteration_sheds_nothing():
+    runtime = LaggingRuntime()
+    for _ in range(500):
+        runtime.monitor.count_request()
+        runtime.offset += 0.001
+        assert runtime.monitor.shed_level == 0
+    assert {await runtime.add_sample(0.0) for _ in range(10)} == {0}
+
+
+@pytest.mark.parametrize(("lag", "is_reported"), [(0.03, False), (0.06, True)])
+@run_in_virtual_time
+async def test_only_severe_lag_is_reported_to_other_peers(lag, is_reported):
+    runtime = LaggingRuntime()
+    for _ in range(100):
+        await runtime.add_sample(lag)
+    assert runtime.monitor.shed_level > 0.75 * LEVEL_COUNT
+    assert bool(runtime.monitor.reported_level) == is_reported
+
+
+@simulate
+async def test_handshake_triggers_a_lag_sample(fabric, a, b):
+    with mock.patch.object(a.endpoint.overload, "request_sample") as request_sample:
+        await a.call(b)
+        await a.call(b)
+    request_sample.assert_called_once()
 
 
 @run_in_virtual_time
@@ -114,7 +145,7 @@ async def test_reported_level_decays_until_the_next_reply(fabric, a, b):
         return a.endpoint.overload.find_shedding_names(priority, a.process.time() + elapsed)
 
     for level, expected_names in [(100, ["b"]), (0, []), (100, ["b"])]:
-        b.endpoint.overload.shed_level = level
+        b.endpoint.overload.reported_level = level
         await a.call(b)
         assert (find_shedding_names(99), find_shedding_names(100)) == (expected_names, [])
     assert find_shedding_names(0, elapsed=REPORT_DOUBLING_TIME / 2) == ["b"]
