@@ -81,4 +81,5 @@ during the load) settled in 24 s at 1.20.
 With 30% of queries on one topic at 1,000 peers, the busiest peer serves 6.6 times the mean number
 of searches. Doubling the hot groups gives 3.2. Tripling them (`MAX_MEMBER_RATIO = 3`) gives 2.1, for
 0.06 instead of 0.03 bytes moved per byte stored, and more write messages in those groups. CPU is
-more even than searches, since every peer also coordinates; that needs measuring on processes.
+more even than searches, since every peer also coordinates.
+[docs/balancing.md](../docs/balancing.md#real-processes) has the figures on processes.

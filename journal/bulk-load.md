@@ -95,7 +95,7 @@ the cheaper replication of the same period.
 ## Memory
 
 A closed replica is a reference cycle that holds its table, and glibc returns only the top of its
-heap. A peer now collects garbage after it changes groups, and trims the heap every 5 s. Of the 57 MiB
+heap. A peer now collects garbage after it changes groups, and trims the heap periodically. Of the 57 MiB
 that remain at 1,000 peers, 17 are what an empty forked peer uses. By arithmetic, 21 are the table, 6
 are deduplication records, and about 6 are 220 links. During the loads, the mean never rose more than
 7 MiB above its final value; the largest single peer grew by 350 MiB.

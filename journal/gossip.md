@@ -45,7 +45,7 @@ measured. The delays are for a quiet ring: batching adds up to 0.25 s a hop on a
 
 ## Mistakes
 
-- The first `RangeMap.merge` rebuilt its gap list and group index for each new interval, so
+- The first `RangeMap.merge_record` rebuilt its gap list and group index for each new interval, so
   receiving a whole map took quadratic time. Both are now incremental or lazy.
 - Leaders first compared digests with random peers only. Idle links close after 90 s, so the first
   announcement after a quiet period would have paid a handshake at every hop. Three quarters of

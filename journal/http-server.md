@@ -17,7 +17,8 @@ Those from `python -m benchmarks.http_api` are medians (and ranges) of 5 alterna
 We use `web.Server`. It saves 4 to 20 µs, which is close to the noise; routing is one dictionary
 look-up, and JSON errors need no middleware. A profile of our 75 to 95 µs on top is flat: response
 encoding is the largest part, then metrics, vector validation and admission. A protocol of our own
-could save at most the 60 µs floor minus its system calls, under 4% of the goal. We did not try it.
+could save at most the 60 µs floor minus its system calls, under 4% of the goal. With cold caches,
+that estimate proved too low: see the last section.
 
 ## Encoding 20 hits
 

@@ -16,7 +16,7 @@ were ready.
 | 1,000 | 32 | 20 founders, then all others at once | failed after 88 s | | |
 | 150 | 4 | the same | 45.2 s | 125 s | 20 MiB |
 | 150 | 4 | batches that at most double the ring | 44.5 s | 117 s | 20 MiB |
-| 150 | 4 | batches, and the P-256 key exchange (peer-certificates.md) | 30.9 s | 71 s | 20 MiB |
+| 150 | 4 | batches, and the P-256 key exchange ([certificates](peer-certificates.md)) | 30.9 s | 71 s | 20 MiB |
 | 1,000 | 24 | the same | 79.8 s | 1,010 s | 24 MiB |
 
 With all peers at once, the leaders' checks of the joiners' addresses timed out, and joiners exited because they
@@ -30,7 +30,7 @@ and together they still used 12 cores. Opening links is the likely remaining cos
 |---|---|
 | A joiner exits after 3 refused address checks, but only after 20 consecutive ones that time out | All peers can join at once |
 | A leader with a part in the plan checks every 0.1-0.25 s instead of every second, and an empty group splits after 0.4 s once peers have stopped joining | 250 peers on 8 cores: 23, 30, 36 s before; 15 to 21 s in 6 runs after. 1,000 peers: 59 s |
-| No batches, and no warm links while groups form (bulk-load.md); not measured apart | 1,000 peers: 28, 35, 36, 37, 37, 38 and 45 s, with 320-480 s of CPU |
+| No batches, and no warm links while groups form ([bulk loads](bulk-load.md)); not measured apart | 1,000 peers: 28, 35, 36, 37, 37, 38 and 45 s, with 320-480 s of CPU |
 | No garbage collection while the fork server imports | 0.7 of its 4.8 s |
 | A stopping leader no longer waits for a successor whose link has closed | `cluster down` of 15 peers: 3.0 s to 0.5 s |
 
