@@ -19,9 +19,7 @@ from topicring.cli.options import add_client_options
 from topicring.cli.progress import show_progress
 from topicring.cli.terminal import print_json, print_line
 from topicring.client.files.exporting import export_descriptors, open_atomically
-from topicring.client.files.formats import (
-    FileFormat,
-)
+from topicring.client.files.formats import FileFormat
 from topicring.client.sync_client import Client
 
 

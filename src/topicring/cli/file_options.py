@@ -8,10 +8,7 @@ from typing import get_args
 
 import click
 
-from topicring.client.files.formats import (
-    FileFormat,
-    get_file_format,
-)
+from topicring.client.files.formats import FileFormat, get_file_format
 
 STANDARD_STREAM = Path("-")
 

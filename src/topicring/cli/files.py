@@ -11,11 +11,7 @@ from topicring.cli.file_options import add_format_option, defer_garbage_collecti
 from topicring.cli.options import add_client_options, read_publisher
 from topicring.cli.progress import show_progress
 from topicring.cli.terminal import escape_text, print_json, print_line
-from topicring.client.files.formats import (
-    FileFormat,
-    InvalidFileError,
-    ReadOptions,
-)
+from topicring.client.files.formats import FileFormat, InvalidFileError, ReadOptions
 from topicring.client.files.importing import import_file
 from topicring.client.files.numbers import SEPARATOR_NAMES
 from topicring.client.files.reader import DescriptorReader

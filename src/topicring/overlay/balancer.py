@@ -24,12 +24,7 @@ from topicring.overlay.policy.members import (
     find_placement_recipients,
     plan_donations,
 )
-from topicring.overlay.policy.ranges import (
-    RangeLimits,
-    is_oversized,
-    is_write_hot,
-    plan_ranges,
-)
+from topicring.overlay.policy.ranges import RangeLimits, is_oversized, is_write_hot, plan_ranges
 from topicring.overlay.policy.view import RingView, get_current_records
 from topicring.overlay.policy.view import compute_group_size as compute_group_size
 from topicring.overlay.policy.view import compute_range_count as compute_range_count

@@ -7,13 +7,7 @@ import pytest
 from hypothesis import given
 from hypothesis import strategies as st
 
-from tests.unit.transport.support import (
-    ECHO,
-    MANIFEST,
-    limit_memory_growth,
-    simulate,
-    start_node,
-)
+from tests.unit.transport.support import ECHO, MANIFEST, limit_memory_growth, simulate, start_node
 from topicring.model.errors import InvalidRequestError
 from topicring.model.ring import PeerInfo
 from topicring.transport import frames

@@ -26,11 +26,7 @@ from topicring.overlay.membership.messages import (
     MemberStatusRequest,
     RemovalNotice,
 )
-from topicring.overlay.placement import (
-    MemberState,
-    choose_successor,
-    plan_members,
-)
+from topicring.overlay.placement import MemberState, choose_successor, plan_members
 from topicring.overlay.range_map import RangeMap
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import Replica

@@ -9,22 +9,12 @@ from topicring.coordinator.coordinator import Coordinator
 from topicring.curve.interval import KEY_SPACE_START
 from topicring.model import api
 from topicring.model.batch import DescriptorBatch
-from topicring.model.descriptor import (
-    parse_id,
-    validate_publisher,
-    validate_source,
-)
-from topicring.model.errors import (
-    InvalidRequestError,
-    NotFoundError,
-)
+from topicring.model.descriptor import parse_id, validate_publisher, validate_source
+from topicring.model.errors import InvalidRequestError, NotFoundError
 from topicring.model.manifest import Manifest
 from topicring.model.vectors import canonicalize_vector
 from topicring.server.http.cursor import decode_cursor, encode_cursor
-from topicring.server.http.decoding import (
-    SLICE_ITEM_COUNT,
-    decode_body,
-)
+from topicring.server.http.decoding import SLICE_ITEM_COUNT, decode_body
 from topicring.server.http.parameters import parse_integer
 from topicring.server.http.responses import (
     build_response,

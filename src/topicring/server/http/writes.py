@@ -11,28 +11,13 @@ from topicring.coordinator.writes import RowResult
 from topicring.curve.interval import KEY_BYTES
 from topicring.model import api
 from topicring.model.batch import DescriptorBatch, build_batch
-from topicring.model.descriptor import (
-    encode_metadata,
-    parse_id,
-    validate_source,
-)
-from topicring.model.errors import (
-    ForbiddenError,
-    TopicringError,
-)
+from topicring.model.descriptor import encode_metadata, parse_id, validate_source
+from topicring.model.errors import ForbiddenError, TopicringError
 from topicring.model.manifest import Manifest
 from topicring.model.vectors import canonicalize_vector
 from topicring.replica.messages import RowOutcome
-from topicring.server.http.decoding import (
-    SLICE_ITEM_COUNT,
-    BatchDecoder,
-    decode_body,
-)
-from topicring.server.http.responses import (
-    build_response,
-    describe_error,
-    encode_json,
-)
+from topicring.server.http.decoding import SLICE_ITEM_COUNT, BatchDecoder, decode_body
+from topicring.server.http.responses import build_response, describe_error, encode_json
 from topicring.server.http.routing import Call, Operation
 from topicring.server.metrics import Metrics
 
