@@ -3,165 +3,33 @@
 import asyncio
 import itertools
 import os
-import sys
 
 import pytest
 
-from tests.simulation.exchange import Exchange
-from tests.simulation.logs import capture_logs
 from tests.simulation.loop import ProcessKilledError
 from tests.simulation.network import Partition
-from tests.simulation.scenario import generate_scenario
-from tests.simulation.scheduler import Scheduler
-from tests.simulation.workload import Workload
-from topicring.curve.interval import KEY_SPACE, KEY_SPACE_START, Interval
+from tests.simulation.recovery_harness import (
+    LEADER_LOSS_DELAY,
+    RecoveryHarness,
+    execute_plan,
+    get_keys,
+    get_replica,
+    preview_recovery,
+    sort_leader_last,
+)
+from topicring.curve.interval import KEY_SPACE, KEY_SPACE_START
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.overlay.gossip import Gossip
-from topicring.overlay.leadership.rebalancer import Rebalancer
 from topicring.overlay.recovery import planner
 from topicring.replica.handoff.steps import SourcePhase, TargetPhase
 
 # If set, the number of seeds for a long run, which also covers every handoff case.
 SEED_COUNT = int(os.environ.get("TOPICRING_RECOVERY_SEEDS", "0"))
-# Longer than the time after which no member of a dead group names a leader.
-LEADER_LOSS_DELAY = 10.0
-
-
-class Harness:
-    """An exchange whose ranges move only when a test requests it."""
-
-    def __init__(self, seed, monkeypatch):
-        self.scheduler = Scheduler(seed)
-        scenario = generate_scenario(
-            seed, peers_per_host=1, group_size=5, metric="l2", faults=(), convergence_timeout=200.0
-        )
-        self.exchange = Exchange(self.scheduler, scenario)
-        self.workload = Workload(self.exchange)
-        self.client = self.workload.client
-        self.is_balancing = True
-        self._rng = self.scheduler.create_rng("recovery")
-        self._requested_handoffs = {}
-        self._dead_ids = []
-        balance_group, monitor = Rebalancer._balance_group, self.exchange.monitor
-        observe_replica = monitor.observe_replica
-
-        async def balance_on_request(rebalancer, own):
-            if request := self._requested_handoffs.pop(own.group_id, None):
-                await rebalancer._hand_off_edge(own, *request)
-            elif self.is_balancing:
-                await balance_group(rebalancer, own)
-
-        def observe_live_replica(replica):
-            if replica.identity.group_id not in self._dead_ids:
-                observe_replica(replica)
-
-        monkeypatch.setattr(Rebalancer, "_balance_group", balance_on_request)
-        monitor.observe_replica = observe_live_replica
-
-    def run_test(self, test):
-        with capture_logs(self.scheduler, sys.stdout):
-            self.scheduler.run(test())
-
-    async def start_groups(self, group_count, founder_count=5):
-        """Return the nodes of each group, in key order."""
-        await self.exchange.found_ring(founder_count)
-        await self.register_rows(200)
-        for _ in range(group_count - 1):
-            await self.add_group()
-        self.is_balancing = False
-        await self.wait_until_settled()
-        return self.get_groups()
-
-    async def add_group(self):
-        expected_count = len(self.get_groups()) + 1
-        self.add_nodes(5)
-        await self.wait_until(lambda: len(self.get_groups()) == expected_count)
-        await self.exchange.wait_until_converged()
-
-    async def wait_until_settled(self):
-        await asyncio.sleep(16)  # Gossip stores the contacts of every peer.
-        await self.exchange.wait_until_converged()
-
-    def add_nodes(self, count):
-        return [self.exchange.add_node() for _ in range(count)]
-
-    def get_groups(self):
-        groups = {}
-        for node in self.exchange.nodes.values():
-            if node.peer and (replica := get_replica(node)) and replica.state.interval:
-                groups.setdefault(replica.identity.group_id, []).append(node)
-        return sorted(groups.values(), key=lambda nodes: get_replica(nodes[0]).state.interval)
-
-    def create_registration(self, row_count):
-        dimensions = range(self.exchange.manifest.dimensions)
-        vectors = [[self._rng.random() for _ in dimensions] for _ in range(row_count)]
-        return self.client.create_registration("alpha", vectors, ["source"] * row_count)
-
-    async def register_rows(self, row_count):
-        assert await self.client.send_write(self.create_registration(row_count))
-
-    def request_handoff(self, source, target, is_merge=False):
-        """Move half of the rows of `source`, or all of them, to the adjacent `target`."""
-        own, record = (get_replica(nodes[-1]).build_record() for nodes in (source, target))
-        keys = get_keys(source[-1], own.interval)
-        start, middle, end = own.interval.start, keys[len(keys) // 2], own.interval.end
-        edge = Interval(middle, end) if record.interval.start == end else Interval(start, middle)
-        self._requested_handoffs[own.group_id] = record, own.interval if is_merge else edge
-
-    def lose_nodes(self, nodes, group_id=None):
-        """Remove a majority of one group, and exempt that group from the single-owner check."""
-        group_id = group_id or nodes[0].stored_identity.group_id
-        self._dead_ids.append(group_id)
-        self.exchange.monitor.groups.pop(group_id, None)
-        for node in nodes:
-            node.decommission()
-
-    def return_nodes(self, nodes):
-        for node in nodes:
-            self.exchange.nodes[node.name] = node
-            node.start()
-
-    async def recover_ranges(self, node):
-        await asyncio.sleep(LEADER_LOSS_DELAY)
-        report = await preview_recovery(node)
-        await execute_plan(node, report)
-        return report.takeovers
-
-    async def wait_until(self, condition):
-        await self.exchange.wait_until_resolved(lambda: None if condition() else "a test condition")
-
-    async def check_nothing_is_lost(self):
-        await self.wait_until_settled()
-        await self.workload.check_service()
-
-    def list_stored_keys(self):
-        return [key for nodes in self.get_groups() for key in get_keys(nodes[0])]
 
 
 @pytest.fixture(params=range(SEED_COUNT or 1))
 def harness(request, monkeypatch):
-    return Harness(request.param, monkeypatch)
-
-
-def get_replica(node):
-    return node.peer.membership.replica
-
-
-def get_keys(node, interval=KEY_SPACE):
-    rows = get_replica(node).state.table.scan(interval, 10_000)
-    return [rows.get_key(index) for index in range(len(rows))]
-
-
-def sort_leader_last(nodes):
-    return sorted(nodes, key=lambda node: get_replica(node).log.is_leader)
-
-
-def preview_recovery(node):
-    return node.process.run(node.peer.recovery.preview_recovery())
-
-
-def execute_plan(node, report):
-    return node.process.run(node.peer.recovery.recover_ranges(report.plan_id))
+    return RecoveryHarness(request.param, monkeypatch)
 
 
 def test_recovery_is_refused_while_a_majority_is_reachable(harness):
@@ -183,10 +51,10 @@ def test_a_plan_is_refused_once_the_majority_has_returned(harness):
     @harness.run_test
     async def run_steps():
         [nodes] = await harness.start_groups(1)
-        harness.lose_nodes(nodes[2:])
+        harness.destroy_nodes(nodes[2:])
         await asyncio.sleep(LEADER_LOSS_DELAY)
         report = await preview_recovery(nodes[0])
-        harness.return_nodes(nodes[2:])
+        harness.restore_nodes(nodes[2:])
         await harness.exchange.wait_until_converged()
         with pytest.raises(UnavailableError, match="has changed since the survey"):
             await execute_plan(nodes[0], report)
@@ -198,7 +66,7 @@ def test_three_peers_that_lose_two_serve_reads_and_then_writes(harness):
     @harness.run_test
     async def run_steps():
         [[survivor, *lost]] = await harness.start_groups(1, founder_count=3)
-        harness.lose_nodes(lost)
+        harness.destroy_nodes(lost)
         # After a restart without a leader, every write is appended but unapplied.
         survivor.kill()
         survivor.start()
@@ -222,7 +90,7 @@ def test_the_most_advanced_copy_wins_under_load(harness):
         harness.workload.start()
         await asyncio.sleep(10)
         assert await harness.client.send_write(harness.create_registration(50), node=current)
-        harness.lose_nodes(lost)
+        harness.destroy_nodes(lost)
         stale.start()
         [takeover] = await harness.recover_ranges(neighbours[0])
         assert takeover.peer == current.name
@@ -244,17 +112,17 @@ def test_a_returning_majority_never_opens_its_replicas(
         groups = await harness.start_groups(2)
         lost, neighbours = groups[lost_index], groups[1 - lost_index]
         old_id, expected_keys = lost[0].stored_identity.group_id, get_keys(neighbours[0])
-        harness.lose_nodes(lost)
+        harness.destroy_nodes(lost)
         for node in neighbours:
             node.kill()  # A range map does not survive a restart.
-        harness.return_nodes(neighbours)
+        harness.restore_nodes(neighbours)
         [takeover] = await harness.recover_ranges(neighbours[0])
         assert takeover.empty_ranges
         assert not takeover.is_new_group
 
         opened_ids = []
         harness.exchange.monitor.observe_replica = lambda r: opened_ids.append(r.identity.group_id)
-        harness.return_nodes(lost)
+        harness.restore_nodes(lost)
         await harness.exchange.wait_until_converged()
         assert old_id not in opened_ids
         assert harness.list_stored_keys() == expected_keys
@@ -280,9 +148,9 @@ def test_a_ring_without_any_copy_restarts_empty(harness):
     @harness.run_test
     async def run_steps():
         [nodes] = await harness.start_groups(1)
-        harness.lose_nodes(nodes)
+        harness.destroy_nodes(nodes)
         nodes[0].drive.corrupt()
-        harness.return_nodes(nodes[:1])
+        harness.restore_nodes(nodes[:1])
         [takeover] = await harness.recover_ranges(nodes[0])
         assert takeover.empty_ranges == [str(KEY_SPACE)]
         harness.add_nodes(2)
@@ -305,7 +173,7 @@ def test_a_stale_survivor_takes_exactly_the_unowned_keys(harness, has_grown):
         await harness.wait_until(lambda: get_replica(lost[0]).state.generation > generation)
         await asyncio.sleep(5)
         expected_keys = sorted({*stale_keys, *get_keys(neighbours[0])})
-        harness.lose_nodes(lost)
+        harness.destroy_nodes(lost)
         stale.start()
         [takeover] = await harness.recover_ranges(stale)
         assert bool(takeover.empty_ranges) == has_grown
@@ -320,10 +188,10 @@ def test_adjacent_dead_groups_each_keep_their_copy(harness):
     async def run_steps():
         groups = await harness.start_groups(2)
         for nodes in groups:
-            harness.lose_nodes(nodes[2:])
+            harness.destroy_nodes(nodes[2:])
         assert len(await harness.recover_ranges(groups[0][0])) == 2
         for nodes in groups:
-            harness.return_nodes(nodes[2:])
+            harness.restore_nodes(nodes[2:])
         harness.is_balancing = True
         await harness.check_nothing_is_lost()
 
@@ -368,7 +236,7 @@ def test_a_group_dies_during_a_handoff(harness, kind, phase, dead_role, survivor
                 participant = getattr(progress.handoff, dead_role)
                 handoffs.append(progress.handoff)
                 lost.extend(get_nodes(participant)[survivor_count:])
-                harness.scheduler.call_later(0, harness.lose_nodes, lost, participant.group_id)
+                harness.scheduler.call_later(0, harness.destroy_nodes, lost, participant.group_id)
 
         monitor.handoff_listeners.append(lose_group_at_phase)
         if kind == "split":
@@ -386,7 +254,7 @@ def test_a_group_dies_during_a_handoff(harness, kind, phase, dead_role, survivor
         if state.incoming and state.incoming.phase is TargetPhase.RESERVED:
             expected_keys = [key for key in expected_keys if key not in handoffs[0].interval]
         await harness.recover_ranges(live[0])
-        harness.return_nodes(lost)
+        harness.restore_nodes(lost)
         harness.is_balancing = True
         if survivor_count:
             await harness.check_nothing_is_lost()
@@ -406,7 +274,7 @@ def test_the_survey_finds_a_merged_source_that_is_on_no_map(harness, monkeypatch
         harness.request_handoff(source, target, is_merge=True)
         while leader.state.interval:
             await asyncio.sleep(0.0001)
-        harness.lose_nodes(target)
+        harness.destroy_nodes(target)
         await harness.recover_ranges(others[0])
         await harness.exchange.wait_until_converged()
         assert harness.list_stored_keys() == expected_keys
@@ -417,7 +285,7 @@ def test_two_operators_create_one_group(harness, delay):
     @harness.run_test
     async def run_steps():
         nodes, neighbours = await harness.start_groups(2)
-        harness.lose_nodes(nodes[2:])
+        harness.destroy_nodes(nodes[2:])
         await asyncio.sleep(LEADER_LOSS_DELAY)
         report = await preview_recovery(nodes[0])
 
@@ -433,7 +301,7 @@ def test_two_operators_create_one_group(harness, delay):
             try_recovery(nodes[0], 0), try_recovery(neighbours[0], delay)
         )
         assert sorted(results) == [False, True]
-        harness.return_nodes(nodes[2:])
+        harness.restore_nodes(nodes[2:])
         harness.is_balancing = True
         await harness.check_nothing_is_lost()
 
@@ -444,7 +312,7 @@ def test_a_recovery_is_repeated_after_a_crash_of_all_peers(harness, step):
     async def run_steps():
         [nodes] = await harness.start_groups(1)
         survivors, lost = nodes[:2], nodes[2:]
-        harness.lose_nodes(lost)
+        harness.destroy_nodes(lost)
         await asyncio.sleep(LEADER_LOSS_DELAY)
         execution = execute_plan(survivors[0], await preview_recovery(survivors[0]))
         await harness.wait_until(lambda: all(n.peer.membership.fenced_replica for n in survivors))
@@ -455,9 +323,9 @@ def test_a_recovery_is_repeated_after_a_crash_of_all_peers(harness, step):
             node.kill()
         with pytest.raises(ProcessKilledError):
             await execution
-        harness.return_nodes(survivors)
+        harness.restore_nodes(survivors)
         await harness.recover_ranges(survivors[1])
-        harness.return_nodes(lost)
+        harness.restore_nodes(lost)
         await harness.check_nothing_is_lost()
 
 
@@ -469,7 +337,7 @@ def test_a_duplicate_of_a_lost_registration_cannot_undo_a_later_deletion(harness
         stale.kill()
         registration = harness.create_registration(1)
         assert await harness.client.send_write(registration, node=lost[0])
-        harness.lose_nodes(lost)
+        harness.destroy_nodes(lost)
         stale.start()
         await harness.recover_ranges(stale)
         harness.add_nodes(2)
