@@ -186,7 +186,7 @@ async def remove_node(injector, nodes):
 
 
 async def replace_node(injector, nodes):
-    """Destroy a node for good, and later add a new one."""
+    """Destroy a node permanently, and later add a new one."""
     if _kill_for_disk_damage(injector, "replace", nodes[:1]):
         nodes[0].decommission()
         await injector.hold_fault()

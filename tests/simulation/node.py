@@ -77,7 +77,7 @@ class Node:
             self.process.kill()
 
     def decommission(self):
-        """Remove the node for good."""
+        """Remove the node permanently."""
         self._exchange.nodes.pop(self.name, None)
         self.kill()
 

@@ -21,7 +21,9 @@ class Scenario:
     duration: float  # Virtual seconds of load and faults.
     faults: tuple
     mean_fault_gap: float
-    hourly_churn: float = 0.0  # The fraction of peers that join, leave or die for good each hour.
+    hourly_churn: float = (
+        0.0  # The fraction of peers that join, leave or die permanently each hour.
+    )
     is_restored: bool = False  # Start from the disks of a ring that has already split.
     is_key_set_fixed: bool = False  # Only the initial rows are updated, deleted and restored.
     uniform_fraction: float = 0.0  # Of the vectors. The others are skewed.

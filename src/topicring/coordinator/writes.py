@@ -39,7 +39,7 @@ ATTEMPT_TIMEOUT_PER_ROW = 0.001
 ATTEMPT_TIMEOUT_GROWTH = 1.5
 # A retry with less time than this would probably only turn a refusal into an unknown outcome.
 MIN_RETRY_TIMEOUT = 0.5
-# The leader gives up before the call expires, so that its refusal can still arrive.
+# The leader times out before the call expires, so that its refusal can still arrive.
 LEADER_TIMEOUT_FRACTION = 0.8
 # A bulk request is divided into a small log entry for every range. Leaders batch those entries for
 # a period in proportion to the request's cost, so that small requests and small rings hardly wait.

@@ -36,7 +36,7 @@ class GroupCaller:
     ) -> Reply:
         """Send the idempotent `request` to one member after another, until one handles it.
 
-        Raises `NoReplyError` if none does: an attempt may have taken effect all the same.
+        Raises `NoReplyError` if none does: an attempt may have taken effect nonetheless.
         """
         deadline = self._runtime.get_time() + timeout
         failure = "no member is known"

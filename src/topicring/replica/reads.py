@@ -59,7 +59,7 @@ async def _read_after_waiting(
 
 
 def find_readable_part(state: RangeState, pending: Pending, requested: Interval) -> Interval | None:
-    """Return the owned part of `requested`, without any keys that a pending Release gives up."""
+    """Return the owned part of `requested`, without any keys that a pending Release removes."""
     owned, handoff = state.interval, state.handoff
     for command in pending:
         if isinstance(command, Release):

@@ -32,7 +32,7 @@ from topicring.transport.method import NoReplyError, NotSentError
 # Half the deduplication retention, so that a fast clock cannot evict the records of current writes.
 MAX_CLOCK_LEAD = 60.0
 MAX_UNAPPLIED_BYTES = 16 << 20
-# The leader gives up before the relayed call expires, so that its refusal can still arrive.
+# The leader times out before the relayed call expires, so that its refusal can still arrive.
 RELAYED_TIMEOUT_FRACTION = 0.85
 # Batches wait while a handoff has this many changed rows left to copy. Otherwise a bulk load can
 # outpace the copy, and the range that most needs to split never does.

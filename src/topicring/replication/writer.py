@@ -1,4 +1,4 @@
-"""Makes the core's state durable, and keeps the watermark in step with the disk."""
+"""Makes the core's state durable, and keeps the watermark consistent with the disk."""
 
 import asyncio
 

@@ -65,7 +65,7 @@ class Disk(Protocol):
         """Delete the replica, whose data is committed elsewhere."""
 
     async def quarantine(self) -> None:
-        """Move an untrusted replica aside for an operator; `load` then returns None."""
+        """Rename an untrusted replica, for inspection; `load` then returns None."""
 
     def read_watermark(self) -> bytes | None:
         """Return the value that survives a process restart but not a host restart."""

@@ -113,7 +113,7 @@ async def test_copier_repeats_stages_that_overtook_a_delayed_one(source, target,
             window_filled.set()
         if not target.apply_command(stage):
             refused_sequences.append(stage.sequence)
-            raise HandoffRefusedError("out of turn")
+            raise HandoffRefusedError("out of sequence")
 
     monkeypatch.setattr(copier, "ROWS_PER_STAGE", 4)
     copy = copier.Copier(SystemRuntime(), source.state, HANDOFF, send_stage)

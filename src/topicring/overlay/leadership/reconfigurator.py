@@ -133,7 +133,7 @@ class Reconfigurator:
             self._context.endpoint.send(member.peer, NOTIFY_REMOVAL, notice)
 
     async def transfer_leadership(self) -> None:
-        """Spare the group an election timeout, if another voter is ready to lead."""
+        """Avoid an election timeout, if another voter is caught up."""
         if successor_id := choose_successor(self.get_states(), self._replica.identity.member_id):
             await self._log.transfer_leadership(successor_id)
 

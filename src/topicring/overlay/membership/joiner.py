@@ -36,7 +36,7 @@ class Joiner:
         range_map: RangeMap,
         on_unreachable_address: Callable[[TopicringError], None],
     ) -> None:
-        self.next_group_id: GroupId | None = None  # Tried once, in place of a choice by need.
+        self.next_group_id: GroupId | None = None  # Tried once, before `choose_group`.
         self.is_address_verified = False
         # The map may still list a group that has dissolved, is full or does not answer.
         self._avoided_ids: deque[GroupId] = deque(maxlen=MAX_AVOIDED_GROUPS)

@@ -225,7 +225,7 @@ class MembershipLifecycle:
 
         while not is_finished():
             if self._offered_id is None or runtime.get_time() > self._offer_expiry:
-                # An offer must not outlive the membership that it would give up.
+                # An offer must not outlive the membership that it would end.
                 self._offered_id = None
                 await self._open_replica(await self._joiner.join_group(self.dissolved_group_ids))
             await self._changed.wait_for(is_finished, delay * runtime.rng.uniform(0.5, 1.5))

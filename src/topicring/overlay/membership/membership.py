@@ -70,7 +70,7 @@ class Membership:
             self._end_membership(notice)
 
     async def request_removal(self) -> bool:
-        """Ask to be replaced until the membership ends. Return False if nobody can replace it."""
+        """Ask to be replaced until the membership ends. Return False if no peer can replace it."""
         refusal_count = 0
         while self._outcome is None and refusal_count < MAX_LEAVE_REFUSALS:
             status = await self._check_member_status(is_leaving=True)

@@ -14,7 +14,7 @@ from topicring.transport.method import Method
 class OfferRequest(msgspec.Struct, array_like=True):
     """Asks a peer for a member id that it will accept one `FoundRequest` for."""
 
-    current_member_id: MemberId | None  # The membership that it would give up; None in a new ring.
+    current_member_id: MemberId | None  # The membership that it would end; None in a new ring.
 
 
 class FoundRequest(msgspec.Struct, array_like=True):

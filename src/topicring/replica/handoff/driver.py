@@ -128,7 +128,7 @@ class HandoffDriver:
 
     async def _propose_step(self, step: steps.SourceStep | steps.TargetStep) -> None:
         if not await self._replica.propose(step, STEP_TIMEOUT):
-            raise HandoffRefusedError(f"{type(step).__name__} is out of turn in this group")
+            raise HandoffRefusedError(f"{type(step).__name__} is out of sequence in this group")
 
     async def _send_step(
         self, target: GroupCaller, step: steps.TargetStep, timeout: float = STEP_TIMEOUT

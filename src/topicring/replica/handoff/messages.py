@@ -13,7 +13,7 @@ STEP_TIMEOUT = 12.0
 
 
 class HandoffRefusedError(TopicringError):
-    """A step was out of turn: for example, the target is in another handoff."""
+    """A step was out of sequence: for example, the target is in another handoff."""
 
 
 class StepRequest(msgspec.Struct, array_like=True):

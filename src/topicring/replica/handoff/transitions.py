@@ -1,4 +1,4 @@
-"""The effect of each handoff step on a group's state. A step that is out of turn returns False."""
+"""The effect of each handoff step on a group's state. A step out of sequence returns False."""
 
 from topicring.model.batch import DescriptorBatch
 from topicring.model.keys import decode_keys
