@@ -30,7 +30,7 @@ class Endpoint:
         self._encode_body = self._pool.dispatcher.encode_body
 
     async def start(self) -> None:
-        await self._pool.greeter.listen()
+        await self._pool.negotiator.listen()
 
     async def close(self) -> None:
         """Close every link, fail the pending calls and cancel the running handlers."""
@@ -66,23 +66,23 @@ class Endpoint:
 
         Raises `NotSentError`, or its subclass `IncompatiblePeerError`.
         """
-        return await self._pool.greeter.dial(address, None, "identify", timeout)
+        return await self._pool.negotiator.dial(address, None, "identify", timeout)
 
     @property
     def ring_id(self) -> RingId | None:
-        return self._pool.greeter.ring_id
+        return self._pool.negotiator.ring_id
 
     def set_ring_id(self, ring_id: RingId) -> None:
         """Announce `ring_id`, and from now on refuse the peers of any other ring."""
         if ring_id == self.ring_id:
             return
-        self._pool.greeter.ring_id = ring_id
+        self._pool.negotiator.ring_id = ring_id
         for link in self._pool.get_links():
             link.send_control(RING, ring_id)
             self._pool.check_ring_id(link)
 
     def set_revoked_names(self, names: frozenset[str]) -> None:
-        self._pool.greeter.revoked_names = names
+        self._pool.negotiator.revoked_names = names
         for link in self._pool.get_links():
             if link.peer.name in names:
                 link.fail("the peer is revoked")

@@ -38,7 +38,7 @@ class Hello(msgspec.Struct, frozen=True):
     refusal: str | None = None  # Why the acceptor refuses the link.
 
 
-class Greeter:
+class Negotiator:
     """This process's side of every exchange. `open_link` is called for each accepted link."""
 
     def __init__(
@@ -47,7 +47,7 @@ class Greeter:
         network: Network,
         local: PeerInfo,
         manifest: Manifest,
-        open_link: Callable[["Greeting", Hello], Receiver],
+        open_link: Callable[["Negotiation", Hello], Receiver],
     ) -> None:
         self.runtime = runtime
         self.open_link = open_link
@@ -61,20 +61,20 @@ class Greeter:
         self._decoder = msgspec.msgpack.Decoder(Hello)
 
     async def listen(self) -> None:
-        await self._network.listen(lambda connection: Greeting(self, connection, None))
+        await self._network.listen(lambda connection: Negotiation(self, connection, None))
 
     async def dial(self, address: str, name: str | None, purpose: Purpose, timeout: float) -> Hello:
         """Connect to the peer `name`, or to any peer if it is None. Raises `NotSentError`."""
         answer: asyncio.Future[Hello] = asyncio.get_running_loop().create_future()
 
         def create_receiver(connection: Connection) -> Receiver:
-            greeting = Greeting(self, connection, answer)
+            negotiation = Negotiation(self, connection, answer)
             if name is None or name == connection.remote_name:
-                greeting.send_hello(purpose)
+                negotiation.send_hello(purpose)
             else:
                 message = f"the peer at {address} is {connection.remote_name}, not {name}"
                 fail_future(answer, NotSentError(message))
-            return greeting
+            return negotiation
 
         try:
             async with asyncio.timeout(timeout):
@@ -116,21 +116,21 @@ class Greeter:
         raise IncompatiblePeerError(f"{name} {problem}")
 
 
-class Greeting:
+class Negotiation:
     """The receiver of one connection: it handles the hello, and passes later frames to the link.
 
     `answer` receives the result on the dialer's side; the acceptor has none.
     """
 
     def __init__(
-        self, greeter: Greeter, connection: Connection, answer: asyncio.Future[Hello] | None
+        self, negotiator: Negotiator, connection: Connection, answer: asyncio.Future[Hello] | None
     ) -> None:
         self.connection = connection
         self.is_dialer = answer is not None
         self.sent_at = 0.0  # Of the local hello, on the local clock.
         self.sent_ring_id: RingId | None = None
         self.remote_sent_at = 0.0  # Of the remote hello, on the remote clock.
-        self._greeter = greeter
+        self._negotiator = negotiator
         self._answer = answer
         self._link: Receiver | None = None
         self._has_received_hello = False
@@ -139,8 +139,8 @@ class Greeting:
             answer.add_done_callback(self._close_unless_linked)
 
     def send_hello(self, purpose: Purpose, refusal: str | None = None) -> None:
-        hello = self._greeter.build_hello(purpose, refusal)
-        self.sent_at, self.sent_ring_id = self._greeter.runtime.get_time(), hello.ring_id
+        hello = self._negotiator.build_hello(purpose, refusal)
+        self.sent_at, self.sent_ring_id = self._negotiator.runtime.get_time(), hello.ring_id
         header = frames.HEADER.pack(frames.HELLO, 0, frames.PROTOCOL_VERSION, self.sent_at)
         self.connection.send_frame(header + msgspec.msgpack.encode(hello))
 
@@ -149,7 +149,7 @@ class Greeting:
             self._link.handle_frame(frame)
             return
         is_abandoned = self._answer is not None and self._answer.done()
-        if self._has_received_hello or is_abandoned or self._greeter.is_closed:
+        if self._has_received_hello or is_abandoned or self._negotiator.is_closed:
             self.connection.close()
             return
         self._has_received_hello = True
@@ -179,14 +179,14 @@ class Greeting:
         if kind != frames.HELLO:
             raise ProtocolError(f"the first frame must be a hello, got kind {kind}")
         body = frame[frames.HEADER_BYTES :]
-        hello = self._greeter.verify_hello(self.connection.remote_name, version, body)
+        hello = self._negotiator.verify_hello(self.connection.remote_name, version, body)
         if self._answer is None:
             self.send_hello(hello.purpose)
         else:
             self._answer.set_result(hello)
         if hello.purpose != "identify":
             self._timer.cancel()
-            self._link = self._greeter.open_link(self, hello)
+            self._link = self._negotiator.open_link(self, hello)
 
     def _close_unless_linked(self, _: asyncio.Future[Hello]) -> None:
         if self._link is None:

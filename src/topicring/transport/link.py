@@ -123,7 +123,7 @@ class Link:
             self.start_probe()
 
     def send_reply(self, kind: int, call_id: int, body: bytes) -> None:
-        # Requests stop at half of this limit, so they cannot crowd out replies.
+        # Requests stop at half of this limit, so they cannot starve replies.
         if self._connection.get_queued_bytes() <= 2 * MAX_QUEUED_BYTES:
             header = HEADER.pack(
                 kind, self._owner.overload.reported_level, call_id, self._get_time()

@@ -15,7 +15,7 @@ from topicring.transport.clock import RemoteClock
 from topicring.transport.dispatch import Dispatcher
 from topicring.transport.frames import RING
 from topicring.transport.health import PeerHealth
-from topicring.transport.hello import Greeter, Greeting, Hello, IncompatiblePeerError, Purpose
+from topicring.transport.hello import Hello, IncompatiblePeerError, Negotiation, Negotiator, Purpose
 from topicring.transport.link import Link
 from topicring.transport.method import Method, NotSentError
 from topicring.transport.network import Network
@@ -69,7 +69,7 @@ class LinkPool:
         self.call_table = CallTable(runtime)
         self.dispatcher = Dispatcher()
         self.overload = OverloadMonitor(runtime)
-        self.greeter = Greeter(runtime, network, local, manifest, self._open_link)
+        self.negotiator = Negotiator(runtime, network, local, manifest, self._open_link)
         self.remotes: dict[str, Remote] = {}
         self.tasks = TaskSet()
         self._sweeper: asyncio.Task[None] | None = None
@@ -92,7 +92,7 @@ class LinkPool:
         future: asyncio.Future[Any] | None,
         timeout: float,
     ) -> None:
-        if self.greeter.is_closed:
+        if self.negotiator.is_closed:
             refuse_request(future, "the endpoint is closed")
             return
         now = self.runtime.get_time()
@@ -121,14 +121,14 @@ class LinkPool:
         return remote.channels[False].link is link and self.runtime.get_time() < remote.warm_until
 
     def check_ring_id(self, link: Link) -> None:
-        if self.greeter.is_other_ring(link.ring_id):
-            link.fail(f"it has ring id {link.ring_id}, not {self.greeter.ring_id}")
+        if self.negotiator.is_other_ring(link.ring_id):
+            link.fail(f"it has ring id {link.ring_id}, not {self.negotiator.ring_id}")
 
     def withdraw_link(self, link: Link) -> None:
         self.remotes[link.peer.name].channels[link.is_bulk].withdraw_link(link)
 
     async def close(self) -> None:
-        self.greeter.is_closed = True
+        self.negotiator.is_closed = True
         for link in self.get_links():
             link.close("the endpoint is closed")
         for remote in self.remotes.values():
@@ -143,7 +143,7 @@ class LinkPool:
         purpose: Purpose = "bulk" if is_bulk else "calls"
         failure = f"the link to {peer.name} closed as soon as it opened"
         try:
-            await self.greeter.dial(peer.address, peer.name, purpose, CONNECT_TIMEOUT)
+            await self.negotiator.dial(peer.address, peer.name, purpose, CONNECT_TIMEOUT)
         except NotSentError as error:
             failure = str(error)
             if isinstance(error, IncompatiblePeerError) and failure != channel.failure:
@@ -164,7 +164,7 @@ class LinkPool:
         connection.link = Link(self, connection, self.local, health, is_bulk=is_bulk)
         return connection.link
 
-    def _open_link(self, greeting: Greeting, hello: Hello) -> Link:
+    def _open_link(self, negotiation: Negotiation, hello: Hello) -> Link:
         now = self.runtime.get_time()
         remote = self.ensure_remote(hello.peer.name)
         health = remote.health
@@ -173,17 +173,22 @@ class LinkPool:
                 stale_link.close("the peer restarted")
             remote.incarnation, health.clock = hello.incarnation, RemoteClock()
         health.suspected_until = None
-        health.clock.add_sample(greeting.remote_sent_at, now)
-        if greeting.is_dialer:
-            health.record_round_trip(now - greeting.sent_at)
+        health.clock.add_sample(negotiation.remote_sent_at, now)
+        if negotiation.is_dialer:
+            health.record_round_trip(now - negotiation.sent_at)
         for channel in remote.channels:
             channel.reset_backoff()
 
-        link = Link(self, greeting.connection, hello.peer, health, is_bulk=hello.purpose == "bulk")
+        link = Link(
+            self, negotiation.connection, hello.peer, health, is_bulk=hello.purpose == "bulk"
+        )
         link.ring_id = hello.ring_id
-        if self.greeter.ring_id is not None and self.greeter.ring_id != greeting.sent_ring_id:
-            link.send_control(RING, self.greeter.ring_id)
-        is_dialed_by_lower_name = greeting.is_dialer == (self.local.name < hello.peer.name)
+        if (
+            self.negotiator.ring_id is not None
+            and self.negotiator.ring_id != negotiation.sent_ring_id
+        ):
+            link.send_control(RING, self.negotiator.ring_id)
+        is_dialed_by_lower_name = negotiation.is_dialer == (self.local.name < hello.peer.name)
         remote.channels[link.is_bulk].add_link(link, now, wins_tie=is_dialed_by_lower_name)
         return link
 

@@ -43,7 +43,7 @@ class LinkWarmer:
         self._task: asyncio.Task[None] | None = None
 
     def warm_link(self, peer: PeerInfo, serves_reads: bool) -> None:
-        if peer.name == self._pool.local.name or self._pool.greeter.is_closed:
+        if peer.name == self._pool.local.name or self._pool.negotiator.is_closed:
             return
         now = self._runtime.get_time()
         remote = self._pool.ensure_remote(peer.name)
