@@ -2,6 +2,7 @@
 
 import asyncio
 import functools
+import gc
 import json
 import resource
 import socket
@@ -16,11 +17,12 @@ import click
 import msgspec
 import numpy as np
 
-from tests.faults.checker import Checker, count_outcomes
+from tests.faults.checker import Checker
 from tests.faults.churn import ChurnDriver
 from tests.faults.exchange import fetch_json
-from tests.faults.history import Listing, Query, Write, create_header, load_history, write_record
+from tests.faults.history import Listing, Write, create_header, load_history, write_record
 from tests.faults.recorder import Recorder, create_session
+from tests.faults.report import check_files, summarize_reports
 from tests.faults.workload import Workload, create_topics
 
 URL_RELOAD_INTERVAL = 5
@@ -35,12 +37,7 @@ url_file_option = click.option(
 output_option = click.option(
     "--output-dir", "output_directory", type=DIRECTORY, required=True, help="For history files."
 )
-preloaded_option = click.option(
-    "--preloaded",
-    "preloaded_path",
-    type=INPUT_FILE,
-    help="A .npy file with the vectors of all descriptors that no history writes.",
-)
+processes_option = click.option("--processes", "process_count", type=click.IntRange(1), default=1)
 
 
 class UrlFile:
@@ -82,10 +79,10 @@ async def open_recorder(url_file, output_directory, timeout_ms, token=None):
             yield Recorder(session, url_file.get_urls, token, record_call, timeout_ms), manifest
 
 
-def record_history(seed, *, preloaded_path, load, duration, **recorder_options):
+def record_history(seed, *, topics_path, load, duration, **recorder_options):
     async def run_workload():
         async with open_recorder(**recorder_options) as (recorder, manifest):
-            topics = np.load(preloaded_path, "r") if preloaded_path else create_topics(manifest)
+            topics = np.load(topics_path, "r") if topics_path else create_topics(manifest)
             workload = Workload(recorder, topics, seed)
             asyncio.get_running_loop().call_later(duration, workload.stop_load)
             await workload.generate_load(*load)
@@ -104,7 +101,9 @@ def main():
 @main.command("record")
 @url_file_option
 @output_option
-@preloaded_option
+@click.option(
+    "--topics", "topics_path", type=INPUT_FILE, help="Vectors to send load near, as .npy."
+)
 @click.option("--token", envvar="TOPICRING_TOKEN", help="Default: the token in cluster.json.")
 @click.option("--query-rate", type=click.FloatRange(0), default=200.0, help="In total, per second.")
 @click.option("--write-rate", type=click.FloatRange(0), default=50.0, help="In total, per second.")
@@ -116,7 +115,7 @@ def main():
     help="Keep moving this many descriptors between topics, which causes handoffs.",
 )
 @click.option("--duration", type=POSITIVE, default=60.0, help="In seconds.")
-@click.option("--processes", "process_count", type=click.IntRange(1), default=1)
+@processes_option
 @click.option("--timeout-ms", type=click.IntRange(1, 300_000), default=2000, help="Per attempt.")
 def record_histories(
     url_file, token, query_rate, write_rate, drift_row_count, process_count, **options
@@ -136,24 +135,25 @@ def record_histories(
 @main.command("list")
 @url_file_option
 @output_option
-@click.option("--publisher", help="List only the recorders' publisher, not the preloaded data.")
 @click.option(
     "--save-vectors",
     "vectors_path",
     type=click.Path(dir_okay=False),
-    help="Also save the vectors, for --preloaded.",
+    help="Also save the vectors, for `record --topics`.",
 )
-def record_listing(url_file, output_directory, publisher, vectors_path):
+def record_listing(url_file, output_directory, vectors_path):
     """Write a history that holds one full listing."""
 
     async def save_listing():
         context = open_recorder(UrlFile(url_file), output_directory, LISTING_TIMEOUT_MS)
         async with context as (recorder, _):
-            listing = await recorder.fetch_listing(publisher)
+            listing = await recorder.fetch_listing()
         if listing.status != 200:
             raise click.ClickException(f"status {listing.status}: {listing.error_message}")
         if vectors_path:
-            np.save(vectors_path, np.array([row.vector for row in listing.rows], np.float32))
+            # The workload estimates the bounds from a prefix, which in id order is one range.
+            vectors = np.array([row.vector for row in listing.rows], np.float32)
+            np.save(vectors_path, np.random.default_rng(0).permutation(vectors))
         click.echo(f"Listed {len(listing.rows)} descriptors.")
 
     asyncio.run(save_listing())
@@ -161,46 +161,44 @@ def record_listing(url_file, output_directory, publisher, vectors_path):
 
 @main.command("check")
 @click.argument("paths", type=INPUT_FILE, nargs=-1, required=True)
-@preloaded_option
 @click.option(
-    "--max-queries",
-    type=click.IntRange(1),
-    help="Compare only this many answers with --preloaded. Default: all.",
+    "--baseline",
+    "baseline_path",
+    type=INPUT_FILE,
+    help="A history from `list`, taken before the recording. Default: the exchange was empty.",
 )
+@processes_option
 @click.option(
     "--clock-error",
     type=click.FloatRange(0),
     default=1.0,
     help="The largest difference between the recording hosts' wall clocks, in seconds.",
 )
-def check_histories(paths, preloaded_path, max_queries, clock_error):
+def check_histories(paths, baseline_path, process_count, clock_error):
     """Check the histories of all recorders together. Exit with 1 on a violation."""
-    histories = []
-    for path in paths:
-        try:
-            histories.append(load_history(path))
-        except (ValueError, msgspec.DecodeError) as error:
-            raise click.ClickException(f"{path} is not a valid history: {error}") from error
-    preloaded_vectors = np.load(preloaded_path, "r") if preloaded_path else ()
-    violations = Checker(histories, preloaded_vectors, clock_error).find_violations(max_queries)
-    for violation in violations[:50]:
-        click.echo(violation, err=True)
-    summary = summarize_calls([call for history in histories for call in history.calls])
-    click.echo(json.dumps(summary | {"violation_count": len(violations)}, indent=2))
-    sys.exit(bool(violations))
+    gc.disable()  # Collections would traverse millions of acyclic objects repeatedly.
+    histories = [load_valid_history(path, Write) for path in paths]
+    checker = Checker(histories, load_baseline(baseline_path) if baseline_path else (), clock_error)
+    reports = check_files(checker, paths, process_count)
+    for report in reports:
+        for message in report.messages:
+            click.echo(message, err=True)
+    click.echo(json.dumps(summarize_reports(reports), indent=2))
+    sys.exit(any(report.violation_count for report in reports))
 
 
-def summarize_calls(calls):
-    successes = [call for call in calls if call.status == 200]
-    summary = {
-        "outcomes": dict(sorted(count_outcomes(calls).items())),
-        "listing_sizes": [len(call.rows) for call in successes if isinstance(call, Listing)],
-    }
-    for name, call_type in (("query_ms", Query), ("write_attempt_ms", Write)):
-        if seconds := [call.end - call.start for call in calls if isinstance(call, call_type)]:
-            quantiles = (1000 * np.quantile(seconds, [0.5, 0.99, 1])).round(1).tolist()
-            summary[name] = dict(zip(("p50", "p99", "max"), quantiles, strict=True))
-    return summary
+def load_valid_history(path, call_type):
+    try:
+        return load_history(path, call_type)
+    except (ValueError, msgspec.DecodeError) as error:
+        raise click.ClickException(f"{path} is not a valid history: {error}") from error
+
+
+def load_baseline(path):
+    listings = load_valid_history(path, Listing).calls
+    if [listing.status for listing in listings] != [200]:
+        raise click.ClickException(f"--baseline {path} must hold exactly one complete listing")
+    return listings[0].rows
 
 
 @main.command("churn")

@@ -8,10 +8,10 @@ acknowledgement, so a duplicate that takes effect later is a violation.
 """
 
 import math
-import random
+from bisect import bisect_left
 from collections import Counter
 from dataclasses import dataclass, field
-from itertools import pairwise
+from itertools import compress, pairwise
 
 import numpy as np
 
@@ -40,65 +40,73 @@ class Violation:
         return f"{self.promise}: {request}: {self.message}"
 
 
-@dataclass
+@dataclass(slots=True)
 class Update:
     version: int | None
     start: float = math.inf  # Remains infinite if every attempt was refused.
     end: float = math.inf
 
 
-@dataclass
+@dataclass(slots=True)
 class Register:
     """The writes of one descriptor. They all come from one history, and so from one clock."""
 
+    source: str
     vector: list[float]
-    clock_id: str
+    clock_id: str | None  # None for a descriptor of the baseline, which has no writes.
     id: str | None = None
+    initial_version: int | None = None
     updates: dict[str, Update] = field(default_factory=dict)
 
-    def find_versions(self, start, end):
-        updates = [Update(None, -math.inf, -math.inf), *self.updates.values()]
+    def find_versions(self, start, end, excluded_update=None):
+        updates = [Update(self.initial_version, -math.inf, -math.inf)]
+        updates += [each for each in self.updates.values() if each is not excluded_update]
         last_start = max(update.start for update in updates if update.end < start)
         return {each.version for each in updates if each.start <= end and each.end >= last_start}
 
 
 class Checker:
-    def __init__(self, histories, preloaded_vectors=(), clock_error=0.0):
-        """`preloaded_vectors` are the descriptors that no history writes.
+    def __init__(self, histories, baseline_rows=(), clock_error=0.0):
+        """`histories` hold every write. `baseline_rows` is a listing that precedes them all.
 
         `clock_error` bounds the difference between the recording hosts' wall clocks, in seconds.
         """
         self.metric = histories[0].header.metric
-        self.preloaded_vectors = preloaded_vectors
         self.clock_error = clock_error
         self.offsets = {each.header.clock_id: each.header.wall_clock_offset for each in histories}
-        self.calls = [(call, each.header.clock_id) for each in histories for call in each.calls]
-        self.registers = {}
-        for call, clock_id in self.calls:
-            if isinstance(call, Write):
-                self._add_write(call, clock_id)
+        # By source, because a write without a response reveals no id.
+        self.written_registers = {}
+        for history in histories:
+            for call in history.calls:
+                if isinstance(call, Write):
+                    self._add_write(call, history.header.clock_id)
+        self.baseline_registers = {
+            row.id: Register(row.source, row.vector, None, row.id, row.version)
+            for row in baseline_rows
+        }
+        # A register without an id was never acknowledged, so no response has to contain it.
+        registers = [*self.baseline_registers.values(), *self.written_registers.values()]
+        self.registers = sorted((each for each in registers if each.id), key=lambda each: each.id)
+        self.ids = [register.id for register in self.registers]
+        self.vectors = np.array([register.vector for register in self.registers], np.float32)
 
-    def find_violations(self, max_queries=None):
-        """Check every call; compare at most `max_queries` answers with the preloaded vectors."""
+    def find_violations(self, history):
+        """Check the calls of `history`, which may be any part of a recording."""
+        clock_id = history.header.clock_id
         violations = [
             Violation(*finding, call)
-            for call, clock_id in self.calls
+            for call in history.calls
             for finding in self._check_call(call, clock_id)
         ]
-        answers = [
-            (call, clock_id)
-            for call, clock_id in self.calls
-            if isinstance(call, Query) and call.status == 200
+        queries = [
+            call for call in history.calls if isinstance(call, Query) and len(call.rows) >= call.k
         ]
-        violations += self._check_recorded_neighbours(answers)
-        queries = [query for query, _ in answers]
-        if max_queries is not None and max_queries < len(queries):
-            queries = random.Random(0).sample(queries, max_queries)
-        return violations + list(self._check_preloaded_neighbours(queries))
+        return violations + list(self._check_neighbours(queries, clock_id))
 
     def _add_write(self, write, clock_id):
         for row in write.rows:
-            register = self.registers.setdefault(row.source, Register(row.vector, clock_id))
+            new_register = Register(row.source, row.vector, clock_id)
+            register = self.written_registers.setdefault(row.source, new_register)
             register.id = register.id or row.id
             update = register.updates.setdefault(write.idempotency_key, Update(row.version))
             if not write.is_refused(row):
@@ -106,75 +114,72 @@ class Checker:
             if write.is_acknowledged(row):
                 update.end = min(update.end, write.end)
 
+    def _find_register(self, row):
+        return self.written_registers.get(row.source) or self.baseline_registers.get(row.id)
+
     def _find_versions(self, register, call, clock_id):
-        shift = self.offsets[clock_id] - self.offsets[register.clock_id]
-        error = 0 if clock_id == register.clock_id else self.clock_error
+        if register.clock_id in (None, clock_id):
+            return register.find_versions(call.start, call.end)
+        shift, error = self.offsets[clock_id] - self.offsets[register.clock_id], self.clock_error
         return register.find_versions(call.start + shift - error, call.end + shift + error)
 
     def _check_call(self, call, clock_id):
         yield from check_error(call)
-        for row in call.rows:
-            register = self.registers.get(row.source)
-            if register and register.id and row.id not in (None, register.id):
-                yield "P5", f"{row.source} has the ids {register.id} and {row.id}"
-        if isinstance(call, Lookup) and call.status == 404:
-            yield from self._check_absence("P2", call.source, call, clock_id)
-        if isinstance(call, Write) or call.status != 200:
-            return
-        yield from self._check_versions(call, clock_id)
+        pairs = [(row, register) for row in call.rows if (register := self._find_register(row))]
+        for row, register in pairs:
+            if row.source != register.source or (register.id and row.id not in (None, register.id)):
+                yield "P5", f"{row.source} ({row.id}) was {register.source} ({register.id})"
+        if isinstance(call, Write):
+            yield from check_deletion_results(call, pairs)
+        elif isinstance(call, Lookup) and call.status == 404:
+            yield from self._check_absence(
+                "P2", self.written_registers[call.source], call, clock_id
+            )
+        elif call.status == 200:
+            yield from self._check_read(call, pairs, clock_id)
+
+    def _check_read(self, call, pairs, clock_id):
+        if unknown_count := len(call.rows) - len(pairs):
+            promise = "P3" if isinstance(call, Query) else "P5"
+            yield promise, f"{unknown_count} descriptors are neither in the baseline nor written"
+        yield from self._check_versions(call, pairs, clock_id)
         if isinstance(call, Query):
-            yield from self._check_answer(call)
+            yield from self._check_answer(call, pairs, clock_id)
         else:
-            yield from self._check_vectors(call)
+            yield from self._check_vectors(pairs)
         if isinstance(call, Listing):
-            yield from self._check_listing(call, clock_id)
+            if any(first.id > second.id for first, second in pairwise(call.rows)):
+                yield "P5", "the listing is not in id order"
+            yield from self._check_omissions("P1", self.registers, call, clock_id)
 
-    def _check_absence(self, promise, source, call, clock_id):
-        register = self.registers[source]
+    def _check_absence(self, promise, register, call, clock_id):
         if None not in self._find_versions(register, call, clock_id):
-            yield promise, f"{source} ({register.id}) is missing after {register.updates}"
+            yield promise, f"{register.source} ({register.id}) is missing after {register.updates}"
 
-    def _get_recorded_rows(self, call):
-        return [row for row in call.rows if row.source in self.registers]
+    def _check_omissions(self, promise, registers, call, clock_id):
+        """Require that each of `registers` was returned by `call`, or may have been absent."""
+        returned_ids = {each.id for each in map(self._find_register, call.rows) if each}
+        for register in registers:
+            if register.id not in returned_ids:
+                yield from self._check_absence(promise, register, call, clock_id)
 
-    def _get_preloaded_rows(self, call):
-        return [row for row in call.rows if row.source not in self.registers]
-
-    def _check_versions(self, call, clock_id):
+    def _check_versions(self, call, pairs, clock_id):
         for descriptor_id, count in Counter(row.id for row in call.rows).items():
             if count > 1:
                 yield "P5", f"{descriptor_id} appears {count} times"
-        for row in self._get_recorded_rows(call):
-            register = self.registers[row.source]
+        for row, register in pairs:
             if row.version not in self._find_versions(register, call, clock_id) - {None}:
                 promise = "P4" if Update(row.version) in register.updates.values() else "P2"
                 yield promise, f"{row.source} has version {row.version} after {register.updates}"
 
-    def _check_vectors(self, call):
-        if rows := self._get_recorded_rows(call):
-            vectors = [self.registers[row.source].vector for row in rows]
-            actual = np.array([row.vector for row in rows], np.float32)
-            for index in np.flatnonzero((actual != convert_to_stored(vectors, self.metric)).any(1)):
-                yield "P1", f"{rows[index].source} has the wrong vector {rows[index].vector}"
+    def _check_vectors(self, pairs):
+        if pairs:
+            expected = convert_to_stored([register.vector for _, register in pairs], self.metric)
+            actual = np.array([row.vector for row, _ in pairs], np.float32)
+            for row, _ in compress(pairs, (actual != expected).any(1)):
+                yield "P1", f"{row.source} has the wrong vector {row.vector}"
 
-    def _check_listing(self, listing, clock_id):
-        if any(first.id > second.id for first, second in pairwise(listing.rows)):
-            yield "P5", "the listing is not in id order"
-        for source in self.registers.keys() - {row.source for row in listing.rows}:
-            yield from self._check_absence("P1", source, listing, clock_id)
-        if listing.publisher is None:
-            listed = self._count_vectors([row.vector for row in self._get_preloaded_rows(listing)])
-            expected = self._count_vectors(self.preloaded_vectors)
-            if missing_count := (expected - listed).total():
-                yield "P1", f"{missing_count} preloaded descriptors are missing"
-            if extra_count := (listed - expected).total():
-                yield "P5", f"{extra_count} descriptors were neither preloaded nor written"
-
-    def _count_vectors(self, vectors):
-        stored = convert_to_stored(vectors, self.metric) + 0.0 if len(vectors) else []
-        return Counter(vector.tobytes() for vector in stored)
-
-    def _check_answer(self, query):
+    def _check_answer(self, query, pairs, clock_id):
         ranks = [(row.distance, row.id) for row in query.rows]
         if ranks != sorted(ranks):
             yield "P3", "the results are not in (distance, id) order"
@@ -182,56 +187,48 @@ class Checker:
             yield "P3", f"there are {len(ranks)} results for k={query.k}"
         if query.partial != bool(query.missing_ranges):
             yield "P3", f"partial is {query.partial} with missing_ranges={query.missing_ranges}"
-        if rows := self._get_recorded_rows(query):
-            vectors = [self.registers[row.source].vector for row in rows]
+        if len(ranks) < query.k:
+            registers = self._find_registers_outside(query.missing_ranges)
+            yield from self._check_omissions("P2/P3", registers, query, clock_id)
+        if pairs:
+            vectors = [register.vector for _, register in pairs]
             distances = compute_distances(vectors, query.vector, self.metric)
-            for row, expected in zip(rows, distances, strict=True):
+            for (row, _), expected in zip(pairs, distances, strict=True):
                 if row.distance != expected:
                     yield "P3", f"{row.source} has distance {row.distance}, expected {expected}"
 
-    def _find_neighbours(self, vectors, queries):
+    def _find_registers_outside(self, key_ranges):
+        is_outside = np.ones(len(self.ids), bool)
+        for key_range in key_ranges:
+            end = None if key_range["end"] is None else bisect_left(self.ids, key_range["end"])
+            is_outside[bisect_left(self.ids, key_range["start"]) : end] = False
+        return [self.registers[index] for index in np.flatnonzero(is_outside)]
+
+    def _check_neighbours(self, queries, clock_id):
+        """Compare answers that have k results with every descriptor, by brute force."""
+        last_ranks = [max((row.distance, row.id) for row in query.rows) for query in queries]
+        radii = [distance for distance, _ in last_ranks]
         query_vectors = [query.vector for query in queries]
-        radii = [get_last_rank(query)[0] for query in queries]
-        return find_within_radii(vectors, query_vectors, radii, self.metric)
-
-    def _check_recorded_neighbours(self, answers):
-        # A register without an id was never acknowledged, so no answer has to contain it.
-        sources = [source for source, register in self.registers.items() if register.id]
-        vectors = np.array([self.registers[source].vector for source in sources], np.float32)
-        all_neighbours = self._find_neighbours(vectors, [query for query, _ in answers])
-        for (query, clock_id), neighbours in zip(answers, all_neighbours, strict=True):
-            returned_sources = {row.source for row in query.rows}
-            for index, distance in neighbours:
-                source = sources[index]
-                descriptor_id = self.registers[source].id
-                if (
-                    source not in returned_sources
-                    and (distance, descriptor_id) < get_last_rank(query)
-                    and not any(contains_id(each, descriptor_id) for each in query.missing_ranges)
-                ):
-                    for finding in self._check_absence("P2/P3", source, query, clock_id):
-                        yield Violation(*finding, query)
-
-    def _check_preloaded_neighbours(self, queries):
-        """Compare multisets of distances, because preloaded descriptors have no known ids."""
-        # A short partial answer has no radius, so it would match the whole data set.
-        queries = [query for query in queries if not query.partial or len(query.rows) == query.k]
-        all_neighbours = self._find_neighbours(self.preloaded_vectors, queries)
-        for query, neighbours in zip(queries, all_neighbours, strict=True):
-            returned = Counter(row.distance for row in self._get_preloaded_rows(query))
-            expected = Counter(distance for _, distance in neighbours)
-            if extra := list(returned - expected):
-                yield Violation("P3", f"no descriptors exist at distances {extra[:5]}", query)
-            missing = sorted(each for each in expected - returned if each < get_last_rank(query)[0])
-            if missing and not query.partial:
-                yield Violation("P3", f"results at distances {missing[:5]} are missing", query)
+        all_neighbours = find_within_radii(self.vectors, query_vectors, radii, self.metric)
+        for query, last_rank, neighbours in zip(queries, last_ranks, all_neighbours, strict=True):
+            registers = [
+                self.registers[index]
+                for index, distance in neighbours
+                if (distance, self.ids[index]) < last_rank
+                and not any(contains_id(each, self.ids[index]) for each in query.missing_ranges)
+            ]
+            for finding in self._check_omissions("P2/P3", registers, query, clock_id):
+                yield Violation(*finding, query)
 
 
-def get_last_rank(query):
-    """Return the (distance, id) below which the answer claims to contain every descriptor."""
-    if len(query.rows) < query.k:
-        return math.inf, ""
-    return max((row.distance, row.id) for row in query.rows)
+def check_deletion_results(write, pairs):
+    """`deleted` is a read of the preceding state, and the last chance to observe its loss."""
+    for row, register in pairs:
+        if row.deleted is not None:
+            update = register.updates[write.idempotency_key]
+            versions = register.find_versions(update.start, update.end, excluded_update=update)
+            if row.deleted not in {version is not None for version in versions}:
+                yield "P1", f"{row.source} has deleted={row.deleted} after {register.updates}"
 
 
 def check_error(call):

@@ -256,7 +256,7 @@ class Exchange:
         # Each peer prefers its own replica. A large data set is listed once, to save time.
         for url in self._get_urls()[: 1 if len(self.loaded_rows) > 5000 else None]:
             await self._record_listing(url)
-        violations = Checker([self.history]).find_violations()
+        violations = Checker([self.history]).find_violations(self.history)
         print(dict(sorted(count_outcomes(self.calls).items())))
         assert not violations, "\n".join(map(str, violations[:10]))
         await wait_until(self._has_equal_replicas, "each replica's count matches the listing")

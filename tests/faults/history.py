@@ -6,7 +6,7 @@ from pathlib import Path
 
 import msgspec
 
-FORMAT_VERSION = 1
+FORMAT_VERSION = 2
 
 
 class Header(msgspec.Struct):
@@ -30,13 +30,14 @@ class Call(msgspec.Struct, tag=True, kw_only=True, omit_defaults=True):
 
 
 class Row(msgspec.Struct, omit_defaults=True):
-    """A descriptor, identified by its source. `version` is stored in its metadata."""
+    """A descriptor. `version` is stored in its metadata, and is read as 0 if that has none."""
 
     source: str
     version: int | None = None
     id: str | None = None
     vector: list[float] | None = None
     distance: float | None = None
+    deleted: bool | None = None
     error_code: str | None = None
 
 
@@ -73,7 +74,6 @@ class Lookup(Call):
 class Listing(Call):
     """All pages of one listing."""
 
-    publisher: str | None = None
     rows: list[Row] = []
 
 
@@ -103,10 +103,22 @@ def save_history(history, path):
             write_record(file, record)
 
 
-def load_history(path):
-    decoder = msgspec.json.Decoder(Write | Query | Lookup | Listing)
+def read_header(path):
     with path.open("rb") as file:
         header = msgspec.json.decode(file.readline(), type=Header)
-        if header.format_version != FORMAT_VERSION:
-            raise ValueError(f"format_version is {header.format_version}, not {FORMAT_VERSION}")
-        return History(header, [decoder.decode(line) for line in file])
+    if header.format_version != FORMAT_VERSION:
+        raise ValueError(f"format_version is {header.format_version}, not {FORMAT_VERSION}")
+    return header
+
+
+def read_calls(path, call_type=None):
+    """Yield the calls of `call_type`, or all of them, without loading the whole file."""
+    decoder = msgspec.json.Decoder(Write | Query | Lookup | Listing)
+    prefix = f'{{"type":"{call_type.__name__}"'.encode() if call_type else b""
+    with path.open("rb", buffering=1 << 20) as file:
+        file.readline()
+        yield from (decoder.decode(line) for line in file if line.startswith(prefix))
+
+
+def load_history(path, call_type=None):
+    return History(read_header(path), list(read_calls(path, call_type)))

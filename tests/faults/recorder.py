@@ -31,7 +31,7 @@ def parse_row(document):
     version = document["metadata"].get("version")
     return Row(
         document["source"],
-        version if type(version) is int else None,
+        version if type(version) is int else 0,
         document["id"],
         document.get("vector"),
         document.get("distance"),
@@ -73,6 +73,7 @@ class Recorder:
         if document := await self._send_request(write, path, body, headers, **options):
             for row, result in zip(rows, document.get("results", [document]), strict=True):
                 row.id = result["id"]
+                row.deleted = result.get("deleted")
                 row.error_code = result.get("error", {}).get("code")
         self.record_call(write)
         return write
@@ -94,9 +95,9 @@ class Recorder:
         self.record_call(lookup)
         return lookup
 
-    async def fetch_listing(self, publisher=None, page_size=10_000, **options):
-        listing = Listing(publisher)
-        parameters = {"limit": page_size, "publisher": publisher or "", "cursor": ""}
+    async def fetch_listing(self, page_size=10_000, **options):
+        listing = Listing()
+        parameters = {"limit": page_size, "cursor": ""}
         while parameters["cursor"] is not None:
             page = await self._send_request(listing, "/v1/descriptors", **options, **parameters)
             if page is None:
@@ -139,6 +140,9 @@ class Recorder:
             finally:
                 self._open_request_counts[call.url] -= 1
             break
+        else:
+            # As an unknown outcome, a deletion would excuse the loss of its descriptor.
+            call.error_code = "not_sent"
         call.end = time.monotonic()
         return None if call.status is None else parse_response(call, content)
 

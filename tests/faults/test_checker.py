@@ -14,6 +14,7 @@ HEADER = Header("l2", "host-a", 0.0)
 UNKNOWN = {"status": 504, "error_code": "outcome_unknown"}
 REFUSED = {"status": 503, "error_code": "unavailable"}
 NO_RESPONSE = {"status": None}
+NOT_SENT = {"status": None, "error_code": "not_sent"}
 
 
 def build_row(number, version=1):
@@ -43,7 +44,8 @@ def build_listing(start, *rows):
 
 
 def find_promises(*histories, **options):
-    return {violation.promise for violation in Checker(histories, **options).find_violations()}
+    checker = Checker(histories, **options)
+    return {each.promise for history in histories for each in checker.find_violations(history)}
 
 
 NEW, FIRST, SECOND, THIRD = map(build_row, range(4))
@@ -68,6 +70,11 @@ VALID_HISTORIES = {
         build_query(8, NEW, FIRST),
     ],
     "no response": [build_write(2, NEW, **NO_RESPONSE), build_query(4, NEW, FIRST)],
+    "repeated deletions": [
+        build_write(2, replace(DELETION, deleted=True)),
+        build_write(4, replace(DELETION, deleted=False)),
+        build_write(6, replace(DELETION, deleted=True), key="key-2"),
+    ],
     "explicit errors": [
         build_query(2, **REFUSED),
         build_query(2, status=429, error_code="overloaded", retry_after="1"),
@@ -76,6 +83,17 @@ VALID_HISTORIES = {
 
 INVALID_HISTORIES = {
     "lost": ("P1", build_listing(2, FIRST, THIRD)),
+    "lost before its deletion": ("P1", build_write(2, replace(DELETION, deleted=False))),
+    "lost deletion": (
+        "P1",
+        build_write(2, replace(DELETION, deleted=True)),
+        build_write(4, replace(DELETION, deleted=True)),
+    ),
+    "lost before a deletion that was not sent": (
+        "P1",
+        build_write(2, DELETION, **NOT_SENT),
+        build_listing(4, SECOND, THIRD),
+    ),
     "corrupt vector": ("P1", build_listing(2, FIRST, SECOND, replace(THIRD, vector=[3, 1]))),
     "stale deletion": ("P2", build_write(2, DELETION), build_query(4, FIRST, SECOND)),
     "stale metadata": ("P2", build_write(2, build_row(1, 2)), build_query(4, FIRST, SECOND)),
@@ -131,15 +149,19 @@ def test_invalid_history_is_reported(name):
         (build_query(2, FIRST, SECOND), set()),
         (build_partial_query(2, SECOND, THIRD, missing=("1", "2")), set()),
         (build_listing(2, FIRST, SECOND, THIRD), set()),
-        (build_query(2, FIRST, THIRD), {"P3"}),
-        (build_query(2, FIRST), {"P3"}),
+        (build_partial_query(2, THIRD, missing=("0", "3")), set()),
+        (build_partial_query(2, FIRST, missing=("2", None)), set()),
+        (build_partial_query(2, THIRD, missing=("0", "2")), {"P2/P3"}),
+        (build_partial_query(2, SECOND, THIRD, missing=("0", "1")), {"P2/P3"}),
+        (build_query(2, FIRST, THIRD), {"P2/P3"}),
+        (build_query(2, FIRST), {"P2/P3"}),
+        (build_query(2, replace(FIRST, source="other"), SECOND), {"P5"}),
         (build_query(2, NEW, FIRST), {"P3"}),
         (build_listing(2, FIRST, THIRD), {"P1"}),
     ],
 )
-def test_preloaded_vectors_are_checked(call, expected_promises):
-    vectors = np.array([row.vector for row in LOAD.rows])
-    assert find_promises(History(HEADER, [call]), preloaded_vectors=vectors) == expected_promises
+def test_baseline_is_checked(call, expected_promises):
+    assert find_promises(History(HEADER, [call]), baseline_rows=LOAD.rows) == expected_promises
 
 
 @pytest.mark.parametrize(("clock_error", "expected_promises"), [(0.5, {"P2"}), (1.5, set())])

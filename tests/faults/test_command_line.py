@@ -30,24 +30,27 @@ async def test_churn_is_recorded_and_checked(data_directory, tmp_path):
     with Client(state["peers"][0]["url"], state["token"]) as client:
         client.register_many([[index / 200] * 16 for index in range(200)], ["preloaded"] * 200)
     options = ["--url-file", url_file, "--output-dir", tmp_path]
-    preloaded = ["--preloaded", vectors_path]
+    baseline_options = ["--url-file", url_file, "--output-dir", tmp_path / "baseline"]
     rates = ["--query-rate=20", "--write-rate=20", "--drift-rows=200", "--processes=2"]
 
-    await run_tool("list", *options, "--save-vectors", vectors_path)
-    [listing_path] = tmp_path.glob("*.jsonl")
+    await run_tool("list", *baseline_options, "--save-vectors", vectors_path)
+    baseline = ["--baseline", *tmp_path.glob("baseline/*.jsonl")]
     _, event_lines = await asyncio.gather(
-        run_tool("record", *options, *preloaded, *rates, "--duration=8"),
+        run_tool("record", *options, "--topics", vectors_path, *rates, "--duration=8"),
         run_tool("churn", "--data-dir", data_directory, "--share=5", "--duration=8"),
     )
     events = sorted(json.loads(line)["event"] for line in event_lines.splitlines())
     assert events == ["join", "join", "kill", "leave"]
-    await run_tool("list", *options)
-    summary = json.loads(await run_tool("check", *tmp_path.glob("*.jsonl"), *preloaded))
+    await run_tool("list", "--url-file", url_file, "--output-dir", tmp_path / "final")
+    [listing_path] = tmp_path.glob("final/*.jsonl")
+    check_arguments = ["check", listing_path, *tmp_path.glob("*.jsonl"), *baseline, "--processes=2"]
+    summary = json.loads(await run_tool(*check_arguments))
     assert summary["violation_count"] == 0
-    assert min(summary["listing_sizes"]) == 200 < max(summary["listing_sizes"])
+    assert summary["listing_sizes"][0] > 200
 
     history = load_history(listing_path)
-    history.calls[0].rows.pop()
+    rows = history.calls[0].rows
+    rows.remove(next(row for row in rows if row.source == "preloaded"))
     save_history(history, listing_path)
-    with pytest.raises(RuntimeError, match="1 preloaded descriptors are missing"):
-        await run_tool("check", *tmp_path.glob("*.jsonl"), *preloaded)
+    with pytest.raises(RuntimeError, match=r"P1: .* preloaded .* is missing"):
+        await run_tool(*check_arguments)

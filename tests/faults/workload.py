@@ -16,6 +16,8 @@ from tests.faults.history import Row
 MAX_OPERATIONS_IN_FLIGHT = 256
 WRITE_ATTEMPTS = 5
 RETRY_DELAY = 0.2
+# The share of acknowledged writes that are never overwritten, so that their loss stays observable.
+FINAL_WRITE_SHARE = 0.25
 TOPIC_COUNT = 64
 DRIFT_TOPIC_COUNT = 6
 DRIFT_BATCH_SIZE = 100
@@ -127,6 +129,7 @@ class Workload:
             await asyncio.sleep(RETRY_DELAY)
             write = await self.recorder.send_write(rows, write.idempotency_key)
         if write.status == 200:
-            self.idle_rows += write.rows
+            if self._random.random() >= FINAL_WRITE_SHARE:
+                self.idle_rows += write.rows
             self._acknowledged_writes.append(write)
         return write
