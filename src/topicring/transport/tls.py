@@ -67,6 +67,8 @@ class TlsNetwork:
             )
         except (InvalidRequestError, ValueError) as error:
             raise OSError(str(error)) from error
+        # Not in `connection_made`: uvloop closes a cancelled connection without notifying it.
+        connection.schedule_handshake_step()
         try:
             if failure := await outcome:
                 raise failure
@@ -161,11 +163,12 @@ class _TlsConnection(asyncio.Protocol):
         # Break the reference cycles, so that OpenSSL's memory is freed without a collection.
         self._receiver = self._reader = None
 
+    def schedule_handshake_step(self) -> None:
+        self._pacer.schedule_step(self._advance_handshake)
+
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
         self._close_timer = asyncio.get_running_loop().call_later(HANDSHAKE_TIMEOUT, self.close)
-        if not self._tls.server_side:
-            self._pacer.schedule_step(self._advance_handshake)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.close()
@@ -176,7 +179,7 @@ class _TlsConnection(asyncio.Protocol):
                 self.close()
                 return
             self._incoming.write(data)
-            self._pacer.schedule_step(self._advance_handshake)
+            self.schedule_handshake_step()
         elif len(data) <= RECORD_BYTES:
             self._decrypt_data(data)
         else:

@@ -129,3 +129,26 @@ def test_context_that_skips_verification_is_refused():
         TlsNetwork(
             None, ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER), ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
         )
+
+
+@use_real_endpoints
+async def test_connect_can_be_cancelled_in_any_loop_iteration(authority, a, b):
+    credentials = authority.issue_peer("c")
+    contexts = credentials.create_server_context(), credentials.create_client_context()
+    network = TlsNetwork(None, *contexts)
+    for iteration_count in range(12):
+        tasks = [
+            asyncio.create_task(network.connect(b.local.address, close_connection))
+            for _ in range(8)
+        ]
+        for _ in range(iteration_count):
+            await asyncio.sleep(0)
+        for task in tasks:
+            task.cancel()
+        await asyncio.wait(tasks)
+    assert await a.call(b.local, ECHO, b"x", 30) == b"x"
+
+
+def close_connection(connection):
+    connection.close()
+    return mock.Mock()
