@@ -18,6 +18,7 @@ async def run_tool(*arguments):
 @pytest.fixture
 async def data_directory(tmp_path, monkeypatch, pytestconfig):
     monkeypatch.chdir(pytestconfig.rootpath)
+    monkeypatch.delenv("TOPICRING_TOKEN", raising=False)
     options = ["--data-dir", tmp_path / "cluster"]
     await run_command("cluster", "up", "--peers=6", "--listen-host", get_loopback_host(), *options)
     yield tmp_path / "cluster"
