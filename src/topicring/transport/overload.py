@@ -32,7 +32,7 @@ RECENT_WEIGHT = 0.4
 MAX_READ_LAG = 0.25
 # A peer reports this multiple of its admitted share. Peers that are about equally overloaded then
 # refuse a read only at its entry, where no work has been spent on it.
-REPORTED_SHARE_FACTOR = 16.0
+REPORTED_SHARE_FACTOR = 8
 # A saturated peer may not reply for seconds, so its report decays instead of expiring at once.
 REPORT_DOUBLING_TIME = 1.0
 
