@@ -48,7 +48,7 @@ Each further step, at 1,900/s, on both VMs. The runs were consecutive, so later 
 | A shedding entry opens no link to avoid a shedding replica | 437, 322 | No |
 | A shedding entry sends no hedges | 500, 396 | Yes |
 | Samples weighted by their duration | 673, 484 | Only for consecutive late samples; isolated 100 ms stalls started shedding |
-| Instead: target 11 ms, samples capped at 88 ms | 759, 481 | As 12 ms and 72 ms. Three late samples now start shedding, not six. |
+| Instead: target 11 ms, samples capped at 88 ms | 759, 481 | As 12 ms and 72 ms. Three late samples then started shedding, not six. |
 
 A target of 22 ms more than doubled the late answers. In a later pair of runs, postponing failovers while
 the entry lags cut the links opened from 2,907 to 1,726, and raised the goodput of the first seconds from
@@ -94,12 +94,82 @@ bursts of 2,048 such queries on a busy machine, the slowest `/livez` took 0.65, 
 three runs without the limit, and 0.24, 0.25 and 0.36 s with it. The cost is that a burst gets about
 50 answers instead of up to 1,024.
 
+## Where the CPU goes
+
+Counters in every peer, read four times a second, split an overload into its onset and its steady state.
+The sustainable rates were 700 to 800/s for `uniform` and about 2,600/s for `topics`, with the default
+bounds. "Before" is the controller described so far.
+
+| Suspect | Finding before the changes below |
+|---|---|
+| Idle cores from oscillation | Wrong: 0 to 1% idle |
+| Handshakes at the onset | With warm links only 300 to 1,100, in the first 5 s |
+| Late answers | 2 to 16% of the answers in the steady state; up to half in the first 5 s |
+| Refusals after the first round | `uniform`: 330 to 500/s, beside 400 to 830 answers. A query had to pass the highest of 18 noisy levels. |
+| Refusals at the entry | The largest cost for `topics`. Refusing all of 6,300/s kept 4.9 cores busy, writes and link warming included; a handler that returned a constant 429, 4.6 cores. So the cost is the wake-up and the HTTP exchange, and the refusal path was left alone. |
+
+To cancel the drift of the VMs, all peers switched between variants every 3 s of one overload at 3 times
+the sustainable rate. Each figure compares 3 to 5 such phases; differences under 15% are within the noise.
+
+| Single change | `uniform` | `topics` | Kept |
+|---|---|---|---|
+| Replicas report 4 times their admitted share | 366 to 506/s | | See below |
+| 16 times instead of 4 | 546 to 647/s | | As 8 |
+| Samples every 50 ms instead of 25 | 702 to 797/s | 1,707 to 1,868/s | For shedding peers with few requests. In the queue model, one saturated process fell from 90% to 56%. |
+| Every 100 ms instead of 50 | 797 to 702/s | 1,868 to 1,962/s | No |
+| Refuse a query that is 90 ms old before its fan-out | 518 to 631/s; with the changes above, 797 to 764/s | 1,868 to 1,695/s | No |
+| Target lag 7 ms instead of 10 | 797 to 690/s | 1,868 to 1,460/s | No |
+| Target lag 18 ms instead of 12 | | 2,633 to 2,156/s | No |
+| No term for the recent lag | 797 to 702/s | 1,868 to 1,874/s | No: up to 3 times the late answers |
+| Parse HTTP requests in batches, every 40 to 80 ms | 546 to 664/s | 2,633 to 2,455 and 2,754/s | No |
+| `SCHED_BATCH` | 506 to 532/s | 2,633 to 2,547/s | No |
+
+Alternating runs of 30 s, with a factor of 16: `uniform` at 2,250/s went from 708, 608 and 495/s to 820,
+821 and 797/s; `topics` at 7,800/s from 2,095, 1,745 and 1,638/s to 2,418, 2,057 and 1,928/s.
+Later runs with a factor of 8, not alternated, gave 591, 649 and 558/s, and 2,072, 2,156 and 2,226/s. The
+lower `uniform` figures are probably drift: reports refused only 5 to 7 queries a second. At about 4 times
+the sustainable rate (factor 16), `uniform` kept 523 to 643/s and `topics` 1,354 to 2,119/s.
+
+The factor is a trade-off against a hot range. With a fifteenth of a core for each of its 5 members, and
+a step to 4,500/s (2 to 3 times its capacity), no run had an election or a read without a lease:
+
+| Controller | Goodput in the first 8 s | Partial answers | Write p99 |
+|---|---|---|---|
+| Before | 1,364, 1,782, 1,296/s | 0 | 0.7 to 0.8 s |
+| **Factor 8** | 1,925, 2,162, 1,333/s | 0, 0, 158 | 1.2 to 1.7 s |
+| Factor 16 | 1,649, 2,091, 1,283/s | 114 to 129 | 2.0 to 2.8 s |
+
+At 1,500/s, which that range can sustain, the earlier controller refused 28%, a factor of 8 refused 2%,
+and one of 16 refused 0.4%.
+
+## The start of shedding
+
+When three late samples started shedding, the burst test was shortened from three samples to two. That
+was wrong: the test stated a requirement, and one average was serving both as the trigger and as the
+controller's input. The trigger is now a separate duration, and the test covers three and five stalls.
+The cost is that shedding starts about 0.3 s later, and answers are late for the first 2 to 3 s of a step.
+
+Five peers shared 2 cores with 4 busy loops and the client. Bursts of 200 and of 500 simultaneous queries,
+three pauses of 0.3 s in a row at 200 queries/s, and a sequential client got no 429. Bursts of 1,000 took up
+to 3.4 s, and 16% were refused.
+
+## Refusals after a restart
+
+`uniform` at 300 to 350/s, less than half the sustainable rate, sent as soon as 200 peers were ready, got 8
+to 61 answers a second in time. The controller was not the cause: without it, the figure was 0. The peers
+dialed 8,300 to 10,500 links in 5 s, and need about 3,000. Calls queued for a handshake counted as load, so
+the next query dialed another member. Also, a peer with fewer than 16 requests had no lag sample, so it
+postponed no failover. With both fixed, they dialed 3,900, and goodput was 164/s. Postponing failovers for
+0.5 s longer gave 2,600 to 3,000 links and 128 to 226/s; postponing them without limit gained nothing.
+
+The necessary handshakes still saturate 7 cores for 3 to 5 s, in which queries are refused. Started 12 s
+after the restart, the same load had no miss.
+
 ## Known limits
 
 The roofline is the sustainable rate less the cost of the refusals, each a whole HTTP exchange. When 2,048
 clients ignored `Retry-After`, one peer sent 4,835 refusals and 411 answers a second, against 1,292
 answers to 64 clients. Limiting each client is left to a proxy.
 
-When the hot range's members each had a fifteenth of a core, a step to 3 times the capacity still cost
-them their leases for about 2 s: even refusing the backlog took that long. They began to shed only after
-1.2 s. The weights and the target above shorten that time, but this case was not measured again.
+A hot group whose members had about 1% of a core each, at an estimated 15 or more times its capacity,
+lost its leases with every controller tried, and once its leader: even refusing the backlog took too long.
