@@ -32,3 +32,40 @@ topicring bench --peers 100 --descriptors 1250000 --profile PROFILE \
 - `uniform` needs every range, which saturates the machine, and the exchange then collapses: 4
   answers a second arrive within 300 ms. Admission control sees only its own peer's event loop.
 - Ten times the idle cost is already over the budget for 1,000 processes.
+
+## Comparison with commit `5d44a36`
+
+Three runs of each commit, alternately, on a separate idle 32-core machine (AMD EPYC, virtual, Python
+3.11). `topicring demo` compiled the kernels beforehand. Every run is listed, in order.
+
+```
+topicring bench --peers 100 --descriptors 1250000 \
+    --query-rate 3000 --write-rate 500 --duration 20 --processes 4 --json
+```
+
+| | `baseline` | `5d44a36` | Ratio of medians |
+|---|---|---|---|
+| Start-up, s | 14.5, 13.5, 16.6 | 8.7, 8.7, 9.1 | 0.60 |
+| Load until the last acknowledgement, 1,000 rows/s | 157, 201, 247 | 178, 167, 138 | 0.83 |
+| Load with rebalancing, 1,000 rows/s | 25.4, 22.3, 25.4 | 52.9, 41.4, 38.8 | 1.63 |
+| Ranges | 18, 18, 18 | 17, 18, 18 | |
+| Largest range / mean | 1.19, 1.19, 1.18 | 1.47, 1.18, 1.19 | |
+| PSS per peer, mean, MiB | 67, 69, 65 | 45, 45, 44 | 0.67 |
+| PSS per peer, maximum, MiB | 247, 244, 188 | 111, 78, 62 | 0.32 |
+| Idle cores | 0.141, 0.163, 0.154 | 0.145, 0.139, 0.138 | 0.90 |
+| Query p50, ms | 3.8, 3.9, 4.0 | 3.8, 3.6, 4.5 | 0.96 |
+| Query p99, ms | 7.1, 7.5, 8.0 | 7.5, 7.0, 13.2 | 1.00 |
+| Write p99, ms | 12.7, 12.9, 15.2 | 16.3, 16.8, 29.1 | 1.30 |
+| CPU per query above idle, writes included, ms | 3.96, 4.18, 4.30 | 3.95, 3.76, 4.51 | 0.95 |
+| Query and write misses | 0, 0, 0 | 0, 0, 0 | |
+| Wrong, stale, lost or duplicated, in 2,000 answers | 0, 0, 0 | 0, 0, 0 | |
+| CPU of the whole command, s | 663, 664, 627 | 548, 545, 607 | 0.83 |
+| Time that virtual CPUs waited for the host, s | 12, 17, 10 | 5, 3, 139 | |
+
+- **Better in every run:** start-up, load with rebalancing, and memory.
+- **No confirmed change:** CPU per query, query latency and idle CPU. Their ranges overlap.
+- **Worse in every run:** write p99. The cause was not investigated. The extra hop of a
+  [relayed write](write-cost.md) is one candidate.
+- The third run of `5d44a36` had CPU contention on its host, which probably explains its latencies.
+- Its first run counted as settled, after 10 s without a handoff, with 17 of 18 ranges and a largest
+  range of 1.47 times the mean. Its 52,900 rows/s therefore omits part of the rebalancing.
