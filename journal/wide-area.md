@@ -1,0 +1,45 @@
+# 1,000 peers in four regions
+
+## Setup
+
+Sixteen 8-core AMD EPYC virtual machines, four to a region, with 63 peers each (one with 55), and one
+client machine per region. Round trips were emulated: 20 ms within a region, 80, 120 or 160 ms between
+regions, plus up to 5 ms of jitter. The emulation's tunnels used about 1.3 cores of each machine under
+load. The machines differed in speed and had noisy neighbours. 50M `topics` descriptors were loaded
+through the API. Reads are covered in [predicted-radius.md](predicted-radius.md).
+
+## What distance broke
+
+| Problem | Change | Effect |
+|---|---|---|
+| A bulk load outpaced the first split of the range with 40% of the rows. It reached 3.5M rows, and the load slowed to about 50,000 a second. | Batches wait while 65,536 changed rows are uncopied. | 50M loaded and balanced at 146,000 a second. Pipelined copies arrived in the same run, so the gain is joint. |
+| A coordinator cannot use a lease on its own host. So a region's only reader of a range is useless to a quarter of its coordinators. | Placement seeks readers on two hosts of each region. | In the ring model, 17 and 18 of 160 group-region pairs had one host; now none. On the real ring, none of 400. |
+| A write over a new link takes two more round trips of up to 160 ms. | Links to distant leaders stay open. | Write p99 was 893 ms on 128 peers before, and is 387 ms on 1,000. Not a controlled comparison. |
+| By calculation, warm links sent 12,000 pings a second. | A request replaces a ping, and links for writes need none as clock samples. | Not measured alone. Idle CPU was 8.3 and 9.3 cores before, and 6.5 to 9.7 after. |
+| A silent host needs about 33 hedges from each coordinator of its region, and the burst allowed 20. | A burst of 60 | None that we could see: that region's worst 10 s p99 was 352 ms before and 344 ms after. |
+| Under overload, shed reads could move to distant leaders, and were then answered too late. | They are refused instead. | Of 48,000 queries a second, 7,200 were answered within 300 ms before and 11,100 after. One run each, with one other change to failovers between them. |
+
+We also tried ranking leaders after other readers. In two pairs of runs the p99 went from 134 to 118 ms
+and from 97 to 103 ms, so we dropped it. We suspected garbage collection and periodic planning of causing
+the tail. Sampling 63 peers for half a minute found no collection over 3 ms, and under 3% of the CPU in
+link maintenance and planning.
+
+## What limits the figures
+
+- **Query p99, 90 to 110 ms.** The median is 59 ms. Between 2 and 6% of the queries take a second round or
+  a hedge, and each of those takes about 80 ms. The quietest region reached 81 to 84 ms.
+- **CPU per query, 8.6 ms.** Each peer contacted costs about 0.4 ms, and the search is about an eighth of
+  the CPU. The rest is messages handled with cold caches. The same cost limits the rate to 12,000 a second.
+- **Losing a machine.** The worst 10 s p99 was 161 and 174 ms with clients that try another peer after
+  250 ms. It was 319 ms in the one run with 200 ms, in which clients retried about four times as many
+  queries. Hot ranges take the spare learners, so most groups keep only 8 members. After the loss, many
+  ranges therefore have one reader in that region, and some reads cross regions until it is repaired.
+- **Write stall, 4.3 to 6.6 s.** A dead member's lease blocks commits for 3.5 s. If its host is silent, a
+  client's retry after 3 s can probably also wait 2.5 s for the dead leader; we did not trace this.
+
+## Open findings
+
+- When two voters died in each of four groups, one of 90,000 answers was partial. We did not find why.
+- Inside a region that is cut off, most queries fail with `overloaded` instead of `unavailable`.
+- Links take about 4 minutes to warm after a restart of all peers, and the p99 reached 300 ms meanwhile.
+- A restart of all peers that was spread over tens of seconds caused needless handoffs.
