@@ -4,14 +4,14 @@ import asyncio
 
 import pytest
 
-from tests.simulation.test_recovery import Harness, get_replica, sort_leader_last
+from tests.simulation.recovery_harness import RecoveryHarness, get_replica, sort_leader_last
 
 DETECTION_TIMEOUT = 30
 
 
 @pytest.mark.parametrize("kill_counts", [(3,), (0, 5, 0), (5, 0, 5), (3, 3)])
 def test_leaderless_ranges_are_reported_until_their_voters_return(kill_counts, monkeypatch):
-    harness = Harness(0, monkeypatch)
+    harness = RecoveryHarness(0, monkeypatch)
 
     @harness.run_test
     async def run_steps():
@@ -35,7 +35,7 @@ def test_leaderless_ranges_are_reported_until_their_voters_return(kill_counts, m
 
 
 def test_election_is_not_reported(monkeypatch):
-    harness = Harness(0, monkeypatch)
+    harness = RecoveryHarness(0, monkeypatch)
 
     @harness.run_test
     async def run_steps():
