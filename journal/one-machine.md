@@ -24,7 +24,7 @@ At 1,500 queries and 500 writes a second, one default run had a p99 of 70 ms, an
 | 3,000 queries a second, at 4.4 ms each | 13 |
 
 Queries alone reach 6,000 a second on 28 cores, but mixed load degrades from about 22. The profile of the
-writes is flat: the interpreter has 56% of the busy time and Linux 22%. A write is about 30 messages and
+writes is flat: the interpreter has 54% of the busy time and Linux 25%. A write is about 30 messages and
 5 fsyncs in another thread. A group sees 5 writes a second, so there is nothing to batch.
 
 **Two amplifiers** showed near saturation; we did not isolate either.
