@@ -1,0 +1,42 @@
+# Checking client histories
+
+## Problem
+
+A checker that reports nothing is evidence only if it could have reported something. An independent
+reading of the recorder and the checker found ways in which a loss could pass.
+
+| Gap | Change |
+|---|---|
+| A write that reached no peer was recorded as an unknown outcome. In a full power loss, such deletions excused the loss of the latest registrations. | It is recorded as `not_sent`, a refusal. |
+| The workload overwrites its most recent writes first, and those are the ones that a power loss would drop. | A quarter of the acknowledged writes are never overwritten. |
+| The `deleted` flag was ignored, so a descriptor that was lost and then deleted left no trace. | The flag is checked as a read. |
+| Preloaded descriptors were compared as multisets of distances, and a partial answer could omit any of them. | They come from a baseline listing, with ids, and use the same checks as written ones. |
+| All histories had to fit in one process, so large runs needed sampling. | Only writes are shared; each process streams one file. 1.7M queries took under 6 minutes on 32 cores. |
+
+## Control
+
+With `PRAGMA synchronous = OFF` in the log, 216 peers on 8 machines lost power under 60 writes a second.
+The checker reported 449 violations. The first two were descriptors whose later deletion was never
+sent, which the old recorder would have excused. The unmodified peers had passed the same fault with none.
+
+## Findings
+
+[docs/promises.md](../docs/promises.md) has the run at 1,000 peers. No promise was violated.
+
+- **A cancelled dial raised in the event loop**, once among 200 peers. uvloop closes the transport of a
+  cancelled `create_connection` without notifying the protocol, and the queued handshake step then wrote
+  to it. The handshake now starts after `create_connection` returns.
+- **Partitions cause overload. Not fixed.** With 5 of 16 hosts cut off, the larger side refused 43% of
+  its queries. In a repeat with 4 of 14 hosts cut off, where the load
+  generators and the profiler shared the hosts, handshakes were 18% of the samples, dialling 6%, and
+  searches 2%. The likely cause is that failovers and widened searches reach members without a warm link.
+  A limit on failover dials, or remembering that a range is unreachable, was only reasoned about.
+- **One unexplained failure.** `test_two_disks_acknowledge_no_write` failed once at a load average near
+  380, and its message was not kept. It left no history or logs, which suggests that the cluster did not
+  start. 33 further runs and 489 starts of a 3-peer cluster under CPU contention did not reproduce it.
+
+## A mistake in the method
+
+The recorder has no separate connect timeout. After two hosts were destroyed, an eighth of its requests
+waited 22 s each, so it skipped operations and the last 70 s ran below peak load. The first final listing
+still used those hosts' URLs; it was stopped and repeated without them.
