@@ -40,3 +40,9 @@ sent, which the old recorder would have excused. The unmodified peers had passed
 The recorder has no separate connect timeout. After two hosts were destroyed, an eighth of its requests
 waited 22 s each, so it skipped operations and the last 70 s ran below peak load. The first final listing
 still used those hosts' URLs; it was stopped and repeated without them.
+
+## What a second reading found
+
+Closing those gaps opened three smaller ones, now closed too: missing metadata read as version 0, which
+one test writes; the baseline listing was not checked for order and duplicates; and a history with other
+JSON spacing loaded as empty. The run on 1,000 peers was checked before these three changes.

@@ -198,6 +198,9 @@ def load_baseline(path):
     listings = load_valid_history(path, Listing).calls
     if [listing.status for listing in listings] != [200]:
         raise click.ClickException(f"--baseline {path} must hold exactly one complete listing")
+    ids = [row.id for row in listings[0].rows]
+    if ids != sorted(set(ids)):
+        raise click.ClickException(f"P5: --baseline {path} has duplicate or unordered ids")
     return listings[0].rows
 
 

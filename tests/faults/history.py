@@ -117,7 +117,11 @@ def read_calls(path, call_type=None):
     prefix = f'{{"type":"{call_type.__name__}"'.encode() if call_type else b""
     with path.open("rb", buffering=1 << 20) as file:
         file.readline()
-        yield from (decoder.decode(line) for line in file if line.startswith(prefix))
+        for line in file:
+            if not line.startswith(b'{"type":"'):
+                raise ValueError(f"{path} has a line that the recorder did not write: {line[:40]}")
+            if line.startswith(prefix):
+                yield decoder.decode(line)
 
 
 def load_history(path, call_type=None):

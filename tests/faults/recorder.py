@@ -27,11 +27,15 @@ def create_idempotency_key():
     return str(uuid.UUID(int=(time.time_ns() // 10**6) << 80 | 7 << 76 | random_bits))
 
 
+# Of a preloaded row. No recorded write uses it, so lost metadata is a violation.
+UNVERSIONED = -1
+
+
 def parse_row(document):
     version = document["metadata"].get("version")
     return Row(
         document["source"],
-        version if type(version) is int else 0,
+        version if type(version) is int else UNVERSIONED,
         document["id"],
         document.get("vector"),
         document.get("distance"),

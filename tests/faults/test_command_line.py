@@ -36,6 +36,7 @@ async def test_churn_is_recorded_and_checked(data_directory, tmp_path):
 
     await run_tool("list", *baseline_options, "--save-vectors", vectors_path)
     baseline = ["--baseline", *tmp_path.glob("baseline/*.jsonl")]
+    assert len(load_history(baseline[1]).calls[0].rows) == 200
     _, event_lines = await asyncio.gather(
         run_tool("record", *options, "--topics", vectors_path, *rates, "--duration=8"),
         run_tool("churn", "--data-dir", data_directory, "--share=5", "--duration=8"),
@@ -55,3 +56,13 @@ async def test_churn_is_recorded_and_checked(data_directory, tmp_path):
     save_history(history, listing_path)
     with pytest.raises(RuntimeError, match=r"P1: .* preloaded .* is missing"):
         await run_tool(*check_arguments)
+
+    history = load_history(baseline[1])
+    history.calls[0].rows.append(history.calls[0].rows[-1])
+    save_history(history, baseline[1])
+    with pytest.raises(RuntimeError, match="duplicate or unordered"):
+        await run_tool(*check_arguments)
+
+    listing_path.write_bytes(listing_path.read_bytes().replace(b'"type":', b'"type": '))
+    with pytest.raises(ValueError, match="the recorder did not write"):
+        load_history(listing_path)
