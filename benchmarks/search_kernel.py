@@ -205,7 +205,7 @@ def time_single_writes(manifest, table):
     for batch in batches:
         upserts.append(time_call(table.upsert, batch))
         compact_table(table, is_idle=False)
-    deletions = [time_call(table.delete, batch.keys, "publisher") for batch in batches]
+    deletions = [time_call(table.delete, batch.key_data, "publisher") for batch in batches]
     click.echo(f"upsert of 1 row: {format_durations(upserts)}")
     click.echo(f"delete of 1 row: {format_durations(deletions)}")
 

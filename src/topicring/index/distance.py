@@ -71,8 +71,9 @@ def compute_box_distances(
 
 
 @compile_kernel()
-def is_any_within(vector: bytes, vectors: Vectors, radius: float, is_cosine: bool) -> bool:
+def is_any_within(vector: bytes, vector_data: bytes, radius: float, is_cosine: bool) -> bool:
     query = decode_query(vector)
+    vectors = np.frombuffer(vector_data, np.float32).reshape(-1, len(query))
     for row in range(len(vectors)):
         if compute_distance(query, vectors, row, is_cosine) <= radius:
             return True

@@ -6,7 +6,6 @@ from numpy.typing import NDArray
 from topicring.curve.interval import KEY_BYTES
 from topicring.curve.jit import compile_kernel
 from topicring.index.columns import DELETED, KEY_WORDS, Columns, Rows
-from topicring.model.keys import Keys
 
 KeyWords = NDArray[np.uint64]  # Shape (row count, KEY_WORDS).
 
@@ -80,9 +79,9 @@ def find_boundary_row(columns: Columns, boundary: bytes) -> int:
 
 
 @compile_kernel()
-def find_rows(columns: Columns, keys: Keys) -> Rows:
-    """Return the live row of each key, or ABSENT_ROW."""
-    words = keys.view(np.uint64)
+def find_rows(columns: Columns, keys: bytes) -> Rows:
+    """Return the live row of each of the concatenated `keys`, or ABSENT_ROW."""
+    words = np.frombuffer(keys, np.uint64).reshape(-1, KEY_WORDS)
     stored, states, bloom_filter = columns.keys, columns.states, columns.bloom_filter
     rows = np.empty(len(words), np.int64)
     for index in range(len(words)):

@@ -5,6 +5,7 @@ import heapq
 import numpy as np
 from numpy.typing import NDArray
 
+from topicring.curve.interval import KEY_BYTES
 from topicring.curve.jit import compile_kernel
 from topicring.index.columns import (
     DELETED,
@@ -150,9 +151,9 @@ def merge_rows(
 
 
 @compile_kernel()
-def delete_rows(segments: list[Columns], keys: Keys, payload_prefix: bytes) -> Bytes:
+def delete_rows(segments: list[Columns], keys: bytes, payload_prefix: bytes) -> bytes:
     """Delete each key's row if its payload starts with `payload_prefix`; return the outcomes."""
-    outcomes = np.empty(len(keys), np.uint8)
+    outcomes = np.empty(len(keys) // KEY_BYTES, np.uint8)
     outcomes[:] = OUTCOME_ABSENT
     for columns in segments:
         for index, row in enumerate(find_rows(columns, keys)):
@@ -164,7 +165,7 @@ def delete_rows(segments: list[Columns], keys: Keys, payload_prefix: bytes) -> B
                 outcomes[index] = OUTCOME_DELETED
             else:
                 outcomes[index] = OUTCOME_FORBIDDEN
-    return outcomes
+    return outcomes.tobytes()
 
 
 @compile_kernel()

@@ -99,7 +99,7 @@ class Segment:
         vectors = np.empty((len(rows), self.dimensions), np.float32)
         offsets = np.empty(len(rows) + 1, np.uint32)
         payloads = read_rows(self.columns, rows, keys.view(np.uint64), vectors, offsets)
-        return DescriptorBatch(keys, vectors, offsets, payloads.tobytes())
+        return DescriptorBatch.from_arrays(keys, vectors, offsets, payloads.tobytes())
 
     def export_batches(self, states: Bytes, max_bytes: int) -> Iterator[DescriptorBatch]:
         """Yield the rows that are live in `states`, an earlier copy of this segment's states."""

@@ -3,11 +3,9 @@
 import bisect
 import math
 from collections.abc import Iterable, Iterator
-from typing import Any
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE, Interval
 from topicring.curve.jit import bind_kernel
@@ -15,25 +13,34 @@ from topicring.index.columns import OUTSIDE_BOUNDS, append_columns
 from topicring.index.compaction import BUSY_POLICY, IDLE_POLICY, Compaction, choose_sources
 from topicring.index.distance import is_any_within
 from topicring.index.keys import ABSENT_ROW, find_rows
-from topicring.index.rows import delete_rows, filter_rows, sum_checksums
+from topicring.index.rows import (
+    OUTCOME_DELETED,
+    OUTCOME_FORBIDDEN,
+    delete_rows,
+    filter_rows,
+    sum_checksums,
+)
 from topicring.index.search import search_segments
 from topicring.index.segment import Segment, list_columns
 from topicring.model.batch import DescriptorBatch, build_batch
 from topicring.model.descriptor import encode_payload_prefix, encode_source_field
-from topicring.model.keys import Keys, are_keys_ascending, sort_unique_keys
+from topicring.model.keys import are_keys_ascending, count_keys, sort_unique_keys
 from topicring.model.manifest import Manifest
-from topicring.model.vectors import Vectors
 
 CAPTURE_BATCH_BYTES = 1 << 20
 MAX_SEARCH_HITS = 1 << 20  # Bounds the memory of one search.
 # `upsert` itself merges segments below this size: that costs less than a switch of threads.
 _INLINE_MERGE_ROWS = 128
+# Every search reads the vectors of up to this many rows.
+MAX_BUFFERED_ROWS = 128
 
 _HITS_DECODER = msgspec.msgpack.Decoder(list[tuple[float, bytes, bytes]])
 
 
 class DescriptorTable:
-    """A set of segments in which each key has at most one live row.
+    """Segments and a write buffer, in which each key has at most one live row.
+
+    Single rows wait in the buffer. A read that one of them could affect flushes it first.
 
     Only one thread may use a table. No result depends on how the rows are divided into segments.
     """
@@ -43,7 +50,11 @@ class DescriptorTable:
         self._bounds = manifest.bounds
         self._is_cosine = manifest.metric == "cosine"
         self._compaction: Compaction | None = None
+        self._buffered_rows: dict[bytes, DescriptorBatch] = {}  # By key.
+        self._buffered_vectors = b""  # Includes those of rows deleted since the last flush.
         self._set_segments([])
+        self._delete_rows = bind_kernel(delete_rows, self._columns, b"", b"")
+        self._is_any_within = bind_kernel(is_any_within, b"", b"", math.inf, self._is_cosine)
         self._search_segments = bind_kernel(
             search_segments, self._columns, b"", 1, math.inf, b"", b"", self._is_cosine
         )
@@ -61,36 +72,45 @@ class DescriptorTable:
     def segment_count(self) -> int:
         return len(self._segments)
 
+    @property
+    def row_count(self) -> int:
+        return len(self._buffered_rows) + sum(segment.live_count for segment in self._segments)
+
     def upsert(self, batch: DescriptorBatch) -> None:
         """Insert or replace the rows of `batch`, whose keys are strictly ascending."""
-        if not len(batch):
-            return
-        _check_row_shape("batch.vectors", batch.vectors, self._dimensions)
-        if not are_keys_ascending(batch.keys):
-            raise ValueError("batch.keys must be strictly ascending")
-        segment = Segment.from_batch(batch, self._bounds)
-        delete_rows(self._columns, batch.keys, b"")
-        self._segments.append(segment)
-        append_columns(self._columns, segment.columns)
-        reserved = self._compaction.sources if self._compaction else ()
-        small_segments = [
-            segment
-            for segment in self._segments
-            if len(segment.states) < _INLINE_MERGE_ROWS and segment not in reserved
-        ]
-        self._merge_segments(choose_sources(small_segments, BUSY_POLICY))
+        if batch.dimensions != self._dimensions:
+            raise ValueError(f"batch.dimensions must be {self._dimensions}, got {batch.dimensions}")
+        keys = batch.key_data
+        if len(keys) == KEY_BYTES:
+            self._delete_rows(self._columns, keys, b"")
+            self._buffered_rows[keys] = batch
+            self._buffered_vectors += batch.vector_data
+            if len(self._buffered_vectors) >= MAX_BUFFERED_ROWS * len(batch.vector_data):
+                self._flush_buffer()
+        elif keys:
+            if not are_keys_ascending(keys):
+                raise ValueError("batch.keys must be strictly ascending")
+            segment = Segment.from_batch(batch, self._bounds)
+            self.delete(keys, None)
+            self._add_segment(segment)
 
-    def delete(self, keys: Keys, publisher: str | None) -> NDArray[np.uint8]:
-        """Delete `publisher`'s rows among `keys`, or anyone's if it is None.
+    def delete(self, keys: bytes, publisher: str | None) -> bytes:
+        """Delete `publisher`'s rows among the concatenated `keys`, or anyone's if it is None.
 
         Return for each key 0 (deleted), 1 (absent) or 2 (another publisher's, and kept).
         """
         prefix = b"" if publisher is None else encode_payload_prefix(publisher)
-        return delete_rows(
-            self._columns, _view_read_only("keys", keys, np.uint8, KEY_BYTES), prefix
-        )
+        if count_keys(keys) > 1:
+            self._flush_buffer()
+        elif (row := self._buffered_rows.get(keys)) is not None:
+            if not row.payloads.startswith(prefix):
+                return OUTCOME_FORBIDDEN.to_bytes()
+            del self._buffered_rows[keys]
+            return OUTCOME_DELETED.to_bytes()
+        return self._delete_rows(self._columns, keys, prefix)
 
     def delete_interval(self, interval: Interval) -> None:
+        self._flush_buffer()
         for segment in self._segments:
             segment.delete_interval(interval)
         self._set_segments(self._segments)
@@ -102,26 +122,33 @@ class DescriptorTable:
         self._check_vector(vector)
         if not 1 <= k <= MAX_SEARCH_HITS:
             raise ValueError(f"k must be in 1..{MAX_SEARCH_HITS}, got {k}")
-        hits = self._search_segments(
+        encoded_hits = self._search_segments(
             self._columns, vector, k, radius, interval.start, interval.end, self._is_cosine
         )
-        return _HITS_DECODER.decode(hits)
+        hits = _HITS_DECODER.decode(encoded_hits)
+        final_radius = hits[-1][0] if len(hits) == k else radius
+        if self._buffered_rows and self._is_any_within(
+            vector, self._buffered_vectors, final_radius, self._is_cosine
+        ):
+            self._flush_buffer()
+            return self.search(vector, k, final_radius, interval)
+        return hits
 
-    def is_any_within(self, vector: bytes, vectors: Vectors, radius: float) -> bool:
-        """Return whether `search` would report a distance <= `radius` for any of `vectors`."""
+    def is_any_within(self, vector: bytes, vector_data: bytes, radius: float) -> bool:
+        """Return whether `search` would report a distance <= `radius` for any of `vector_data`."""
         self._check_vector(vector)
-        vectors = _view_read_only("vectors", vectors, np.float32, self._dimensions)
-        return is_any_within(vector, vectors, float(radius), self._is_cosine)
+        return self._is_any_within(vector, vector_data, radius, self._is_cosine)
 
-    def get_rows(self, keys: Keys) -> DescriptorBatch:
-        """Return the rows of those `keys` that are present, in key order."""
-        keys = _view_read_only("keys", keys, np.uint8, KEY_BYTES)
+    def get_rows(self, keys: bytes) -> DescriptorBatch:
+        """Return the rows of those concatenated `keys` that are present, in key order."""
+        key_count = count_keys(keys)
+        self._flush_buffer()
         batches = []
         for segment in self._segments:
             rows = find_rows(segment.columns, keys)
             if len(rows := rows[rows != ABSENT_ROW]):
                 batches.append(segment.read_rows(rows))
-        return self._merge_batches(batches, len(keys))
+        return self._merge_batches(batches, key_count)
 
     def scan(
         self,
@@ -135,6 +162,7 @@ class DescriptorTable:
             raise ValueError(f"limit must be at least 1, got {limit}")
         prefix = b"" if publisher is None else encode_payload_prefix(publisher)
         source_field = b"" if source is None else encode_source_field(source)
+        self._flush_buffer()
         matches = DescriptorBatch.create_empty(self._dimensions)
         for segment in self._segments:
             span = segment.find_span(interval)
@@ -151,10 +179,12 @@ class DescriptorTable:
         return matches
 
     def count_rows(self, interval: Interval) -> int:
-        return sum(segment.count_rows(interval) for segment in self._segments)
+        buffered_count = sum(key in interval for key in self._buffered_rows)
+        return buffered_count + sum(segment.count_rows(interval) for segment in self._segments)
 
     def count_outside_bounds(self, interval: Interval) -> int:
         """Return the number of rows with a coordinate below or above the manifest's bounds."""
+        self._flush_buffer()
         return sum(
             int(np.count_nonzero(segment.states[segment.find_span(interval)] == OUTSIDE_BOUNDS))
             for segment in self._segments
@@ -162,6 +192,7 @@ class DescriptorTable:
 
     def compute_checksum(self, interval: Interval) -> int:
         """Return the sum of a 32-bit hash of each row's key and payload."""
+        self._flush_buffer()
         checksum = 0
         for segment in self._segments:
             span = segment.find_span(interval)
@@ -170,6 +201,7 @@ class DescriptorTable:
 
     def get_key_at_rank(self, interval: Interval, rank: int) -> bytes:
         """Return the key that has `rank` rows of `interval` below it."""
+        self._flush_buffer()
         for segment in self._segments:
             if (key := self._find_key_at_rank(segment, interval, rank)) is not None:
                 return key
@@ -179,6 +211,7 @@ class DescriptorTable:
 
     def capture_segments(self) -> Iterator[bytes]:
         """Capture the rows now. Any thread may then iterate over them, as encoded batches."""
+        self._flush_buffer()
         captured = [(segment, segment.states.copy()) for segment in self._segments]
         return (
             batch.encode()
@@ -201,6 +234,26 @@ class DescriptorTable:
         self._compaction = None
         self._set_segments(compaction.replace_sources(self._segments))
 
+    def _flush_buffer(self) -> None:
+        if self._buffered_rows:
+            rows = [self._buffered_rows[key] for key in sorted(self._buffered_rows)]
+            batch = DescriptorBatch.concatenate(rows, self._dimensions)
+            segment = Segment.from_batch(batch, self._bounds)
+            self._buffered_rows.clear()
+            self._add_segment(segment)
+        self._buffered_vectors = b""
+
+    def _add_segment(self, segment: Segment) -> None:
+        self._segments.append(segment)
+        append_columns(self._columns, segment.columns)
+        reserved = self._compaction.sources if self._compaction else ()
+        small_segments = [
+            segment
+            for segment in self._segments
+            if len(segment.states) < _INLINE_MERGE_ROWS and segment not in reserved
+        ]
+        self._merge_segments(choose_sources(small_segments, BUSY_POLICY))
+
     def _merge_segments(self, sources: list[Segment]) -> None:
         if sources:
             compaction = Compaction(sources)
@@ -215,7 +268,7 @@ class DescriptorTable:
 
     def _merge_batches(self, batches: list[DescriptorBatch], limit: int) -> DescriptorBatch:
         merged = DescriptorBatch.concatenate(batches, self._dimensions)
-        if are_keys_ascending(merged.keys):
+        if are_keys_ascending(merged.key_data):
             return merged.slice(0, limit)
         return merged.take(sort_unique_keys(merged.keys)[0][:limit])
 
@@ -238,27 +291,14 @@ class DescriptorTable:
             raise ValueError(f"vector must be {4 * self._dimensions} bytes, got {len(vector)}")
 
 
-def _check_row_shape(name: str, array: NDArray[Any], width: int) -> None:
-    if array.shape[1:] != (width,):
-        raise ValueError(f"{name} must have shape (row count, {width}), got {array.shape}")
-
-
-def _view_read_only(name: str, array: NDArray[Any], dtype: type, width: int) -> NDArray[Any]:
-    """Return `array` as the one array type for which the kernels are compiled."""
-    _check_row_shape(name, array, width)
-    view: NDArray[Any] = np.ascontiguousarray(array, dtype).view()
-    view.setflags(write=False)
-    return view
-
-
 def warm_up_kernels(manifest: Manifest) -> None:
     """Compile or load every kernel of tables and batches, so that none compiles while serving."""
     batch = build_batch(manifest, "publisher", np.ones((1, manifest.dimensions)), ["source"])
-    vector = batch.vectors.tobytes()
+    vector = batch.vector_data
     table = DescriptorTable.from_segments(manifest, [batch.take([0]).encode()])
+    table._flush_buffer()
     table._merge_segments(table._segments)
     table.search(vector, 1, math.inf, KEY_SPACE)
-    table.is_any_within(vector, batch.vectors, math.inf)
-    table.get_rows(batch.keys)
+    table.get_rows(batch.key_data)
     table.scan(KEY_SPACE, 1)
     table.compute_checksum(KEY_SPACE)

@@ -4,18 +4,20 @@ The encoding is little-endian: a header (u16 format version, u16 dimensions, u32
 keys, the float32 vectors, row count + 1 u32 payload offsets, and the payloads.
 """
 
+import functools
 import hashlib
 import itertools
 import struct
-from collections.abc import Iterable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
 from topicring.curve.hilbert import encode_vectors
 from topicring.curve.interval import DIGEST_BYTES, KEY_BYTES
-from topicring.curve.jit import compile_kernel
+from topicring.curve.jit import bind_kernel, compile_kernel
 from topicring.model.descriptor import (
     MAX_PAYLOAD_BYTES,
     encode_metadata,
@@ -33,38 +35,39 @@ FORMAT_VERSION = 1
 
 _HEADER = struct.Struct("<HHI")
 _UINT32 = struct.Struct("<I")
+_SPAN = struct.Struct("<II")
 _EMPTY_BATCH_BYTES = _HEADER.size + _UINT32.size
 
 
-class DescriptorBatch:
+class DescriptorBatch(msgspec.Struct, frozen=True, gc=False):
     """Immutable rows. Row i's payload is `payloads[offsets[i] : offsets[i + 1]]`.
 
-    The constructor takes over C-contiguous arrays and makes them read-only, so that a kernel
-    needs one signature for all batches.
+    The columns are bytes, and become read-only arrays only on request: most batches have one row,
+    and with cold caches one NumPy call costs more than decoding it.
     """
 
-    __slots__ = ("keys", "offsets", "payloads", "vectors")
+    dimensions: int
+    key_data: bytes
+    vector_data: bytes
+    offset_data: bytes
+    payloads: bytes
 
-    def __init__(
-        self, keys: Keys, vectors: Vectors, offsets: NDArray[np.uint32], payloads: bytes
-    ) -> None:
-        for column in (keys, vectors, offsets):
-            column.setflags(write=False)
-        self.keys = keys
-        self.vectors = vectors
-        self.offsets = offsets
-        self.payloads = payloads
+    @classmethod
+    def from_arrays(
+        cls, keys: Keys, vectors: Vectors, offsets: NDArray[np.uint32], payloads: bytes
+    ) -> "DescriptorBatch":
+        return cls(vectors.shape[1], keys.tobytes(), vectors.tobytes(), offsets.tobytes(), payloads)
 
     @classmethod
     def from_payloads(
         cls, keys: Keys, vectors: Vectors, payloads: Sequence[bytes]
     ) -> "DescriptorBatch":
         offsets = np.fromiter(itertools.accumulate(map(len, payloads), initial=0), np.uint32)
-        return cls(keys, vectors, offsets, b"".join(payloads))
+        return cls.from_arrays(keys, vectors, offsets, b"".join(payloads))
 
     @classmethod
     def create_empty(cls, dimensions: int) -> "DescriptorBatch":
-        return cls.from_payloads(decode_keys(b""), np.empty((0, dimensions), np.float32), ())
+        return cls(dimensions, b"", b"", _UINT32.pack(0), b"")
 
     @classmethod
     def concatenate(
@@ -73,11 +76,14 @@ class DescriptorBatch:
         parts = [batch for batch in batches if len(batch)]
         if len(parts) <= 1:
             return parts[0] if parts else cls.create_empty(dimensions)
-        lengths = np.concatenate([[0], *(np.diff(part.offsets) for part in parts)])
+        starts = b"".join(part.offset_data[: -_UINT32.size] for part in parts)
+        stops = b"".join(part.offset_data[_UINT32.size :] for part in parts)
+        lengths = np.frombuffer(stops, np.uint32) - np.frombuffer(starts, np.uint32)
         return cls(
-            np.concatenate([part.keys for part in parts]),
-            np.concatenate([part.vectors for part in parts]),
-            lengths.cumsum().astype(np.uint32),
+            dimensions,
+            b"".join(part.key_data for part in parts),
+            b"".join(part.vector_data for part in parts),
+            _UINT32.pack(0) + lengths.cumsum(dtype=np.uint32).tobytes(),
             b"".join(part.payloads for part in parts),
         )
 
@@ -98,23 +104,34 @@ class DescriptorBatch:
         if payloads_start > len(data):
             raise ValueError(f"batch of {len(data)} bytes is too short for {row_count} rows")
         batch = cls(
-            np.ndarray((row_count, KEY_BYTES), np.uint8, data, _HEADER.size),
-            np.ndarray((row_count, dimensions), np.float32, data, vectors_start),
-            np.ndarray(row_count + 1, np.uint32, data, offsets_start),
-            bytes(data[payloads_start:]),
+            dimensions,
+            data[_HEADER.size : vectors_start],
+            data[vectors_start:offsets_start],
+            data[offsets_start:payloads_start],
+            data[payloads_start:],
         )
-        if not _are_columns_valid(batch.vectors, batch.offsets, len(batch.payloads)):
+        if not _bind_column_check()(batch.vector_data, batch.offset_data, len(batch.payloads)):
             raise ValueError(f"batch of {row_count} rows has an invalid offset or coordinate")
         return batch
 
     def encode(self) -> bytes:
-        header = _HEADER.pack(FORMAT_VERSION, self.vectors.shape[1], len(self))
-        return b"".join(
-            (header, self.keys.data, self.vectors.data, self.offsets.data, self.payloads)
-        )
+        header = _HEADER.pack(FORMAT_VERSION, self.dimensions, len(self))
+        return b"".join((header, self.key_data, self.vector_data, self.offset_data, self.payloads))
 
     def __len__(self) -> int:
-        return len(self.keys)
+        return len(self.key_data) // KEY_BYTES
+
+    @property
+    def keys(self) -> Keys:
+        return decode_keys(self.key_data)
+
+    @property
+    def vectors(self) -> Vectors:
+        return np.frombuffer(self.vector_data, np.float32).reshape(-1, self.dimensions)
+
+    @property
+    def offsets(self) -> NDArray[np.uint32]:
+        return np.frombuffer(self.offset_data, np.uint32)
 
     @property
     def byte_count(self) -> int:
@@ -123,21 +140,22 @@ class DescriptorBatch:
 
     @property
     def _fixed_row_bytes(self) -> int:
-        return KEY_BYTES + int(self.vectors.shape[1]) * 4 + _UINT32.size
+        return KEY_BYTES + self.dimensions * 4 + _UINT32.size
 
     def get_key(self, index: int) -> bytes:
-        return bytes(self.keys[index].data)
+        start = range(0, len(self.key_data), KEY_BYTES)[index]
+        return self.key_data[start : start + KEY_BYTES]
 
     def get_payload(self, index: int) -> bytes:
-        index = range(len(self))[index]
-        return self.payloads[self.offsets[index] : self.offsets[index + 1]]
+        start, stop = _SPAN.unpack_from(self.offset_data, range(len(self))[index] * _UINT32.size)
+        return self.payloads[start:stop]
 
     def take(self, indices: Sequence[int] | NDArray[np.integer[Any]]) -> "DescriptorBatch":
         rows = np.asarray(indices, np.intp)
         starts, stops = self.offsets[:-1][rows], self.offsets[1:][rows]
         offsets, payloads = _gather_spans(np.frombuffer(self.payloads, np.uint8), starts, stops)
         keys, vectors = self.keys.take(rows, 0), self.vectors.take(rows, 0)
-        return DescriptorBatch(keys, vectors, offsets, payloads.tobytes())
+        return DescriptorBatch.from_arrays(keys, vectors, offsets, payloads.tobytes())
 
     def slice(self, start: int, stop: int) -> "DescriptorBatch":
         rows = range(len(self))[start:stop]
@@ -145,10 +163,12 @@ class DescriptorBatch:
             return self
         start, stop = rows.start, rows.start + len(rows)
         offsets = self.offsets[start : stop + 1]
+        vector_bytes = self.dimensions * 4
         return DescriptorBatch(
-            self.keys[start:stop],
-            self.vectors[start:stop],
-            offsets - offsets[0],
+            self.dimensions,
+            self.key_data[start * KEY_BYTES : stop * KEY_BYTES],
+            self.vector_data[start * vector_bytes : stop * vector_bytes],
+            (offsets - offsets[0]).tobytes(),
             self.payloads[offsets[0] : offsets[-1]],
         )
 
@@ -167,13 +187,20 @@ class DescriptorBatch:
 
 
 @compile_kernel()
-def _are_columns_valid(vectors: Vectors, offsets: NDArray[np.uint32], payload_bytes: int) -> bool:
+def _are_columns_valid(vector_data: bytes, offset_data: bytes, payload_bytes: int) -> bool:
+    coordinates = np.frombuffer(vector_data, np.float32)
+    offsets = np.frombuffer(offset_data, np.uint32)
     is_valid = offsets[0] == 0 and offsets[-1] == payload_bytes
-    for row in range(len(vectors)):
+    for row in range(len(offsets) - 1):
         is_valid &= offsets[row] <= offsets[row + 1] <= offsets[row] + MAX_PAYLOAD_BYTES
-        for axis in range(vectors.shape[1]):
-            is_valid &= abs(vectors[row, axis]) <= MAX_MAGNITUDE
+    for index in range(len(coordinates)):
+        is_valid &= abs(coordinates[index]) <= MAX_MAGNITUDE
     return bool(is_valid)
+
+
+@functools.cache
+def _bind_column_check() -> Callable[[bytes, bytes, int], bool]:
+    return bind_kernel(_are_columns_valid, b"", b"", 0)
 
 
 @compile_kernel()

@@ -11,11 +11,16 @@ Indices = NDArray[np.intp]
 KEY_STRING = np.dtype(f"S{KEY_BYTES}")
 
 
-def decode_keys(data: bytes) -> Keys:
-    """Return a read-only view of concatenated keys, or raise ValueError."""
+def count_keys(data: bytes) -> int:
+    """Return the number of concatenated keys, or raise ValueError."""
     if len(data) % KEY_BYTES:
         raise ValueError(f"keys must be a multiple of {KEY_BYTES} bytes, got {len(data)}")
-    return np.frombuffer(data, np.uint8).reshape(-1, KEY_BYTES)
+    return len(data) // KEY_BYTES
+
+
+def decode_keys(data: bytes) -> Keys:
+    """Return a read-only view of concatenated keys, or raise ValueError."""
+    return np.frombuffer(data, np.uint8).reshape(count_keys(data), KEY_BYTES)
 
 
 def sort_unique_keys(keys: Keys) -> tuple[Indices, Indices]:
@@ -33,11 +38,11 @@ def sort_unique_keys(keys: Keys) -> tuple[Indices, Indices]:
     return order[is_last], inverse
 
 
-def are_keys_ascending(keys: Keys) -> bool:
-    """Return whether `keys` is strictly ascending."""
-    if len(keys) < 2:
+def are_keys_ascending(keys: bytes) -> bool:
+    """Return whether the concatenated `keys` are strictly ascending."""
+    if len(keys) <= KEY_BYTES:
         return True
-    strings = view_key_strings(keys)
+    strings = np.frombuffer(keys, KEY_STRING)
     return bool((strings[:-1] < strings[1:]).all())
 
 

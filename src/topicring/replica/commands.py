@@ -1,12 +1,10 @@
 """The commands in a group's log: writes, handoff steps and takeovers."""
 
-from dataclasses import dataclass, field
-
 import msgspec
 
 from topicring.curve.interval import KEY_BYTES, Interval, increment_key
 from topicring.model.batch import DescriptorBatch
-from topicring.model.keys import Keys, decode_keys
+from topicring.model.keys import count_keys
 from topicring.model.ring import GroupId
 from topicring.replica.handoff.steps import SourceStep, TargetStep
 from topicring.replica.messages import Deletion, Registration
@@ -27,31 +25,25 @@ Command = Registration | Deletion | SourceStep | TargetStep | Takeover
 _decoder: msgspec.msgpack.Decoder[Command] = msgspec.msgpack.Decoder(Command)
 
 
-@dataclass(slots=True)
-class Write:
+class Write(msgspec.Struct, gc=False):
     """A registration or a deletion, decoded once for readers and for the state machine."""
 
     # The request id and the kind of write, so that one id used for both kinds is two requests.
     request_key: bytes
-    keys: Keys  # Ascending.
+    keys: bytes  # Concatenated, ascending.
+    row_count: int
     rows: DescriptorBatch | None  # None in a deletion.
     publisher: str | None = None  # Of a deletion.
-    first_key: bytes = field(init=False)
-    last_key: bytes = field(init=False)
-
-    def __post_init__(self) -> None:
-        keys = self.keys.tobytes()
-        self.first_key, self.last_key = keys[:KEY_BYTES], keys[-KEY_BYTES:]
 
     def is_within(self, interval: Interval | None) -> bool:
         return (
             interval is not None
-            and interval.start <= self.first_key
-            and self.last_key < interval.end
+            and interval.start <= self.keys[:KEY_BYTES]
+            and self.keys[-KEY_BYTES:] < interval.end
         )
 
     def get_span(self) -> Interval:
-        return Interval(self.first_key, increment_key(self.last_key))
+        return Interval(self.keys[:KEY_BYTES], increment_key(self.keys[-KEY_BYTES:]))
 
 
 DecodedCommand = Write | SourceStep | TargetStep | Takeover
@@ -59,14 +51,15 @@ DecodedCommand = Write | SourceStep | TargetStep | Takeover
 
 def decode_write(write: Registration | Deletion, dimensions: int) -> Write:
     if isinstance(write, Deletion):
-        return Write(write.request_id + b"d", decode_keys(write.keys), None, write.publisher)
+        keys = write.keys
+        return Write(write.request_id + b"d", keys, count_keys(keys), None, write.publisher)
     rows = DescriptorBatch.decode(write.rows, dimensions)
-    return Write(write.request_id + b"r", rows.keys, rows)
+    return Write(write.request_id + b"r", rows.key_data, count_keys(rows.key_data), rows)
 
 
 def decode_command(data: bytes, dimensions: int) -> DecodedCommand:
     command = _decoder.decode(data)
-    if isinstance(command, Registration | Deletion):
+    if isinstance(command, (Registration, Deletion)):
         return decode_write(command, dimensions)
     return command
 

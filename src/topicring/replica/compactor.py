@@ -2,7 +2,6 @@
 
 from collections.abc import Callable
 
-from topicring.curve.interval import KEY_SPACE
 from topicring.index.compaction import Compaction
 from topicring.index.table import DescriptorTable
 from topicring.replica.commands import DecodedCommand, Write
@@ -34,7 +33,7 @@ class Compactor:
     def record_command(self, command: DecodedCommand) -> None:
         self._is_compact = False
         self._unchecked_row_count += (
-            len(command.keys) if isinstance(command, Write) else ROWS_PER_CHECK
+            command.row_count if isinstance(command, Write) else ROWS_PER_CHECK
         )
         if self._unchecked_row_count >= ROWS_PER_CHECK:
             self.check_table()
@@ -55,7 +54,7 @@ class Compactor:
         if self._is_compact:
             return
         self._has_failed = False
-        previous_count, self._row_count = self._row_count, self._get_table().count_rows(KEY_SPACE)
+        previous_count, self._row_count = self._row_count, self._get_table().row_count
         self.check_table(is_idle=abs(self._row_count - previous_count) <= IDLE_ROW_CHANGE)
 
     async def _run_compaction(self, table: DescriptorTable, compaction: Compaction) -> None:

@@ -13,7 +13,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from topicring.curve.interval import Interval
-from topicring.model.keys import KEY_STRING, Keys, view_key_strings
+from topicring.model.keys import KEY_STRING
 from topicring.model.request_id import ISSUE_TIME_BYTES, get_issue_time_ms
 
 NOT_APPLIED = 255  # In place of a RowOutcome.
@@ -68,15 +68,15 @@ class RequestHistory:
             merged[index : index + 2] = [(merged[index][0], merged[index + 1][1])]
         self.evicted_spans = tuple(merged)
 
-    def get_outcomes(self, request_key: bytes, keys: Keys) -> NDArray[np.uint8]:
+    def get_outcomes(self, request_key: bytes, keys: bytes) -> NDArray[np.uint8]:
         """Return the recorded outcome, or NOT_APPLIED, for each key of a recorded request."""
         rows = np.frombuffer(self.records[request_key], _ROW)
-        key_strings = view_key_strings(keys)
+        key_strings = np.frombuffer(keys, KEY_STRING)
         nearest = rows[np.searchsorted(rows["key"], key_strings).clip(max=len(rows) - 1)]
         return np.where(nearest["key"] == key_strings, nearest["outcome"], np.uint8(NOT_APPLIED))
 
-    def record_outcomes(self, request_key: bytes, keys: Keys, outcomes: NDArray[np.uint8]) -> None:
-        self._add_record(request_key, np.concatenate((keys, outcomes[:, None]), axis=1).tobytes())
+    def record_outcomes(self, request_key: bytes, keys: bytes, outcomes: bytes) -> None:
+        self._add_record(request_key, _encode_record(keys, outcomes))
         self._evict_records(get_issue_time_ms(request_key))
 
     def import_records(self, records: dict[bytes, bytes]) -> None:
@@ -107,6 +107,15 @@ class RequestHistory:
 
     def _exceeds_limits(self, request_limit: int, byte_limit: int) -> bool:
         return len(self.records) > request_limit or self._byte_count > byte_limit
+
+
+def _encode_record(keys: bytes, outcomes: bytes) -> bytes:
+    if len(outcomes) == 1:
+        return keys + outcomes
+    rows = np.empty(len(outcomes), _ROW)
+    rows["key"] = np.frombuffer(keys, KEY_STRING)
+    rows["outcome"] = np.frombuffer(outcomes, np.uint8)
+    return rows.tobytes()
 
 
 def filter_records(

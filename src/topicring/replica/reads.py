@@ -82,16 +82,15 @@ def search_table(
         if command.rows is None:
             if _may_delete_hit(command, hits):
                 return None
-        elif state.table.is_any_within(request.vector, command.rows.vectors, radius):
+        elif state.table.is_any_within(request.vector, command.rows.vector_data, radius):
             return None
     return SearchReply(interval, hits)
 
 
 def _may_delete_hit(deletion: Write, hits: list[tuple[float, bytes, bytes]]) -> bool:
-    if len(deletion.keys) > MAX_COMPARED_KEYS:
+    if deletion.row_count > MAX_COMPARED_KEYS:
         return bool(hits)
-    deleted_keys = deletion.keys.tobytes()
-    return any(key in deleted_keys for _, key, _ in hits)
+    return any(key in deletion.keys for _, key, _ in hits)
 
 
 def scan_table(

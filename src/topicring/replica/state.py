@@ -6,10 +6,10 @@ from collections.abc import Iterable, Iterator
 
 import msgspec
 import numpy as np
-from numpy.typing import NDArray
 
 from topicring.curve.interval import Interval
 from topicring.index.table import DescriptorTable
+from topicring.model.keys import decode_keys
 from topicring.model.manifest import Manifest
 from topicring.replica.commands import Write
 from topicring.replica.handoff.steps import Handoff, Incoming, Outgoing, SourcePhase
@@ -65,22 +65,22 @@ class RangeState:
         if self.history.is_expired(write.request_key):
             return WriteRejection.EXPIRED
         if write.request_key not in self.history.records:
-            return self._execute_write(write).tobytes()
+            return self._execute_write(write)
         outcomes = self.history.get_outcomes(write.request_key, write.keys)
         new = np.flatnonzero(outcomes == NOT_APPLIED)
         if len(new):
+            keys = decode_keys(write.keys)[new].tobytes()
             rows = None if write.rows is None else write.rows.take(new)
-            outcomes[new] = self._execute_write(
-                Write(write.request_key, write.keys[new], rows, write.publisher)
-            )
+            remainder = Write(write.request_key, keys, len(new), rows, write.publisher)
+            outcomes[new] = np.frombuffer(self._execute_write(remainder), np.uint8)
         return outcomes.tobytes()
 
-    def _execute_write(self, write: Write) -> NDArray[np.uint8]:
+    def _execute_write(self, write: Write) -> bytes:
         if write.rows is None:
             outcomes = self.table.delete(write.keys, write.publisher)
         else:
             self.table.upsert(write.rows)
-            outcomes = np.zeros(len(write.keys), np.uint8)
+            outcomes = bytes(write.row_count)
         self.history.record_outcomes(write.request_key, write.keys, outcomes)
         return outcomes
 

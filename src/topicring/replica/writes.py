@@ -2,7 +2,7 @@
 
 import asyncio
 
-from topicring.curve.interval import KEY_SPACE
+from topicring.curve.interval import KEY_BYTES
 from topicring.model.errors import (
     ClockSkewError,
     InvalidRequestError,
@@ -47,14 +47,14 @@ async def commit_write(
     """Return None, with nothing written, unless this member leads the owner of every key."""
     deadline = runtime.get_time() + request.timeout
     if request.batching_period:
-        await _pace_bulk_write(replica, request, len(write.keys))
+        await _pace_bulk_write(replica, request, write.row_count)
     while await _wait_until_writable(replica, write, deadline - runtime.get_time()):
         _check_admission(runtime, replica, request.write.request_id)
         result = await replica.propose(request.write, deadline - runtime.get_time())
         if isinstance(result, bytes):
             replica.write_meter.event_count += 1
-            sampled_key = write.keys[runtime.rng.randrange(len(write.keys))]
-            replica.written_key_sample.append(sampled_key.tobytes())
+            offset = runtime.rng.randrange(write.row_count) * KEY_BYTES
+            replica.written_key_sample.append(write.keys[offset : offset + KEY_BYTES])
             return WriteReply(result)
         if result is WriteRejection.EXPIRED:
             raise RequestExpiredError(
@@ -84,7 +84,7 @@ def validate_write(message: Registration | Deletion, dimensions: int) -> Write:
         write = decode_write(message, dimensions)
     except ValueError as error:
         raise InvalidRequestError(f"malformed write: {error}") from error
-    has_valid_keys = len(write.keys) > 0 and are_keys_ascending(write.keys)
+    has_valid_keys = write.row_count > 0 and are_keys_ascending(write.keys)
     if len(message.request_id) != REQUEST_ID_BYTES or not has_valid_keys:
         raise InvalidRequestError("a write needs a 16-byte request_id and strictly ascending keys")
     return write
@@ -103,7 +103,7 @@ def _check_admission(runtime: Runtime, replica: Replica, request_id: bytes) -> N
 
 async def _pace_bulk_write(replica: Replica, request: WriteRequest, row_count: int) -> None:
     if replica.growth_limiter.is_enabled:
-        stored_count = replica.state.table.count_rows(KEY_SPACE)
+        stored_count = replica.state.table.row_count
         delay = replica.growth_limiter.reserve_rows(row_count, stored_count, request.timeout / 2)
         await asyncio.sleep(delay)
     elif row_count <= MAX_BATCHED_ENTRY_ROWS:
@@ -118,7 +118,7 @@ async def _wait_until_writable(replica: Replica, write: Write, timeout: float) -
         return replica.log.is_leader and write.is_within(replica.state.interval)
 
     def is_writable() -> bool:
-        if len(write.keys) > 1 and _count_uncopied_rows(replica) >= MAX_UNCOPIED_ROWS:
+        if write.row_count > 1 and _count_uncopied_rows(replica) >= MAX_UNCOPIED_ROWS:
             return False
         return write.is_within(replica.state.writable_interval)
 
@@ -133,4 +133,4 @@ async def _wait_until_writable(replica: Replica, write: Write, timeout: float) -
 
 
 def _count_uncopied_rows(replica: Replica) -> int:
-    return sum(len(write.keys) for write in replica.machine.captured_writes or ())
+    return sum(write.row_count for write in replica.machine.captured_writes or ())

@@ -6,7 +6,7 @@ import numpy as np
 
 from topicring.curve.interval import KEY_SPACE, KEY_SPACE_END, KEY_SPACE_START, Interval
 from topicring.model.batch import build_batch
-from topicring.model.keys import sort_unique_keys
+from topicring.model.keys import decode_keys, sort_unique_keys
 
 
 def list_rows(batch):
@@ -34,7 +34,7 @@ class ReferenceTable:
 
     def delete(self, keys, publisher):
         outcomes = []
-        for key in map(bytes, keys):
+        for key in map(bytes, decode_keys(keys)):
             if key not in self.rows:
                 outcomes.append(1)
             elif publisher in (None, json.loads(self.rows[key][2])["publisher"]):
@@ -42,7 +42,7 @@ class ReferenceTable:
                 outcomes.append(0)
             else:
                 outcomes.append(2)
-        return outcomes
+        return bytes(outcomes)
 
     def delete_interval(self, interval):
         self.rows = {key: row for key, row in self.rows.items() if key not in interval}

@@ -28,7 +28,7 @@ def check_searches(distribution, dimensions, metric, row_count):
     for target in (table, reference):
         target.upsert(batch)
         target.upsert(batch.take(range(0, row_count, 7)))
-        target.delete(batch.keys[::11], None)
+        target.delete(batch.keys[::11].tobytes(), None)
     fresh = canonicalize_vectors(generate_vectors(rng, (2, dimensions)), dimensions, metric)
     distant = canonicalize_vectors(rng.normal(size=(1, dimensions)), dimensions, metric)
     for query in (*fresh, *distant, batch.vectors[row_count // 2]):
@@ -63,9 +63,9 @@ def test_is_any_within_includes_the_radius(metric):
     vectors = canonicalize_vectors(np.random.default_rng(0).normal(size=(9, 16)), 16, metric)
     vector, others = vectors[0].tobytes(), vectors[1:]
     nearest = compute_distances(vector, others, metric).min()
-    assert table.is_any_within(vector, others, nearest)
-    assert not table.is_any_within(vector, others, math.nextafter(nearest, 0))
-    assert not table.is_any_within(vector, others[:0], math.inf)
+    assert table.is_any_within(vector, others.tobytes(), nearest)
+    assert not table.is_any_within(vector, others.tobytes(), math.nextafter(nearest, 0))
+    assert not table.is_any_within(vector, b"", math.inf)
 
 
 @pytest.mark.parametrize(

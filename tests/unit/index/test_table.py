@@ -20,7 +20,12 @@ from tests.unit.index.reference import (
     list_rows,
 )
 from topicring.curve.interval import KEY_SPACE
-from topicring.index.table import CAPTURE_BATCH_BYTES, DescriptorTable, warm_up_kernels
+from topicring.index.table import (
+    CAPTURE_BATCH_BYTES,
+    MAX_BUFFERED_ROWS,
+    DescriptorTable,
+    warm_up_kernels,
+)
 from topicring.model.batch import DescriptorBatch
 from topicring.model.descriptor import encode_metadata, encode_payload
 from topicring.model.keys import decode_keys, sort_unique_keys
@@ -85,9 +90,9 @@ class TableModel:
         self.reference.upsert(batch)
 
     def delete_rows(self):
-        keys = self.choose_written_rows().keys.repeat(self.choose_item([1, 2]), axis=0)
+        keys = self.choose_written_rows().keys.repeat(self.choose_item([1, 2]), axis=0).tobytes()
         publisher = self.choose_item([None, *PUBLISHERS])
-        assert self.table.delete(keys, publisher).tolist() == self.reference.delete(keys, publisher)
+        assert self.table.delete(keys, publisher) == self.reference.delete(keys, publisher)
 
     def delete_interval(self):
         interval = self.choose_interval()
@@ -129,9 +134,9 @@ class TableModel:
             self.table.get_key_at_rank(interval, len(rows))
 
     def check_lookup(self):
-        keys, rows = self.choose_written_rows().keys.copy(), self.reference.rows
+        keys, rows = self.choose_written_rows().keys, self.reference.rows
         expected = [rows[key] for key in map(bytes, keys) if key in rows]
-        assert list_rows(self.table.get_rows(keys)) == expected
+        assert list_rows(self.table.get_rows(keys.tobytes())) == expected
 
     def check_capture(self):
         """Read the previous capture, which the mutations since then must not have changed."""
@@ -167,7 +172,7 @@ def test_deletions_during_a_threaded_compaction_are_kept():
     with ThreadPoolExecutor(1) as executor:
         future = executor.submit(compaction.run)
         for start in range(0, 10_000, 20):
-            assert not table.delete(batch.keys[start : start + 20], "alice").any()
+            assert table.delete(batch.slice(start, start + 20).key_data, "alice") == bytes(20)
         future.result()
     table.finish_compaction(compaction)
     assert table.segment_count == 1
@@ -182,6 +187,35 @@ def test_segment_count_stays_logarithmic():
         assert table.segment_count <= 18
     compact_table(table, is_idle=True)
     assert table.segment_count <= 3
+
+
+def test_single_rows_are_buffered_until_the_buffer_is_full():
+    batch = generate_batch(MAX_BUFFERED_ROWS)
+    table = create_table(*(batch.slice(row, row + 1) for row in range(1, len(batch))))
+    assert table.count_rows(KEY_SPACE) == table.row_count == len(batch) - 1
+    assert table.segment_count == 0
+    table.upsert(batch.slice(0, 1))
+    assert table.segment_count == 1
+    assert table.scan(KEY_SPACE, len(batch)) == batch
+
+
+def test_search_flushes_the_buffer_only_for_a_row_within_its_radius():
+    tied = build_sorted_batch(MANIFEST, np.ones((2, 3)))
+    table = create_table(tied.slice(1, 2))
+    assert table.search(bytes(12), 1, math.inf, KEY_SPACE)[0][1] == tied.get_key(1)
+    table.upsert(build_sorted_batch(MANIFEST, np.full((1, 3), 2.0)))
+    assert table.search(bytes(12), 1, math.inf, KEY_SPACE)[0][1] == tied.get_key(1)
+    assert table.segment_count == 1
+    table.upsert(tied.slice(0, 1))
+    assert table.search(bytes(12), 1, math.inf, KEY_SPACE)[0][1] == tied.get_key(0)
+
+
+def test_buffered_row_is_deleted_only_by_its_publisher_and_only_once():
+    batch = generate_batch(2)
+    table = create_table(batch, batch.slice(0, 1))
+    outcomes = [table.delete(batch.get_key(0), name) for name in ("al", "alice", "alice")]
+    assert outcomes == [b"\x02", b"\x00", b"\x01"]
+    assert table.scan(KEY_SPACE, 2) == batch.slice(1, 2)
 
 
 def test_checksum_depends_on_every_key_and_payload():
@@ -232,10 +266,10 @@ def test_invalid_mutations_are_refused_and_change_nothing():
     for rows in ([1, 0], [1, 1]):
         with pytest.raises(ValueError, match="strictly ascending"):
             table.upsert(batch.take(rows))
-    with pytest.raises(ValueError, match="vectors must have shape"):
+    with pytest.raises(ValueError, match="dimensions must be 3, got 16"):
         table.upsert(build_sorted_batch(Manifest(exchange_id="test"), np.ones((1, 16))))
-    with pytest.raises(ValueError, match="keys must have shape"):
-        table.delete(batch.keys[:, :32], None)
+    with pytest.raises(ValueError, match="keys must be a multiple of 48 bytes"):
+        table.delete(batch.key_data[:-1], None)
     assert list_rows(table.scan(KEY_SPACE, 10)) == list_rows(batch)
 
 
@@ -253,7 +287,7 @@ def check_warm_up():
     warm_up_kernels(Manifest(exchange_id="test"))
     expected = count_signatures()
     TableModel(0).run_operations(400)
-    create_table().is_any_within(bytes(12), np.ones((4, 3), np.float32)[::2], 1)
+    create_table().is_any_within(bytes(12), bytes(24), 1)
     assert count_signatures() == expected
 
 

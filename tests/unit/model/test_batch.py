@@ -94,7 +94,7 @@ def test_key_functions_match_bytes_ordering(keys, boundary):
     last_indices = {key: index for index, key in enumerate(keys)}
     assert indices.tolist() == [last_indices[key] for key in expected]
     assert inverse.tolist() == [expected.index(key) for key in keys]
-    assert are_keys_ascending(array) == (keys == expected)
+    assert are_keys_ascending(b"".join(keys)) == (keys == expected)
     assert search_keys(array[indices], boundary) == bisect.bisect_left(expected, boundary)
 
 

@@ -10,7 +10,7 @@ import numpy as np
 from topicring.curve.interval import Interval, increment_key
 from topicring.model.batch import DescriptorBatch
 from topicring.model.errors import TopicringError
-from topicring.model.keys import Keys, search_keys, sort_unique_keys, view_key_strings
+from topicring.model.keys import Keys, decode_keys, search_keys, sort_unique_keys, view_key_strings
 from topicring.replica.commands import Write
 from topicring.replica.handoff.messages import HandoffRefusedError
 from topicring.replica.handoff.steps import Handoff, Seal, Stage
@@ -74,7 +74,7 @@ class Copier:
         keys = await self._runtime.run_in_worker(lambda: _collect_keys(writes, interval))
         for offset in range(0, len(keys), ROWS_PER_STAGE):
             changed_keys = keys[offset : offset + ROWS_PER_STAGE]
-            rows = self._state.table.get_rows(changed_keys)
+            rows = self._state.table.get_rows(changed_keys.tobytes())
             deleted_keys = _subtract_keys(changed_keys, rows.keys)
             await self._send_stages(rows, deleted_keys, itertools.islice(record_groups, 1))
         await self._send_stages(None, b"", record_groups)
@@ -143,7 +143,7 @@ class Copier:
 
 def _collect_keys(writes: list[Write], interval: Interval) -> Keys:
     """Return the distinct keys of `writes` that lie in `interval`, in ascending order."""
-    keys = np.concatenate([write.keys for write in writes])
+    keys = decode_keys(b"".join(write.keys for write in writes))
     keys = keys[sort_unique_keys(keys)[0]]
     return keys[search_keys(keys, interval.start) : search_keys(keys, interval.end)]
 

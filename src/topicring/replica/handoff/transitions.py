@@ -1,7 +1,6 @@
 """The effect of each handoff step on a group's state. A step out of sequence returns False."""
 
 from topicring.model.batch import DescriptorBatch
-from topicring.model.keys import decode_keys
 from topicring.replica.handoff import steps
 from topicring.replica.handoff.steps import Handoff, Incoming, Outgoing, SourcePhase, TargetPhase
 from topicring.replica.state import RangeState, remove_edge
@@ -103,7 +102,7 @@ def _apply_stage(state: RangeState, stage: steps.Stage) -> None:
     if stage.rows:
         state.table.upsert(DescriptorBatch.decode(stage.rows, state.manifest.dimensions))
     if stage.deleted_keys:
-        state.table.delete(decode_keys(stage.deleted_keys), None)
+        state.table.delete(stage.deleted_keys, None)
     state.history.import_records(stage.requests)
 
 
