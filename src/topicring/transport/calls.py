@@ -2,10 +2,12 @@
 
 import asyncio
 import math
+from collections.abc import Callable
 from typing import Any, Protocol
 
 import msgspec
 
+from topicring.model.errors import TopicringError
 from topicring.runtime.environment import Runtime
 from topicring.transport.method import Method, NotSentError
 
@@ -19,10 +21,27 @@ class CallOwner(Protocol):
 
 
 class Call(msgspec.Struct, gc=False):
-    owner: CallOwner
+    """Ends with one call of `callback(argument, result)`; the result is a reply or an error."""
+
     method: Method[Any, Any]
-    future: asyncio.Future[Any]
     deadline: float
+    callback: Callable[[Any, Any], None]
+    argument: Any
+    owner: CallOwner | None = None  # The link that has sent the request.
+    has_failed: bool = False
+
+    def fail(self, error: TopicringError) -> None:
+        """The callback runs later, so that it never runs within `start_call` or a link's close."""
+        if not self.has_failed:
+            self.has_failed = True
+            asyncio.get_running_loop().call_soon(self.callback, self.argument, error)
+
+
+def resolve_future(future: asyncio.Future[Any], result: object) -> None:
+    if isinstance(result, TopicringError):
+        fail_future(future, result)
+    elif not future.done():
+        future.set_result(result)
 
 
 def fail_future(future: asyncio.Future[Any], error: Exception) -> None:
@@ -31,10 +50,10 @@ def fail_future(future: asyncio.Future[Any], error: Exception) -> None:
         future.exception()  # A caller may abandon a call; asyncio must not log that.
 
 
-def refuse_request(future: asyncio.Future[Any] | None, reason: str) -> None:
-    """Fail a call that was not sent. A one-way message, which has no `future`, is just dropped."""
-    if future is not None:
-        fail_future(future, NotSentError(reason))
+def refuse_request(call: Call | None, reason: str) -> None:
+    """Fail a call that was not sent. A one-way message, which has no `call`, is just dropped."""
+    if call is not None:
+        call.fail(NotSentError(reason))
 
 
 class CallTable:
@@ -71,7 +90,8 @@ class CallTable:
     def _expire_calls(self) -> None:
         self.cancel_timer()
         now = self._runtime.get_time()
-        for call_id in [key for key, call in self.calls.items() if call.deadline <= now]:
-            self.calls[call_id].owner.expire_call(call_id)
+        for call_id, call in list(self.calls.items()):
+            if call.deadline <= now and call.owner is not None:
+                call.owner.expire_call(call_id)
         if self.calls:
             self._arm_timer(min(call.deadline for call in self.calls.values()))

@@ -6,7 +6,7 @@ import random
 from dataclasses import dataclass
 from typing import Any
 
-from topicring.transport.calls import refuse_request
+from topicring.transport.calls import Call, refuse_request
 from topicring.transport.link import MAX_PENDING_CALLS, MAX_QUEUED_BYTES, Link
 from topicring.transport.method import Method
 
@@ -20,8 +20,7 @@ SIMULTANEOUS_DIAL_WINDOW = 2.0
 class _QueuedRequest:
     method: Method[Any, Any]
     body: bytes
-    future: asyncio.Future[Any] | None
-    deadline: float
+    call: Call | None
     timer: asyncio.TimerHandle | None
 
 
@@ -47,9 +46,8 @@ class Channel:
             self.link = link
             self._pinned_until = now + SIMULTANEOUS_DIAL_WINDOW if wins_tie else -math.inf
         for request in self._take_queue():
-            if request.future is None or not request.future.done():
-                timeout = request.deadline - now
-                self.link.send_request(request.method, request.body, request.future, timeout)
+            if request.call is None or not request.call.has_failed:
+                self.link.send_request(request.method, request.body, request.call)
 
     def withdraw_link(self, link: Link) -> None:
         if link.is_closed:
@@ -58,26 +56,22 @@ class Channel:
             self.link = next((other for other in self.links if not other.is_finishing), None)
 
     def enqueue_request(
-        self,
-        method: Method[Any, Any],
-        body: bytes,
-        future: asyncio.Future[Any] | None,
-        timeout: float,
-        now: float,
+        self, method: Method[Any, Any], body: bytes, call: Call | None, now: float
     ) -> None:
         if len(self.queue) >= MAX_PENDING_CALLS or self._queued_bytes > MAX_QUEUED_BYTES:
-            refuse_request(future, f"the queue for {self._name} is full")
+            refuse_request(call, f"the queue for {self._name} is full")
             return
         timer = None
-        if future is not None:
+        if call is not None:
+            timeout = call.deadline - now
             reason = f"no link to {self._name} within {timeout:.3g} s"
-            timer = future.get_loop().call_later(timeout, refuse_request, future, reason)
-        self.queue.append(_QueuedRequest(method, body, future, now + timeout, timer))
+            timer = asyncio.get_running_loop().call_later(timeout, refuse_request, call, reason)
+        self.queue.append(_QueuedRequest(method, body, call, timer))
         self._queued_bytes += len(body)
 
     def refuse_queue(self, reason: str) -> None:
         for request in self._take_queue():
-            refuse_request(request.future, reason)
+            refuse_request(request.call, reason)
 
     def is_backing_off(self, address: str, now: float) -> bool:
         return now < self._retry_at and address == self._failed_address

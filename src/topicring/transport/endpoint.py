@@ -2,18 +2,22 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable
-from typing import Any
+from typing import Any, TypeVar
 
+from topicring.model.errors import TopicringError
 from topicring.model.manifest import Manifest
 from topicring.model.ring import PeerInfo, RingId
 from topicring.runtime.environment import Runtime
-from topicring.transport.calls import refuse_request
+from topicring.transport.calls import Call, refuse_request, resolve_future
 from topicring.transport.frames import MAX_BODY_BYTES, RING
 from topicring.transport.hello import Hello
+from topicring.transport.link import Link
 from topicring.transport.method import Method, Reply, Request, Sender
 from topicring.transport.network import Network
 from topicring.transport.pool import LinkPool
 from topicring.transport.warmer import LinkWarmer
+
+Argument = TypeVar("Argument")
 
 
 class Endpoint:
@@ -21,7 +25,7 @@ class Endpoint:
         self, runtime: Runtime, network: Network, local: PeerInfo, manifest: Manifest
     ) -> None:
         self.local = local
-        self._runtime = runtime
+        self._get_time = runtime.get_time
         self._network = network
         self._pool = LinkPool(runtime, network, local, manifest)
         self.overload = self._pool.overload
@@ -54,12 +58,29 @@ class Endpoint:
         `NotSentError` or with `NoReplyError`.
         """
         future: asyncio.Future[Reply] = asyncio.get_running_loop().create_future()
-        self._send_request(peer, method, request, future, timeout)
+        self.start_call(peer, method, request, timeout, resolve_future, future)
         return future
+
+    def start_call(
+        self,
+        peer: PeerInfo,
+        method: Method[Request, Reply],
+        request: Request,
+        timeout: float,
+        callback: Callable[[Argument, Reply | TopicringError], None],
+        argument: Argument,
+    ) -> None:
+        """Like `call`, but pass the reply or the error to `callback(argument, result)`.
+
+        The callback runs exactly once, and never before this method returns. It gets a reply in
+        the loop iteration that receives it.
+        """
+        call = Call(method, self._get_time() + timeout, callback, argument)
+        self._send_request(peer, method, request, call)
 
     def send(self, peer: PeerInfo, method: Method[Request, None], message: Request) -> None:
         """Send a one-way message, which may be lost."""
-        self._send_request(peer, method, message, None, 0.0)
+        self._send_request(peer, method, message, None)
 
     async def identify(self, address: str, timeout: float) -> Hello:
         """Return the hello of the peer at `address`, over a new connection.
@@ -94,10 +115,13 @@ class Endpoint:
         """
         self._warmer.warm_link(peer, serves_reads)
 
+    def get_link(self, name: str) -> Link | None:
+        """Return the link that carries non-bulk calls to the peer `name` now, if there is one."""
+        remote = self._remotes.get(name)
+        return None if remote is None else remote.channels[False].link
+
     def is_connected(self, peer: PeerInfo) -> bool:
-        remote = self._remotes.get(peer.name)
-        has_link = remote is not None and remote.channels[False].link is not None
-        return has_link or peer.name == self.local.name
+        return self.get_link(peer.name) is not None or peer.name == self.local.name
 
     def get_connected_peers(self) -> list[PeerInfo]:
         """Return the other listening peers that have an open link, as their hellos gave them."""
@@ -109,7 +133,7 @@ class Endpoint:
         remote = self._remotes.get(peer.name)
         if remote is None or remote.health.suspected_until is None:
             return False
-        return remote.health.is_suspected(self._runtime.get_time())
+        return remote.health.is_suspected(self._get_time())
 
     def get_round_trip(self, peer: PeerInfo) -> float | None:
         """Return the network round-trip time: 0 on this host, None if it was not measured."""
@@ -127,18 +151,13 @@ class Endpoint:
         return len(channel.queue) if channel.link is None else channel.link.pending_count
 
     def _send_request(
-        self,
-        peer: PeerInfo,
-        method: Method[Any, Any],
-        request: object,
-        future: asyncio.Future[Any] | None,
-        timeout: float,
+        self, peer: PeerInfo, method: Method[Any, Any], request: object, call: Call | None
     ) -> None:
         body = self._encode_body(request)
         remote = self._remotes.get(peer.name)
         if len(body) > MAX_BODY_BYTES:
-            refuse_request(future, f"a request of {len(body)} bytes exceeds {MAX_BODY_BYTES}")
+            refuse_request(call, f"a request of {len(body)} bytes exceeds {MAX_BODY_BYTES}")
         elif remote is not None and (link := remote.channels[method.is_bulk].link) is not None:
-            link.send_request(method, body, future, timeout)
+            link.send_request(method, body, call)
         else:
-            self._pool.send_when_connected(peer, method, body, future, timeout)
+            self._pool.send_when_connected(peer, method, body, call)

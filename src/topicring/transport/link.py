@@ -13,7 +13,7 @@ from typing import Any, Protocol
 from topicring.model.ring import PeerInfo, RingId
 from topicring.runtime.environment import Runtime
 from topicring.transport import frames
-from topicring.transport.calls import Call, CallTable, fail_future, refuse_request
+from topicring.transport.calls import Call, CallTable, refuse_request
 from topicring.transport.dispatch import Body, Dispatcher
 from topicring.transport.frames import HEADER, HEADER_BYTES, ProtocolError
 from topicring.transport.health import PeerHealth
@@ -73,7 +73,7 @@ class Link:
         self.is_closed = False
         self._owner = owner
         self._connection = connection
-        self._health = health
+        self.health = health
         self._get_time = owner.runtime.get_time
         self._last_call_id = owner.call_table.reserve_call_ids()
         self._highest_request_id = 0
@@ -89,28 +89,23 @@ class Link:
         self._probe_timer: asyncio.TimerHandle | None = None
 
     def bound_age(self, local_time: float) -> float | None:
-        return self._health.clock.bound_age(local_time, self._request_sent_at)
+        return self.health.clock.bound_age(local_time, self._request_sent_at)
 
-    def send_request(
-        self,
-        method: Method[Any, Any],
-        body: bytes,
-        future: asyncio.Future[Any] | None,
-        timeout: float,
-    ) -> None:
-        """Start a call, or send a one-way message if `future` is None."""
+    def send_request(self, method: Method[Any, Any], body: bytes, call: Call | None) -> None:
+        """Start `call`, or send a one-way message if it is None."""
         if self._connection.get_queued_bytes() > MAX_QUEUED_BYTES or (
-            future is not None and self.pending_count >= MAX_PENDING_CALLS
+            call is not None and self.pending_count >= MAX_PENDING_CALLS
         ):
-            refuse_request(future, f"the queue for {self.peer.name} is full")
+            refuse_request(call, f"the queue for {self.peer.name} is full")
             return
         now = self._used_at = self.clock_sent_at = self._get_time()
-        if future is None:
+        if call is None:
             header = HEADER.pack(frames.MESSAGE, method.number, 0, now)
         else:
             call_id = self._last_call_id = self._last_call_id + 1
             self.pending_count += 1
-            self._owner.call_table.add_call(call_id, Call(self, method, future, now + timeout))
+            call.owner = self
+            self._owner.call_table.add_call(call_id, call)
             header = HEADER.pack(frames.REQUEST, method.number, call_id, now)
         self._connection.send_frame(header + body)
         self._unanswered_count += 1
@@ -139,7 +134,7 @@ class Link:
         try:
             kind, number, argument, sent_at = frames.decode_header(frame)
             now = self._get_time()
-            health = self._health
+            health = self.health
             health.suspected_until = None
             if now >= health.clock.next_sample_time:
                 health.clock.add_sample(sent_at, now)
@@ -169,7 +164,7 @@ class Link:
             self.fail("the connection closed")
 
     def expire_call(self, call_id: int) -> None:
-        self._health.record_failure(self._get_time())
+        self.health.record_failure(self._get_time())
         self.start_probe()
         self._fail_call(call_id, "the call timed out")
 
@@ -193,7 +188,7 @@ class Link:
 
     def fail(self, reason: str) -> None:
         if not self.is_closed:
-            self._health.record_failure(self._get_time())
+            self.health.record_failure(self._get_time())
             self.close(reason)
 
     def close(self, reason: str) -> None:
@@ -227,10 +222,16 @@ class Link:
         if call is None or call.owner is not self:
             return
         if kind == frames.ERROR:
-            fail_future(call.future, self._owner.dispatcher.decode_error(body))
-        elif not call.future.done():
-            call.future.set_result(self._owner.dispatcher.decode_reply(call.method, body))
+            result = self._owner.dispatcher.decode_error(body)
+        else:
+            result = self._owner.dispatcher.decode_reply(call.method, body)
         self._remove_call(call_id)
+        try:
+            call.callback(call.argument, result)
+        except Exception as error:  # The link's other calls are unaffected.
+            asyncio.get_running_loop().call_exception_handler(
+                {"message": "reply callback failed", "exception": error}
+            )
 
     def _handle_control(self, kind: int, argument: int, now: float) -> None:
         if kind == frames.PING:
@@ -239,7 +240,7 @@ class Link:
         elif kind == frames.PONG:
             if argument == self._ping_sequence and self._ping_sent_at is not None:
                 if not self.is_bulk:
-                    self._health.record_round_trip(now - self._ping_sent_at)
+                    self.health.record_round_trip(now - self._ping_sent_at)
                 self._ping_sent_at = None
         elif kind == frames.RING:
             self.ring_id = argument
@@ -258,7 +259,7 @@ class Link:
 
     def _fail_call(self, call_id: int, reason: str) -> None:
         error = NoReplyError(f"no reply from {self.peer.name}: {reason}")
-        fail_future(self._owner.call_table.calls[call_id].future, error)
+        self._owner.call_table.calls[call_id].fail(error)
         self._remove_call(call_id)
 
     def _remove_call(self, call_id: int) -> None:
@@ -282,7 +283,7 @@ class Link:
             return
         self._ping_sent_at = self._get_time()
         if ping_count and not self.is_bulk:
-            self._health.record_failure(self._ping_sent_at)
+            self.health.record_failure(self._ping_sent_at)
         self._ping_sequence += 1
         self.send_control(frames.PING, self._ping_sequence)
         self._probe_timer = asyncio.get_running_loop().call_later(

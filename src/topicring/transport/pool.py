@@ -9,7 +9,7 @@ from topicring.model.manifest import Manifest
 from topicring.model.ring import PeerInfo
 from topicring.runtime.environment import Runtime
 from topicring.runtime.tasks import TaskSet
-from topicring.transport.calls import CallTable, refuse_request
+from topicring.transport.calls import Call, CallTable, refuse_request
 from topicring.transport.channel import Channel
 from topicring.transport.clock import RemoteClock
 from topicring.transport.dispatch import Dispatcher
@@ -85,22 +85,17 @@ class LinkPool:
         return [link for remote in self.remotes.values() for link in remote.get_links()]
 
     def send_when_connected(
-        self,
-        peer: PeerInfo,
-        method: Method[Any, Any],
-        body: bytes,
-        future: asyncio.Future[Any] | None,
-        timeout: float,
+        self, peer: PeerInfo, method: Method[Any, Any], body: bytes, call: Call | None
     ) -> None:
         if self.negotiator.is_closed:
-            refuse_request(future, "the endpoint is closed")
+            refuse_request(call, "the endpoint is closed")
             return
         now = self.runtime.get_time()
         channel = self.ensure_remote(peer.name).channels[method.is_bulk]
         if channel.is_backing_off(peer.address, now):
-            refuse_request(future, channel.failure)
+            refuse_request(call, channel.failure)
             return
-        channel.enqueue_request(method, body, future, timeout, now)
+        channel.enqueue_request(method, body, call, now)
         if peer.name == self.local.name:
             channel.add_link(self._create_loopback_link(method.is_bulk), now, wins_tie=True)
         else:

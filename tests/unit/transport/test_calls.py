@@ -42,6 +42,35 @@ async def test_local_call_uses_no_network_and_runs_later(fabric, a, b):
 
 
 @simulate
+async def test_callback_gets_each_result_once_and_after_start_call_returns(fabric, a, b):
+    results = []
+
+    def start_call(label, method, request, timeout):
+        result_count = len(results)
+        a.endpoint.start_call(
+            b.peer, method, request, timeout, lambda *result: results.append(result), label
+        )
+        assert len(results) == result_count
+
+    await a.run_function(start_call, "expired in the queue", ECHO, b"unsent", 0.001)
+    await a.run_function(start_call, "reply", ECHO, b"sent", 1.0)
+    await a.run_function(start_call, "error", Method(9, bytes, bytes), b"", 1.0)
+    await a.run_function(start_call, "timeout", SLEEP, 2.0, 1.0)
+    await asyncio.sleep(5)
+    await a.run_function(a.endpoint.close)
+    await a.run_function(start_call, "closed", ECHO, b"", 1.0)
+    await asyncio.sleep(5)
+    assert b.received == [b"sent"]
+    assert [(label, type(result)) for label, result in results] == [
+        ("expired in the queue", NotSentError),
+        ("reply", bytes),
+        ("error", UnavailableError),
+        ("timeout", NoReplyError),
+        ("closed", NotSentError),
+    ]
+
+
+@simulate
 async def test_errors_cross_by_code(fabric, a, b):
     def refuse_request(request, sender):
         raise ForbiddenError(f"not for {sender.peer.name}")

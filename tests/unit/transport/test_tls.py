@@ -68,6 +68,15 @@ async def test_frames_of_all_sizes_round_trip(authority, a, b):
 
 
 @use_real_endpoints
+async def test_failing_callback_is_reported_and_keeps_the_link(authority, a, b):
+    failures = []
+    asyncio.get_running_loop().set_exception_handler(lambda _, info: failures.append(info))
+    a.start_call(b.local, SLEEP, 0.0, 30, divmod, 1.0)
+    assert await a.call(b.local, SLEEP, 0.01, 30) == 0.01
+    assert [type(failure["exception"]) for failure in failures] == [ZeroDivisionError]
+
+
+@use_real_endpoints
 async def test_burst_of_handshakes_completes(authority, a, b):
     hellos = await asyncio.gather(*(a.identify(b.local.address, 30) for _ in range(40)))
     assert {hello.peer for hello in hellos} == {b.local}
