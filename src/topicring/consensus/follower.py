@@ -14,6 +14,7 @@ class Follower:
         self._local = local
         self.needs_snapshot = False
         self.reply_deadline = math.inf
+        self.sync_index = 0  # The leader waits for this member's disk up to this index.
         self._leader_id: MemberId | None = None  # Unlike local.leader_id, survives a timeout.
         self._match_index = local.log.commit_index
         self._leader_commit_index = 0
@@ -22,6 +23,7 @@ class Follower:
         self._rejection: Rejection | None = None
         self._recovery_index = 0
         self._reported_synced_index = 0
+        self._awaited_index = 0
         self._read_configuration()
 
     def handle_heartbeat(self, leader_id: MemberId, append: Append, now: float) -> None:
@@ -34,7 +36,9 @@ class Follower:
         local.is_low_latency = append.is_low_latency
         self._round = max(self._round, append.round)
         if append.needs_reply:
-            awaits_sync = append.entries and self.is_sync_awaited
+            awaits_sync = (
+                append.entries and self._may_hold_copy and append.sync_index > append.previous_index
+            )
             delay = local.timing.acknowledgement_delay if awaits_sync else 0.0
             self.reply_deadline = min(self.reply_deadline, now + delay)
 
@@ -52,6 +56,8 @@ class Follower:
         self._leader_commit_index = max(self._leader_commit_index, append.commit_index)
         log.commit_index = max(log.commit_index, min(self._leader_commit_index, self._match_index))
         local.trim_index = append.trim_index
+        if self._may_hold_copy and append.sync_index > self.sync_index:
+            self.sync_index = append.sync_index
         if append.incarnation == local.incarnation:
             self._recovery_index = self._recovery_index or append.recovery_index
             if append.grant is not None and append.grant != local.lease.active_grant:
@@ -64,6 +70,12 @@ class Follower:
         self.reply_deadline = now
         self._read_configuration()
 
+    def request_commit_index(self, now: float) -> None:
+        """Ask the leader not to defer the commit notifications of the entries in the log."""
+        if self._local.is_low_latency and self._awaited_index < self._match_index:
+            self._awaited_index = self._match_index
+            self.reply_deadline = now
+
     def advance(self, now: float) -> None:
         local = self._local
         synced_index = min(self._match_index, local.log.synced_index)
@@ -73,7 +85,7 @@ class Follower:
             self.reply_deadline = now
         if (
             now >= self.reply_deadline
-            or (self.is_sync_awaited and synced_index > self._reported_synced_index)
+            or self._reported_synced_index < min(synced_index, self.sync_index)
             or (local.lease.is_read_request_due() and self.can_request_grant())
         ):
             self.send_status(now)
@@ -93,6 +105,7 @@ class Follower:
             round=self._round,
             appended_index=self._match_index,
             synced_index=self._reported_synced_index,
+            awaited_index=self._awaited_index,
             rejection=self._rejection,
             is_recovering=local.is_recovering,
             request=lease.refresh_request(now) if is_requesting else 0,
@@ -121,7 +134,7 @@ class Follower:
         local = self._local
         voter_ids = local.get_voter_ids()
         # With too few voters, a learner's disk may be one of the copies that a write waits for.
-        self.is_sync_awaited = local.id in voter_ids or len(voter_ids) < VOTER_COUNT
+        self._may_hold_copy = local.id in voter_ids or len(voter_ids) < VOTER_COUNT
         self._is_member = local.log.configuration.get_member(local.id) is not None
         if local.id not in rules.get_lease_holder_ids(local.log):
             # Its acknowledgement lets the removal commit; no later commit waits for it.

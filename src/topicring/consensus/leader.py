@@ -10,15 +10,18 @@ from topicring.consensus.heartbeats import HeartbeatSchedule
 from topicring.consensus.local import LocalState
 from topicring.consensus.membership import validate_change
 from topicring.consensus.messages import Grant, Status, TimeoutNow
+from topicring.consensus.notifications import NotificationSchedule
 from topicring.consensus.progress import Progress
 from topicring.consensus.sender import AppendSender
 from topicring.consensus.state import Entry
+from topicring.consensus.syncs import SyncSelector
 from topicring.consensus.tracker import GroupTracker
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import COPY_COUNT, Member, MemberId
 
 # The followers can commit without the leader's disk, but its unsynced entries stay in memory.
 _MAX_SYNC_LAG_BYTES = 256 << 20
+_MAX_ROUTINE_BYTES = 4096
 
 
 class Leader:
@@ -39,16 +42,24 @@ class Leader:
 
         self.tracker = GroupTracker(local, now)
         self._heartbeats = HeartbeatSchedule(local, self.tracker, now)
+        self._notifications = NotificationSchedule()
+        self._syncs = SyncSelector(local, self.tracker)
         self.successor_id: MemberId | None = None
         self.must_step_down = False
         self.durable_index = 0  # Committed, and on COPY_COUNT disks.
-        self.first_index = self._append_entry(b"")
+        self.first_index = self._append_entry(b"", now)
         self._update_members(rules.get_inherited_lease_expiry(campaign.lease_horizons), now)
 
     def get_deadline(self) -> float:
         if self._sender.bulk_queue:
             return -math.inf
-        return min(self._heartbeats.deadline, self._commit_deadline, self._transfer_deadline)
+        return min(
+            self._heartbeats.deadline,
+            self._notifications.deadline,
+            self._syncs.deadline,
+            self._commit_deadline,
+            self._transfer_deadline,
+        )
 
     def is_caught_up(self, progress: Progress, now: float) -> bool:
         return progress is self.tracker.own or not (
@@ -58,11 +69,13 @@ class Leader:
             or progress.lag.is_lagging(now)
         )
 
-    def propose(self, command: bytes, now: float) -> int:
+    def propose(self, command: bytes, now: float, is_routine: bool = False) -> int:
+        """`is_routine` states that only a reader needs a follower to apply `command` promptly."""
         self._check_available(now)
         if not self.tracker.has_reachable_copies(now):
             raise UnavailableError(f"fewer than {COPY_COUNT} members of the group are reachable")
-        return self._append_entry(command)
+        is_routine &= self._local.is_low_latency and len(command) <= _MAX_ROUTINE_BYTES
+        return self._append_entry(command, now, is_routine=is_routine)
 
     def change_members(self, members: tuple[Member, ...], command: bytes, now: float) -> int:
         self._check_available(now)
@@ -70,7 +83,7 @@ class Leader:
         if not rules.can_change_members(log, self.first_index):
             raise UnavailableError("an earlier membership change or election has not committed")
         validate_change(log.configuration.members, members, self._local.id)
-        index = self._append_entry(command, members)
+        index = self._append_entry(command, now, members)
         self._update_members(-math.inf, now)
         return index
 
@@ -87,6 +100,9 @@ class Leader:
             self.successor_id = successor_id
             self._is_successor_notified = False
             self._transfer_deadline = now + self._local.timing.election_timeout
+            self._expedite_notifications()
+            self._syncs.request_all_syncs()
+            self._schedule_heartbeats(self.tracker.voters)
 
     def schedule_heartbeat(self, member_id: MemberId) -> None:
         if (follower := self.tracker.followers.get(member_id)) is not None:
@@ -105,6 +121,8 @@ class Leader:
         self._sender.handle_status(follower, status)
         self.tracker.monitor_lag(follower, now)
         self._scheduled[member_id] = follower
+        if status.awaited_index > self._notifications.due_index:
+            self._expedite_notifications()
         if status.is_urgent:
             self._awaiting_grant[member_id] = follower
             self._expedite_requests(follower)
@@ -115,8 +133,12 @@ class Leader:
         own.round = self._sender.round = self._sender.round + 1
         own.synced_index = local.log.synced_index
         if self._recovery_index > local.log.last_index:
-            self._append_entry(b"")
+            self._append_entry(b"", now)
         has_committed = self._advance_commit(now)
+        if now >= self._notifications.deadline:
+            self._expedite_notifications()
+        if now >= self._syncs.deadline:
+            self._schedule_heartbeats(self._syncs.handle_timeout())
         if self._heartbeats.is_interval_over(self._needs_broadcast, now):
             self._begin_interval(now)
         elif now >= self._heartbeats.deadline:
@@ -125,8 +147,7 @@ class Leader:
         self._renew_own_lease(confirmed_round, now)
         if self._urgent_round > self._voter_round:
             self._voter_round = self._sender.round
-            for voter in self.tracker.voters:
-                self.schedule_heartbeat(voter.member.id)
+            self._schedule_heartbeats(self.tracker.voters)
         self._serve_followers(confirmed_round, has_committed, now)
         self._sender.send_bulk_entries()
         if self.successor_id is not None:
@@ -138,9 +159,19 @@ class Leader:
         if not self.tracker.has_reachable_majority(now):
             raise UnavailableError("no majority of the group's voters is reachable")
 
-    def _append_entry(self, command: bytes, members: tuple[Member, ...] | None = None) -> int:
+    def _append_entry(
+        self,
+        command: bytes,
+        now: float,
+        members: tuple[Member, ...] | None = None,
+        *,
+        is_routine: bool = False,
+    ) -> int:
         log = self._local.log
+        is_only_entry = self.durable_index == log.last_index  # Concurrent ones share their fsyncs.
         log.append([Entry(log.last_index + 1, self._local.term, command, members)])
+        self._notifications.record_entry(log.last_index, is_routine, now)
+        self._syncs.record_entry(log.last_index, is_routine and is_only_entry, now)
         self._needs_broadcast = True
         return log.last_index
 
@@ -180,6 +211,8 @@ class Leader:
             self.must_step_down |= local.id not in local.get_voter_ids()
         if self.durable_index < log.commit_index:
             self.durable_index = min(log.commit_index, self.tracker.get_copied_index())
+            if self.durable_index == log.last_index:
+                self._syncs.record_durable_log(now)
         return log.commit_index > initial_index
 
     def _compute_commit_index(self, now: float) -> int:
@@ -195,6 +228,10 @@ class Leader:
             )
         return index
 
+    def _schedule_heartbeats(self, members: Iterable[Progress]) -> None:
+        for progress in members:
+            self.schedule_heartbeat(progress.member.id)
+
     def _schedule_periodic_heartbeats(self, followers: Iterable[Progress], now: float) -> None:
         for follower in followers:
             follower.heartbeat_round, follower.heartbeat_time = self._sender.round, now
@@ -208,6 +245,10 @@ class Leader:
         self.must_step_down |= (
             log.count_bytes(log.synced_index, log.commit_index) > _MAX_SYNC_LAG_BYTES
         )
+
+    def _expedite_notifications(self) -> None:
+        self._notifications.stop_deferring(self._local.log.last_index)
+        self._scheduled |= self.tracker.followers
 
     def _expedite_requests(self, progress: Progress) -> None:
         if progress.pending_requests:
@@ -252,10 +293,13 @@ class Leader:
         )
         self._needs_broadcast = False
         self._scheduled, self._awaiting_grant = {}, {}
+        due_index = min(self._local.log.commit_index, self._notifications.due_index)
         for member_id, follower in followers.items():
             grant = self._update_grant(follower, confirmed_round, now)
             is_reachable = self.tracker.is_reachable(follower, now)
-            has_update = has_committed or (grant is not None and follower.is_urgent)
+            has_update = follower.sent_commit_index < due_index or (
+                grant is not None and follower.is_urgent
+            )
             has_sent = is_reachable and self._sender.send_entries(follower)
             if not has_sent and (follower.needs_heartbeat or (has_update and is_reachable)):
                 self._sender.send_heartbeat(follower, follower.needs_heartbeat)

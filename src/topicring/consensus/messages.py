@@ -34,6 +34,7 @@ class Append(_Message, frozen=True, tag=0):
     entries: tuple[Entry, ...]
     commit_index: int
     trim_index: int  # No member needs the entries up to this index from the log.
+    sync_index: int  # A member that may hold a copy syncs up to this index at once, and replies.
     needs_reply: bool
     is_low_latency: bool  # Selects the heartbeat interval and the election timeout.
     is_log_start: bool  # The leader has no earlier entries: a mismatch requires a snapshot.
@@ -50,6 +51,7 @@ class Status(_Message, frozen=True, tag=1):
     round: int
     appended_index: int  # The log in memory matches the leader's up to this index.
     synced_index: int
+    awaited_index: int  # A reader waits to learn that this index has committed.
     rejection: Rejection | None
     is_recovering: bool
     request: int  # The latest request for a grant; 0 if there is none.

@@ -117,14 +117,15 @@ class Node:
         return log.synced_index < log.last_index or not self.local.is_hard_state_synced
 
     def is_write_due(self, now: float) -> bool:
-        """Like `needs_write`, but a learner batches its writes. The next heartbeat is its timer."""
+        """Like `needs_write`, but batch what no commit waits for. The next message is the timer."""
         local, log = self.local, self.local.log
         if log.synced_index == log.last_index:
             return not local.is_hard_state_synced
-        self._write_deadline = min(self._write_deadline, now + local.timing.learner_sync_delay)
+        self._write_deadline = min(self._write_deadline, now + local.timing.deferred_sync_delay)
         return (
             self.leader is not None
-            or self.follower.is_sync_awaited
+            or log.synced_index < self.follower.sync_index
+            or local.leader_id is None
             or now >= self._write_deadline
             or local.is_recovering
             or not local.is_hard_state_synced

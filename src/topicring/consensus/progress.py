@@ -28,6 +28,9 @@ class Progress:
         self.next_index = next_index
         self.window_index = next_index - 1  # The entries after it, if sent, are in flight.
         self.rewind_round = 0  # Rejections of rounds up to this one are obsolete.
+        self.sent_commit_index = 0
+        self.sync_index = next_index  # It is asked to sync up to this index at once.
+        self.selected_index = 0  # The last entry that had no use for its append without its sync.
         self.needs_heartbeat = True
         self.heartbeat_round = 0  # Of the last periodic heartbeat.
         self.heartbeat_time = now

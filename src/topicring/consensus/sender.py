@@ -90,7 +90,10 @@ class AppendSender:
         """Return the size of the batch in bytes."""
         log, previous_index = self._local.log, follower.next_index - 1
         entries = log.get_batch(previous_index, _MAX_BATCH_BYTES)
-        self._send_append(follower, previous_index, entries, needs_reply=True, is_bulk=is_bulk)
+        needs_reply = follower.next_index != follower.selected_index
+        self._send_append(
+            follower, previous_index, entries, needs_reply=needs_reply, is_bulk=is_bulk
+        )
         follower.next_index += len(entries)
         return log.count_bytes(previous_index, entries[-1].index)
 
@@ -115,6 +118,7 @@ class AppendSender:
             entries=entries,
             commit_index=log.commit_index,
             trim_index=local.trim_index,
+            sync_index=follower.sync_index,
             needs_reply=needs_reply,
             is_low_latency=local.is_low_latency,
             is_log_start=self.needs_snapshot(follower),
@@ -122,4 +126,5 @@ class AppendSender:
             grant=follower.grant,
             recovery_index=follower.recovery_index if can_recover else 0,
         )
+        follower.sent_commit_index = log.commit_index
         local.send_message(follower.member.id, append, is_bulk)

@@ -22,8 +22,10 @@ class Timing:
     max_lag: float = 0.4
     # How long a voter waits for its fsync, so that one reply reports both append and sync.
     acknowledgement_delay: float = 0.005
-    # How long a learner defers its fsync, if no write waits for its disk.
-    learner_sync_delay: float = 2.0
+    # How long, beyond a round trip, a leader waits for the selected voters (syncs.py).
+    selected_sync_timeout: float = 0.01
+    # How long a member defers its fsync, if no write waits for its disk.
+    deferred_sync_delay: float = 2.0
 
     def __post_init__(self) -> None:
         shortest_timeout = min(self.election_timeout, self.lease_duration, self.member_timeout)

@@ -11,6 +11,7 @@ from topicring.replica.commands import Command, encode_command
 from topicring.replica.compactor import Compactor
 from topicring.replica.context import ReplicaContext
 from topicring.replica.machine import RangeMachine
+from topicring.replica.messages import Deletion, Registration
 from topicring.replica.meter import RateMeter
 from topicring.replica.pacing import GrowthLimiter, WriteBatcher
 from topicring.replica.state import RangeState
@@ -83,7 +84,9 @@ class Replica:
         """Return the result of `command` once it is applied and on 3 disks. None is a barrier."""
         try:
             async with asyncio.timeout(timeout):
-                return await self.log.propose(encode_command(command) if command else b"")
+                encoded = encode_command(command) if command else b""
+                is_routine = isinstance(command, Registration | Deletion)
+                return await self.log.submit_command(encoded, is_routine)
         except TimeoutError:
             raise OutcomeUnknownError(f"the entry was not committed in {timeout:.3g} s") from None
 
@@ -97,12 +100,14 @@ class Replica:
         """Wait until each entry that is in the log now is either applied or truncated."""
         log = self.log
         barrier = log.last_index
+        log.request_commit_index()
         await self.wait_until(lambda: log.applied_index >= min(barrier, log.last_index))
 
     async def wait_for_committed_entries(self) -> None:
         """Like `wait_for_pending_entries`, but skip entries that the leader has not committed."""
         log = self.log
         barrier = log.last_index
+        log.request_commit_index()
 
         def is_finished() -> bool:
             return self.is_closed or log.applied_index >= min(barrier, log.last_index)

@@ -1,5 +1,6 @@
 """A group's replicated log, as the rest of a peer uses it."""
 
+import asyncio
 import math
 from dataclasses import dataclass
 
@@ -113,20 +114,21 @@ class ReplicatedLog(Driver):
         is_caught_up = leader.is_caught_up(follower, now)
         return MemberHealth(now - follower.heard_at, is_caught_up, peer, follower.read_rate)
 
-    async def propose(self, command: bytes) -> object:
-        """Return the result of `command` once it is applied and on COPY_COUNT disks.
+    def submit_command(self, command: bytes, is_routine: bool = False) -> asyncio.Future[object]:
+        """Append `command`. The future has its result once it is applied and on COPY_COUNT disks.
 
-        Appends before its first suspension. Raises `UnavailableError` if nothing was appended,
-        and `OutcomeUnknownError` if leadership ends afterwards. An empty command is a barrier.
+        Raises `UnavailableError` if nothing was appended. The future fails with
+        `OutcomeUnknownError` if leadership ends. An empty command is a barrier. If `is_routine`,
+        followers may learn of the commit late, unless they call `request_commit_index`.
         """
         leader = self._get_leader()
-        index = leader.propose(command, self._runtime.get_time())
+        index = leader.propose(command, self._runtime.get_time(), is_routine)
         result = self._applier.add_proposal(index, leader, needs_copies=True)
         self._finish_event()
-        return await result
+        return result
 
     async def change_members(self, members: tuple[Member, ...], command: bytes = b"") -> object:
-        """Like `propose`, but also sets the configuration, and returns as soon as it is applied.
+        """Like `submit_command`, but also sets the configuration, and returns once it is applied.
 
         `members` may change at most one voter, and must keep the leader as a voter.
         """
@@ -173,6 +175,12 @@ class ReplicatedLog(Driver):
             return False
         age_bound = sender.bound_age(lease.started_at)
         return rules.is_lease_valid_on_second_clock(age_bound, self._local.timing.lease_duration)
+
+    def request_commit_index(self) -> None:
+        """Have each entry that is now in the log applied as soon as it has committed."""
+        if self._node.leader is None and self._log.commit_index < self._log.last_index:
+            self._node.follower.request_commit_index(self._runtime.get_time())
+            self._schedule_flush()
 
     async def confirm_read(self) -> int:
         """Wait until the log holds every entry committed before this call. Relies on no clock.

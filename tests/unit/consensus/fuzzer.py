@@ -83,7 +83,8 @@ class Fuzzer:
 
     def _do_propose(self):
         for server in self._sample_leaders():
-            server.propose(self._rng.randbytes(8) * self._rng.choice((1, 1, 1, 10_000)))
+            command = self._rng.randbytes(8) * self._rng.choice((1, 1, 1, 10_000))
+            server.propose(command, is_routine=True)
 
     def _do_read(self):
         for server in self._sample_running():

@@ -85,8 +85,8 @@ class Server:
         self.images.append(image)
         self.start(has_watermark=False)
 
-    def propose(self, command=b"command"):
-        index = self.node.leader.propose(command, self.now)
+    def propose(self, command=b"command", is_routine=False):
+        index = self.node.leader.propose(command, self.now, is_routine)
         self.advance()
         return index
 
@@ -281,8 +281,8 @@ class Group:
         assert self.run_for(timeout, condition), f"condition is still false after {timeout} s"
         return self.now - start_time
 
-    def commit_write(self, command=b"command"):
+    def commit_write(self, command=b"command", is_routine=False):
         """Return the virtual seconds until the leader could acknowledge `command`."""
         leader = self.leader.node.leader
-        index = self.leader.propose(command)
+        index = self.leader.propose(command, is_routine)
         return self.run_until(lambda: leader.durable_index >= index)

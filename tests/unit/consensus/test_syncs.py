@@ -1,12 +1,14 @@
+import pytest
+
 from tests.unit.consensus.group import TIMING, Group, create_member
 
 
-def count_syncs(group, write_count):
+def count_syncs(group, write_count, is_routine=False):
     group.run_for(5)
     initial_counts = {server.id: len(server.images) for server in group.running}
     for _ in range(write_count):
-        group.commit_write()
-    group.run_for(TIMING.learner_sync_delay + group[1].local.heartbeat_interval + 0.1)
+        group.commit_write(is_routine=is_routine)
+    group.run_for(TIMING.deferred_sync_delay + group[1].local.heartbeat_interval + 0.1)
     assert all(server.log.synced_index == group[1].log.last_index for server in group.running)
     return [len(server.images) - initial_counts[server.id] for server in group.running]
 
@@ -32,3 +34,74 @@ def test_promoted_learner_syncs_at_once():
     group.run_until(lambda: group[1].log.commit_index == index)
     index = group[1].change_members(create_member(each, True) for each in (1, 2, 3, 4, 6))
     group.run_until(lambda: group[6].log.synced_index == index, timeout=0.01)
+
+
+def start_selective_group():
+    """Return a group whose routine entries are synced by members 1, 2 and 3."""
+    group = Group(5, 1).start()
+    group[4].sync_delay = group[5].sync_delay = 0.002
+    group.run_for(5)
+    group.commit_write()
+    return group
+
+
+def test_three_fastest_voters_sync_routine_entries():
+    assert count_syncs(start_selective_group(), 20, is_routine=True) == [20] * 3 + [1] * 3
+
+
+def test_all_voters_of_a_distant_group_sync_routine_entries():
+    assert count_syncs(Group(delay=0.04).start(), 10, is_routine=True) == [10] * 5
+
+
+def test_all_voters_sync_concurrent_entries():
+    group = start_selective_group()
+    group[1].propose(is_routine=True)
+    index = group[1].propose(is_routine=True)
+    group.run_until(lambda: group[5].log.synced_index == index, timeout=0.005)
+
+
+@pytest.mark.parametrize("stalled_ids", [(1,), (2,), (2, 3), (1, 3)])
+def test_stalled_selected_disks_delay_one_write_by_the_timeout(stalled_ids):
+    group = start_selective_group()
+    for member_id in stalled_ids:
+        group[member_id].sync_delay = 60.0
+    durations = [group.commit_write(is_routine=True) for _ in range(300)]
+    assert TIMING.selected_sync_timeout < durations[0] < TIMING.selected_sync_timeout + 0.008
+    assert max(durations[1:]) < TIMING.acknowledgement_delay + 0.003
+
+
+def test_intermittently_slow_disk_delays_under_one_percent_of_writes():
+    group = start_selective_group()
+    durations = []
+    for _ in range(1000):
+        group[1].sync_delay = group.rng.choice((0.001, 0.05))
+        durations.append(group.commit_write(is_routine=True))
+        group.run_for(0.06)
+    assert 0 < sum(duration > TIMING.selected_sync_timeout for duration in durations) < 10
+
+
+def test_late_learner_does_not_make_the_other_voters_sync():
+    group = start_selective_group()
+    group[6].paused_until = group.now + 0.04
+    assert group.commit_write(is_routine=True) > 0.04
+    assert group[5].log.synced_index < group[5].log.last_index
+
+
+def test_unselected_voter_takes_over_at_once():
+    group = start_selective_group()
+    group.commit_write(is_routine=True)
+    group[1].transfer_leadership(5)
+    group.run_until(lambda: group[5].is_leader, timeout=0.05)
+
+
+def test_write_survives_the_loss_of_two_selected_voters_and_of_all_memory():
+    group = start_selective_group()
+    group.commit_write(b"kept", is_routine=True)
+    index = group[1].log.last_index
+    for server in group.running:
+        server.crash()
+    for member_id in (3, 4, 5):
+        group[member_id].start()
+    assert group[4].log.last_index < index
+    group.run_until(lambda: group.leader)
+    assert b"kept" in [entry.command for entry in group[4].images[-1].entries]

@@ -71,8 +71,11 @@ class Server:
         self.process.kill()
         await self.start()
 
-    def propose(self, command):
-        return self.process.run(self.log.propose(command))
+    def propose(self, command, is_routine=False):
+        async def submit_command():
+            return await self.log.submit_command(command, is_routine)
+
+        return self.process.run(submit_command())
 
     def confirm_read(self):
         return self.process.run(self.log.confirm_read())
