@@ -27,6 +27,7 @@ from topicring.model.ring import Member, PeerInfo, RangeLoad, RangeRecord
 from topicring.overlay.range_map import RangeMap
 from topicring.replica.messages import SearchReply
 from topicring.runtime.environment import SystemRuntime
+from topicring.transport.health import PeerHealth
 from topicring.transport.overload import OverloadMonitor
 
 QUERY_COUNT = 2000
@@ -40,15 +41,17 @@ class ReplayEndpoint:
         self.overload = OverloadMonitor(SystemRuntime())
         self._tables = tables
         self._replies = {}
+        self._link = SimpleNamespace(pending_count=0, health=PeerHealth())
 
-    def call(self, peer, method, request, timeout):
+    def start_call(self, peer, method, request, timeout, callback, argument):
         vector, interval = key = request.vector, request.interval
         if (reply := self._replies.get(key)) is None:
             hits = self._tables[interval].search(vector, request.k, request.radius, interval)
             reply = self._replies[key] = SearchReply(interval, hits)
-        future = asyncio.Future()
-        future.set_result(reply)
-        return future
+        asyncio.get_running_loop().call_soon(callback, argument, reply)
+
+    def get_link(self, name):
+        return self._link
 
     def is_connected(self, peer):
         return True
@@ -116,15 +119,16 @@ def main(profile, descriptors, ranges):
 
     def compute_bounds():
         for query in queries:
-            partition.compute_bounds(query.tobytes()).argsort(kind="stable")
+            partition.rank_intervals(query.tobytes())
 
     async def run_queries():
         return [(await coordinator.query(query, 20, 60.0)).ranges_searched for query in queries]
 
-    click.echo(f"ranges searched per query: {sum(uvloop.run(run_queries())) / QUERY_COUNT:.1f}")
+    run = uvloop.new_event_loop().run_until_complete
+    click.echo(f"ranges searched per query: {sum(run(run_queries())) / QUERY_COUNT:.1f}")
     print_timings("encode one vector", lambda: encode_vectors(grid, vectors), descriptors)
     print_timings("bound and sort all ranges", compute_bounds, QUERY_COUNT)
-    print_timings("coordinate one query", lambda: uvloop.run(run_queries()), QUERY_COUNT)
+    print_timings("coordinate one query", lambda: run(run_queries()), QUERY_COUNT)
 
 
 if __name__ == "__main__":

@@ -1,6 +1,7 @@
 """What all requests of one coordinator share: routing state and the retry policy."""
 
 import asyncio
+from functools import cached_property
 
 from topicring.coordinator.admission import Admission
 from topicring.coordinator.coverage import build_partition
@@ -46,6 +47,11 @@ class CoordinatorContext:
         self._partition: Geometry | None = None
         self._layout_version = self.range_map.layout_version
         self._refreshes: dict[Interval, asyncio.Task[None]] = {}
+
+    @cached_property
+    def loop(self) -> asyncio.AbstractEventLoop:
+        """Cached, because `get_running_loop` makes a system call before Python 3.12."""
+        return asyncio.get_running_loop()
 
     def get_partition(self) -> Geometry:
         """Return the geometry of the current routes and of the gaps between them."""

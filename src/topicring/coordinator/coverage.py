@@ -1,6 +1,6 @@
 """The coverage proof: an answer is exact once every key is answered for or beyond the radius."""
 
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 
 from topicring.curve.geometry import Geometry
 from topicring.curve.interval import KEY_SPACE, Interval
@@ -20,30 +20,32 @@ def build_partition(
 class Coverage:
     """The keys that replicas have answered one query for."""
 
-    __slots__ = ("_answered", "_bounds", "_order", "_part_bounds", "_partition", "_vector")
-
     def __init__(self, vector: bytes) -> None:
+        self.answers: list[Interval] = []  # The caller appends each answered interval.
         self._vector = vector
-        self._answered = IntervalSet()
+        self._answered = IntervalSet()  # The union of the first `_merged_count` answers.
+        self._merged_count = 0
         self._partition: Geometry | None = None
         self._bounds: Sequence[float] = ()
         self._order: Sequence[int] = ()
         self._part_bounds: dict[Interval, float] = {}
 
-    def add_answer(self, interval: Interval) -> None:
-        self._answered.add(interval)
+    def find_uncovered(
+        self, partition: Geometry, radius: float, limit: int | None = None
+    ) -> list[Interval]:
+        """Return up to `limit` unanswered intervals that may hold a hit within `radius`.
 
-    def find_uncovered(self, partition: Geometry, radius: float) -> Iterator[Interval]:
-        """Yield the unanswered intervals that may hold a hit within `radius`, nearest first.
-
-        An empty result proves the answer exact. Any result of `build_partition` gives a valid
-        proof, because it spans the key space and a bound depends on the interval alone.
+        They are the nearest ones, in order. An empty result proves the answer exact. Any result of
+        `build_partition` gives a valid proof, because it spans the key space and a bound depends
+        on the interval alone.
         """
         if partition is not self._partition:
-            bounds = partition.compute_bounds(self._vector)
-            # A memoryview creates Python numbers only for the few elements that are read.
-            self._bounds, self._order = bounds.data, bounds.argsort(kind="stable").data
+            self._bounds, self._order = partition.rank_intervals(self._vector)
             self._partition = partition
+        for interval in self.answers[self._merged_count :]:
+            self._answered.add(interval)
+        self._merged_count = len(self.answers)
+        uncovered = []
         for index in self._order:
             # A descriptor at exactly `radius` can still win the tie by its key.
             if self._bounds[index] > radius:
@@ -51,7 +53,10 @@ class Coverage:
             interval = partition.intervals[index]
             for part in self._answered.find_gaps(interval):
                 if part is interval or self._compute_part_bound(partition, part) <= radius:
-                    yield part
+                    uncovered.append(part)
+                    if len(uncovered) == limit:
+                        return uncovered
+        return uncovered
 
     def _compute_part_bound(self, partition: Geometry, part: Interval) -> float:
         if part not in self._part_bounds:

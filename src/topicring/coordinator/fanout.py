@@ -1,13 +1,14 @@
 """Runs the calls of one read: routing, hedging, failover and retries until the deadline.
 
 A `ReadPlan` says which intervals it still needs; this module gets one reply for each. It is the hot
-path of a query, so it uses callbacks rather than tasks, and one timer for all of its calls.
+path of a query, so it uses callbacks rather than tasks, and one timer for all of its calls. A read
+whose preferred replicas are idle and answer in time never enters `_start_attempt` or the shedding.
 """
 
 import asyncio
 import math
 from collections.abc import Sequence
-from functools import partial
+from functools import cached_property
 from typing import Generic, Protocol
 
 import msgspec
@@ -57,6 +58,13 @@ class _Subrequest(msgspec.Struct, gc=False):
     backoff: float = 0.0
 
 
+class _Attempt(msgspec.Struct, gc=False):
+    subrequest: _Subrequest
+    peer: PeerInfo
+    earliest_reply_time: float
+    round_number: int
+
+
 class Fanout(Generic[Request, Reply]):
     def __init__(
         self,
@@ -71,22 +79,26 @@ class Fanout(Generic[Request, Reply]):
         self._context = context
         self._plan = plan
         self._hedging = hedging
-        self._shedding = ReadShedding(context)
-        self._deadline = context.runtime.get_time() + timeout
+        self._start_time = context.runtime.get_time()
+        self._deadline = self._start_time + timeout
         self._stall_delay = min(timeout / 8, MAX_STALL_DELAY)
         self._subrequests: dict[Interval, _Subrequest] = {}
-        self._loop = asyncio.get_running_loop()
-        self._result: asyncio.Future[list[Interval]] = self._loop.create_future()
+        self._result: asyncio.Future[list[Interval]] = context.loop.create_future()
         self._timer: asyncio.TimerHandle | None = None
         self._timer_time = math.inf
+
+    @cached_property
+    def _shedding(self) -> ReadShedding:
+        return ReadShedding(self._context)
 
     async def run(self) -> list[Interval]:
         """Return the intervals that the plan still needed at the deadline; normally none."""
         try:
-            self._advance_plan(self._context.runtime.get_time())
+            self._advance_plan(self._start_time)
             return await self._result
         finally:
-            self._cancel_timer()
+            if self._timer is not None:
+                self._timer.cancel()
 
     def _advance_plan(self, now: float) -> None:
         """Make the subrequests match what the plan needs, and send the calls that are due."""
@@ -94,19 +106,37 @@ class Fanout(Generic[Request, Reply]):
         if not needed or now >= self._deadline:
             self._result.set_result(needed)
             return
+        if self._subrequests:
+            unasked = self._update_subrequests(needed, now)
+            batch = self._plan.select_batch(unasked, self._is_round_over(now))
+        else:
+            batch = self._plan.select_batch(needed, True)
+        self._start_batch(batch, now)
+        self._arm_timer(now)
+
+    def _update_subrequests(self, needed: list[Interval], now: float) -> list[Interval]:
+        """Drop those that are not `needed`, and retry the due ones. Return the other intervals."""
         previous = self._subrequests
         self._subrequests = {key: previous[key] for key in needed if key in previous}
         for subrequest in self._subrequests.values():
             if now >= subrequest.retry_time:
                 self._start_attempt(subrequest, now)
-        unasked = [interval for interval in needed if interval not in previous]
-        batch = self._plan.select_batch(unasked, self._is_round_over(now))
-        excluded_names = self._shedding.admit_batch(batch, now)
+        return [interval for interval in needed if interval not in previous]
+
+    def _start_batch(self, batch: Sequence[Interval], now: float) -> None:
+        context = self._context
+        has_reports = context.admission.monitor.reports
+        excluded_names = self._shedding.admit_batch(batch, now) if has_reports else ()
+        stall_time = now + self._stall_delay
         for interval in batch:
-            subrequest = _Subrequest(interval, now + self._stall_delay, [*excluded_names], [])
+            subrequest = _Subrequest(interval, stall_time, [*excluded_names], [])
             self._subrequests[interval] = subrequest
-            self._start_attempt(subrequest, now)
-        self._arm_timer(now)
+            route = None if excluded_names else context.range_map.find_route(interval.start)
+            if route and (choice := context.selector.find_idle_first_choice(route.record)):
+                peer, latency = choice
+                self._send_call(subrequest, route.record, peer, latency, now)
+            else:
+                self._start_attempt(subrequest, now)
 
     def _is_round_over(self, now: float) -> bool:
         for subrequest in self._subrequests.values():  # noqa: SIM110 (a generator is slower)
@@ -138,7 +168,8 @@ class Fanout(Generic[Request, Reply]):
         elif subrequest.failover_time is None or self._admit_duplicate(
             subrequest, peer, subrequest.failover_time, now
         ):
-            self._send_call(subrequest, route.record, peer, now)
+            latency = self._context.selector.estimate_latency(peer)
+            self._send_call(subrequest, route.record, peer, latency, now)
 
     def _admit_duplicate(
         self, subrequest: _Subrequest, peer: PeerInfo, failover_time: float, now: float
@@ -158,9 +189,13 @@ class Fanout(Generic[Request, Reply]):
         return self._hedging.acquire_token(now, may_use_reserve=is_healthy)
 
     def _send_call(
-        self, subrequest: _Subrequest, record: RangeRecord, peer: PeerInfo, now: float
+        self,
+        subrequest: _Subrequest,
+        record: RangeRecord,
+        peer: PeerInfo,
+        latency: float,
+        now: float,
     ) -> None:
-        latency = self._context.selector.estimate_latency(peer)
         hedge_delay = latency + self._hedging.delay
         subrequest.retry_time = now + hedge_delay
         subrequest.failover_time = now + max(2 * hedge_delay, MIN_FAILOVER_DELAY)
@@ -168,46 +203,49 @@ class Fanout(Generic[Request, Reply]):
         subrequest.pending_names.append(peer.name)
         self.contacted_names.add(peer.name)
         timeout = self._deadline - now
-        request = self._plan.build_request(subrequest.interval, record, timeout)
-        self._context.endpoint.call(
-            peer, self._plan.method, request, max(timeout, MIN_CALL_TIMEOUT)
-        ).add_done_callback(
-            partial(self._handle_result, subrequest, peer, now + latency, self.round_count + 1)
+        self._context.endpoint.start_call(
+            peer,
+            self._plan.method,
+            self._plan.build_request(subrequest.interval, record, timeout),
+            max(timeout, MIN_CALL_TIMEOUT),
+            self._handle_result,
+            _Attempt(subrequest, peer, now + latency, self.round_count + 1),
         )
 
-    def _handle_result(
-        self,
-        subrequest: _Subrequest,
-        peer: PeerInfo,
-        earliest_reply_time: float,
-        round_number: int,
-        call: asyncio.Future[Reply | Redirect],
-    ) -> None:
-        now = self._context.runtime.get_time()
-        if call.exception() is None:
+    def _handle_result(self, attempt: _Attempt, result: Reply | Redirect | TopicringError) -> None:
+        now, subrequest = self._context.runtime.get_time(), attempt.subrequest
+        if not isinstance(result, TopicringError):
             # Calls that lost to a hedge count too, or the percentile would miss the slow ones.
-            self._hedging.record_reply(now - earliest_reply_time)
+            self._hedging.record_reply(now - attempt.earliest_reply_time)
         # Only the first reply to a current subrequest is used, so answers never overlap.
         if self._result.done() or self._subrequests.get(subrequest.interval) is not subrequest:
             return
-        self.round_count = max(self.round_count, round_number)
-        try:
-            reply = call.result()
-            if isinstance(reply, Redirect):
-                self._handle_redirect(subrequest, peer, reply, now)
+        if attempt.round_number > self.round_count:
+            self.round_count = attempt.round_number
+        if isinstance(result, TopicringError):
+            self._handle_error(subrequest, attempt.peer, result, now)
+        elif isinstance(result, Redirect):
+            self._handle_redirect(subrequest, attempt.peer, result, now)
+        else:
+            try:
+                self._plan.accept_reply(subrequest.interval, result)
+            except (TopicringError, ValueError) as error:
+                self._handle_error(subrequest, attempt.peer, error, now)
             else:
-                self._plan.accept_reply(subrequest.interval, reply)
                 del self._subrequests[subrequest.interval]
                 if not self._is_round_over(now):
                     return
-        except (TopicringError, ValueError) as error:
-            self.last_failure = f"{peer.name}: {error}"
-            is_overloaded = isinstance(error, OverloadedError)
-            # A shed level diverts reads already, and without new handshakes.
-            if peer.name not in self._context.admission.monitor.reports:
-                self._context.selector.penalize_peer(peer.name, now)
-            self._schedule_retry(subrequest, peer, now, is_overloaded=is_overloaded)
         self._advance_or_fail(now)
+
+    def _handle_error(
+        self, subrequest: _Subrequest, peer: PeerInfo, error: Exception, now: float
+    ) -> None:
+        self.last_failure = f"{peer.name}: {error}"
+        is_overloaded = isinstance(error, OverloadedError)
+        # A shed level diverts reads already, and without new handshakes.
+        if peer.name not in self._context.admission.monitor.reports:
+            self._context.selector.penalize_peer(peer.name, now)
+        self._schedule_retry(subrequest, peer, now, is_overloaded=is_overloaded)
 
     def _handle_redirect(
         self, subrequest: _Subrequest, peer: PeerInfo, redirect: Redirect, now: float
@@ -251,15 +289,11 @@ class Fanout(Generic[Request, Reply]):
             if now < subrequest.stall_time < wake_time:
                 wake_time = subrequest.stall_time
         if wake_time < self._timer_time:
-            self._cancel_timer()
+            if self._timer is not None:
+                self._timer.cancel()
             delay = max(wake_time - now, TIMER_RESOLUTION)
-            self._timer = self._loop.call_later(delay, self._handle_timer)
+            self._timer = self._context.loop.call_later(delay, self._handle_timer)
             self._timer_time = wake_time
-
-    def _cancel_timer(self) -> None:
-        if self._timer is not None:
-            self._timer.cancel()
-        self._timer, self._timer_time = None, math.inf
 
     def _handle_timer(self) -> None:
         self._timer, self._timer_time = None, math.inf

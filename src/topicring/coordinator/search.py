@@ -3,9 +3,8 @@
 With a predicted radius, the ranges within the prediction are asked together with the home range.
 """
 
-import itertools
 import math
-from collections.abc import Iterator, Sequence
+from collections.abc import Sequence
 
 import msgspec
 
@@ -41,7 +40,12 @@ class QueryAnswer(msgspec.Struct, frozen=True, gc=False):
 async def run_search(
     context: CoordinatorContext, hedging: HedgePolicy, vector: bytes, k: int, timeout: float
 ) -> QueryAnswer:
-    predicted_radius = _predict_radius(context, hedging, k)
+    mode = context.read_policy.radius_prediction
+    # The hedge delay tracks the service time, queueing included, so load turns prediction off.
+    is_predicting = mode == "always" or (
+        mode == "auto" and hedging.delay < context.selector.local_round_trip
+    )
+    predicted_radius = context.radius_predictor.predict_radius(k) if is_predicting else None
     if predicted_radius is None:
         plan = SearchPlan(context, vector, k)
     else:
@@ -52,24 +56,12 @@ async def run_search(
         missing = list(IntervalSet(plan.find_uncovered()))
         if not plan.searched:
             raise UnavailableError(f"ranges {missing} are unreachable: {fanout.last_failure}")
-    else:
+    elif is_predicting:
         context.radius_predictor.record_radius(k, plan.radius)
+    peer_count, range_count = len(fanout.contacted_names), len(plan.searched)
     return QueryAnswer(
-        hits=plan.hits,
-        missing=missing,
-        peers_contacted=len(fanout.contacted_names),
-        ranges_searched=len(plan.searched),
-        rounds=fanout.round_count,
-        searched=plan.searched,
+        plan.hits, missing, peer_count, range_count, fanout.round_count, plan.searched
     )
-
-
-def _predict_radius(context: CoordinatorContext, hedging: HedgePolicy, k: int) -> float | None:
-    mode = context.read_policy.radius_prediction
-    # The hedge delay tracks the service time, queueing included, so load turns prediction off.
-    if mode == "always" or (mode == "auto" and hedging.delay < context.selector.local_round_trip):
-        return context.radius_predictor.predict_radius(k)
-    return None
 
 
 class SearchPlan:
@@ -80,20 +72,20 @@ class SearchPlan:
     def __init__(self, context: CoordinatorContext, vector: bytes, k: int) -> None:
         self.hits: list[Hit] = []
         self.radius = math.inf
-        self.searched: list[Interval] = []
         self._context = context
         self._vector = vector
         self._k = k
         self._coverage = Coverage(vector)
+        self.searched = self._coverage.answers
         self._batch_size = 1
 
-    def find_uncovered(self) -> Iterator[Interval]:
+    def find_uncovered(self) -> list[Interval]:
         return self._coverage.find_uncovered(self._context.get_partition(), self.radius)
 
     def find_needed(self) -> list[Interval]:
         # Without a radius every range is uncovered; the earlier batches and the next one suffice.
         limit = 2 * self._batch_size if self.radius == math.inf else None
-        return list(itertools.islice(self.find_uncovered(), limit))
+        return self._coverage.find_uncovered(self._context.get_partition(), self.radius, limit)
 
     def select_batch(self, unasked: list[Interval], is_round_over: bool) -> Sequence[Interval]:
         if self.radius < math.inf:
@@ -125,7 +117,6 @@ class SearchPlan:
         self._merge_reply(interval, reply)
 
     def _merge_reply(self, interval: Interval, reply: SearchReply) -> None:
-        self._coverage.add_answer(reply.interval)
         self.searched.append(reply.interval)
         if reply.hits:
             # Only unanswered keys are requested, so no key arrives twice, even during a handoff.
@@ -151,7 +142,7 @@ class SpeculativeSearchPlan(SearchPlan):
         self._batch_size = WIDENING_FACTOR
         self._speculative_radius = SPECULATIVE_RADIUS_RATIO * predicted_radius
         partition = context.get_partition()
-        self._first_batch = list(self._coverage.find_uncovered(partition, predicted_radius))
+        self._first_batch = self._coverage.find_uncovered(partition, predicted_radius)
         self._speculative_intervals = set(self._first_batch[1:])
         self._withheld_replies: dict[Interval, SearchReply] = {}
 
@@ -159,7 +150,7 @@ class SpeculativeSearchPlan(SearchPlan):
         if self._first_batch:
             return self._first_batch
         if self._speculative_intervals:
-            return list(self.find_uncovered())  # A shorter list could cancel a pending request.
+            return self.find_uncovered()  # A shorter list could cancel a pending request.
         return super().find_needed()
 
     def select_batch(self, unasked: list[Interval], is_round_over: bool) -> Sequence[Interval]:

@@ -9,6 +9,7 @@ import math
 from collections.abc import Container, Sequence
 from typing import NamedTuple
 
+import msgspec
 import xxhash
 
 from topicring.model.ring import GroupId, Member, PeerInfo, RangeRecord
@@ -33,12 +34,17 @@ class Candidate(NamedTuple):
     region_round_trip: float
 
 
+class _Ranking(msgspec.Struct, gc=False):
+    record: RangeRecord  # The last one that `candidates` was found valid for.
+    candidates: list[Candidate]
+
+
 class ReplicaSelector:
     def __init__(self, endpoint: Endpoint) -> None:
         self.ranking_version = 0  # Rises whenever a ranking is recomputed.
         self.local_round_trip = 0.0  # To the other hosts of this region, as last measured.
         self._endpoint = endpoint
-        self._rankings: dict[GroupId, tuple[RangeRecord, list[Candidate]]] = {}
+        self._rankings: dict[GroupId, _Ranking] = {}
         self._region_round_trips: dict[str, float] = {}
         self._penalized_until: dict[str, float] = {}
 
@@ -64,6 +70,24 @@ class ReplicaSelector:
                 best_peer, best_cost = peer, cost
         return best_peer
 
+    def find_idle_first_choice(self, record: RangeRecord) -> tuple[PeerInfo, float] | None:
+        """Return the first-ranked member and its latency, if it has only its static cost.
+
+        No other member is then cheaper, so `choose_peer` would return the same one.
+        """
+        if not (candidates := self.rank_members(record)):
+            return None
+        _, peer, region_round_trip = candidates[0]
+        link = self._endpoint.get_link(peer.name)
+        if link is None or link.pending_count or link.health.suspected_until is not None:
+            return None
+        latency = 0.0 if peer.host == self._endpoint.local.host else link.health.round_trip
+        if latency is None:
+            latency = region_round_trip
+        elif latency - region_round_trip > ROUND_TRIP_RESOLUTION:
+            return None
+        return None if peer.name in self._penalized_until else (peer, latency)
+
     def estimate_latency(self, peer: PeerInfo) -> float:
         """Return the network time of one call, with the TCP and TLS handshakes if it needs them."""
         round_trip = self._endpoint.get_round_trip(peer)
@@ -81,18 +105,16 @@ class ReplicaSelector:
 
     def rank_members(self, record: RangeRecord) -> list[Candidate]:
         """Return the members of `record` by ascending static cost."""
-        cached = self._rankings.get(record.group_id)
-        if cached and cached[0] is record:
-            return cached[1]
-        if cached and _get_ranking_inputs(cached[0]) == _get_ranking_inputs(record):
-            ranking = cached[1]
-        else:
-            members = sorted(record.members, key=self._hash_link)
-            ranking = [self._build_candidate(record, member) for member in members]
-            ranking.sort(key=lambda candidate: candidate.static_cost)
-            self.ranking_version += 1
-        self._rankings[record.group_id] = record, ranking
-        return ranking
+        ranking = self._rankings.get(record.group_id)
+        if ranking and (ranking.record is record or _has_same_ranking(ranking.record, record)):
+            ranking.record = record
+            return ranking.candidates
+        members = sorted(record.members, key=self._hash_link)
+        candidates = [self._build_candidate(record, member) for member in members]
+        candidates.sort(key=lambda candidate: candidate.static_cost)
+        self.ranking_version += 1
+        self._rankings[record.group_id] = _Ranking(record, candidates)
+        return candidates
 
     def set_region_round_trip(self, region: str, round_trip: float) -> None:
         """Store a measurement, unless it is so near the last that it would only reorder ties."""
@@ -136,5 +158,11 @@ class ReplicaSelector:
         return -1 if low == high else xxhash.xxh3_64_intdigest(f"{low}\0{high}".encode())
 
 
-def _get_ranking_inputs(record: RangeRecord) -> tuple[object, ...]:
-    return record.members, record.load.lagging_ids, record.load.unreachable_ids
+def _has_same_ranking(old: RangeRecord, new: RangeRecord) -> bool:
+    """A group's generation and configuration index determine its members."""
+    return (
+        old.generation == new.generation
+        and old.configuration_index == new.configuration_index
+        and old.load.lagging_ids == new.load.lagging_ids
+        and old.load.unreachable_ids == new.load.unreachable_ids
+    )

@@ -7,8 +7,10 @@ So the computed bound never exceeds a computed distance, and no epsilon is neede
 On a grid with a tree, the bound of a box is raised to that of its node.
 """
 
+import functools
 import math
-from collections.abc import Sequence
+from array import array
+from collections.abc import Callable, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -16,7 +18,7 @@ from numpy.typing import NDArray
 from topicring.curve.boxes import Boxes, Region, compute_region
 from topicring.curve.grid import Grid
 from topicring.curve.interval import Interval
-from topicring.curve.jit import compile_kernel
+from topicring.curve.jit import bind_kernel, compile_kernel
 
 
 class Geometry:
@@ -41,17 +43,27 @@ class Geometry:
         self._tree = grid.tree.prune_to_paths(self._paths) if grid.tree else None
         if self._tree:
             self._nodes = self._tree.find_nodes(self._paths)
+        self._fill_ranking = _bind_ranking_kernel(has_tree=self._tree is not None)
+        # With cold caches, copying these costs a fraction of allocating NumPy arrays.
+        self._zero_bounds = array("d", bytes(8 * len(intervals)))
+        self._zero_order = array("q", bytes(8 * len(intervals)))
 
     def compute_bounds(self, vector: bytes) -> NDArray[np.float64]:
         """Return the bound of each of `intervals`. `vector` is little-endian float32."""
+        return np.asarray(self.rank_intervals(vector)[0])
+
+    def rank_intervals(self, vector: bytes) -> tuple[Sequence[float], Sequence[int]]:
+        """Return the bound of each of `intervals`, and their indices sorted by (bound, index)."""
         if len(vector) != 4 * self._grid.dimensions:
             raise ValueError(f"vector must be {4 * self._grid.dimensions} bytes, got {len(vector)}")
-        bounds = np.empty(len(self._box_ends))
+        bounds, order = self._zero_bounds[:], self._zero_order[:]
         node_squares = (
             self._tree.compute_squared_bounds(vector, self._nodes) if self._tree else None
         )
-        _fill_bounds(vector, self._boxes, node_squares, self._box_ends, self._is_cosine, bounds)
-        return bounds
+        self._fill_ranking(
+            vector, self._boxes, node_squares, self._box_ends, self._is_cosine, bounds, order
+        )
+        return bounds, order
 
     def compute_bound(self, vector: bytes, interval: Interval) -> float:
         """Return the bound of any `interval` on the same grid. Its boxes are not cached."""
@@ -65,14 +77,24 @@ class Geometry:
         }
 
 
+@functools.cache
+def _bind_ranking_kernel(has_tree: bool) -> Callable[..., None]:
+    boxes, box_ends = np.empty((2, 2, 2), np.float32), np.empty(2, np.int64)
+    node_squares = np.empty(2) if has_tree else None
+    return bind_kernel(
+        _fill_ranking, b"", boxes, node_squares, box_ends, False, array("d"), array("q")
+    )
+
+
 @compile_kernel()
-def _fill_bounds(
+def _fill_ranking(
     vector: bytes,
     boxes: Boxes,
     node_squares: NDArray[np.float64] | None,
     box_ends: NDArray[np.int64],
     is_cosine: bool,
-    bounds: NDArray[np.float64],
+    bounds: "array[float]",
+    order: "array[int]",
 ) -> None:
     squares = _compute_squared_distances(np.frombuffer(vector, np.float32), boxes)
     if node_squares is not None:
@@ -84,6 +106,10 @@ def _fill_bounds(
             square = min(square, squares[box])
         box_start = box_end
         bounds[index] = square / 2 if is_cosine else math.sqrt(square)
+    for rank, sorted_index in enumerate(
+        np.frombuffer(bounds, np.float64).argsort(kind="mergesort")
+    ):
+        order[rank] = sorted_index
 
 
 @compile_kernel()

@@ -3,7 +3,9 @@
 import asyncio
 import collections
 import functools
+import math
 from dataclasses import dataclass, field
+from types import SimpleNamespace
 
 import numpy as np
 from msgspec.structs import replace
@@ -35,6 +37,7 @@ from topicring.replica.messages import (
     SearchReply,
     WriteReply,
 )
+from topicring.transport.health import PeerHealth
 from topicring.transport.method import NoReplyError, NotSentError
 from topicring.transport.overload import OverloadMonitor
 
@@ -102,6 +105,19 @@ class FakeEndpoint:
         self.pending_counts[name] += 1
         loop.call_later(timeout if fault is SILENT else self.delays[name], complete_call)
         return future
+
+    def start_call(self, peer, method, request, timeout, callback, argument):
+        self.call(peer, method, request, timeout).add_done_callback(
+            lambda future: callback(argument, future.exception() or future.result())
+        )
+
+    def get_link(self, name):
+        if name in self.cold_names:
+            return None
+        health = PeerHealth()
+        health.round_trip = self.round_trips.get(name)
+        health.suspected_until = math.inf if name in self.suspected_names else None
+        return SimpleNamespace(pending_count=self.pending_counts[name], health=health)
 
     def warm_link(self, peer, serves_reads):
         self.warmed_names.add(peer.name)

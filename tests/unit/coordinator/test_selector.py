@@ -1,6 +1,7 @@
 import asyncio
 import collections
 import itertools
+import random
 
 from msgspec.structs import replace
 
@@ -76,6 +77,24 @@ def test_unhealthy_members_are_the_last_choice():
     assert selector.choose_peer(record, [peers[4].name], 0.0) == peers[2]
     assert selector.choose_peer(record, (), PENALTY_DURATION) == peers[0]
     assert selector.choose_peer(record, [peer.name for peer in peers], 0.0) is None
+
+
+def test_idle_first_choice_is_the_cheapest_member():
+    rng, record, choice_count = random.Random(0), build_record(0, KEY_SPACE, PEERS), 0
+    names = [peer.name for peer in PEERS]
+    for _ in range(300):
+        endpoint = FakeEndpoint()
+        selector = ReplicaSelector(endpoint)
+        selector.penalize_peer(rng.choice(names), 0.0)
+        endpoint.cold_names.add(rng.choice(names))
+        endpoint.suspected_names.add(rng.choice(names))
+        endpoint.pending_counts[rng.choice(names)] = 1
+        endpoint.round_trips = {name: rng.choice([None, 0.001, 0.01, 0.1]) for name in names}
+        if choice := selector.find_idle_first_choice(record):
+            choice_count += 1
+            expected_peer = selector.choose_peer(record, (), 0.0)
+            assert choice == (expected_peer, selector.estimate_latency(expected_peer))
+    assert 100 < choice_count < 200
 
 
 @run_in_virtual_time
