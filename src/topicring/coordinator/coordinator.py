@@ -52,9 +52,11 @@ class Coordinator:
     async def close(self) -> None:
         await self._context.tasks.close()
 
-    async def query(self, vector: NDArray[np.float32], k: int, timeout: float) -> QueryAnswer:
+    async def query(
+        self, vector: bytes | NDArray[np.float32], k: int, timeout: float
+    ) -> QueryAnswer:
         """Return the top `k` for the canonical `vector`. UnavailableError if no range answers."""
-        return await run_search(self._context, self._search_hedging, vector.tobytes(), k, timeout)
+        return await run_search(self._context, self._search_hedging, bytes(vector), k, timeout)
 
     async def register(
         self, batch: DescriptorBatch, request_id: bytes, timeout: float

@@ -21,15 +21,22 @@ UNIT_NORM_TOLERANCE = 1e-6
 
 _FLOAT32 = np.dtype(np.float32)
 _POSITIVE_ZERO = np.float32(0.0)
+_NEGATIVE_ZERO_BYTES = struct.pack("f", -0.0)
 
 
 def canonicalize_vector(values: object, dimensions: int, metric: Metric) -> Vectors:
-    """Return the stored form of one vector, read-only and with shape (dimensions,).
+    """Return the stored form of one vector, read-only and with shape (dimensions,)."""
+    return np.frombuffer(encode_vector(values, dimensions, metric), _FLOAT32)
+
+
+def encode_vector(values: object, dimensions: int, metric: Metric) -> bytes:
+    """Return the bytes of the stored form of one vector.
 
     Every query passes here, and with cold caches each NumPy operation costs more than these loops.
     """
-    coordinates = _round_to_float32(_convert_vector(values, dimensions))
+    encoded = _pack_coordinates(_convert_vector(values, dimensions))
     if metric == "cosine":
+        coordinates = struct.unpack(f"{dimensions}f", encoded)
         square_sum = 0.0
         for value in coordinates:  # Not `sum`, which compensates for rounding since Python 3.12.
             square_sum += value * value
@@ -39,8 +46,8 @@ def canonicalize_vector(values: object, dimensions: int, metric: Metric) -> Vect
                 f"got {reprlib.repr(values)}"
             )
         if abs((norm := math.sqrt(square_sum)) - 1.0) > UNIT_NORM_TOLERANCE:
-            coordinates = _round_to_float32([value / norm for value in coordinates])
-    return np.frombuffer(struct.pack(f"{dimensions}f", *coordinates), _FLOAT32)
+            encoded = _pack_coordinates([value / norm for value in coordinates])
+    return encoded
 
 
 def canonicalize_vectors(values: object, dimensions: int, metric: Metric) -> Vectors:
@@ -119,9 +126,13 @@ def _convert_sequence(values: object, requirement: str) -> Sequence[Any] | NDArr
     raise InvalidRequestError(f"{requirement}, got {reprlib.repr(values)}")
 
 
-def _round_to_float32(values: Sequence[float]) -> list[float]:
+def _pack_coordinates(values: Sequence[float]) -> bytes:
+    """Round to float32, with -0 as +0."""
     layout = f"{len(values)}f"
-    return [value + 0.0 for value in struct.unpack(layout, struct.pack(layout, *values))]
+    packed = struct.pack(layout, *values)
+    if _NEGATIVE_ZERO_BYTES in packed:
+        return struct.pack(layout, *[value + 0.0 for value in struct.unpack(layout, packed)])
+    return packed
 
 
 def _round_coordinates(array: NDArray[Any]) -> Vectors:

@@ -21,11 +21,15 @@ CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 _LATENCY_BUCKETS = (0.001, 0.0025, 0.005, 0.01, 0.025, 0.05, 0.1, 0.2, 0.3, 0.5, 1, 2, 5, 15)
 _PEER_BUCKETS = (1, 2, 4, 8, 16, 32, 64, 128, 256)
 _ROUND_BUCKETS = (1, 2, 3, 5, 8)
+# Observations reach the histograms in batches, in which prometheus-client runs with warm caches.
+MAX_BUFFERED_REQUESTS = 64
 
 
 class Metrics:
     def __init__(self, peer: Peer) -> None:
         self._peer = peer
+        self._buffered_requests: list[tuple[str, int, float]] = []
+        self._buffered_queries: list[tuple[int, int]] = []
         self._registry = registry = CollectorRegistry()
         self._durations = Histogram(
             "topicring_http_request_duration_seconds",
@@ -69,11 +73,9 @@ class Metrics:
         registry.register(self)
 
     def record_request(self, operation: str, status: int, duration: float) -> None:
-        labels = operation, status
-        histogram = self._labelled_durations.get(labels)
-        if histogram is None:
-            histogram = self._labelled_durations[labels] = self._durations.labels(*labels)
-        histogram.observe(duration)
+        self._buffered_requests.append((operation, status, duration))
+        if len(self._buffered_requests) >= MAX_BUFFERED_REQUESTS:
+            self._flush_observations()
 
     def record_error(self, code: str) -> None:
         self._errors.labels(code).inc()
@@ -82,13 +84,25 @@ class Metrics:
         self._item_errors.labels(code).inc()
 
     def record_query(self, stats: QueryStats, is_partial: bool) -> None:
-        self._peers_contacted.observe(stats.peers_contacted)
-        self._rounds.observe(stats.rounds)
+        self._buffered_queries.append((stats.peers_contacted, stats.rounds))
         if is_partial:
             self._partial_answers.inc()
 
     def render_text(self) -> bytes:
+        self._flush_observations()
         return generate_latest(self._registry)
+
+    def _flush_observations(self) -> None:
+        for operation, status, duration in self._buffered_requests:
+            labels = operation, status
+            if labels not in self._labelled_durations:
+                self._labelled_durations[labels] = self._durations.labels(*labels)
+            self._labelled_durations[labels].observe(duration)
+        for peer_count, round_count in self._buffered_queries:
+            self._peers_contacted.observe(peer_count)
+            self._rounds.observe(round_count)
+        self._buffered_requests.clear()
+        self._buffered_queries.clear()
 
     def collect(self) -> Iterator[Metric]:
         status = self._peer.get_status()

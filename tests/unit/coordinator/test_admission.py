@@ -21,10 +21,20 @@ def create_admission(shed_level=0):
     return admission
 
 
+@contextlib.contextmanager
+def hold_request(admission, body_bytes, is_read=False):
+    read_start_time = asyncio.get_running_loop().time() if is_read else None
+    admission.admit_request(body_bytes, read_start_time)
+    try:
+        yield
+    finally:
+        admission.release_request(body_bytes, read_start_time)
+
+
 async def run_reads(admission, read_count=2, duration=4 * SLOW_READ_DURATION):
     with contextlib.suppress(OverloadedError), contextlib.ExitStack() as stack:
         for _ in range(read_count):
-            stack.enter_context(admission.admit(300, is_read=True))
+            stack.enter_context(hold_request(admission, 300, is_read=True))
             await asyncio.sleep(duration / read_count)
 
 
@@ -32,7 +42,7 @@ def count_free_slots(admission):
     slot_count = 0
     with contextlib.suppress(OverloadedError), contextlib.ExitStack() as stack:
         while slot_count <= MAX_REQUESTS:
-            stack.enter_context(admission.admit(300))
+            stack.enter_context(hold_request(admission, 300))
             slot_count += 1
     return slot_count
 
@@ -40,7 +50,7 @@ def count_free_slots(admission):
 def measure_admitted_share(admission, is_read):
     admitted_count = 0
     for _ in range(1000):
-        with contextlib.suppress(OverloadedError), admission.admit(300, is_read=is_read):
+        with contextlib.suppress(OverloadedError), hold_request(admission, 300, is_read=is_read):
             admitted_count += 1
     return admitted_count / 1000
 
@@ -55,8 +65,11 @@ async def test_requests_are_bounded_and_released_after_an_error():
 @run_in_virtual_time
 async def test_byte_limit_refuses_batches_but_not_queries():
     admission = create_admission()
-    with admission.admit(MAX_BYTES // 2), admission.admit(MAX_BYTES // 2):
-        with pytest.raises(OverloadedError, match="bytes in flight"), admission.admit(1 << 20):
+    with hold_request(admission, MAX_BYTES // 2), hold_request(admission, MAX_BYTES // 2):
+        with (
+            pytest.raises(OverloadedError, match="bytes in flight"),
+            hold_request(admission, 1 << 20),
+        ):
             pass
         assert count_free_slots(admission) == MAX_REQUESTS - 2
 
@@ -65,13 +78,12 @@ async def test_byte_limit_refuses_batches_but_not_queries():
 async def test_result_rows_are_bounded_except_for_small_reads():
     admission = create_admission()
     for _ in range(2):
-        with (
-            admission.reserve_rows(MAX_RESULT_ROWS),
-            admission.reserve_rows(20),
-            pytest.raises(OverloadedError, match="1000 more"),
-            admission.reserve_rows(1000),
-        ):
-            pass
+        admission.reserve_rows(MAX_RESULT_ROWS)
+        admission.reserve_rows(20)
+        with pytest.raises(OverloadedError, match="1000 more"):
+            admission.reserve_rows(1000)
+        admission.release_rows(20)
+        admission.release_rows(MAX_RESULT_ROWS)
 
 
 @run_in_virtual_time

@@ -12,7 +12,7 @@ from tests.unit.coordinator.fakes import (
     build_record,
     run_in_virtual_time,
 )
-from tests.unit.coordinator.test_admission import run_reads
+from tests.unit.coordinator.test_admission import hold_request, run_reads
 from topicring.curve.interval import KEY_SPACE
 from topicring.model.errors import OverloadedError, UnavailableError
 from topicring.transport.overload import LEVEL_COUNT, REPORT_DOUBLING_TIME, OverloadMonitor
@@ -31,7 +31,10 @@ async def measure_answered_share(exchange, group_id, k=1):
     coordinator, vector, answers = exchange.coordinator, exchange.get_vector(group_id), []
 
     async def run_query():
-        with contextlib.suppress(OverloadedError), coordinator.admission.admit(300, is_read=True):
+        with (
+            contextlib.suppress(OverloadedError),
+            hold_request(coordinator.admission, 300, is_read=True),
+        ):
             answers.append(await coordinator.query(vector, k, 2.0))
 
     await asyncio.gather(*(run_query() for _ in range(QUERY_COUNT)))

@@ -37,6 +37,7 @@ class FakeCoordinator:
 
     async def query(self, vector, k, timeout):
         self._record_call(timeout)
+        vector = np.frombuffer(vector, np.float32)
         hits = sorted(
             (float(np.linalg.norm(row.vectors[0].astype(float) - vector)), key, row.get_payload(0))
             for key, row in self.rows.items()

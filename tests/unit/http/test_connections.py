@@ -65,10 +65,10 @@ def test_malformed_http_gets_a_json_error(open_socket, data):
 def test_overload_is_refused_before_the_body_and_spares_inspection(
     server, open_socket, monkeypatch
 ):
-    def refuse_request(self, body_bytes, is_read=False):
+    def refuse_request(self, body_bytes, read_start_time=None):
         raise OverloadedError("full")
 
-    monkeypatch.setattr(Admission, "admit", refuse_request)
+    monkeypatch.setattr(Admission, "admit_request", refuse_request)
     assert read_error(open_socket(build_upload_headers(server, 1000))) == (429, "overloaded")
     assert server.send_request("POST", "/v1/query", {}).status == 429
     for path in ("/livez", "/readyz", "/metrics", "/v1/status", "/v1/ring"):

@@ -1,7 +1,6 @@
 """What a request carries outside its body: query parameters and the bearer token."""
 
 import ipaddress
-import re
 from collections.abc import Mapping
 
 from aiohttp import hdrs, web
@@ -31,7 +30,8 @@ def parse_integer(parameters: Mapping[str, str], name: str, default: int) -> int
     text = parameters.get(name)
     if text is None:
         return default
-    if not re.fullmatch(r"[0-9]{1,9}", text) or not 1 <= int(text) <= MAX_VALUES[name]:
+    is_integer = len(text) <= 9 and text.isascii() and text.isdigit()
+    if not is_integer or not 1 <= int(text) <= MAX_VALUES[name]:
         raise InvalidRequestError(
             f"{name} must be an integer in 1..{MAX_VALUES[name]}, got {text[:80]!r}"
         )

@@ -12,7 +12,7 @@ from topicring.model.batch import DescriptorBatch
 from topicring.model.descriptor import parse_id, validate_publisher, validate_source
 from topicring.model.errors import InvalidRequestError, NotFoundError
 from topicring.model.manifest import Manifest
-from topicring.model.vectors import canonicalize_vector
+from topicring.model.vectors import encode_vector
 from topicring.server.http.cursor import decode_cursor, encode_cursor
 from topicring.server.http.decoding import SLICE_ITEM_COUNT, decode_body
 from topicring.server.http.parameters import parse_integer
@@ -36,6 +36,7 @@ class ReadHandlers:
     def __init__(self, manifest: Manifest, coordinator: Coordinator, metrics: Metrics) -> None:
         self._manifest = manifest
         self._coordinator = coordinator
+        self._admission = coordinator.admission
         self._metrics = metrics
 
     def list_operations(self) -> list[Operation]:
@@ -68,15 +69,18 @@ class ReadHandlers:
         query = decode_body(_QUERY_DECODER, call.body)
         if query.vector is not None and query.like is None:
             manifest = self._manifest
-            vector = canonicalize_vector(query.vector, manifest.dimensions, manifest.metric)
+            vector = encode_vector(query.vector, manifest.dimensions, manifest.metric)
         elif query.like is not None and query.vector is None:
             row = await self._fetch_row(parse_id(query.like, "like"), call.get_timeout())
-            vector = row.vectors[0]
+            vector = row.vectors[0].tobytes()
         else:
             given = "neither" if query.like is None else "both"
             raise InvalidRequestError(f"a query needs either vector or like, got {given}")
-        with self._coordinator.admission.reserve_rows(query.k):
+        self._admission.reserve_rows(query.k)
+        try:
             answer = await self._coordinator.query(vector, query.k, call.get_timeout())
+        finally:
+            self._admission.release_rows(query.k)
         searched = list(map(describe_interval, answer.searched)) if query.explain else None
         stats = api.QueryStats(
             answer.peers_contacted, answer.ranges_searched, answer.rounds, searched
@@ -98,10 +102,13 @@ class ReadHandlers:
             validate_source(source)
         limit = parse_integer(call.parameters, "limit", api.DEFAULT_PAGE_SIZE)
         start = KEY_SPACE_START if cursor is None else decode_cursor(cursor, publisher, source)
-        with self._coordinator.admission.reserve_rows(limit):
+        self._admission.reserve_rows(limit)
+        try:
             rows, next_start = await self._coordinator.list_descriptors(
                 start, limit, publisher, source, call.get_timeout()
             )
+        finally:
+            self._admission.release_rows(limit)
         chunks: list[bytes] = []
         for offset in range(0, len(rows), SLICE_ITEM_COUNT):
             if sum(map(len, chunks)) >= MAX_PAGE_BYTES:

@@ -48,7 +48,7 @@ def encode_query_response(
     return b'{"results":[%b],"partial":%b,"missing_ranges":%b,"stats":%b}' % (
         b"".join(parts[:-1]),
         b"true" if missing else b"false",
-        encode_json([describe_interval(interval) for interval in missing]),
+        encode_json(list(map(describe_interval, missing))) if missing else b"[]",
         encode_json(stats),
     )
 

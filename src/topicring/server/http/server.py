@@ -118,12 +118,23 @@ class HttpServer:
         if request.rel_url.raw_query_string and operation.kind != "asset":
             parameters = parse_parameters(request, operation.parameters)
             timeout = parse_integer(parameters, "timeout_ms", int(timeout * 1000)) / 1000
-        body = await self._receive_body(operation, request) if operation.request_type else b""
-        deadline = self._runtime.get_time() + timeout
-        call = Call(body, parameters, request.path, self._runtime, deadline, claims, request_id)
+        body: bytes | bytearray = b""
+        if operation.request_type and request.content.is_eof():  # It arrived with the headers.
+            body = request.content.read_nowait()
+            check_body_size(len(body), operation.max_body_bytes)
+        elif operation.request_type:
+            body = await self._receive_body(operation, request)
+        now = self._runtime.get_time()
+        call = Call(
+            body, parameters, request.path, self._runtime, now + timeout, claims, request_id
+        )
         if is_write or operation.kind == "read":
-            with self._admission.admit(len(body), is_read=not is_write):
+            read_start_time = None if is_write else now
+            self._admission.admit_request(len(body), read_start_time)
+            try:
                 response = await operation.handler(call)
+            finally:
+                self._admission.release_request(len(body), read_start_time)
         else:
             response = await operation.handler(call)
         del call, body  # A client that reads slowly must not keep its request in memory.
@@ -135,18 +146,12 @@ class HttpServer:
             )
         return response
 
-    async def _receive_body(
-        self, operation: Operation, request: web.BaseRequest
-    ) -> bytes | bytearray:
-        if request.content.is_eof():  # The body arrived with the headers.
-            body = request.content.read_nowait()
-            check_body_size(len(body), operation.max_body_bytes)
-            return body
+    async def _receive_body(self, operation: Operation, request: web.BaseRequest) -> bytearray:
         declared_bytes = request.content_length or 0
         check_body_size(declared_bytes, operation.max_body_bytes)
         # Refuse before the transfer, but hold no admission during it: the client sets its pace.
-        with self._admission.admit(declared_bytes):
-            pass
+        self._admission.admit_request(declared_bytes)
+        self._admission.release_request(declared_bytes)
         return await receive_body(request, operation.max_body_bytes, self._budget)
 
     def _authenticate_write(self, request: web.BaseRequest) -> tuple[Claims, bytes]:
