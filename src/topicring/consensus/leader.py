@@ -1,4 +1,4 @@
-"""Leading one term: proposals, the commit rule, grants, recovery and leadership transfer."""
+"""Leading one term: proposals, the commit rule, recovery and leadership transfer."""
 
 import math
 from collections.abc import Iterable
@@ -6,10 +6,11 @@ from collections.abc import Iterable
 from topicring.consensus import rules
 from topicring.consensus.campaign import Campaign
 from topicring.consensus.errors import InvariantError, NotLeaderError
+from topicring.consensus.grants import GrantIssuer
 from topicring.consensus.heartbeats import HeartbeatSchedule
 from topicring.consensus.local import LocalState
 from topicring.consensus.membership import validate_change
-from topicring.consensus.messages import Grant, Status, TimeoutNow
+from topicring.consensus.messages import Status, TimeoutNow
 from topicring.consensus.notifications import NotificationSchedule
 from topicring.consensus.progress import Progress
 from topicring.consensus.sender import AppendSender
@@ -30,7 +31,7 @@ class Leader:
         self._sender = AppendSender(local)
         self._electors = campaign.votes if campaign.is_unanimous() else {}
         self._commit_deadline = math.inf  # When a lease that blocks the commit expires.
-        self._urgent_round = 0  # An urgent request waits for this round.
+        self._confirmed_round = 0
         self._voter_round = 0  # The last round that was sent for urgent requests.
         self._transfer_deadline = math.inf
         self._is_successor_notified = False
@@ -48,6 +49,7 @@ class Leader:
         self.must_step_down = False
         self.durable_index = 0  # Committed, and on COPY_COUNT disks.
         self.first_index = self._append_entry(b"", now)
+        self.grants = GrantIssuer(local, self._sender, self.tracker.own, self.first_index)
         self._update_members(rules.get_inherited_lease_expiry(campaign.lease_horizons), now)
 
     def get_deadline(self) -> float:
@@ -59,14 +61,6 @@ class Leader:
             self._syncs.deadline,
             self._commit_deadline,
             self._transfer_deadline,
-        )
-
-    def is_caught_up(self, progress: Progress, now: float) -> bool:
-        return progress is self.tracker.own or not (
-            progress.is_recovering
-            or progress.is_closed
-            or self._sender.needs_snapshot(progress)
-            or progress.lag.is_lagging(now)
         )
 
     def propose(self, command: bytes, now: float, is_routine: bool = False) -> int:
@@ -109,23 +103,32 @@ class Leader:
             follower.needs_heartbeat = True
             self._scheduled[member_id] = follower
 
-    def handle_status(self, member_id: MemberId, status: Status, now: float) -> None:
+    def handle_status(self, member_id: MemberId, status: Status, now: float) -> bool:
+        """Return whether `advance` has to follow before the deadline."""
         follower = self.tracker.followers.get(member_id)
         if follower is None or not rules.is_status_current(status, follower):
-            return
-        if status.appended_index > self._local.log.last_index:
+            return False
+        last_index = self._local.log.last_index
+        if status.appended_index > last_index:
             raise InvariantError(f"member {member_id} matches unsent index {status.appended_index}")
         if status.incarnation != follower.incarnation:
             self._adopt_incarnation(follower, status, now)
+        has_synced = status.synced_index > follower.synced_index
         follower.record_status(status, now, self._sender.round + 1)
         self._sender.handle_status(follower, status)
-        self.tracker.monitor_lag(follower, now)
-        self._scheduled[member_id] = follower
         if status.awaited_index > self._notifications.due_index:
             self._expedite_notifications()
+        if status.appended_index < last_index or status.is_urgent or follower.needs_heartbeat:
+            self.tracker.monitor_lag(follower, now)
+            self._scheduled[member_id] = follower
         if status.is_urgent:
-            self._awaiting_grant[member_id] = follower
-            self._expedite_requests(follower)
+            self.grants.expedite_requests(follower)
+        return (
+            bool(self._scheduled)
+            or self.grants.urgent_round > self._confirmed_round
+            or self.successor_id is not None
+            or (self.durable_index < last_index and self._may_affect_commit(has_synced))
+        )
 
     def advance(self, now: float) -> None:
         """Act on all events since the last call, with one message per member where possible."""
@@ -134,7 +137,7 @@ class Leader:
         own.synced_index = local.log.synced_index
         if self._recovery_index > local.log.last_index:
             self._append_entry(b"", now)
-        has_committed = self._advance_commit(now)
+        self._advance_commit(now)
         if now >= self._notifications.deadline:
             self._expedite_notifications()
         if now >= self._syncs.deadline:
@@ -143,15 +146,24 @@ class Leader:
             self._begin_interval(now)
         elif now >= self._heartbeats.deadline:
             self._schedule_periodic_heartbeats(self._heartbeats.take_second_part(), now)
-        confirmed_round = self.tracker.get_confirmed_round()
-        self._renew_own_lease(confirmed_round, now)
-        if self._urgent_round > self._voter_round:
+        self._confirmed_round = self.tracker.get_confirmed_round()
+        self.grants.renew_own_lease(self._confirmed_round, now)
+        if self.grants.urgent_round > self._voter_round:
             self._voter_round = self._sender.round
             self._schedule_heartbeats(self.tracker.voters)
-        self._serve_followers(confirmed_round, has_committed, now)
-        self._sender.send_bulk_entries()
+        self._serve_followers(now)
+        if self._sender.bulk_queue:
+            self._sender.send_bulk_entries()
         if self.successor_id is not None:
             self._advance_transfer(self.successor_id, now)
+
+    def _may_affect_commit(self, has_synced: bool) -> bool:
+        """Of the replies to one append, only the last lease holder's lets the entry commit."""
+        if has_synced and self._syncs.deadline == math.inf:
+            return True  # A majority starts the timers for the members that have not replied.
+        followers, deadline = self.tracker.followers.values(), self._heartbeats.deadline
+        index = rules.limit_commit_by_leases(self._local.log.last_index, followers, deadline)
+        return index > self.durable_index
 
     def _check_available(self, now: float) -> None:
         if self.successor_id is not None:
@@ -178,12 +190,15 @@ class Leader:
     def _update_members(self, lease_expiry: float, now: float) -> None:
         for removed in self.tracker.update_members(lease_expiry, now):
             self._sender.send_heartbeat(removed, needs_reply=False)  # Its removal has committed.
+            self._scheduled.pop(removed.member.id, None)
+            self._awaiting_grant.pop(removed.member.id, None)
         self._sender.set_member_count(len(self.tracker.followers) + 1)
 
     def _adopt_incarnation(self, follower: Progress, status: Status, now: float) -> None:
         log = self._local.log
         follower.reset_incarnation(status.incarnation, self._sender.round, log.commit_index)
         follower.lease_expiry = now + rules.add_drift(status.lease_remaining)
+        self._scheduled[follower.member.id] = follower
         if not status.is_recovering:
             return
         vote = self._electors.get(follower.member.id)
@@ -194,9 +209,8 @@ class Leader:
         else:
             follower.recovery_index = self._recovery_index = log.last_index + 1
 
-    def _advance_commit(self, now: float) -> bool:
+    def _advance_commit(self, now: float) -> None:
         local, log = self._local, self._local.log
-        initial_index = log.commit_index
         self._commit_deadline = math.inf
         # Repeats because a committed removal ends the wait for the removed member.
         while log.commit_index < log.last_index:
@@ -204,6 +218,8 @@ class Leader:
             if index <= log.commit_index or not rules.can_commit(index, self.first_index):
                 break
             commits_configuration = log.commit_index < log.configuration.index <= index
+            if log.commit_index < self._notifications.due_index:
+                self._scheduled |= self.tracker.followers
             log.commit_index = index
             if not commits_configuration:
                 break
@@ -213,7 +229,6 @@ class Leader:
             self.durable_index = min(log.commit_index, self.tracker.get_copied_index())
             if self.durable_index == log.last_index:
                 self._syncs.record_durable_log(now)
-        return log.commit_index > initial_index
 
     def _compute_commit_index(self, now: float) -> int:
         followers = self.tracker.followers.values()
@@ -250,52 +265,17 @@ class Leader:
         self._notifications.stop_deferring(self._local.log.last_index)
         self._scheduled |= self.tracker.followers
 
-    def _expedite_requests(self, progress: Progress) -> None:
-        if progress.pending_requests:
-            self._urgent_round = max(self._urgent_round, progress.pending_requests[-1].round)
-
-    def _renew_own_lease(self, confirmed_round: int, now: float) -> None:
-        lease, own = self._local.lease, self.tracker.own
-        # Repeats because a confirmation makes the request of the next batch of readers due.
-        while True:
-            own.add_request(lease.refresh_request(now), now, self._sender.round)
-            grant = self._update_grant(own, confirmed_round, now)
-            if grant is None:
-                break
-            lease.add_grant(grant)
-            lease.activate_grants(self._local.log.last_index)
-        if lease.is_urgent(now):
-            self._expedite_requests(own)
-
-    def _update_grant(self, progress: Progress, confirmed_round: int, now: float) -> Grant | None:
-        """Answer the latest confirmed request. Return the grant if it is new."""
-        pending = progress.pending_requests
-        while pending and rules.is_request_confirmed(pending[0].round, confirmed_round):
-            progress.confirmed_request = pending.popleft()
-        request = progress.confirmed_request
-        if request is None:
-            return None
-        is_lease = progress.can_hold_lease and self.is_caught_up(progress, now)
-        if is_lease:
-            expiry = request.arrived_at + rules.add_drift(self._local.timing.lease_duration)
-            progress.lease_expiry = max(progress.lease_expiry, expiry)
-            progress.confirmed_request = None
-        elif progress.grant is not None and progress.grant.request == request.number:
-            return None  # The request stays, and yields a lease once the member has caught up.
-        index = rules.get_grant_index(self._local.log.commit_index, self.first_index)
-        progress.grant = Grant(request.number, index, is_lease)
-        return progress.grant
-
-    def _serve_followers(self, confirmed_round: int, has_committed: bool, now: float) -> None:
-        is_broadcast = self._needs_broadcast or has_committed
+    def _serve_followers(self, now: float) -> None:
         followers = (
-            self.tracker.followers if is_broadcast else self._scheduled | self._awaiting_grant
+            self.tracker.followers
+            if self._needs_broadcast
+            else self._scheduled | self._awaiting_grant
         )
         self._needs_broadcast = False
         self._scheduled, self._awaiting_grant = {}, {}
         due_index = min(self._local.log.commit_index, self._notifications.due_index)
         for member_id, follower in followers.items():
-            grant = self._update_grant(follower, confirmed_round, now)
+            grant = self.grants.update_grant(follower, self._confirmed_round, now)
             is_reachable = self.tracker.is_reachable(follower, now)
             has_update = follower.sent_commit_index < due_index or (
                 grant is not None and follower.is_urgent

@@ -1,7 +1,6 @@
 """The state that a member has in every role."""
 
 import random
-from typing import NamedTuple
 
 from topicring.consensus import rules
 from topicring.consensus.decay import DecayingValue
@@ -16,11 +15,8 @@ _ALLOWANCE_HALF_LIFE = 5.0
 _MAX_ALLOWANCE = 2.0
 _MIN_DELAY = 0.005
 
-
-class OutgoingMessage(NamedTuple):
-    receiver_id: MemberId
-    message: Message
-    is_bulk: bool = False  # Belongs on the bulk connection, where it delays no heartbeat.
+# The receiver, the message, and whether it takes the bulk connection, to delay no heartbeat.
+OutgoingMessage = tuple[MemberId, Message, bool]
 
 
 class LocalState:
@@ -105,5 +101,5 @@ class LocalState:
         if is_load and 2 * delay > self._allowance.get_value(now):
             self._allowance.set_value(min(2 * delay, _MAX_ALLOWANCE), now)
 
-    def send_message(self, receiver_id: MemberId, message: Message, is_bulk: bool = False) -> None:
-        self.outbox.append(OutgoingMessage(receiver_id, message, is_bulk))
+    def send_message(self, receiver_id: MemberId, message: Message) -> None:
+        self.outbox.append((receiver_id, message, False))

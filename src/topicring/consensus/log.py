@@ -66,13 +66,13 @@ class EntryLog:
     def get_batch(self, previous_index: int, max_bytes: int) -> tuple[Entry, ...]:
         """Return the entries after `previous_index` that fit in `max_bytes`; at least one."""
         start = previous_index - self.base_index
-        stop = bisect_right(self._offsets, self._offsets[start] + max_bytes) - 1
-        return tuple(self._entries[start : max(stop, start + 1)])
+        stop = bisect_right(self._offsets, self._offsets[start] + max_bytes, start + 2) - 1
+        return tuple(self._entries[start:stop])
 
     def count_bytes(self, previous_index: int, last_index: int) -> int:
         """Return the size of the entries in memory in (`previous_index`, `last_index`]."""
-        offsets, base = self._offsets, self.base_index
-        return offsets[max(last_index - base, 0)] - offsets[max(previous_index - base, 0)]
+        start, stop = previous_index - self.base_index, last_index - self.base_index
+        return self._offsets[stop if stop > 0 else 0] - self._offsets[start if start > 0 else 0]
 
     def find_suffix(self, max_bytes: int) -> int:
         """Return the lowest index that is followed by at most `max_bytes` of entries."""

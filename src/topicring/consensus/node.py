@@ -51,11 +51,14 @@ class Node:
         if voter_ids[0] == local.id and self._can_campaign():
             self._campaign = Campaign(local, None, now)
 
-    def handle_message(self, sender_id: MemberId, message: Message, now: float) -> None:
+    def handle_message(self, sender_id: MemberId, message: Message, now: float) -> bool:
+        """Return whether `advance` has to follow."""
         local = self.local
+        if self.leader is not None and type(message) is Status and message.term == local.term:
+            return self.leader.handle_status(sender_id, message, now)
         if isinstance(message, VoteRequest) and message.is_pre_vote:
             self._handle_pre_vote_request(sender_id, message, now)
-            return
+            return True
         if message.term > local.term:
             self._enter_term(message.term, now)
         if isinstance(message, Vote):
@@ -68,6 +71,7 @@ class Node:
             self._handle_current_message(sender_id, message, now)
         elif isinstance(message, Append | VoteRequest):
             local.send_message(sender_id, TermAnnouncement(local.term))
+        return True
 
     def handle_stall(self, duration: float, now: float) -> None:
         """Record that the driver could not process events for the last `duration` seconds."""
@@ -161,8 +165,6 @@ class Node:
         match message:
             case Append():
                 self._handle_append(sender_id, message, now)
-            case Status() if self.leader is not None:
-                self.leader.handle_status(sender_id, message, now)
             case VoteRequest():
                 self._handle_vote_request(sender_id, message, now)
             case TimeoutNow() if self._can_campaign() and not self.local.is_recovering:
@@ -202,7 +204,7 @@ class Node:
         if is_available and rules.is_candidate_current(request, local.log):
             local.vote = candidate_id
             vote = build_vote(local, request.campaign_id, now)
-            self._unsynced_vote = OutgoingMessage(candidate_id, vote)
+            self._unsynced_vote = (candidate_id, vote, False)
             self._campaign = None
             self._reset_election_timer(now)
 

@@ -2,7 +2,8 @@
 
 import math
 from collections import deque
-from typing import NamedTuple
+
+import msgspec
 
 from topicring.consensus.lag import LagMonitor
 from topicring.consensus.messages import Grant, Status
@@ -11,7 +12,7 @@ from topicring.model.ring import Member
 _MAX_PENDING_REQUESTS = 16
 
 
-class GrantRequest(NamedTuple):
+class GrantRequest(msgspec.Struct, frozen=True, gc=False):
     number: int
     arrived_at: float
     round: int  # The first round that began after `arrived_at`.

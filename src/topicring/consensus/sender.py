@@ -38,8 +38,10 @@ class AppendSender:
             follower.bulk_index = 0
             follower.rewind_round = self.round
             follower.needs_heartbeat = True
-        follower.window_index = max(follower.window_index, status.appended_index)
-        follower.next_index = max(follower.next_index, status.appended_index + 1)
+        if status.appended_index > follower.window_index:
+            follower.window_index = status.appended_index
+            if status.appended_index >= follower.next_index:
+                follower.next_index = status.appended_index + 1
 
     def needs_snapshot(self, follower: Progress) -> bool:
         return follower.next_index <= self._local.log.base_index
@@ -82,6 +84,8 @@ class AppendSender:
         log = self._local.log
         if not log.base_index < follower.next_index <= log.last_index:
             return False
+        if log.count_bytes(follower.synced_index, log.last_index) < self._window_bytes:
+            return True
         in_flight_bytes = log.count_bytes(follower.window_index, follower.next_index - 1)
         unsynced_bytes = log.count_bytes(follower.synced_index, follower.appended_index)
         return in_flight_bytes < self._window_bytes and unsynced_bytes < _MAX_UNSYNCED_BYTES
@@ -127,4 +131,4 @@ class AppendSender:
             recovery_index=follower.recovery_index if can_recover else 0,
         )
         follower.sent_commit_index = log.commit_index
-        local.send_message(follower.member.id, append, is_bulk)
+        local.outbox.append((follower.member.id, append, is_bulk))

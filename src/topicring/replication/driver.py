@@ -107,7 +107,8 @@ class Driver:
             return
         term, now = self._local.term, self._runtime.get_time()
         try:
-            self._node.handle_message(envelope.sender_id, envelope.message, now)
+            if not self._node.handle_message(envelope.sender_id, envelope.message, now):
+                return
         except Exception as error:
             self._handle_failure(error)
             return

@@ -111,7 +111,7 @@ class ReplicatedLog(Driver):
         if follower is None:
             return MemberHealth(math.inf, False, peer, 0.0)
         now = self._runtime.get_time()
-        is_caught_up = leader.is_caught_up(follower, now)
+        is_caught_up = leader.grants.is_caught_up(follower, now)
         return MemberHealth(now - follower.heard_at, is_caught_up, peer, follower.read_rate)
 
     def submit_command(self, command: bytes, is_routine: bool = False) -> asyncio.Future[object]:

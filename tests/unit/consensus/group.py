@@ -112,8 +112,7 @@ class Server:
     def deliver_message(self, sender_id, message):
         if self._group.now < self.paused_until:
             self._group.schedule_at(self.paused_until, self.deliver_message, sender_id, message)
-        elif self.node is not None:
-            self.node.handle_message(sender_id, message, self.now)
+        elif self.node is not None and self.node.handle_message(sender_id, message, self.now):
             self.advance()
 
     def advance(self):
