@@ -90,7 +90,7 @@ class SimulatedDisk:
 
         await self._submit_operation("create", write_replica)
 
-    async def append(self, hard_state, entries):
+    def append(self, hard_state, entries):
         entries = tuple(entries)
 
         def write_entries():
@@ -107,7 +107,7 @@ class SimulatedDisk:
             self._drive.update_image(replica=replace(replica, hard_state=hard_state, entries=log))
             self._record_sync(entry.command for entry in entries)
 
-        await self._submit_operation("append", write_entries)
+        return self._submit_operation("append", write_entries)
 
     async def save_snapshot(self, snapshot, *, keep_later_entries):
         def write_snapshot():

@@ -1,7 +1,7 @@
 """Runs the consensus core on the event loop.
 
 Events change the core at once. One `_flush_effects` per loop iteration follows them, which
-batches messages. Disk writes run in a task of their own, so no heartbeat waits for an fsync.
+batches messages. Disk writes finish in a callback, so no heartbeat waits for an fsync.
 """
 
 import asyncio
@@ -65,18 +65,19 @@ class Driver:
         self._node = Node(self._local, now)
         self._messenger = Messenger(router.endpoint, stored.identity, self._log)
         self._applier = Applier(machine, self._log, stored.snapshot.point)
-        self._writer = LogWriter(disk, stored, self._node)
+        self._writer = LogWriter(
+            disk, stored, self._node, self._flush_effects, self._handle_failure
+        )
         self._source = SnapshotSource(runtime, self._local, self._applier)
         self._snapshots = SnapshotManager(
             runtime, self._node, self._applier, self._writer, self._messenger
         )
 
         self._tasks = TaskSet()
-        self._running_jobs: dict[Callable[[], Awaitable[None]], asyncio.Task[None]] = {}
+        self._snapshot_job: asyncio.Task[None] | None = None
         self._is_running = False
         self._is_flush_scheduled = False
         self._flushed_at = -math.inf
-        self._is_write_due = asyncio.Event()
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline = math.inf
         self._maintenance_deadline = -math.inf
@@ -94,7 +95,6 @@ class Driver:
         self._applier.track_new_entries()
         self._is_running = True
         self._router.add_route(self.identity, self)
-        self._start_job(self._write_log)
         self._schedule_flush()
 
     async def close(self) -> None:
@@ -153,6 +153,8 @@ class Driver:
             self._apply_entries()
             self._start_jobs(now)
             self._arm_timer(now)
+            if self._node.is_write_due(now):
+                self._writer.start_write()  # Last, because the disk thread needs the GIL.
         except Exception as error:
             self._handle_failure(error)
         self._notify_waiters()
@@ -168,10 +170,8 @@ class Driver:
             log.trim(min(max(self._local.trim_index, floor), applier.applied_index))
 
     def _start_jobs(self, now: float) -> None:
-        if self._node.is_write_due(now):
-            self._is_write_due.set()
-        if self._snapshots.has_job():
-            self._start_job(self._snapshots.run_job)
+        if self._snapshot_job is None and self._snapshots.has_job():
+            self._snapshot_job = self._tasks.spawn(self._run_snapshot_job())
         configuration = self._log.configuration
         if now >= self._maintenance_deadline or configuration is not self._maintained_configuration:
             self._maintenance_deadline = now + _MAINTENANCE_INTERVAL
@@ -179,23 +179,13 @@ class Driver:
             self._messenger.warm_voter_links()
             self._source.remove_expired_transfers()
 
-    def _start_job(self, job: Callable[[], Awaitable[None]]) -> None:
-        if job not in self._running_jobs:
-            self._running_jobs[job] = self._tasks.spawn(self._run_job(job))
-
-    async def _run_job(self, job: Callable[[], Awaitable[None]]) -> None:
+    async def _run_snapshot_job(self) -> None:
         try:
-            await job()
+            await self._snapshots.run_job()
         except Exception as error:
             self._handle_failure(error)
-        del self._running_jobs[job]
+        self._snapshot_job = None
         self._flush_effects()
-
-    async def _write_log(self) -> None:
-        while await self._is_write_due.wait():
-            await self._writer.sync_log()
-            self._is_write_due.clear()
-            self._flush_effects()
 
     def _arm_timer(self, now: float) -> None:
         """Postpone the timer only if it would otherwise fire before the next heartbeat arrives."""
@@ -247,8 +237,9 @@ class Driver:
         self._router.remove_route(self.identity)
         if self._timer is not None:
             self._timer.cancel()
-        for task in self._running_jobs.values():
-            task.cancel()
+        if self._snapshot_job is not None:
+            self._snapshot_job.cancel()
+        self._writer.close()
         self._messenger.send_messages(self._node.close(self._runtime.get_time()))
         self._applier.fail_stale_proposals(None)
         self._changed.notify()

@@ -1,5 +1,6 @@
 """The interface to one peer's durable state. SQLite implements it, and so does the simulator."""
 
+import asyncio
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 from typing import Protocol
@@ -43,7 +44,7 @@ class StoredReplica:
 
 
 class Disk(Protocol):
-    """Holds at most one replica. Each coroutine is atomic, and durable once it returns.
+    """Holds at most one replica. Each operation is atomic, and durable once it completes.
 
     Operations take effect in call order, even if the caller is cancelled, except that `append`
     does not wait for a `save_snapshot` in progress. Any write may raise `DiskFailedError`.
@@ -55,7 +56,7 @@ class Disk(Protocol):
     async def create(self, identity: Identity, hard_state: HardState, snapshot: Snapshot) -> None:
         """Store a new replica with an empty log, in place of any existing one."""
 
-    async def append(self, hard_state: HardState, entries: Sequence[Entry]) -> None:
+    def append(self, hard_state: HardState, entries: Sequence[Entry]) -> asyncio.Future[None]:
         """Store `hard_state` and `entries`, which replace all from `entries[0].index` on."""
 
     async def save_snapshot(self, snapshot: Snapshot, *, keep_later_entries: bool) -> None:

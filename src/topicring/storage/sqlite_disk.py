@@ -9,6 +9,7 @@ import sqlite3
 import threading
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 from typing import Any, TypeVar
 from urllib.parse import quote
@@ -67,9 +68,8 @@ class SqliteDisk:
     async def create(self, identity: Identity, hard_state: HardState, snapshot: Snapshot) -> None:
         await self._submit_exclusive(lambda: self._store.create(identity, hard_state, snapshot))
 
-    async def append(self, hard_state: HardState, entries: Sequence[Entry]) -> None:
-        entries = tuple(entries)
-        await self._submit_operation(lambda: self._store.append(hard_state, entries))
+    def append(self, hard_state: HardState, entries: Sequence[Entry]) -> asyncio.Future[None]:
+        return self._submit_operation(partial(self._store.append, hard_state, tuple(entries)))
 
     async def save_snapshot(self, snapshot: Snapshot, *, keep_later_entries: bool) -> None:
         future = self._create_future()
@@ -147,7 +147,7 @@ class SqliteDisk:
 
     def _submit_operation(self, operation: Callable[[], T]) -> asyncio.Future[T]:
         future = self._create_future()
-        self._jobs.put(lambda: self._run_job(operation, future))
+        self._jobs.put(partial(self._run_job, operation, future))
         return future
 
     def _submit_exclusive(self, operation: Callable[[], T]) -> asyncio.Future[T]:

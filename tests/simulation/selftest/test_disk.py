@@ -20,6 +20,10 @@ async def create_replica(scheduler):
     return process, drive, disk
 
 
+async def append_entries(disk, entries):
+    await disk.append(HardState(), entries)
+
+
 async def load_entries(drive):
     process = drive.host.start_process("reader")
     return (await process.run(SimulatedDisk(drive, process).load())).entries
@@ -28,9 +32,9 @@ async def load_entries(drive):
 @run_in_simulator
 async def test_append_replaces_the_suffix_and_overtakes_a_snapshot(scheduler):
     process, drive, disk = await create_replica(scheduler)
-    await process.run(disk.append(HardState(), [Entry(index, 1) for index in (1, 2, 3, 4)]))
+    await process.run(append_entries(disk, [Entry(index, 1) for index in (1, 2, 3, 4)]))
     saving = process.run(disk.save_snapshot(build_snapshot(1), keep_later_entries=True))
-    await process.run(disk.append(HardState(), [Entry(3, 2)]))
+    await process.run(append_entries(disk, [Entry(3, 2)]))
     assert not saving.done()
     assert await load_entries(drive) == [Entry(1, 1), Entry(2, 1), Entry(3, 2)]
     await saving
@@ -42,9 +46,9 @@ async def test_crash_keeps_completed_writes_and_any_prefix_of_the_rest(scheduler
     entry_counts = set()
     for _ in range(30):
         process, drive, disk = await create_replica(scheduler)
-        await process.run(disk.append(HardState(), [Entry(1, 1)]))
+        await process.run(append_entries(disk, [Entry(1, 1)]))
         for index in (2, 3):
-            process.spawn(disk.append(HardState(), [Entry(index, 1)]))
+            process.spawn(append_entries(disk, [Entry(index, 1)]))
         await asyncio.sleep(1e-5)
         process.kill()
         await asyncio.sleep(1)
@@ -68,7 +72,7 @@ async def test_watermark_survives_a_crash_but_not_a_reboot(scheduler):
 async def test_drive_faults_reach_the_caller(scheduler):
     process, drive, disk = await create_replica(scheduler)
     backup = drive.image
-    await process.run(disk.append(HardState(), [Entry(1, 1)]))
+    await process.run(append_entries(disk, [Entry(1, 1)]))
     drive.restore(backup)
     assert await load_entries(drive) == []
     drive.is_failing = True

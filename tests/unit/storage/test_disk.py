@@ -81,7 +81,7 @@ async def test_append_overtakes_a_snapshot_but_load_does_not(disk):
 
 async def test_cancelled_appends_take_effect_in_call_order(disk):
     await create_replica(disk)
-    tasks = [asyncio.create_task(disk.append(HardState(1), [e])) for e in build_entries(12, 20)]
+    tasks = [disk.append(HardState(1), [e]) for e in build_entries(12, 20)]
     await asyncio.sleep(0)
     for task in tasks:
         task.cancel()
