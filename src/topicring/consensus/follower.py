@@ -26,6 +26,44 @@ class Follower:
         self._awaited_index = 0
         self._read_configuration()
 
+    def handle_plain_append(self, append: Append, now: float) -> bool:
+        """Process `append` if it is plain, and otherwise change nothing and return False.
+
+        A plain append continues the log of a member that has a lease and no waiting reader, with
+        one command at most. It needs no timer: the caller replies at once if it `needs_reply`.
+        """
+        local = self._local
+        log, lease, entries = local.log, local.lease, append.entries
+        is_sync_awaited = self._may_hold_copy and append.sync_index > self._reported_synced_index
+        if (
+            not append.previous_index == self._match_index == log.last_index
+            or len(entries) > 1
+            or (entries[0].members is not None if entries else append.trim_index > log.base_index)
+            or (is_sync_awaited and (append.needs_reply or not entries))
+            or append.is_low_latency is not local.is_low_latency
+            or append.incarnation != local.incarnation
+            or append.round < self._round
+            or not log.configuration.index <= log.commit_index <= append.commit_index
+            or append.commit_index > log.last_index
+            or self.needs_snapshot
+            or lease.is_urgent(now)
+        ):
+            return False
+        if now - local.leader_heard_at > local.timing.heartbeat_interval:
+            local.record_delay(now - local.leader_heard_at - local.heartbeat_interval, now)
+        local.leader_heard_at = now
+        local.trim_index = append.trim_index
+        log.commit_index = append.commit_index
+        self._round = append.round
+        if entries:
+            log.append(entries)
+            self._match_index = log.last_index
+        if is_sync_awaited:
+            self.sync_index = append.sync_index
+        if append.grant is not None and append.grant != lease.active_grant:
+            lease.add_grant(append.grant, self._match_index)
+        return True
+
     def handle_heartbeat(self, leader_id: MemberId, append: Append, now: float) -> None:
         """Process the part of `append` that does not touch the log."""
         local = self._local
@@ -33,7 +71,7 @@ class Follower:
             local.record_delay(now - local.leader_heard_at - local.heartbeat_interval, now)
         local.leader_id = self._leader_id = leader_id
         local.leader_heard_at = now
-        local.is_low_latency = append.is_low_latency
+        local.set_low_latency(append.is_low_latency)
         self._round = max(self._round, append.round)
         if append.needs_reply:
             awaits_sync = (
@@ -61,7 +99,7 @@ class Follower:
         if append.incarnation == local.incarnation:
             self._recovery_index = self._recovery_index or append.recovery_index
             if append.grant is not None and append.grant != local.lease.active_grant:
-                local.lease.add_grant(append.grant)
+                local.lease.add_grant(append.grant, self._match_index)
         local.lease.activate_grants(self._match_index)
 
     def handle_snapshot(self, now: float) -> None:
@@ -92,8 +130,10 @@ class Follower:
 
     def send_status(self, now: float, is_closing: bool = False) -> None:
         self.reply_deadline = math.inf
-        if self._leader_id is None:
-            return
+        if self._leader_id is not None:
+            self._local.send_message(self._leader_id, self.build_status(now, is_closing))
+
+    def build_status(self, now: float, is_closing: bool = False) -> Status:
         local, lease = self._local, self._local.lease
         is_requesting = self.can_request_grant() and not is_closing
         self._sequence += 1
@@ -115,7 +155,7 @@ class Follower:
             read_rate=local.read_rate,
         )
         self._rejection = None
-        local.send_message(self._leader_id, status)
+        return status
 
     def can_request_grant(self) -> bool:
         return self._is_member and not (self._local.is_recovering or self.needs_snapshot)

@@ -37,8 +37,7 @@ class GrantIssuer:
             grant = self.update_grant(own, confirmed_round, now)
             if grant is None:
                 break
-            lease.add_grant(grant)
-            lease.activate_grants(self._local.log.last_index)
+            lease.add_grant(grant, self._local.log.last_index)
         if lease.is_urgent(now):
             self.expedite_requests(own)
 

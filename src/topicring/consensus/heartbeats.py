@@ -32,7 +32,7 @@ class HeartbeatSchedule:
     def begin_interval(self, now: float) -> Sequence[Progress]:
         """Return the members that get their heartbeats now."""
         local, tracker = self._local, self._tracker
-        local.is_low_latency = self._is_low_latency()
+        local.set_low_latency(self._is_low_latency())
         self._earliest_end = now + local.timing.heartbeat_interval / 2
         self.deadline = self._interval_end = now + local.heartbeat_interval
         self._second_part = ()

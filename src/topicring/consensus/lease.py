@@ -58,24 +58,27 @@ class LeaseHolder:
                 self._last_read_request = self._last_request
         return self._last_request
 
-    def add_grant(self, grant: Grant) -> None:
-        if len(self._unmatched_grants) < _MAX_OUTSTANDING:
-            self._unmatched_grants[grant.request] = grant
+    def add_grant(self, grant: Grant, match_index: int) -> None:
+        """Use `grant` once the log matches its index. A later truncation does not revoke it."""
+        if not rules.is_grant_usable(grant.index, match_index):
+            if len(self._unmatched_grants) < _MAX_OUTSTANDING:
+                self._unmatched_grants[grant.request] = grant
+            return
+        self.active_grant = grant
+        if grant.request > self.confirmed_request:
+            self.confirmed_request = grant.request
+        if grant.index > self.confirmed_index:
+            self.confirmed_index = grant.index
+        requested_at = self._request_times.get(grant.request, -math.inf)
+        if grant.is_lease and requested_at > self.started_at:
+            self.started_at = requested_at
+            self.expiry = requested_at + self._timing.lease_duration
 
     def activate_grants(self, match_index: int) -> None:
-        """Use the grants that `match_index` covers. A later truncation does not revoke them."""
-        if not self._unmatched_grants:
-            return
-        for grant in list(self._unmatched_grants.values()):
-            if not rules.is_grant_usable(grant.index, match_index):
-                continue
-            self.active_grant = self._unmatched_grants.pop(grant.request)
-            self.confirmed_request = max(self.confirmed_request, grant.request)
-            self.confirmed_index = max(self.confirmed_index, grant.index)
-            requested_at = self._request_times.get(grant.request, -math.inf)
-            if grant.is_lease and requested_at > self.started_at:
-                self.started_at = requested_at
-                self.expiry = requested_at + self._timing.lease_duration
+        if self._unmatched_grants:
+            grants, self._unmatched_grants = self._unmatched_grants, {}
+            for grant in grants.values():
+                self.add_grant(grant, match_index)
 
     def cancel_requests(self) -> None:
         """Ensure that no grant in flight extends the lease beyond `get_remaining`."""

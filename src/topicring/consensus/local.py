@@ -46,6 +46,7 @@ class LocalState:
         # Starts at `now`, because the previous process may have just confirmed a leader.
         self.leader_heard_at = now
         self.is_low_latency = False
+        self.heartbeat_interval = timing.heartbeat_interval
         self.trim_index = 0
         self.read_rate = 0.0
         self._allowance = DecayingValue(_ALLOWANCE_HALF_LIFE)
@@ -63,11 +64,12 @@ class LocalState:
             and self.is_recovering == synced.is_recovering
         )
 
-    @property
-    def heartbeat_interval(self) -> float:
-        if self.is_low_latency:
-            return self.timing.low_latency_heartbeat_interval
-        return self.timing.heartbeat_interval
+    def set_low_latency(self, is_low_latency: bool) -> None:
+        timing = self.timing
+        self.is_low_latency = is_low_latency
+        self.heartbeat_interval = (
+            timing.low_latency_heartbeat_interval if is_low_latency else timing.heartbeat_interval
+        )
 
     def get_voter_ids(self) -> list[MemberId]:
         return [member.id for member in self.log.configuration.members if member.is_voter]

@@ -39,7 +39,8 @@ class Node:
         self._campaign: Campaign | None = None
         self._unsynced_vote: OutgoingMessage | None = None
         self._written_hard_state = local.hard_state
-        self._write_deadline = math.inf
+        self._write_deadline: float | None = None
+        self._election_timeout = 0.0
         self._election_count = 0  # Terms that this member has started since it knew a leader.
         self._reset_election_timer(now)
 
@@ -50,6 +51,20 @@ class Node:
         # A new or restarted group need not wait for a timeout; a running one refuses the pre-vote.
         if voter_ids[0] == local.id and self._can_campaign():
             self._campaign = Campaign(local, None, now)
+
+    def handle_plain_append(self, append: Append, now: float) -> bool:
+        """Try `Follower.handle_plain_append`. If it succeeds, no `advance` has to follow."""
+        local = self.local
+        is_handled = (
+            append.term == local.term
+            and local.leader_id is not None
+            and self.leader is None
+            and not self.is_installing
+            and self.follower.handle_plain_append(append, now)
+        )
+        if is_handled:
+            self._election_deadline = now + self._election_timeout
+        return is_handled
 
     def handle_message(self, sender_id: MemberId, message: Message, now: float) -> bool:
         """Return whether `advance` has to follow."""
@@ -125,7 +140,8 @@ class Node:
         local, log = self.local, self.local.log
         if log.synced_index == log.last_index:
             return not local.is_hard_state_synced
-        self._write_deadline = min(self._write_deadline, now + local.timing.deferred_sync_delay)
+        if self._write_deadline is None:
+            self._write_deadline = now + local.timing.deferred_sync_delay
         return (
             self.leader is not None
             or log.synced_index < self.follower.sync_index
@@ -144,7 +160,7 @@ class Node:
     def finish_write(self) -> None:
         self.local.synced_hard_state = self._written_hard_state
         self.local.log.finish_write()
-        self._write_deadline = math.inf
+        self._write_deadline = None
 
     def begin_install(self, point: SnapshotPoint, source_term: int) -> bool:
         """Freeze the log if it should be replaced by a snapshot captured in `source_term`."""
@@ -228,7 +244,8 @@ class Node:
         # The backoff lets an election finish even if an fsync takes longer than the timeout.
         backoff = min(max(self._election_count, 1), _MAX_ELECTION_BACKOFF)
         timeout = self.local.timing.election_timeout * backoff
-        self._election_deadline = now + timeout * (1 + self.local.rng.random() / 3)
+        self._election_timeout = timeout * (1 + self.local.rng.random() / 3)
+        self._election_deadline = now + self._election_timeout
 
     def _advance_election(self, now: float) -> None:
         local = self.local

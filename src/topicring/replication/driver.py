@@ -11,9 +11,10 @@ from typing import Any
 
 from topicring.consensus.local import LocalState
 from topicring.consensus.log import EntryLog
+from topicring.consensus.messages import Append
 from topicring.consensus.node import Node
 from topicring.consensus.timing import Timing
-from topicring.model.ring import PeerInfo
+from topicring.model.ring import MemberId, PeerInfo
 from topicring.replication.applier import Applier
 from topicring.replication.machine import StateMachine
 from topicring.replication.messages import Chunk, ChunkRequest, Envelope
@@ -106,23 +107,53 @@ class Driver:
         if not self._messenger.accept_sender(envelope.sender_id, peer):
             return
         term, now = self._local.term, self._runtime.get_time()
+        # In a burst, the messages of one loop iteration share a reply and a write.
+        is_burst = self._is_flush_scheduled or now < self._flushed_at + _BURST_WINDOW
+        message = envelope.message
         try:
-            if not self._node.handle_message(envelope.sender_id, envelope.message, now):
+            if (
+                type(message) is Append
+                and not is_burst
+                and now < self._timer_deadline
+                and self._node.handle_plain_append(message, now)
+            ):
+                self._finish_plain_append(envelope.sender_id, message, now)
+                return
+            if not self._node.handle_message(envelope.sender_id, message, now):
                 return
         except Exception as error:
             self._handle_failure(error)
             return
         if self._local.term != term:
             self._snapshots.cancel_download()
-        # A leader's replies arrive together. A follower has nothing to batch outside a burst.
-        if self._node.leader is None and now > self._flushed_at + _BURST_WINDOW:
-            self._track_new_entries()
-            self._flush_effects()
+        self._track_new_entries()
+        if is_burst:
+            self._schedule_flush()
         else:
-            self._finish_event()
+            self._flush_effects()
 
     def handle_chunk_request(self, request: ChunkRequest) -> Awaitable[Chunk]:
         return self._source.serve_chunk(request)
+
+    def _finish_plain_append(self, leader_id: MemberId, append: Append, now: float) -> None:
+        """Do the part of `_flush_effects` that a plain append can call for."""
+        node, applier = self._node, self._applier
+        self._flushed_at = now
+        if append.entries:
+            applier.track_new_entries()
+        if append.needs_reply:
+            self._messenger.send_messages([(leader_id, node.follower.build_status(now), False)])
+        if applier.applied_index < append.commit_index:
+            applier.apply_batch()
+            self._changed.notify_satisfied()
+            if applier.applied_index < append.commit_index:
+                self._schedule_flush()
+        if now >= self._maintenance_deadline:
+            self._start_jobs(now)
+        if now > self._timer_deadline - self._local.heartbeat_interval:
+            self._arm_timer(now)
+        if node.is_write_due(now):
+            self._writer.start_write()
 
     def _finish_event(self) -> None:
         self._track_new_entries()

@@ -23,6 +23,7 @@ class Messenger:
         self._listed_peers: dict[MemberId, PeerInfo] = {}
         self._moved_peers: dict[MemberId, PeerInfo] = {}
         self._unlisted_peers: dict[MemberId, PeerInfo] = {}
+        self._accepted_peers: dict[MemberId, PeerInfo] = {}  # Each is the object of one link.
         self.is_single_host = False
         self.refresh_members()
 
@@ -36,6 +37,7 @@ class Messenger:
             for member in configuration.members
         }
         self._moved_peers = {key: peer for key, peer in self._moved_peers.items() if key in peers}
+        self._accepted_peers.clear()
         self._update_single_host()
 
     def get_peer(self, member_id: MemberId) -> PeerInfo | None:
@@ -50,14 +52,18 @@ class Messenger:
 
     def accept_sender(self, member_id: MemberId, peer: PeerInfo) -> bool:
         """Record where `member_id` runs. Return False if it is another peer's membership."""
+        if self._accepted_peers.get(member_id) is peer:
+            return True
         listed = self._listed_peers.get(member_id)
         if listed is None:
             self._unlisted_peers[member_id] = peer
             if len(self._unlisted_peers) > _MAX_UNLISTED_SENDERS:
                 del self._unlisted_peers[next(iter(self._unlisted_peers))]
-        elif listed.name != peer.name:
+            return True
+        if listed.name != peer.name:
             return False
-        elif peer != self._moved_peers.get(member_id, listed):
+        self._accepted_peers[member_id] = peer
+        if peer != self._moved_peers.get(member_id, listed):
             self._moved_peers[member_id] = peer
             self._update_single_host()
         return True
@@ -65,7 +71,8 @@ class Messenger:
     def send_messages(self, messages: Iterable[OutgoingMessage]) -> None:
         identity = self.identity
         for receiver_id, message, is_bulk in messages:
-            if (peer := self.get_peer(receiver_id)) is not None:
+            peer = self._accepted_peers.get(receiver_id) or self.get_peer(receiver_id)
+            if peer is not None:
                 envelope = Envelope(identity.group_id, receiver_id, identity.member_id, message)
                 self.endpoint.send(peer, SEND_BULK_MESSAGE if is_bulk else SEND_MESSAGE, envelope)
 

@@ -10,6 +10,7 @@ from typing import NamedTuple
 from tests.unit.consensus.checker import Checker
 from topicring.consensus.local import LocalState
 from topicring.consensus.log import EntryLog
+from topicring.consensus.messages import Append
 from topicring.consensus.node import Node
 from topicring.consensus.state import Configuration, HardState, SnapshotPoint
 from topicring.consensus.timing import Timing
@@ -112,12 +113,23 @@ class Server:
     def deliver_message(self, sender_id, message):
         if self._group.now < self.paused_until:
             self._group.schedule_at(self.paused_until, self.deliver_message, sender_id, message)
-        elif self.node is not None and self.node.handle_message(sender_id, message, self.now):
+        elif self.node is None:
+            return
+        elif isinstance(message, Append) and self.node.handle_plain_append(message, self.now):
+            self._group.counters["plain_appends"] += 1
+            if message.needs_reply:
+                status = self.node.follower.build_status(self.now)
+                self._group.send_messages(self.id, [(sender_id, status, False)])
+            self._finish_event()
+        elif self.node.handle_message(sender_id, message, self.now):
             self.advance()
 
     def advance(self):
+        self._group.send_messages(self.id, self.node.advance(self.now))
+        self._finish_event()
+
+    def _finish_event(self):
         node, group = self.node, self._group
-        group.send_messages(self.id, node.advance(self.now))
         group.checker.check_server(self)
         self.log.trim(self.local.trim_index)
         if node.is_write_due(self.now) and not self._is_writing:
