@@ -228,7 +228,7 @@ class Leader:
         if self.durable_index < log.commit_index:
             self.durable_index = min(log.commit_index, self.tracker.get_copied_index())
             if self.durable_index == log.last_index:
-                self._syncs.record_durable_log(now)
+                self._syncs.record_durable_log()
 
     def _compute_commit_index(self, now: float) -> int:
         followers = self.tracker.followers.values()

@@ -55,7 +55,7 @@ class SyncSelector:
         self.request_all_syncs()
         return [voter for voter in tracker.voters if voter.synced_index < index]
 
-    def record_durable_log(self, now: float) -> None:
+    def record_durable_log(self) -> None:
         """Call when the last entry has become durable."""
         self.deadline = math.inf
         index = self._local.log.last_index
@@ -65,14 +65,15 @@ class SyncSelector:
             self._backoff_index = index + _BACKOFF_ENTRY_COUNT
         self._selected = []
         if index >= self._backoff_index and len(self._tracker.voters) == VOTER_COUNT:
-            self._select_voters(index, now)
+            self._select_voters(index)
 
-    def _select_voters(self, index: int, now: float) -> None:
+    def _select_voters(self, index: int) -> None:
         own = self._tracker.own
         synced = [voter for voter in self._tracker.voters if voter.synced_index == index]
+        if len(synced) < COPY_COUNT:
+            return
         synced.sort(key=lambda voter: (voter is not own, voter.heard_at))
-        fastest = synced[:COPY_COUNT]
-        round_trip = max((voter.lag.round_trip for voter in fastest if voter is not own), default=0)
-        self._timeout = round_trip + self._local.timing.selected_sync_timeout
-        if len(fastest) == COPY_COUNT and now - self._appended_at < self._timeout:
-            self._selected = fastest
+        slowest = synced[COPY_COUNT - 1]
+        self._timeout = slowest.lag.round_trip + self._local.timing.selected_sync_timeout
+        if slowest.heard_at - self._appended_at < self._timeout:
+            self._selected = synced[:COPY_COUNT]
