@@ -7,7 +7,7 @@ from collections.abc import Callable
 
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.model.ring import HandoffSummary, RangeLoad, RangeRecord
-from topicring.replica.commands import Command, encode_command
+from topicring.replica.commands import Command, DecodedCommand, Write, encode_command
 from topicring.replica.compactor import Compactor
 from topicring.replica.context import ReplicaContext
 from topicring.replica.machine import RangeMachine
@@ -35,9 +35,7 @@ class Replica:
         self.identity = stored.identity
         self.changed = Signal()
         self._compactor = Compactor(context.runtime, lambda: self.state.table)
-        self.machine = RangeMachine(
-            context.manifest, context.directory, self._compactor.record_command
-        )
+        self.machine = RangeMachine(context.manifest, context.directory, self._record_command)
         self.log = ReplicatedLog(
             context.runtime,
             context.router,
@@ -135,6 +133,11 @@ class Replica:
                 state.table.count_rows(state.interval), handoff=self._summarize_handoff()
             ),
         )
+
+    def _record_command(self, command: DecodedCommand) -> None:
+        self._compactor.record_command(command)
+        if type(command) is not Write:
+            self.log.control_changed.notify()
 
     def _summarize_handoff(self) -> HandoffSummary | None:
         handoff = self.state.handoff

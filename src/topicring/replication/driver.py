@@ -85,8 +85,9 @@ class Driver:
         self._maintained_configuration = self._log.configuration
         self._notified_state: tuple[object, ...] = ()
         self._read_progress = Signal()
-        self._notified_role: tuple[object, ...] = ()
-        self._role_changed = Signal()
+        self._notified_control: tuple[object, ...] = ()
+        # Like `changed`, but not for applied commands, unless the state machine notifies it.
+        self.control_changed = Signal()
 
     async def start(self) -> None:
         snapshot, self._stored_snapshot = self._stored_snapshot, None
@@ -216,6 +217,7 @@ class Driver:
         except Exception as error:
             self._handle_failure(error)
         self._snapshot_job = None
+        self.control_changed.notify_satisfied()
         self._flush_effects()
 
     def _arm_timer(self, now: float) -> None:
@@ -244,16 +246,18 @@ class Driver:
             self._timer = None
 
     def _notify_waiters(self) -> None:
-        local, leader = self._local, self._node.leader
+        local, leader, applier = self._local, self._node.leader, self._applier
         role = (local.term, local.leader_id, leader and leader.successor_id)
         # A truncation always changes the term of the last entry.
-        state = (self._applier.applied_index, self._log.last_term, role)
+        state = (applier.applied_index, self._log.last_term, role)
         if state != self._notified_state:
             self._notified_state = state
             self._changed.notify_satisfied()
-        if role != self._notified_role:
-            self._notified_role = role
-            self._role_changed.notify()
+            is_serving = leader is not None and applier.applied_index >= leader.first_index
+            control = (role, is_serving, applier.configuration.index)
+            if control != self._notified_control:
+                self._notified_control = control
+                self.control_changed.notify_satisfied()
         self._read_progress.notify_satisfied()
 
     def _handle_failure(self, error: Exception) -> None:

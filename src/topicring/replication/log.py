@@ -98,7 +98,7 @@ class ReplicatedLog(Driver):
     async def wait_while_following(self) -> None:
         """Return once this member leads or knows no leader. It saves a follower periodic timers."""
         local = self._local
-        await self._role_changed.wait_until(lambda: local.leader_id in (None, local.id))
+        await self.control_changed.wait_until(lambda: local.leader_id in (None, local.id))
 
     def get_member_health(self, member_id: MemberId) -> MemberHealth:
         """Return the leader's view. On any other member, no member is silent or caught up."""

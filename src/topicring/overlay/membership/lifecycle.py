@@ -182,7 +182,7 @@ class MembershipLifecycle:
 
     def _handle_new_fence(self) -> None:
         if self.current:
-            self.current.replica.changed.notify()
+            self.current.replica.log.control_changed.notify()
 
     async def _hold_membership(self, membership: Membership) -> None:
         try:

@@ -81,7 +81,7 @@ class Membership:
     def _end_membership(self, outcome: RemovalNotice | Exception) -> None:
         if self._outcome is None:
             self._outcome = outcome
-            self.replica.changed.notify()
+            self.replica.log.control_changed.notify()
 
     async def _follow_replica(self) -> None:
         """Act on the replica's state, then wait until it changes."""
@@ -105,7 +105,7 @@ class Membership:
             self.leader.publisher.publish_record()
         elif record := replica.build_record():
             self._gossip.merge_records([record])
-        await replica.changed.wait_until(lambda: self._observe_replica() != observed)
+        await log.control_changed.wait_until(lambda: self._observe_replica() != observed)
 
     def _observe_replica(self) -> tuple[object, ...]:
         state, log = self.replica.state, self.replica.log
