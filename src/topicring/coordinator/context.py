@@ -5,6 +5,7 @@ from functools import cached_property
 
 from topicring.coordinator.admission import Admission
 from topicring.coordinator.coverage import build_partition
+from topicring.coordinator.dials import DialBudget
 from topicring.coordinator.prediction import RadiusPredictor
 from topicring.coordinator.relay import RelayPolicy
 from topicring.coordinator.selector import ReplicaSelector
@@ -40,6 +41,7 @@ class CoordinatorContext:
         self.range_map = gossip.range_map
         self.admission = Admission(runtime, endpoint.overload)
         self.selector = ReplicaSelector(endpoint)
+        self.dial_budget = DialBudget(endpoint, runtime.get_time())
         self.relay_policy = RelayPolicy(endpoint, self.selector)
         self.read_policy = read_policy
         self.radius_predictor = RadiusPredictor()

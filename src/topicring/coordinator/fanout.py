@@ -26,6 +26,8 @@ MIN_FAILOVER_DELAY = 0.2
 MAX_STALL_DELAY = 0.25
 # A call outlives a shorter deadline, because its expiry makes the endpoint suspect the replica.
 MIN_CALL_TIMEOUT = 1.0
+# A read is urgent, for the dial budget, after a third of its timeout or after this time.
+MAX_URGENCY_DELAY = 1.0
 LAG_RECHECK_INTERVAL = 0.05
 TIMER_RESOLUTION = 0.001
 
@@ -161,15 +163,25 @@ class Fanout(Generic[Request, Reply]):
                 raise build_range_error(subrequest.interval)
             self._extend_backoff(subrequest, now)
             return
-        peer = self._context.selector.choose_peer(route.record, subrequest.tried_names, now)
+        self._call_next_member(subrequest, route.record, now)
+
+    def _call_next_member(self, subrequest: _Subrequest, record: RangeRecord, now: float) -> None:
+        selector, dial_budget = self._context.selector, self._context.dial_budget
+        age = now - self._start_time
+        is_urgent = age >= min((self._deadline - self._start_time) / 3, MAX_URGENCY_DELAY)
+        refused_names = dial_budget.find_refused_names(record, now, is_urgent=is_urgent)
+        peer = selector.choose_peer(record, subrequest.tried_names + refused_names, now)
         if peer is None:
             subrequest.tried_names = subrequest.pending_names.copy()
-            self._handle_unreachable_range(subrequest, now)
+            if refused_names:
+                self._extend_backoff(subrequest, now)
+            else:
+                self._handle_unreachable_range(subrequest, now)
         elif subrequest.failover_time is None or self._admit_duplicate(
             subrequest, peer, subrequest.failover_time, now
         ):
-            latency = self._context.selector.estimate_latency(peer)
-            self._send_call(subrequest, route.record, peer, latency, now)
+            dial_budget.record_call(record, peer, now)
+            self._send_call(subrequest, record, peer, selector.estimate_latency(peer), now)
 
     def _admit_duplicate(
         self, subrequest: _Subrequest, peer: PeerInfo, failover_time: float, now: float

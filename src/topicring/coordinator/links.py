@@ -8,6 +8,7 @@ from collections.abc import Sequence
 
 from topicring.coordinator.context import CoordinatorContext
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord
+from topicring.transport.overload import TARGET_LAG
 
 # A write over a new link takes two more round trips. Below this time, they are not worth a link.
 MIN_LEADER_ROUND_TRIP = 0.05
@@ -97,10 +98,11 @@ def _warm_links(context: CoordinatorContext, records: Sequence[RangeRecord]) -> 
     records = context.runtime.rng.sample(records, len(records))
     readers = _list_readers(context, records)
     leaders = filter(None, (_find_distant_leader(context, record) for record in records))
-    cold_count = 0
+    is_lagging = context.admission.monitor.loop_lag > TARGET_LAG
+    max_new_count, cold_count = 0 if is_lagging else MAX_NEW_LINKS_PER_UPDATE, 0
     for index, peer in enumerate([*readers, *leaders]):
         is_connected = context.endpoint.is_connected(peer)
         cold_count += not is_connected
-        if is_connected or cold_count <= MAX_NEW_LINKS_PER_UPDATE:
+        if is_connected or cold_count <= max_new_count:
             context.endpoint.warm_link(peer, serves_reads=index < len(readers))
     return cold_count == 0
