@@ -1,6 +1,5 @@
 """The entry point for the requests that a peer serves on behalf of the whole exchange."""
 
-import itertools
 from collections.abc import Sequence
 
 import numpy as np
@@ -12,14 +11,13 @@ from topicring.coordinator.hedging import HedgePolicy
 from topicring.coordinator.links import maintain_links
 from topicring.coordinator.scan import run_scan
 from topicring.coordinator.search import QueryAnswer, run_search
-from topicring.coordinator.writes import RoutedWrite, RowResult
-from topicring.curve.interval import KEY_BYTES, KEY_SPACE_END, Interval, increment_key
+from topicring.coordinator.writes import RowResult, delete_keys, register_rows
+from topicring.curve.interval import KEY_SPACE_END, Interval, increment_key
 from topicring.model.batch import DescriptorBatch
-from topicring.model.keys import decode_keys, sort_unique_keys
 from topicring.model.manifest import Manifest
 from topicring.model.read_policy import DEFAULT_READ_POLICY, ReadPolicy
 from topicring.overlay.gossip import Gossip
-from topicring.replica.messages import MAX_WRITE_BYTES, Deletion, Registration, ScanRequest
+from topicring.replica.messages import ScanRequest
 from topicring.runtime.environment import Runtime
 from topicring.transport.endpoint import Endpoint
 
@@ -62,30 +60,13 @@ class Coordinator:
         self, batch: DescriptorBatch, request_id: bytes, timeout: float
     ) -> list[RowResult]:
         """Return the result of each row, in request order. Of repeated keys, the last is stored."""
-        indices, inverse = sort_unique_keys(batch.keys)
-        ascending = batch.take(indices) if len(batch) > 1 else batch
-
-        def encode_rows(rows: range) -> Registration:
-            return Registration(request_id, ascending.slice(rows.start, rows.stop).encode())
-
-        cuts = list(itertools.accumulate(map(len, ascending.split(MAX_WRITE_BYTES)), initial=0))
-        results = await RoutedWrite(self._context, ascending.keys, encode_rows, timeout).run(cuts)
-        return [results[index] for index in inverse.tolist()]
+        return await register_rows(self._context, batch, request_id, timeout)
 
     async def delete(
         self, keys: Sequence[bytes], publisher: str | None, request_id: bytes, timeout: float
     ) -> list[RowResult]:
         """Return the result of each key, in request order. `publisher` None may delete any."""
-        requested = decode_keys(b"".join(keys))
-        indices, inverse = sort_unique_keys(requested)
-        ascending = requested[indices]
-
-        def encode_rows(rows: range) -> Deletion:
-            return Deletion(request_id, ascending[rows.start : rows.stop].tobytes(), publisher)
-
-        cuts = [*range(0, len(ascending), MAX_WRITE_BYTES // KEY_BYTES), len(ascending)]
-        results = await RoutedWrite(self._context, ascending, encode_rows, timeout).run(cuts)
-        return [results[index] for index in inverse.tolist()]
+        return await delete_keys(self._context, keys, publisher, request_id, timeout)
 
     async def get_descriptor(self, key: bytes, timeout: float) -> DescriptorBatch:
         """Return the row with `key`, or an empty batch. UnavailableError if that is unknown."""

@@ -11,15 +11,17 @@ from topicring.model.ring import GroupId, PeerInfo, RangeRecord
 from topicring.transport.endpoint import Endpoint
 
 MAX_RELAYED_ROWS = 16
-# A second write to one group within such a window opens a link to its leader.
-RELAY_WINDOW = 5.0
+# This many hops cost about one handshake. A further write to the group within the window opens a
+# link to its leader.
+MAX_RELAYS_PER_WINDOW = 8
+RELAY_WINDOW = 60.0
 
 
 class RelayPolicy:
     def __init__(self, endpoint: Endpoint, selector: ReplicaSelector) -> None:
         self._endpoint = endpoint
         self._selector = selector
-        self._relayed_group_ids: set[GroupId] = set()
+        self._relay_counts: dict[GroupId, int] = {}
         self._window_end = -math.inf
 
     def choose_relay(
@@ -29,9 +31,10 @@ class RelayPolicy:
         if row_count > MAX_RELAYED_ROWS or self._endpoint.is_connected(leader):
             return None
         if now >= self._window_end:
-            self._relayed_group_ids, self._window_end = set(), now + RELAY_WINDOW
-        if record.group_id in self._relayed_group_ids:
+            self._relay_counts, self._window_end = {}, now + RELAY_WINDOW
+        relay_count = self._relay_counts.get(record.group_id, 0)
+        if relay_count >= MAX_RELAYS_PER_WINDOW:
             return None
-        self._relayed_group_ids.add(record.group_id)
+        self._relay_counts[record.group_id] = relay_count + 1
         relay = self._selector.choose_peer(record, (), now)
         return relay if relay and self._endpoint.is_connected(relay) else None

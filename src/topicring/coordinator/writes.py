@@ -5,11 +5,13 @@ with a "nothing was written" error only if that holds for every attempt that con
 """
 
 import asyncio
+from bisect import bisect_left
 from collections.abc import Callable, Iterator, Sequence
 
 from topicring.coordinator.context import IMMEDIATE_RETRY_COUNT, CoordinatorContext
 from topicring.coordinator.leader_locator import LeaderLocator
-from topicring.curve.interval import Interval, increment_key
+from topicring.curve.interval import KEY_BYTES, Interval, increment_key
+from topicring.model.batch import DescriptorBatch
 from topicring.model.errors import (
     ClockSkewError,
     OutcomeUnknownError,
@@ -18,10 +20,11 @@ from topicring.model.errors import (
     TopicringError,
     UnavailableError,
 )
-from topicring.model.keys import Keys, search_keys
+from topicring.model.keys import split_keys
 from topicring.model.ring import PeerInfo
 from topicring.overlay.range_map import Route
 from topicring.replica.messages import (
+    MAX_WRITE_BYTES,
     WRITE,
     Deletion,
     Redirect,
@@ -51,19 +54,54 @@ _NOTHING_WRITTEN = (NotSentError, UnavailableError, OverloadedError, *_FINAL_REF
 _OUTCOMES = tuple(RowOutcome)
 
 
-class RoutedWrite:
+async def register_rows(
+    context: CoordinatorContext, batch: DescriptorBatch, request_id: bytes, timeout: float
+) -> list[RowResult]:
+    keys = split_keys(batch.key_data)
+    last_rows = {key: row for row, key in enumerate(keys)}
+    ascending = sorted(last_rows)
+    if ascending != keys:
+        batch = batch.take([last_rows[key] for key in ascending])
+
+    def encode_rows(rows: range) -> Registration:
+        return Registration(request_id, batch.slice(rows.start, rows.stop).encode())
+
+    write = _RoutedWrite(context, ascending, encode_rows, timeout)
+    await write.run(batch.find_cuts(MAX_WRITE_BYTES))
+    return [write.results[key] for key in keys]
+
+
+async def delete_keys(
+    context: CoordinatorContext,
+    keys: Sequence[bytes],
+    publisher: str | None,
+    request_id: bytes,
+    timeout: float,
+) -> list[RowResult]:
+    ascending = sorted(set(keys))
+
+    def encode_rows(rows: range) -> Deletion:
+        return Deletion(request_id, b"".join(ascending[rows.start : rows.stop]), publisher)
+
+    write = _RoutedWrite(context, ascending, encode_rows, timeout)
+    await write.run([*range(0, len(ascending), MAX_WRITE_BYTES // KEY_BYTES), len(ascending)])
+    return [write.results[key] for key in keys]
+
+
+class _RoutedWrite:
     """One request. `encode_rows` builds the message for a span of strictly ascending `keys`."""
 
     def __init__(
         self,
         context: CoordinatorContext,
-        keys: Keys,
+        keys: list[bytes],
         encode_rows: Callable[[range], Registration | Deletion],
         timeout: float,
     ) -> None:
         self.context = context
         self.keys = keys
         self.encode_rows = encode_rows
+        self.results: dict[bytes, RowResult] = {}
         self.deadline = context.runtime.get_time() + timeout
         self.last_attempt_time = self.deadline - min(MIN_RETRY_TIMEOUT, timeout / 4)
         self.batching_period = min(
@@ -71,26 +109,24 @@ class RoutedWrite:
             BATCHING_PERIOD_PER_RANGE * len(context.range_map.routes),
         )
 
-    async def run(self, cuts: Sequence[int]) -> list[RowResult]:
-        """Return the result of each key. The rows between consecutive `cuts` fit one message."""
-        chunks = list(map(range, cuts, cuts[1:]))
-        if len(chunks) == 1:
-            return await _SpanWrite(self, chunks[0]).run()
-        results: dict[range, list[RowResult]] = {}
+    async def run(self, cuts: Sequence[int]) -> None:
+        """Set the result of each key. The rows between consecutive `cuts` fit one message."""
+        if len(cuts) == 2:
+            await _SpanWrite(self, range(*cuts)).run()
+            return
 
         async def drain_queue(queue: Iterator[range]) -> None:
             for rows in queue:
-                results[rows] = await _SpanWrite(self, rows).run()
+                await _SpanWrite(self, rows).run()
 
-        queue = iter(chunks)
+        queue = map(range, cuts, cuts[1:])
         await asyncio.gather(*(drain_queue(queue) for _ in range(MAX_CONCURRENT_CHUNKS)))
-        return [result for rows in chunks for result in results[rows]]
 
 
 class _SpanWrite:
     """The attempts to write consecutive rows. It splits whenever they span several routes."""
 
-    def __init__(self, write: RoutedWrite, rows: range, may_be_written: bool = False) -> None:
+    def __init__(self, write: _RoutedWrite, rows: range, may_be_written: bool = False) -> None:
         self._write = write
         self._context = write.context
         self._rows = rows
@@ -100,12 +136,13 @@ class _SpanWrite:
         self._error_type: type[TopicringError] = UnavailableError
         self._failure = "no leader was reached before the deadline"
 
-    async def run(self) -> list[RowResult]:
+    async def run(self) -> None:
         context = self._context
         retry_count, backoff = 0, 0.0
         while context.runtime.get_time() < self._write.last_attempt_time:
             if len(self._rows) > 1 and len(spans := self._split_by_route()) > 1:
-                return await self._write_spans(spans)
+                await self._write_spans(spans)
+                return
             route = self._find_route()
             if route is None:
                 self._failure = "no owner is known"
@@ -114,8 +151,8 @@ class _SpanWrite:
                 break
             elif peer := self._locator.choose_peer(route.record):
                 relay = None if retry_count else self._choose_relay(route, peer)
-                if results := await self._send_attempt(relay or peer, may_relay=bool(relay)):
-                    return results
+                if await self._send_attempt(relay or peer, may_relay=bool(relay)):
+                    return
                 if self._locator.is_group_down(route.record):
                     await self._wait_for_refresh()
                 retry_count += 1
@@ -125,7 +162,7 @@ class _SpanWrite:
                 context.start_refresh(self._get_range())
             backoff = context.compute_backoff(backoff)
             await asyncio.sleep(min(backoff, self._get_remaining_time()))
-        return self._fail_rows()
+        self._fail_rows()
 
     def _can_retry_immediately(self, retry_count: int) -> bool:
         # Unsent attempts cost the group nothing, and end once every member has had one.
@@ -137,8 +174,8 @@ class _SpanWrite:
         now = self._context.runtime.get_time()
         return self._context.relay_policy.choose_relay(route.record, leader, len(self._rows), now)
 
-    async def _send_attempt(self, peer: PeerInfo, *, may_relay: bool) -> list[RowResult] | None:
-        """Return the final result of each row, or None if another attempt may succeed."""
+    async def _send_attempt(self, peer: PeerInfo, *, may_relay: bool) -> bool:
+        """Set the final result of each row, or return False if another attempt may succeed."""
         timeout = min(self._attempt_timeout, self._get_remaining_time())
         request = WriteRequest(
             self._write.encode_rows(self._rows),
@@ -149,14 +186,17 @@ class _SpanWrite:
         try:
             reply = await self._context.endpoint.call(peer, WRITE, request, timeout)
             if not isinstance(reply, Redirect):
-                return _decode_outcomes(reply.outcomes, len(self._rows))
+                self._set_results(_decode_outcomes(reply.outcomes, len(self._rows)))
+                return True
         except TopicringError as error:
             self._record_failure(peer, error)
-            return self._fail_rows() if isinstance(error, _FINAL_REFUSALS) else None
+            if is_final := isinstance(error, _FINAL_REFUSALS):
+                self._fail_rows()
+            return is_final
         self._context.gossip.merge_records(reply.records)
         self._locator.record_redirect(peer, reply.leader)
         self._error_type = UnavailableError
-        return None
+        return False
 
     def _record_failure(self, peer: PeerInfo, error: TopicringError) -> None:
         self._locator.record_failure(peer, error)
@@ -167,7 +207,7 @@ class _SpanWrite:
             self._may_be_written = True
             self._attempt_timeout *= ATTEMPT_TIMEOUT_GROWTH
 
-    def _fail_rows(self) -> list[RowResult]:
+    def _fail_rows(self) -> None:
         if self._may_be_written:
             error: TopicringError = OutcomeUnknownError(
                 f"the write to range {self._get_range()} may or may not take effect; retry it "
@@ -177,11 +217,15 @@ class _SpanWrite:
             error = self._error_type(
                 f"nothing was written to range {self._get_range()}: {self._failure}"
             )
-        return [error] * len(self._rows)
+        self._set_results([error] * len(self._rows))
 
-    async def _write_spans(self, spans: list[range]) -> list[RowResult]:
+    def _set_results(self, results: Sequence[RowResult]) -> None:
+        keys = self._write.keys[self._rows.start : self._rows.stop]
+        self._write.results.update(zip(keys, results, strict=True))
+
+    async def _write_spans(self, spans: list[range]) -> None:
         writes = (_SpanWrite(self._write, rows, self._may_be_written).run() for rows in spans)
-        return [result for results in await asyncio.gather(*writes) for result in results]
+        await asyncio.gather(*writes)
 
     async def _wait_for_refresh(self) -> None:
         """The record may be so stale that none of its members is in the group any more."""
@@ -190,20 +234,19 @@ class _SpanWrite:
 
     def _split_by_route(self) -> list[range]:
         start, stop = self._rows.start, self._rows.stop
-        keys = self._write.keys[start:stop]
         cuts = {start, stop}
         for route in self._context.range_map.get_routes(self._get_key_span()):
-            cuts.add(start + search_keys(keys, route.interval.start))
-            cuts.add(start + search_keys(keys, route.interval.end))
+            cuts.add(bisect_left(self._write.keys, route.interval.start, start, stop))
+            cuts.add(bisect_left(self._write.keys, route.interval.end, start, stop))
         ascending = sorted(cuts)
         return list(map(range, ascending, ascending[1:]))
 
     def _find_route(self) -> Route | None:
-        return self._context.range_map.find_route(self._write.keys[self._rows[0]].tobytes())
+        return self._context.range_map.find_route(self._write.keys[self._rows[0]])
 
     def _get_key_span(self) -> Interval:
         first, last = self._write.keys[self._rows[0]], self._write.keys[self._rows[-1]]
-        return Interval(first.tobytes(), increment_key(last.tobytes()))
+        return Interval(first, increment_key(last))
 
     def _get_range(self) -> Interval:
         route = self._find_route()

@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 
 from topicring.curve.grid import Grid, quantize_coordinate
 from topicring.curve.interval import CURVE_BYTES
-from topicring.curve.jit import compile_kernel
+from topicring.curve.jit import bind_on_first_call, compile_kernel
 
 # The working set of one block fits the L1 cache.
 _BLOCK_ROWS = 256
@@ -21,24 +21,27 @@ def encode_vectors(grid: Grid, vectors: NDArray[np.float32]) -> NDArray[np.uint8
     """Return the index of each finite vector: big-endian, left-aligned in CURVE_BYTES bytes."""
     if vectors.ndim != 2 or vectors.shape[1] != grid.dimensions:
         raise ValueError(f"vectors must have shape (n, {grid.dimensions}), got {vectors.shape}")
-    # Always read-only, so that the kernel has one signature and is compiled once.
-    rows = np.ascontiguousarray(vectors, np.float32).view()
-    rows.flags.writeable = False
-    indices = np.empty((len(rows), CURVE_BYTES), np.uint8)
+    indices = encode_vector_data(grid, vectors.astype(np.float32, copy=False).tobytes())
+    return np.frombuffer(indices, np.uint8).reshape(-1, CURVE_BYTES)
+
+
+def encode_vector_data(grid: Grid, vector_data: bytes) -> bytes:
+    """Like `encode_vectors`, from concatenated float32 vectors to concatenated indices."""
     low, high = grid.bounds
-    _encode_rows(rows, float(low), float(high), grid.axis_bits, indices)
-    if grid.tree:
-        grid.tree.prepend_paths(rows, indices)
-    return indices
+    indices = _encode_rows(vector_data, grid.dimensions, float(low), float(high), grid.axis_bits)
+    return grid.tree.prepend_paths(vector_data, indices) if grid.tree else indices
 
 
+@bind_on_first_call
 @compile_kernel(nogil=True)
 def _encode_rows(
-    rows: NDArray[np.float32], low: float, high: float, axis_bits: int, indices: NDArray[np.uint8]
-) -> None:
+    vector_data: bytes, dimensions: int, low: float, high: float, axis_bits: int
+) -> bytes:
+    rows = np.frombuffer(vector_data, np.float32).reshape(-1, dimensions)
+    indices = np.empty((len(rows), CURVE_BYTES), np.uint8)
     for start in range(0, len(rows), _BLOCK_ROWS):
         block = rows[start : start + _BLOCK_ROWS]
-        row_count, dimensions = block.shape
+        row_count = len(block)
         slots = np.empty((dimensions, row_count), np.uint32)
         for axis in range(dimensions):
             for row in range(row_count):
@@ -48,6 +51,7 @@ def _encode_rows(
             index = indices[start + row]
             for byte in range(CURVE_BYTES):
                 index[byte] = words[byte >> 2, row] >> (24 - 8 * (byte & 3))
+    return indices.tobytes()
 
 
 @compile_kernel()

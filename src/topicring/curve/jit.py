@@ -45,6 +45,19 @@ def bind_kernel(kernel: F, *example_arguments: object) -> F:
     return cast(F, cast(Any, kernel).compile(tuple(map(numba.typeof, example_arguments))))
 
 
+def bind_on_first_call(kernel: F) -> F:
+    """Return `kernel`, bound as by `bind_kernel` to the types of its first call's arguments."""
+    bound: F | None = None
+
+    def call_kernel(*arguments: object) -> Any:
+        nonlocal bound
+        if bound is None:
+            bound = bind_kernel(kernel, *arguments)
+        return bound(*arguments)
+
+    return cast(F, call_kernel)
+
+
 @functools.cache
 def _warn_about_missing_cache() -> None:
     # The temporary directory is no fallback: another user could put machine code there.

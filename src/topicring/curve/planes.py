@@ -55,9 +55,12 @@ class PlaneTree:
             raise ValueError("normals must have unit length, and offsets must be finite")
         return cls(planes)
 
-    def prepend_paths(self, vectors: Float32s, indices: NDArray[np.uint8]) -> None:
-        """Shift the leaf path of each vector into its row of `indices`, dropping the last bits."""
+    def prepend_paths(self, vector_data: bytes, index_data: bytes) -> bytes:
+        """Shift the leaf path of each vector into its curve index, dropping the last bits."""
+        vectors = np.frombuffer(vector_data, np.float32).reshape(-1, self._normals.shape[1])
+        indices = np.frombuffer(index_data, np.uint8).reshape(len(vectors), CURVE_BYTES).copy()
         _prepend_paths(vectors, self._normals, self._offsets, self._node_planes, indices)
+        return indices.tobytes()
 
     def find_path(self, prefix: int, bit_count: int) -> int:
         """Return the deepest node that contains every key that begins with the bits of `prefix`."""

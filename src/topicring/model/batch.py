@@ -4,20 +4,19 @@ The encoding is little-endian: a header (u16 format version, u16 dimensions, u32
 keys, the float32 vectors, row count + 1 u32 payload offsets, and the payloads.
 """
 
-import functools
 import hashlib
 import itertools
 import struct
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Any
 
 import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
-from topicring.curve.hilbert import encode_vectors
-from topicring.curve.interval import DIGEST_BYTES, KEY_BYTES
-from topicring.curve.jit import bind_kernel, compile_kernel
+from topicring.curve.hilbert import encode_vector_data
+from topicring.curve.interval import CURVE_BYTES, DIGEST_BYTES, KEY_BYTES
+from topicring.curve.jit import bind_on_first_call, compile_kernel
 from topicring.model.descriptor import (
     MAX_PAYLOAD_BYTES,
     encode_metadata,
@@ -29,7 +28,12 @@ from topicring.model.errors import InvalidRequestError
 from topicring.model.grid import build_grid
 from topicring.model.keys import Keys, decode_keys
 from topicring.model.manifest import Manifest
-from topicring.model.vectors import MAX_MAGNITUDE, Vectors, canonicalize_vectors
+from topicring.model.vectors import (
+    MAX_MAGNITUDE,
+    Vectors,
+    canonicalize_vector,
+    canonicalize_vectors,
+)
 
 FORMAT_VERSION = 1
 
@@ -62,8 +66,7 @@ class DescriptorBatch(msgspec.Struct, frozen=True, gc=False):
     def from_payloads(
         cls, keys: Keys, vectors: Vectors, payloads: Sequence[bytes]
     ) -> "DescriptorBatch":
-        offsets = np.fromiter(itertools.accumulate(map(len, payloads), initial=0), np.uint32)
-        return cls.from_arrays(keys, vectors, offsets, b"".join(payloads))
+        return cls.from_arrays(keys, vectors, _compute_offsets(payloads), b"".join(payloads))
 
     @classmethod
     def create_empty(cls, dimensions: int) -> "DescriptorBatch":
@@ -110,7 +113,7 @@ class DescriptorBatch(msgspec.Struct, frozen=True, gc=False):
             data[offsets_start:payloads_start],
             data[payloads_start:],
         )
-        if not _bind_column_check()(batch.vector_data, batch.offset_data, len(batch.payloads)):
+        if not _are_columns_valid(batch.vector_data, batch.offset_data, len(batch.payloads)):
             raise ValueError(f"batch of {row_count} rows has an invalid offset or coordinate")
         return batch
 
@@ -174,18 +177,22 @@ class DescriptorBatch(msgspec.Struct, frozen=True, gc=False):
 
     def split(self, max_bytes: int) -> Iterator["DescriptorBatch"]:
         """Yield consecutive non-empty parts, each a single row or at most `max_bytes` encoded."""
-        if len(self) and self.byte_count <= max_bytes:
-            yield self
-            return
-        bytes_before = self.offsets + np.arange(len(self) + 1) * self._fixed_row_bytes
-        start = 0
-        while start < len(self):
+        return itertools.starmap(self.slice, itertools.pairwise(self.find_cuts(max_bytes)))
+
+    def find_cuts(self, max_bytes: int) -> list[int]:
+        """Return the first row of each part of `split`, and then the row count."""
+        row_count = len(self)
+        if row_count and self.byte_count <= max_bytes:
+            return [0, row_count]
+        bytes_before = self.offsets + np.arange(row_count + 1) * self._fixed_row_bytes
+        cuts = [0]
+        while (start := cuts[-1]) < row_count:
             limit = bytes_before[start] + max_bytes - _EMPTY_BATCH_BYTES
-            stop = max(start + 1, int(bytes_before.searchsorted(limit, "right")) - 1)
-            yield self.slice(start, stop)
-            start = stop
+            cuts.append(max(start + 1, int(bytes_before.searchsorted(limit, "right")) - 1))
+        return cuts
 
 
+@bind_on_first_call
 @compile_kernel()
 def _are_columns_valid(vector_data: bytes, offset_data: bytes, payload_bytes: int) -> bool:
     coordinates = np.frombuffer(vector_data, np.float32)
@@ -196,11 +203,6 @@ def _are_columns_valid(vector_data: bytes, offset_data: bytes, payload_bytes: in
     for index in range(len(coordinates)):
         is_valid &= abs(coordinates[index]) <= MAX_MAGNITUDE
     return bool(is_valid)
-
-
-@functools.cache
-def _bind_column_check() -> Callable[[bytes, bytes, int], bool]:
-    return bind_kernel(_are_columns_valid, b"", b"", 0)
 
 
 @compile_kernel()
@@ -244,22 +246,45 @@ def build_batch(
             payloads.append(encode_payload(publisher, source, encode_metadata(row_metadata)))
     except InvalidRequestError as error:
         raise InvalidRequestError(f"row {len(payloads)}: {error}") from None
-    curve_indices = encode_vectors(build_grid(manifest), stored)
-    digests = _compute_digests(publisher.encode(), encoded_sources, stored)
-    keys = np.concatenate((curve_indices, digests), axis=1)
-    return DescriptorBatch.from_payloads(keys, stored, payloads)
+    vector_data = stored.tobytes()
+    keys = _compute_keys(manifest, publisher, encoded_sources, vector_data)
+    offsets = _compute_offsets(payloads).tobytes()
+    return DescriptorBatch(manifest.dimensions, keys, vector_data, offsets, b"".join(payloads))
 
 
-def _compute_digests(publisher: bytes, sources: list[bytes], vectors: Vectors) -> NDArray[np.uint8]:
-    """Hash each row's publisher, source and vector, each prefixed with its u32 length in bytes."""
+def build_row(
+    manifest: Manifest, publisher: str, vector: object, source: str, metadata: dict[str, Any] | None
+) -> DescriptorBatch:
+    """Like `build_batch` for one descriptor. An error names only the field."""
+    validate_publisher(publisher)
+    vector_data = canonicalize_vector(vector, manifest.dimensions, manifest.metric).tobytes()
+    key = _compute_keys(manifest, publisher, [validate_source(source)], vector_data)
+    payload = encode_payload(publisher, source, encode_metadata(metadata))
+    offsets = _SPAN.pack(0, len(payload))
+    return DescriptorBatch(manifest.dimensions, key, vector_data, offsets, payload)
+
+
+def _compute_offsets(payloads: Sequence[bytes]) -> NDArray[np.uint32]:
+    return np.fromiter(itertools.accumulate(map(len, payloads), initial=0), np.uint32)
+
+
+def _compute_keys(
+    manifest: Manifest, publisher: str, sources: list[bytes], vector_data: bytes
+) -> bytes:
+    """Return each row's curve index and digest.
+
+    The digest hashes the publisher, source and vector, each prefixed with its u32 length in bytes.
+    """
+    curve_indices = encode_vector_data(build_grid(manifest), vector_data)
+    vector_bytes = 4 * manifest.dimensions
     pack_length = _UINT32.pack
-    vector_bytes = vectors.shape[1] * vectors.itemsize
     vector_prefix = pack_length(vector_bytes)
-    encoded_vectors = vectors.reshape(-1).view(f"V{vector_bytes}").tolist()
-    initial = hashlib.blake2b(pack_length(len(publisher)) + publisher, digest_size=DIGEST_BYTES)
-    digests = []
-    for source, vector in zip(sources, encoded_vectors, strict=True):
+    name = publisher.encode()
+    initial = hashlib.blake2b(pack_length(len(name)) + name, digest_size=DIGEST_BYTES)
+    parts: list[bytes] = []
+    for row, source in enumerate(sources):
+        vector = vector_data[row * vector_bytes : (row + 1) * vector_bytes]
         state = initial.copy()
         state.update(b"".join((pack_length(len(source)), source, vector_prefix, vector)))
-        digests.append(state.digest())
-    return np.frombuffer(b"".join(digests), np.uint8).reshape(-1, DIGEST_BYTES)
+        parts += curve_indices[row * CURVE_BYTES : (row + 1) * CURVE_BYTES], state.digest()
+    return b"".join(parts)

@@ -23,6 +23,10 @@ def decode_keys(data: bytes) -> Keys:
     return np.frombuffer(data, np.uint8).reshape(count_keys(data), KEY_BYTES)
 
 
+def split_keys(data: bytes) -> list[bytes]:
+    return [data[start : start + KEY_BYTES] for start in range(0, len(data), KEY_BYTES)]
+
+
 def sort_unique_keys(keys: Keys) -> tuple[Indices, Indices]:
     """Return the index of each key's last occurrence, ascending by key, and the inverse mapping.
 

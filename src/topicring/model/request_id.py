@@ -8,7 +8,10 @@ from topicring.model.errors import InvalidRequestError
 REQUEST_ID_BYTES = 16
 ISSUE_TIME_BYTES = 6
 
-_UUID7_PATTERN = r"[0-9a-f]{8}-?[0-9a-f]{4}-?7[0-9a-f]{3}-?[89ab][0-9a-f]{3}-?[0-9a-f]{12}"
+_UUID7_PATTERN = re.compile(
+    r"[0-9a-f]{8}-?[0-9a-f]{4}-?7[0-9a-f]{3}-?[89ab][0-9a-f]{3}-?[0-9a-f]{12}",
+    re.IGNORECASE | re.ASCII,
+)
 
 
 def generate_request_id(wall_time: float, rng: random.Random) -> bytes:
@@ -19,7 +22,7 @@ def generate_request_id(wall_time: float, rng: random.Random) -> bytes:
 
 
 def parse_request_id(text: str) -> bytes:
-    if not re.fullmatch(_UUID7_PATTERN, text, re.IGNORECASE | re.ASCII):
+    if not _UUID7_PATTERN.fullmatch(text):
         raise InvalidRequestError(f"Idempotency-Key must be a UUIDv7, got {text[:80]!r}")
     return bytes.fromhex(text.replace("-", ""))
 

@@ -9,7 +9,7 @@ from tests.unit.coordinator.fakes import (
     get_elapsed_time,
     run_in_virtual_time,
 )
-from topicring.coordinator.relay import MAX_RELAYED_ROWS, RELAY_WINDOW
+from topicring.coordinator.relay import MAX_RELAYED_ROWS, MAX_RELAYS_PER_WINDOW, RELAY_WINDOW
 from topicring.model.batch import build_batch
 from topicring.model.errors import (
     ClockSkewError,
@@ -172,10 +172,10 @@ async def test_attempt_timeout_grows_until_a_slow_leader_can_reply():
 async def test_only_an_occasional_small_write_avoids_the_handshake_with_the_leader():
     exchange = FakeExchange(1)
     exchange.endpoint.cold_names.add("g0-0")
-    for rows in ([0], [1]):
-        assert await register_rows(exchange, rows) == [APPLIED]
+    for row in range(MAX_RELAYS_PER_WINDOW + 1):
+        assert await register_rows(exchange, [row]) == [APPLIED]
     await asyncio.sleep(RELAY_WINDOW)
     exchange.endpoint.cold_names.add("g0-0")
     await register_rows(exchange, range(MAX_RELAYED_ROWS + 1))
     attempts = [(call.name == "g0-0", call.request.may_relay) for call in exchange.endpoint.calls]
-    assert attempts == [(False, True), (True, False), (True, False)]
+    assert attempts == [(False, True)] * MAX_RELAYS_PER_WINDOW + [(True, False)] * 2

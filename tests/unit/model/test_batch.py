@@ -10,7 +10,7 @@ from hypothesis import strategies as st
 
 from tests.unit.index.reference import list_rows
 from topicring.curve.interval import KEY_SPACE_END
-from topicring.model.batch import DescriptorBatch, build_batch
+from topicring.model.batch import DescriptorBatch, build_batch, build_row
 from topicring.model.errors import InvalidRequestError
 from topicring.model.keys import are_keys_ascending, decode_keys, search_keys, sort_unique_keys
 from topicring.model.manifest import Manifest
@@ -96,6 +96,14 @@ def test_key_functions_match_bytes_ordering(keys, boundary):
     assert inverse.tolist() == [expected.index(key) for key in keys]
     assert are_keys_ascending(b"".join(keys)) == (keys == expected)
     assert search_keys(array[indices], boundary) == bisect.bisect_left(expected, boundary)
+
+
+@pytest.mark.parametrize("metric", ["l2", "cosine"])
+def test_single_rows_equal_the_rows_of_a_batch(metric):
+    manifest = Manifest(exchange_id="test", dimensions=2, metric=metric)
+    fields = [[0.1, -0.0], [3.0, 1e-50]], ["a", 'ü"'], [None, {"year": 2020}]
+    rows = [build_row(manifest, "alice", *row) for row in zip(*fields, strict=True)]
+    assert DescriptorBatch.concatenate(rows, 2) == build_batch(manifest, "alice", *fields)
 
 
 def test_partial_key_is_refused():

@@ -10,11 +10,10 @@ from topicring.coordinator.coordinator import Coordinator
 from topicring.coordinator.writes import RowResult
 from topicring.curve.interval import KEY_BYTES
 from topicring.model import api
-from topicring.model.batch import DescriptorBatch, build_batch
-from topicring.model.descriptor import encode_metadata, parse_id, validate_source
+from topicring.model.batch import DescriptorBatch, build_batch, build_row
+from topicring.model.descriptor import parse_id
 from topicring.model.errors import ForbiddenError, TopicringError
 from topicring.model.manifest import Manifest
-from topicring.model.vectors import canonicalize_vector
 from topicring.replica.messages import RowOutcome
 from topicring.server.http.decoding import SLICE_ITEM_COUNT, BatchDecoder, decode_body
 from topicring.server.http.responses import build_response, describe_error, encode_json
@@ -77,11 +76,11 @@ class WriteHandlers:
 
     async def _register_descriptor(self, call: Call) -> web.Response:
         """Register a descriptor, or replace its metadata."""
-        batch = self._build_batch(call, [decode_body(_REGISTER_DECODER, call.body)], None)
+        batch = self._build_row(call, decode_body(_REGISTER_DECODER, call.body))
         (outcome,) = await self._coordinator.register(batch, call.request_id, call.get_timeout())
         if isinstance(outcome, TopicringError):
             raise outcome
-        return build_response(encode_json(api.RegisterResponse(batch.get_key(0).hex())))
+        return build_response(encode_json(api.RegisterResponse(batch.key_data.hex())))
 
     async def _register_batch(self, call: Call) -> web.Response:
         """Register up to 10,000 descriptors. Not atomic."""
@@ -94,7 +93,7 @@ class WriteHandlers:
         batch = DescriptorBatch.concatenate(slices, self._manifest.dimensions)
         del slices
         outcomes = await self._coordinator.register(batch, call.request_id, call.get_timeout())
-        return await self._report_outcomes(batch.keys.tobytes(), outcomes, is_deletion=False)
+        return await self._report_outcomes(batch.key_data, outcomes, is_deletion=False)
 
     async def _delete_descriptor(self, call: Call) -> web.Response:
         """Delete a descriptor."""
@@ -119,7 +118,7 @@ class WriteHandlers:
             await asyncio.sleep(0)
 
     def _build_batch(
-        self, call: Call, items: Sequence[api.RegisterRequest], first_index: int | None
+        self, call: Call, items: Sequence[api.RegisterRequest], first_index: int
     ) -> DescriptorBatch:
         try:
             return build_batch(
@@ -131,17 +130,16 @@ class WriteHandlers:
             )
         except TopicringError:
             # The error names a row of the slice. Find it again, to name the field of the body.
-            for index, item in enumerate(items, first_index or 0):
-                self._validate_item(item, "" if first_index is None else f"descriptors[{index}].")
+            for index, item in enumerate(items, first_index):
+                try:
+                    self._build_row(call, item)
+                except TopicringError as error:
+                    raise type(error)(f"descriptors[{index}].{error}") from None
             raise
 
-    def _validate_item(self, item: api.RegisterRequest, field_prefix: str) -> None:
-        try:
-            canonicalize_vector(item.vector, self._manifest.dimensions, self._manifest.metric)
-            validate_source(item.source)
-            encode_metadata(item.metadata)
-        except TopicringError as error:
-            raise type(error)(f"{field_prefix}{error}") from None
+    def _build_row(self, call: Call, item: api.RegisterRequest) -> DescriptorBatch:
+        publisher = call.get_claims().publisher
+        return build_row(self._manifest, publisher, item.vector, item.source, item.metadata)
 
     async def _delete_keys(self, call: Call, keys: list[bytes]) -> list[RowResult]:
         claims = call.get_claims()
