@@ -7,15 +7,18 @@ from collections import defaultdict
 from collections.abc import Sequence
 
 from topicring.coordinator.context import CoordinatorContext
+from topicring.coordinator.selector import Candidate
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord
-from topicring.transport.overload import TARGET_LAG
 
 # A write over a new link takes two more round trips. Below this time, they are not worth a link.
 MIN_LEADER_ROUND_TRIP = 0.05
 # A handshake costs each side milliseconds of CPU, and all peers may have started at once.
-MAX_NEW_LINKS_PER_UPDATE = 8
+MAX_NEW_LINKS_PER_UPDATE = 40
+# If the preferred replicas are on this host, so are all peers, and they share its cores.
+MAX_NEW_LOCAL_LINKS_PER_UPDATE = 8
 CHECK_INTERVAL = 5.0
-IDLE_UPDATE_INTERVAL = 30.0
+# Full updates measure the regions and renew every link. Their interval doubles up to this one.
+MAX_FULL_UPDATE_INTERVAL = 60.0
 # If this many groups formed or dissolved between two checks, new links would soon be obsolete.
 REGROUPING_THRESHOLD = 3
 # The same holds while a range of this many times the mean size splits, which takes longer.
@@ -24,33 +27,47 @@ MAX_UPDATE_POSTPONEMENT = 120.0
 
 
 async def maintain_links(context: CoordinatorContext) -> None:
-    """Update the links when a route or a ranking has changed, and rarely otherwise."""
-    runtime = context.runtime
-    updated_versions, next_update_time = None, runtime.get_time()
+    """Update the links to the groups whose ranking has changed, and rarely those to all groups."""
+    runtime, selector = context.runtime, context.selector
+    full_update_interval, full_update_time = CHECK_INTERVAL / 2, runtime.get_time()
     group_ids: set[GroupId] = set()
+    # For each group, the ranking for which all links were found open.
+    linked_rankings: dict[GroupId, list[Candidate]] = {}
+    checked_revision = None
     while True:
         await asyncio.sleep(CHECK_INTERVAL * runtime.rng.uniform(0.5, 1.5))
         now = runtime.get_time()
-        versions = context.range_map.layout_version, context.selector.ranking_version
-        if versions == updated_versions and now < next_update_time:
+        if context.range_map.revision == checked_revision and now < full_update_time:
             continue
-        records = context.range_map.get_records()
+        records = [route.record for route in context.range_map.routes]
         previous_ids, group_ids = group_ids, {record.group_id for record in records}
         is_regrouping = len(group_ids ^ previous_ids) >= REGROUPING_THRESHOLD
         is_regrouping |= _is_rebalancing_oversized_range(records)
-        if is_regrouping and now < next_update_time + MAX_UPDATE_POSTPONEMENT:
+        if is_regrouping and now < full_update_time + MAX_UPDATE_POSTPONEMENT:
             continue
-        context.selector.evict_stale_entries(records, now)
-        _measure_regions(context, records)
-        is_complete = _warm_links(context, records)
-        updated_versions = versions if is_complete else None
-        next_update_time = now + IDLE_UPDATE_INTERVAL
+        if now >= full_update_time:
+            full_update_interval = min(2 * full_update_interval, MAX_FULL_UPDATE_INTERVAL)
+            full_update_time = now + full_update_interval
+            selector.evict_stale_entries(records, now)
+            _measure_regions(context, records)
+            linked_rankings.clear()
+        changed = [
+            record
+            for record in records
+            if selector.rank_members(record) is not linked_rankings.get(record.group_id)
+        ]
+        cold_group_ids = _warm_links(context, changed)
+        for record in changed:
+            if record.group_id not in cold_group_ids:
+                linked_rankings[record.group_id] = selector.rank_members(record)
+        checked_revision = None if cold_group_ids else context.range_map.revision
 
 
 def _is_rebalancing_oversized_range(records: Sequence[RangeRecord]) -> bool:
+    if not any(record.load.handoff for record in records):
+        return False
     sizes = [record.load.descriptor_count for record in records]
-    has_handoff = any(record.load.handoff for record in records)
-    return has_handoff and max(sizes) > OVERSIZED_RATIO * statistics.fmean(sizes)
+    return max(sizes) > OVERSIZED_RATIO * statistics.fmean(sizes)
 
 
 def _measure_regions(context: CoordinatorContext, records: Sequence[RangeRecord]) -> None:
@@ -62,12 +79,6 @@ def _measure_regions(context: CoordinatorContext, records: Sequence[RangeRecord]
                 samples[member.peer.region].append(round_trip)
     for region, round_trips in samples.items():
         context.selector.set_region_round_trip(region, statistics.median_low(round_trips))
-
-
-def _list_readers(context: CoordinatorContext, records: Sequence[RangeRecord]) -> list[PeerInfo]:
-    """Return the first choice of every range, then the second choices."""
-    choices = [_choose_readers(context, record) for record in records]
-    return [peer for tier in zip(*choices, strict=True) for peer in tier if peer]
 
 
 def _choose_readers(
@@ -92,17 +103,27 @@ def _find_distant_leader(context: CoordinatorContext, record: RangeRecord) -> Pe
     return None
 
 
-def _warm_links(context: CoordinatorContext, records: Sequence[RangeRecord]) -> bool:
-    """Renew the open links and request a few more. Return whether all were already open."""
+def _warm_links(context: CoordinatorContext, records: Sequence[RangeRecord]) -> set[GroupId]:
+    """Renew the open links and request some more. Return the groups that lack a link."""
+    endpoint = context.endpoint
     # In random order, or every peer would dial the same few ranges at the same time.
     records = context.runtime.rng.sample(records, len(records))
-    readers = _list_readers(context, records)
-    leaders = filter(None, (_find_distant_leader(context, record) for record in records))
-    is_lagging = context.admission.monitor.loop_lag > TARGET_LAG
-    max_new_count, cold_count = 0 if is_lagging else MAX_NEW_LINKS_PER_UPDATE, 0
-    for index, peer in enumerate([*readers, *leaders]):
-        is_connected = context.endpoint.is_connected(peer)
-        cold_count += not is_connected
-        if is_connected or cold_count <= max_new_count:
-            context.endpoint.warm_link(peer, serves_reads=index < len(readers))
-    return cold_count == 0
+    choices = [
+        (*_choose_readers(context, record), _find_distant_leader(context, record))
+        for record in records
+    ]
+    cold_group_ids, cold_count = set(), 0
+    # The first choices of all ranges, then the second choices, then the leaders.
+    for peers, serves_reads in zip(zip(*choices, strict=True), (True, True, False), strict=False):
+        for record, peer in zip(records, peers, strict=True):
+            if peer is None:
+                continue
+            if not endpoint.is_connected(peer):
+                cold_group_ids.add(record.group_id)
+                cold_count += 1
+                is_local = peer.host == endpoint.local.host
+                limit = MAX_NEW_LOCAL_LINKS_PER_UPDATE if is_local else MAX_NEW_LINKS_PER_UPDATE
+                if cold_count > limit:
+                    continue
+            endpoint.warm_link(peer, serves_reads)
+    return cold_group_ids

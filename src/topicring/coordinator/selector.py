@@ -19,6 +19,8 @@ from topicring.transport.endpoint import Endpoint
 MAX_LOAD_COST = 0.04
 COLD_LINK_COST = 0.05
 OTHER_REGION_COST = 0.01
+# Writes and gossip give a leader about twice the CPU load of another member.
+LEADER_COST = 0.005
 # In a group that spans hosts, a replica on this host must confirm each read with its leader.
 OWN_HOST_COST = 2.0
 LAGGING_COST = 4.0
@@ -41,7 +43,6 @@ class _Ranking(msgspec.Struct, gc=False):
 
 class ReplicaSelector:
     def __init__(self, endpoint: Endpoint) -> None:
-        self.ranking_version = 0  # Rises whenever a ranking is recomputed.
         self.local_round_trip = 0.0  # To the other hosts of this region, as last measured.
         self._endpoint = endpoint
         self._rankings: dict[GroupId, _Ranking] = {}
@@ -112,7 +113,6 @@ class ReplicaSelector:
         members = sorted(record.members, key=self._hash_link)
         candidates = [self._build_candidate(record, member) for member in members]
         candidates.sort(key=lambda candidate: candidate.static_cost)
-        self.ranking_version += 1
         self._rankings[record.group_id] = _Ranking(record, candidates)
         return candidates
 
@@ -143,6 +143,8 @@ class ReplicaSelector:
         cost = round_trip = self.get_region_round_trip(peer.region)
         if peer.region != local.region:
             cost += OTHER_REGION_COST
+        if member.id == record.leader_id and peer.name != local.name:
+            cost += LEADER_COST
         if peer.host == local.host and any(
             other.peer.host != peer.host for other in record.members
         ):
@@ -163,6 +165,7 @@ def _has_same_ranking(old: RangeRecord, new: RangeRecord) -> bool:
     return (
         old.generation == new.generation
         and old.configuration_index == new.configuration_index
+        and old.leader_id == new.leader_id
         and old.load.lagging_ids == new.load.lagging_ids
         and old.load.unreachable_ids == new.load.unreachable_ids
     )

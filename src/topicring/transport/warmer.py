@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 from topicring.model.ring import PeerInfo
 from topicring.transport.link import Link
+from topicring.transport.overload import TARGET_LAG
 from topicring.transport.pool import LinkPool, Remote
 
 WARM_DURATION = 300.0
@@ -16,12 +17,12 @@ PING_INTERVAL_RANGE = (18.0, 25.0)
 # A link that needs no ping as a clock sample still gets one this often, for its round-trip time.
 MAX_PING_INTERVAL = 100.0
 REDIAL_INTERVAL = 5.0
-# A dial takes longer on a busy host, so a pause in proportion to it adapts to the load.
-DIAL_PAUSE_FACTOR = 4.0
-MIN_DIAL_PAUSE = 0.1
-MAX_DIAL_WAIT = 0.25
+DIAL_PAUSE = 0.1
+# Handshakes must not add to an overload, but must not stop during one either.
+DIAL_PAUSE_PER_LAG = 100
+MAX_DIAL_PAUSE = 3.0
 # A check visits every warm link, which is too costly to repeat after each dial.
-DIALS_PER_CHECK = 8
+DIALING_CHECK_INTERVAL = 1.0
 
 
 @dataclass(slots=True)
@@ -50,7 +51,9 @@ class LinkWarmer:
         remote.warm_until = now + WARM_DURATION
         known = self._peers.get(peer.name)
         if known is None or known.peer != peer or known.remote is not remote:
-            self._peers[peer.name] = _WarmPeer(peer, remote, now, now)
+            # On this host the round trip counts as 0, and a clock sample would prove nothing.
+            ping_time = math.inf if peer.host == self._pool.local.host else now
+            self._peers[peer.name] = _WarmPeer(peer, remote, now, ping_time)
             self._has_new_peer.set()
         if serves_reads:
             self._peers[peer.name].serves_reads_until = remote.warm_until
@@ -66,7 +69,9 @@ class LinkWarmer:
                 unconnected.sort(
                     key=lambda warm: (warm.remote.health.is_suspected(now), warm.next_dial_time)
                 )
-                for warm in unconnected[:DIALS_PER_CHECK]:
+                for warm in unconnected:
+                    if self._runtime.get_time() > now + DIALING_CHECK_INTERVAL:
+                        break
                     if warm.remote.channels[False].link is None:
                         await self._dial_peer(warm)
                 continue
@@ -97,14 +102,12 @@ class LinkWarmer:
             if now < link.clock_sent_at + interval:
                 warm.next_ping_time = link.clock_sent_at + interval
                 return
-        if link.peer.host != self._pool.local.host:
-            warm.pinged_at = now
-            link.start_probe()
+        warm.pinged_at = now
+        link.start_probe()
 
     async def _dial_peer(self, warm: _WarmPeer) -> None:
-        started_at = self._runtime.get_time()
-        warm.next_dial_time = started_at + REDIAL_INTERVAL
-        if dial := self._pool.start_dial(warm.peer, is_bulk=False):
-            await asyncio.wait([dial], timeout=MAX_DIAL_WAIT)
-            duration = min(self._runtime.get_time() - started_at, MAX_DIAL_WAIT)
-            await asyncio.sleep(max(DIAL_PAUSE_FACTOR * duration, MIN_DIAL_PAUSE))
+        warm.next_dial_time = self._runtime.get_time() + REDIAL_INTERVAL
+        if self._pool.start_dial(warm.peer, is_bulk=False):
+            await asyncio.sleep(DIAL_PAUSE)  # Meanwhile the dial has the loop lag sampled.
+            if (lag := self._pool.overload.loop_lag) > TARGET_LAG / 2:
+                await asyncio.sleep(min(DIAL_PAUSE_PER_LAG * lag, MAX_DIAL_PAUSE))

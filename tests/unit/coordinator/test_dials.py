@@ -14,7 +14,6 @@ from tests.unit.coordinator.fakes import (
 )
 from topicring.coordinator import dials
 from topicring.model.errors import UnavailableError
-from topicring.transport.overload import OverloadMonitor
 
 RANGE_COUNT = 20
 
@@ -72,13 +71,3 @@ async def test_ranges_without_a_quorum_cause_a_bounded_number_of_dials():
         exchange.fail_group(group_id, UnavailableError("no leader"))
     await query_ranges(exchange, range(RANGE_COUNT))
     assert count_dialed_peers(exchange) <= dials.DIAL_BURST + dials.URGENT_DIAL_BURST + 2
-
-
-@run_in_virtual_time
-async def test_lagging_peer_warms_no_new_links(monkeypatch):
-    monkeypatch.setattr(OverloadMonitor, "loop_lag", 0.05)
-    exchange, connected_names = build_exchange()
-    exchange.coordinator.start()
-    await asyncio.sleep(60)
-    await exchange.coordinator.close()
-    assert set() < exchange.endpoint.warmed_names <= set(connected_names)

@@ -3,6 +3,7 @@ import collections
 import itertools
 import random
 
+import pytest
 from msgspec.structs import replace
 
 from tests.unit.coordinator.fakes import (
@@ -13,9 +14,11 @@ from tests.unit.coordinator.fakes import (
     build_record,
     run_in_virtual_time,
 )
+from topicring.coordinator import links
 from topicring.coordinator.selector import PENALTY_DURATION, ReplicaSelector
 from topicring.curve.interval import KEY_SPACE
 from topicring.model.ring import RangeLoad
+from topicring.transport.warmer import WARM_DURATION
 
 PEERS = build_peers("member", 10)
 
@@ -24,13 +27,14 @@ def choose_peer(endpoint, peers):
     return ReplicaSelector(endpoint).choose_peer(build_record(0, KEY_SPACE, peers), (), 0.0)
 
 
-def test_coordinators_spread_evenly_and_keep_their_choice_when_a_member_leaves():
+def test_coordinators_spread_over_the_followers_and_keep_their_choice_when_one_leaves():
     counts = collections.Counter()
-    for local in build_peers("coordinator", 2000):
+    for local in build_peers("coordinator", 1800):
         chosen = choose_peer(FakeEndpoint(local=local), PEERS)
         counts[chosen] += 1
-        assert chosen in (PEERS[0], choose_peer(FakeEndpoint(local=local), PEERS[1:]))
-    assert all(150 < counts[peer] < 250 for peer in PEERS)
+        assert chosen in (PEERS[-1], choose_peer(FakeEndpoint(local=local), PEERS[:-1]))
+    assert counts[PEERS[0]] == 0
+    assert all(150 < counts[peer] < 250 for peer in PEERS[1:])
 
 
 def test_own_host_is_preferred_only_in_a_group_on_one_host():
@@ -42,8 +46,8 @@ def test_own_host_is_preferred_only_in_a_group_on_one_host():
 
 def test_load_moves_reads_to_another_open_link_but_opens_none():
     endpoint = FakeEndpoint()
-    endpoint.cold_names = {peer.name for peer in PEERS[2:]}
-    for less_loaded, more_loaded in (PEERS[:2], PEERS[1::-1]):
+    endpoint.cold_names = {peer.name for peer in PEERS[:-2]}
+    for less_loaded, more_loaded in itertools.permutations(PEERS[-2:]):
         endpoint.pending_counts[less_loaded.name] = 50
         endpoint.pending_counts[more_loaded.name] = 51
         assert choose_peer(endpoint, PEERS) == less_loaded
@@ -97,19 +101,43 @@ def test_idle_first_choice_is_the_cheapest_member():
     assert 100 < choice_count < 200
 
 
+@pytest.mark.parametrize(("host", "step", "link_count"), [(None, 40, 2), (LOCAL.host, 8, 1)])
 @run_in_virtual_time
-async def test_links_open_gradually_with_first_choices_first():
-    exchange = FakeExchange(40)
-    exchange.endpoint.cold_names = set(exchange.get_names(*range(40)))
+async def test_links_open_gradually_with_first_choices_first(host, step, link_count):
+    exchange = FakeExchange(60)
+    for group_id in range(60):
+        peers = [replace(peer, host=host or peer.host) for peer in build_peers(f"g{group_id}", 5)]
+        exchange.update_group(group_id, members=build_record(0, None, peers).members)
+    exchange.gossip.merge_records(exchange.true_map.get_records())
+    exchange.endpoint.cold_names = set(exchange.get_names(*range(60)))
     warmed_names = exchange.endpoint.warmed_names
     exchange.coordinator.start()
-    for _ in range(120):
+    for _ in range(30):
         previous_count = len(warmed_names)
         await asyncio.sleep(2)
         link_counts = collections.Counter(name.split("-")[0] for name in warmed_names)
-        assert len(warmed_names) - previous_count <= 8
-        assert len(link_counts) == min(40, len(warmed_names))
-    assert list(link_counts.values()) == [2] * 40
+        assert len(warmed_names) - previous_count <= step
+        assert len(link_counts) == min(60, len(warmed_names))
+    assert list(link_counts.values()) == [link_count] * 60
+    await exchange.coordinator.close()
+
+
+@run_in_virtual_time
+async def test_changed_group_is_updated_alone_and_all_links_are_renewed_in_time():
+    exchange = FakeExchange(2)
+    warmed_names = exchange.endpoint.warmed_names
+    exchange.coordinator.start()
+    await asyncio.sleep(300)
+    warmed_names.clear()
+    for _ in range(int(WARM_DURATION - links.MAX_UPDATE_POSTPONEMENT)):
+        if not warmed_names:
+            await asyncio.sleep(1)
+    assert len(warmed_names) == 4
+    warmed_names.clear()
+    exchange.replace_members(1)
+    exchange.gossip.merge_records(exchange.true_map.get_records())
+    await asyncio.sleep(2 * links.CHECK_INTERVAL)
+    assert sorted(name.split("-")[0] for name in warmed_names) == ["new1", "new1"]
     await exchange.coordinator.close()
 
 

@@ -1,4 +1,5 @@
 import asyncio
+from unittest import mock
 
 import pytest
 
@@ -9,7 +10,8 @@ from topicring.transport.channel import MAX_BACKOFF
 from topicring.transport.frames import FINISH, IDLE
 from topicring.transport.hello import IncompatiblePeerError
 from topicring.transport.method import NotSentError
-from topicring.transport.warmer import MIN_DIAL_PAUSE, WARM_DURATION
+from topicring.transport.overload import OverloadMonitor
+from topicring.transport.warmer import DIAL_PAUSE, MAX_DIAL_PAUSE, WARM_DURATION
 
 
 @simulate
@@ -87,7 +89,7 @@ async def test_warm_links_are_paced_measured_and_lapse(fabric, a, b):
     others = [await start_node(fabric, f"peer-{index}") for index in range(20)]
     for other in others:
         await a.run_function(a.endpoint.warm_link, other.peer)
-    await asyncio.sleep(5 * MIN_DIAL_PAUSE)
+    await asyncio.sleep(5 * DIAL_PAUSE)
     assert 1 <= len(a.network.connections) <= 5
     await asyncio.sleep(WARM_DURATION - 10)
     for other in others:
@@ -95,6 +97,16 @@ async def test_warm_links_are_paced_measured_and_lapse(fabric, a, b):
         assert a.endpoint.get_round_trip(other.peer) == pytest.approx(2 * DELAY, rel=0.25)
     await asyncio.sleep(200)
     assert not a.network.connections
+
+
+@simulate
+async def test_lagging_peer_warms_links_slowly(fabric, a, b):
+    with mock.patch.object(OverloadMonitor, "loop_lag", 0.05):
+        for index in range(10):
+            other = await start_node(fabric, f"peer-{index}")
+            await a.run_function(a.endpoint.warm_link, other.peer)
+        await asyncio.sleep(2.5 * MAX_DIAL_PAUSE)
+    assert len(a.network.connections) == 3
 
 
 @simulate
