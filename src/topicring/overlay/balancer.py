@@ -44,7 +44,7 @@ WRITE_SPLIT_DELAY = 6.0  # The measured rate needs this long to reflect the prev
 REPAIR_MERGE_DELAY = 15.0  # Longer than the restart of a peer.
 
 PLACEMENT_INTERVAL = 8.0
-IDLE_PLANNING_INTERVAL = 4.0  # While the map is unchanged and no action is pending.
+IDLE_PLANNING_INTERVAL = 4.0  # While the map has no structural change, and no action is pending.
 # Half the width of a cut's window, in which the shortest key prefix becomes the boundary.
 SHIFT_WINDOW = 0.07  # Of the mean size.
 SPLIT_WINDOW = 0.12  # Of the share that is handed over.
@@ -152,10 +152,11 @@ class Balancer:
         if not range_map.is_complete or own.load.handoff is not None:
             self.is_assigned, self.split_ratio = False, 0.0
             return None
-        is_unchanged = range_map.revision == self._map_revision and not self._proposed_since
+        revision = range_map.structure_revision
+        is_unchanged = revision == self._map_revision and not self._proposed_since
         if is_unchanged and now < self._planned_at + IDLE_PLANNING_INTERVAL:
             return None
-        self._map_revision, self._planned_at = range_map.revision, now
+        self._map_revision, self._planned_at = revision, now
         if gossiped := range_map.get_record(own.group_id):
             # A fresher rate differs only by noise, and would give a plan that no other leader has.
             own = replace(own, load=replace(own.load, query_rate=gossiped.load.query_rate))

@@ -8,7 +8,7 @@ from collections.abc import Iterable, Sequence
 from topicring.curve.interval import Interval
 from topicring.model.errors import TopicringError
 from topicring.model.ring import GroupId, Member, PeerInfo, RangeLoad, RangeRecord
-from topicring.overlay.dissemination.broadcast import is_significant_change
+from topicring.overlay.changes import is_significant_change, is_structural_change
 from topicring.overlay.dissemination.messages import SharedValue
 from topicring.overlay.dissemination.partners import CONTACT_COUNT, Partners
 from topicring.overlay.dissemination.protocol import CALL_TIMEOUT, GossipProtocol
@@ -93,11 +93,12 @@ class Gossip:
         self.set_local_group(record.group_id, record.members)
         now, range_count = self._runtime.get_time(), len(self.range_map.routes)
         known = self.range_map.get_record(record.group_id)
-        is_urgent = is_significant_change(known, record)
+        is_urgent = is_structural_change(known, record)
         is_urgent |= self._track_count(record.load.descriptor_count, is_urgent)
         if known is not None and not is_urgent:
             is_urgent = range_count <= SMALL_RING_RANGE_COUNT
             is_due = is_urgent or now - self._published_at >= range_count / MINOR_UPDATE_RATE
+            is_due |= is_significant_change(known, record)
             if not is_due or _round_load(known.load) == _round_load(record.load):
                 return
         self._published_at = now

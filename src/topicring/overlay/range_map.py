@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from topicring.curve.interval import KEY_SPACE, Interval
 from topicring.curve.interval_set import IntervalSet
 from topicring.model.ring import GroupId, RangeRecord
+from topicring.overlay.changes import is_structural_change
 
 
 class Route(msgspec.Struct, frozen=True, gc=False):
@@ -22,6 +23,7 @@ class RangeMap:
     def __init__(self) -> None:
         self.layout_version = 0  # Rises when the route intervals change.
         self.revision = 0  # Rises with every change.
+        self.structure_revision = 0  # Rises with every structural change.
         self._routes: list[Route] = []
         self._starts: list[bytes] = []
         self._gaps: list[Interval] | None = None
@@ -90,6 +92,7 @@ class RangeMap:
             self._starts[first:stop] = [route.interval.start for route in new_routes]
             self._gaps = None
             self.layout_version += 1
+        self.structure_revision += is_structural_change(self.get_record(record.group_id), record)
         self._routes[first:stop] = new_routes
         self._index_routes(old_routes, new_routes)
         self.revision += 1
@@ -103,6 +106,7 @@ class RangeMap:
         self._starts = [route.interval.start for route in self._routes]
         self._gaps = None
         self.layout_version += 1
+        self.structure_revision += 1
         self.revision += 1
 
     def _find_overlap(self, interval: Interval) -> tuple[int, int]:

@@ -15,7 +15,7 @@ from topicring.model.manifest import Manifest
 from topicring.model.ring import HandoffSummary, Member, PeerInfo, RangeLoad, RangeRecord
 from topicring.overlay import balancer, placement
 from topicring.overlay.balancer import Balancer, Donate, Merge, Shift, Split
-from topicring.overlay.dissemination.broadcast import is_significant_change
+from topicring.overlay.changes import is_significant_change, is_structural_change
 from topicring.overlay.leadership.cuts import find_edge
 from topicring.overlay.range_map import RangeMap
 
@@ -126,10 +126,14 @@ class RingModel:
 
     def _build_map(self):
         range_map = RangeMap()
-        # A revision continues the previous map's, as if one map had been updated.
-        range_map.revision = self._maps[0].revision if self._maps else 0
         for group in self.ranges:
             range_map.merge_record(group.gossiped_record)
+        # The revision continues the previous map's, as if one map had been updated.
+        previous = self._get_map(0)
+        range_map.structure_revision = previous.structure_revision + any(
+            is_structural_change(previous.get_record(record.group_id), record)
+            for record in range_map.get_records()
+        )
         return range_map
 
     def _get_map(self, age_ticks):

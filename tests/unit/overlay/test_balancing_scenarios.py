@@ -53,6 +53,20 @@ def test_steady_traffic_moves_nothing(loaded_model):
     assert not loaded_model.action_counts
 
 
+def test_ordinary_query_skew_moves_no_learners():
+    model = build_model(300, group_size=10)
+    load_rows(model, 3_000_000)
+    model.action_counts.clear()
+    rates = {
+        group.interval: (40 if index % 4 == 0 else 15) * min(10, len(group.members))
+        for index, group in enumerate(model.ranges)
+    }
+    model.workload.compute_query_rate = lambda interval, _: rates[interval]
+    assert model.compute_query_imbalance() > 1.7
+    model.run_for(120)
+    assert not model.action_counts
+
+
 def test_tiny_data_set_moves_nothing():
     model = build_model(30)
     load_rows(model, 400)

@@ -11,6 +11,7 @@ from tests.unit.overlay.builders import build_interval
 from tests.unit.overlay.gossip_ring import RING_ID, GossipRing
 from topicring.curve.interval import Interval
 from topicring.overlay.dissemination.store import STATE_NAME
+from topicring.overlay.gossip import MEMBER_ROUND_INTERVAL
 
 RANGE_COUNT = 12
 
@@ -52,14 +53,36 @@ async def test_boundary_shift_reaches_leaders_then_all_peers(ring):
 
 
 @run_in_simulator
-async def test_member_change_and_significant_load_reach_all_peers(ring):
+async def test_member_change_reaches_all_peers(ring):
     await ring.start()
     await asyncio.sleep(30)
     joiner = ring.create_member()
     await ring.nodes[joiner.peer.name].start([ring.get_leader(0).peer.address])
     ring.publish_members(5, (*ring.records[5].members, joiner))
-    ring.publish_load(9, query_rate=900.0)
     await ring.wait_until_known(3)
+
+
+@run_in_simulator
+async def test_rate_change_reaches_leaders_by_announcement_and_members_by_digest(ring):
+    await ring.start()
+    await asyncio.sleep(30)
+    ring.publish_load(9, query_rate=900.0)
+    await ring.wait_until_known(1.5, ring.get_leaders())
+    await ring.wait_until_known(4 * MEMBER_ROUND_INTERVAL)
+
+
+@run_in_simulator
+async def test_changing_rates_of_all_ranges_cause_few_announcements(ring):
+    await ring.start()
+    await asyncio.sleep(30)
+
+    def double_rates():
+        for index, record in enumerate(ring.records):
+            ring.publish_load(index, query_rate=2 * record.load.query_rate)
+
+    frame_rate, _ = await ring.measure_traffic(20, double_rates)
+    assert frame_rate < 1.2  # Announcing each change at once, also to members, needs over 2.
+    await ring.wait_until_known(3, ring.get_leaders())
 
 
 @run_in_simulator

@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from tests.unit.overlay.builders import build_interval, build_member, build_record
 from topicring.curve.interval import KEY_SPACE
 from topicring.model.ring import HandoffSummary
-from topicring.overlay.dissemination.broadcast import is_significant_change
+from topicring.overlay.changes import is_significant_change
 from topicring.overlay.dissemination.messages import Update, decode_update, encode_update
 
 RECORD = build_record(1, KEY_SPACE, member_count=20, descriptor_count=100_000, query_rate=200.0)

@@ -9,7 +9,8 @@ from collections.abc import Iterable
 
 from topicring.model.errors import TopicringError
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord
-from topicring.overlay.dissemination.broadcast import Outbox, is_significant_change
+from topicring.overlay.changes import is_significant_change, is_structural_change
+from topicring.overlay.dissemination.broadcast import Outbox
 from topicring.overlay.dissemination.messages import (
     ANNOUNCE,
     COMPARE,
@@ -33,6 +34,9 @@ from topicring.transport.method import Sender
 
 LEADER_BATCH_INTERVAL = 0.25
 MEMBER_BATCH_INTERVAL = 1.0
+# When traffic rises or falls, the rates of all ranges change for half a minute. Only leaders act on
+# rates, and only after seconds, so members learn them from digests.
+RATE_BATCH_INTERVAL = 1.5
 CALL_TIMEOUT = 3.0
 MAX_CONCURRENT_FETCHES = 8
 
@@ -48,9 +52,12 @@ class GossipProtocol:
         self._store = store
         self._partners = partners
         self._tasks = TaskSet()
-        self._outboxes = (
-            Outbox(endpoint, partners.get_leader_peers, LEADER_BATCH_INTERVAL),
-            Outbox(endpoint, partners.get_group_peers, MEMBER_BATCH_INTERVAL),
+        self._urgent_outboxes = (
+            Outbox(endpoint, partners.get_leader_peers, LEADER_BATCH_INTERVAL, is_urgent=True),
+            Outbox(endpoint, partners.get_group_peers, MEMBER_BATCH_INTERVAL, is_urgent=True),
+        )
+        self._rate_outbox = Outbox(
+            endpoint, partners.get_leader_peers, RATE_BATCH_INTERVAL, is_urgent=False
         )
         self._fetch_count = 0
         self._fingerprints: dict[bytes, RangeRecord] = {}
@@ -60,7 +67,7 @@ class GossipProtocol:
         endpoint.register(FETCH, self._handle_fetch)
 
     def start(self) -> None:
-        for outbox in self._outboxes:
+        for outbox in (*self._urgent_outboxes, self._rate_outbox):
             self._tasks.spawn(outbox.send_batches())
 
     async def close(self) -> None:
@@ -72,14 +79,16 @@ class GossipProtocol:
         if not self._range_map.merge_record(record):
             return False
         is_newest = known is None or known.version < record.version
-        can_wait = not (is_urgent or is_significant_change(known, record))
-        if is_newest and not can_wait and self._partners.is_leader:
-            for outbox in self._outboxes:
-                outbox.add_record(record, known)
+        if is_newest and self._partners.is_leader:
+            if is_urgent or is_structural_change(known, record):
+                for outbox in self._urgent_outboxes:
+                    outbox.add_record(record, known)
+            elif is_significant_change(known, record):
+                self._rate_outbox.add_record(record, known)
         return True
 
     def announce_value(self, value: SharedValue) -> None:
-        for outbox in self._outboxes:
+        for outbox in self._urgent_outboxes:
             outbox.add_value(value)
 
     async def reconcile_with(self, peer: PeerInfo, timeout: float = CALL_TIMEOUT) -> bool:

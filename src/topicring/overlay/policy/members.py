@@ -11,10 +11,13 @@ from topicring.overlay.placement import Spread, exclude_member, get_live_members
 from topicring.overlay.policy.ranges import MAX_PIECE_COUNT, RangePlan
 from topicring.overlay.policy.view import RingView
 
-# Queries per member, relative to the mean of the ring. A group requests learners above the first
-# ratio, and donates only while it stays below the second.
+# A range is hot above this many times the queries of the mean range.
+HOT_RANGE_RATIO = 2.0
+# Queries per member, relative to the mean of the ring, above which a group requests learners. A
+# move costs a snapshot and a handshake with each reader, so ordinary skew must cause almost none.
 HOT_QUERY_RATIO = 1.5
-DONOR_QUERY_RATIO = 1.2
+ORDINARY_QUERY_RATIO = 2.25
+DONOR_QUERY_RATIO = 1.2  # A group donates only while it stays below this.
 # A mean of fewer queries a second per peer counts as this many, so that noise moves no learner.
 MIN_MEAN_QUERY_RATE = 4.0
 # Member counts, relative to the mean group.
@@ -41,16 +44,17 @@ class MemberQuotas:
         self.for_split = [VOTER_COUNT * min(count, 2) for count in pieces]
         self.for_pieces = [VOTER_COUNT * min(count, MAX_PIECE_COUNT) for count in pieces]
 
-        def compute_query_quotas(ratio: float, deviations: int) -> list[int]:
-            # A measured rate is uncertain by about its square root.
-            bounds = [rate + deviations * math.sqrt(rate) for rate in rates]
-            return [
-                max(lowest, min(highest, math.ceil(rate / (ratio * mean_rate))), quota)
-                for rate, quota in zip(bounds, self.for_pieces, strict=True)
-            ]
+        def compute_quota(rate: float, ratio: float, piece_quota: int) -> int:
+            return max(lowest, min(highest, math.ceil(rate / (ratio * mean_rate))), piece_quota)
 
-        self.for_load = compute_query_quotas(HOT_QUERY_RATIO, deviations=-1)
-        self.retained = compute_query_quotas(DONOR_QUERY_RATIO, deviations=1)
+        self.for_load: list[int] = []
+        self.retained: list[int] = []
+        for rate, piece_quota in zip(rates, self.for_pieces, strict=True):
+            deviation = math.sqrt(rate)  # The uncertainty of a measured rate.
+            is_hot = rate - deviation > HOT_RANGE_RATIO * mean_rate * mean_count
+            ratio = HOT_QUERY_RATIO if is_hot else ORDINARY_QUERY_RATIO
+            self.for_load.append(compute_quota(rate - deviation, ratio, piece_quota))
+            self.retained.append(compute_quota(rate + deviation, DONOR_QUERY_RATIO, piece_quota))
         self.even = [math.ceil(mean_count * count) for count in pieces]
         limit = highest if view.has_data else math.ceil(MAX_EMPTY_MEMBER_RATIO * mean_count)
         self.limits = [
