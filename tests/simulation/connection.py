@@ -43,6 +43,13 @@ class SimulatedConnection:
         client._schedule_delivery(0.0, server._accept_connection)
         client._receiver = create_receiver(client)
 
+    @property
+    def has_backlog(self):
+        return self._unread_bytes > _SOCKET_BUFFER_BYTES
+
+    def set_receiver(self, receiver):
+        self._receiver = receiver
+
     def send_frame(self, frame):
         if self._is_closed or not self._process.is_alive:
             return

@@ -11,6 +11,7 @@ clock only loosen the bound. It assumes that the remote clock has not stopped si
 """
 
 import math
+import struct
 
 from topicring.model.ring import MAX_CLOCK_DRIFT
 
@@ -22,6 +23,8 @@ MAX_SAMPLE_AGE = 40.0
 
 _REMOTE_SCALE = 1 / (1 - MAX_CLOCK_DRIFT)
 _LOCAL_SCALE = 1 / (1 + MAX_CLOCK_DRIFT)
+_SAMPLE = struct.Struct("dd")  # (r, scaled r - scaled s)
+_OLDER_SAMPLE_BYTES = (SAMPLE_COUNT - 1) * _SAMPLE.size
 
 
 class RemoteClock:
@@ -31,12 +34,11 @@ class RemoteClock:
 
     def __init__(self) -> None:
         self.next_sample_time = -math.inf
-        self._samples: list[tuple[float, float]] = []  # (r, scaled r - scaled s), newest first.
+        self._samples = b""  # Newest first. Packed, because on a quiet link every frame adds one.
 
     def add_sample(self, sent_at: float, received_at: float) -> None:
         offset = received_at * _LOCAL_SCALE - sent_at * _REMOTE_SCALE
-        self._samples.insert(0, (received_at, offset))
-        del self._samples[SAMPLE_COUNT:]
+        self._samples = _SAMPLE.pack(received_at, offset) + self._samples[:_OLDER_SAMPLE_BYTES]
         self.next_sample_time = received_at + SAMPLE_INTERVAL
 
     def bound_age(self, local_time: float, sent_at: float) -> float | None:
@@ -44,7 +46,7 @@ class RemoteClock:
         # A later sample with a larger offset may mean that the remote clock stopped for a while.
         # Using the largest offset adds that time back.
         largest_offset = -math.inf
-        for received_at, offset in self._samples:
+        for received_at, offset in _SAMPLE.iter_unpack(self._samples):
             if offset > largest_offset:
                 largest_offset = offset
             # Strictly before: on a stopped local clock, an equal reading may be a later event.

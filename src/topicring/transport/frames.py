@@ -45,10 +45,10 @@ def decode_header(frame: bytes | memoryview) -> tuple[int, int, int, float]:
 class FrameReader:
     """Splits a byte stream into frames. Memory follows the bytes received, not a claimed length."""
 
-    __slots__ = ("_chunks", "_handle_frame", "_missing_bytes")
+    __slots__ = ("_chunks", "_missing_bytes", "handle_frame")
 
     def __init__(self, handle_frame: Callable[[bytes | memoryview], None]) -> None:
-        self._handle_frame = handle_frame
+        self.handle_frame = handle_frame
         self._chunks: list[bytes] = []  # The start of an incomplete frame.
         self._missing_bytes = 0
 
@@ -75,5 +75,5 @@ class FrameReader:
                 self._chunks.append(data[start:])
                 self._missing_bytes = end - size
                 return
-            self._handle_frame(view[start + LENGTH_BYTES : end])
+            self.handle_frame(view[start + LENGTH_BYTES : end])
             start = end

@@ -117,7 +117,7 @@ class Negotiator:
 
 
 class Negotiation:
-    """The receiver of one connection: it handles the hello, and passes later frames to the link.
+    """The first receiver of a connection: it handles the hello, and then the link replaces it.
 
     `answer` receives the result on the dialer's side; the acceptor has none.
     """
@@ -132,7 +132,7 @@ class Negotiation:
         self.remote_sent_at = 0.0  # Of the remote hello, on the remote clock.
         self._negotiator = negotiator
         self._answer = answer
-        self._link: Receiver | None = None
+        self._is_linked = False
         self._has_received_hello = False
         self._timer = asyncio.get_running_loop().call_later(HELLO_TIMEOUT, connection.close)
         if answer is not None:
@@ -145,9 +145,6 @@ class Negotiation:
         self.connection.send_frame(header + msgspec.msgpack.encode(hello))
 
     def handle_frame(self, frame: Body) -> None:
-        if self._link is not None:
-            self._link.handle_frame(frame)
-            return
         is_abandoned = self._answer is not None and self._answer.done()
         if self._has_received_hello or is_abandoned or self._negotiator.is_closed:
             self.connection.close()
@@ -165,9 +162,7 @@ class Negotiation:
 
     def handle_close(self) -> None:
         self._timer.cancel()
-        if self._link is not None:
-            self._link.handle_close()
-        elif self._answer is not None:
+        if self._answer is not None:
             message = (
                 f"{self.connection.remote_name} sent no valid hello: it is stopping, or it does "
                 "not accept this peer's certificate"
@@ -186,8 +181,9 @@ class Negotiation:
             self._answer.set_result(hello)
         if hello.purpose != "identify":
             self._timer.cancel()
-            self._link = self._negotiator.open_link(self, hello)
+            self._is_linked = True
+            self.connection.set_receiver(self._negotiator.open_link(self, hello))
 
     def _close_unless_linked(self, _: asyncio.Future[Hello]) -> None:
-        if self._link is None:
+        if not self._is_linked:
             self.connection.close()

@@ -72,6 +72,9 @@ class Link:
         self.is_finishing = False
         self.is_closed = False
         self._owner = owner
+        self._call_table = owner.call_table
+        self._dispatcher = owner.dispatcher
+        self._overload = owner.overload
         self._connection = connection
         self.health = health
         self._get_time = owner.runtime.get_time
@@ -93,7 +96,8 @@ class Link:
 
     def send_request(self, method: Method[Any, Any], body: bytes, call: Call | None) -> None:
         """Start `call`, or send a one-way message if it is None."""
-        if self._connection.get_queued_bytes() > MAX_QUEUED_BYTES or (
+        connection = self._connection
+        if (connection.has_backlog and connection.get_queued_bytes() > MAX_QUEUED_BYTES) or (
             call is not None and self.pending_count >= MAX_PENDING_CALLS
         ):
             refuse_request(call, f"the queue for {self.peer.name} is full")
@@ -105,9 +109,9 @@ class Link:
             call_id = self._last_call_id = self._last_call_id + 1
             self.pending_count += 1
             call.owner = self
-            self._owner.call_table.add_call(call_id, call)
+            self._call_table.add_call(call_id, call)
             header = HEADER.pack(frames.REQUEST, method.number, call_id, now)
-        self._connection.send_frame(header + body)
+        connection.send_frame(header + body)
         self._unanswered_count += 1
         if self._unanswered_count == 1:
             self._unanswered_since = now
@@ -118,12 +122,11 @@ class Link:
             self.start_probe()
 
     def send_reply(self, kind: int, call_id: int, body: bytes) -> None:
+        connection = self._connection
         # Requests stop at half of this limit, so they cannot starve replies.
-        if self._connection.get_queued_bytes() <= 2 * MAX_QUEUED_BYTES:
-            header = HEADER.pack(
-                kind, self._owner.overload.reported_level, call_id, self._get_time()
-            )
-            self._connection.send_frame(header + body)
+        if not connection.has_backlog or connection.get_queued_bytes() <= 2 * MAX_QUEUED_BYTES:
+            header = HEADER.pack(kind, self._overload.reported_level, call_id, self._get_time())
+            connection.send_frame(header + body)
 
     def send_control(self, kind: int, argument: int = 0) -> None:
         self.send_reply(kind, argument, b"")
@@ -145,11 +148,10 @@ class Link:
                 call_id = argument if kind == frames.REQUEST else None
                 if call_id is None or self._accept_request_id(call_id):
                     self._used_at, self._request_sent_at = now, sent_at
-                    body = frame[HEADER_BYTES:]
-                    self._owner.dispatcher.handle_request(self, number, call_id, body)
+                    self._dispatcher.handle_request(self, number, call_id, frame[HEADER_BYTES:])
             elif kind == frames.REPLY or kind == frames.ERROR:
-                if number or self._owner.overload.reports:
-                    self._owner.overload.record_report(self.peer.name, number, now)
+                if number or self._overload.reports:
+                    self._overload.record_report(self.peer.name, number, now)
                 self._handle_reply(kind, argument, frame[HEADER_BYTES:])
             else:
                 self._handle_control(kind, argument, now)
@@ -199,7 +201,7 @@ class Link:
         self._connection.close()
         self._owner.withdraw_link(self)
         if self.pending_count:
-            calls = self._owner.call_table.calls
+            calls = self._call_table.calls
             for call_id in [key for key, call in calls.items() if call.owner is self]:
                 self._fail_call(call_id, reason)
 
@@ -218,13 +220,13 @@ class Link:
         return True
 
     def _handle_reply(self, kind: int, call_id: int, body: Body) -> None:
-        call = self._owner.call_table.calls.get(call_id)
+        call = self._call_table.calls.get(call_id)
         if call is None or call.owner is not self:
             return
         if kind == frames.ERROR:
-            result = self._owner.dispatcher.decode_error(body)
+            result = self._dispatcher.decode_error(body)
         else:
-            result = self._owner.dispatcher.decode_reply(call.method, body)
+            result = self._dispatcher.decode_reply(call.method, body)
         self._remove_call(call_id)
         try:
             call.callback(call.argument, result)
@@ -259,11 +261,11 @@ class Link:
 
     def _fail_call(self, call_id: int, reason: str) -> None:
         error = NoReplyError(f"no reply from {self.peer.name}: {reason}")
-        self._owner.call_table.calls[call_id].fail(error)
+        self._call_table.calls[call_id].fail(error)
         self._remove_call(call_id)
 
     def _remove_call(self, call_id: int) -> None:
-        del self._owner.call_table.calls[call_id]
+        del self._call_table.calls[call_id]
         self.pending_count -= 1
         if self._has_remote_finished and not self.pending_count:
             self.close("the link was idle")

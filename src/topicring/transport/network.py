@@ -9,6 +9,13 @@ class Connection(Protocol):
     def remote_name(self) -> str:
         """The peer name in the other side's certificate."""
 
+    @property
+    def has_backlog(self) -> bool:
+        """False only while few bytes are queued. Cheaper to read than `get_queued_bytes`."""
+
+    def set_receiver(self, receiver: "Receiver") -> None:
+        """Replace the receiver, from the next frame on."""
+
     def send_frame(self, frame: bytes) -> None:
         """Queue `frame`. Does nothing once the connection is closed."""
 

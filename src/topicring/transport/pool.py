@@ -18,7 +18,7 @@ from topicring.transport.health import PeerHealth
 from topicring.transport.hello import Hello, IncompatiblePeerError, Negotiation, Negotiator, Purpose
 from topicring.transport.link import Link
 from topicring.transport.method import Method, NotSentError
-from topicring.transport.network import Network
+from topicring.transport.network import Network, Receiver
 from topicring.transport.overload import OverloadMonitor
 
 logger = logging.getLogger(__name__)
@@ -45,13 +45,17 @@ class Remote:
 class _LoopbackConnection:
     """Delivers a peer's frames to itself, so that local calls take the same path as remote ones."""
 
-    link: Link
+    has_backlog = False
+    _receiver: Receiver
 
     def __init__(self, name: str) -> None:
         self.remote_name = name
 
+    def set_receiver(self, receiver: Receiver) -> None:
+        self._receiver = receiver
+
     def send_frame(self, frame: bytes) -> None:
-        asyncio.get_running_loop().call_soon(self.link.handle_frame, frame)
+        asyncio.get_running_loop().call_soon(self._receiver.handle_frame, frame)
 
     def get_queued_bytes(self) -> int:
         return 0
@@ -156,8 +160,9 @@ class LinkPool:
         health = PeerHealth()
         health.clock.next_sample_time = math.inf  # A process is no second clock for itself.
         connection = _LoopbackConnection(self.local.name)
-        connection.link = Link(self, connection, self.local, health, is_bulk=is_bulk)
-        return connection.link
+        link = Link(self, connection, self.local, health, is_bulk=is_bulk)
+        connection.set_receiver(link)
+        return link
 
     def _open_link(self, negotiation: Negotiation, hello: Hello) -> Link:
         now = self.runtime.get_time()

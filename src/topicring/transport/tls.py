@@ -117,6 +117,7 @@ class _TlsConnection(asyncio.Protocol):
         outcome: asyncio.Future[OSError | None] | None,
     ) -> None:
         self.remote_name = ""
+        self.has_backlog = False
         self._incoming = ssl.MemoryBIO()
         self._outgoing = ssl.MemoryBIO()
         self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=outcome is None)
@@ -126,19 +127,27 @@ class _TlsConnection(asyncio.Protocol):
         self._receiver: Receiver | None = None
         self._reader: FrameReader | None = None
         self._is_closed = False
-        self._coalesced = bytearray()
+        self._coalesced: bytearray | None = None
         self._coalesce_until = 0.0
+
+    def set_receiver(self, receiver: Receiver) -> None:
+        if self._reader is None:
+            asyncio.get_running_loop().call_soon(receiver.handle_close)
+        else:
+            self._receiver, self._reader.handle_frame = receiver, receiver.handle_frame
 
     def send_frame(self, frame: bytes) -> None:
         data = LENGTH.pack(len(frame)) + frame
         now = time.monotonic()
-        if len(self._coalesced) + len(data) > RECORD_BYTES:
+        if len(data) > RECORD_BYTES:
             self._flush_frames()
             self._encrypt_data(data)
-        elif self._coalesced:
+        elif self._coalesced is not None:
             self._coalesced += data
+            if len(self._coalesced) > RECORD_BYTES:
+                self._flush_frames()
         elif now < self._coalesce_until:
-            self._coalesced += data
+            self._coalesced = bytearray(data)
             asyncio.get_running_loop().call_soon(self._flush_frames)
         else:
             self._encrypt_data(data)
@@ -173,23 +182,39 @@ class _TlsConnection(asyncio.Protocol):
     def connection_lost(self, exc: Exception | None) -> None:
         self.close()
 
-    def data_received(self, data: bytes) -> None:
+    def pause_writing(self) -> None:
+        self.has_backlog = True
+
+    def resume_writing(self) -> None:
+        self.has_backlog = False
+
+    def data_received(self, data: bytes | memoryview) -> None:
+        incoming = self._incoming
         if self._reader is None:
-            if self._incoming.pending + len(data) > MAX_HANDSHAKE_BYTES:
-                self.close()
-                return
-            self._incoming.write(data)
-            self.schedule_handshake_step()
-        elif len(data) <= RECORD_BYTES:
-            self._decrypt_data(data)
-        else:
+            self._receive_handshake_data(data)
+            return
+        if len(data) > RECORD_BYTES:
             for chunk in _split_into_records(data):
-                self._decrypt_data(chunk)
+                self.data_received(chunk)
+            return
+        incoming.write(data)
+        try:
+            # Each read returns a whole record, so no plaintext stays behind in OpenSSL.
+            while incoming.pending and self._reader is not None:
+                if plaintext := self._tls.read(RECORD_BYTES):
+                    self._reader.feed_data(plaintext)
+                else:
+                    self.close()
+        except ssl.SSLWantReadError:
+            pass
+        except (ssl.SSLError, ProtocolError) as error:
+            logger.warning("closing the connection to %s: %s", self.remote_name, error)
+            self.close()
 
     def _flush_frames(self) -> None:
-        if self._coalesced:
-            self._encrypt_data(bytes(self._coalesced))
-            self._coalesced.clear()
+        data, self._coalesced = self._coalesced, None
+        if data is not None:
+            self._encrypt_data(bytes(data))
 
     def _encrypt_data(self, data: bytes) -> None:
         if self._is_closed or self._transport.is_closing():
@@ -204,21 +229,12 @@ class _TlsConnection(asyncio.Protocol):
             records.append(self._outgoing.read())
         self._transport.writelines(records)
 
-    def _decrypt_data(self, data: bytes | memoryview) -> None:
-        incoming = self._incoming
-        incoming.write(data)
-        try:
-            # Each read returns a whole record, so no plaintext stays behind in OpenSSL.
-            while incoming.pending and self._reader is not None:
-                if plaintext := self._tls.read(RECORD_BYTES):
-                    self._reader.feed_data(plaintext)
-                else:
-                    self.close()
-        except ssl.SSLWantReadError:
-            pass
-        except (ssl.SSLError, ProtocolError) as error:
-            logger.warning("closing the connection to %s: %s", self.remote_name, error)
+    def _receive_handshake_data(self, data: bytes | memoryview) -> None:
+        if self._incoming.pending + len(data) > MAX_HANDSHAKE_BYTES:
             self.close()
+        elif not self._is_closed:
+            self._incoming.write(data)
+            self.schedule_handshake_step()
 
     def _advance_handshake(self) -> None:
         if self._transport.is_closing():
@@ -246,7 +262,7 @@ class _TlsConnection(asyncio.Protocol):
             asyncio.get_running_loop().call_soon(receiver.handle_close)
             return
         self._receiver, self._reader = receiver, FrameReader(receiver.handle_frame)
-        self._decrypt_data(b"")
+        self.data_received(b"")
 
     def _end_handshake(self, failure: OSError | None) -> None:
         self._close_timer.cancel()
@@ -254,7 +270,7 @@ class _TlsConnection(asyncio.Protocol):
             self._outcome.set_result(failure)
 
 
-def _split_into_records(data: bytes) -> list[memoryview]:
+def _split_into_records(data: bytes | memoryview) -> list[memoryview]:
     view = memoryview(data)
     return [view[start : start + RECORD_BYTES] for start in range(0, len(data), RECORD_BYTES)]
 
