@@ -67,7 +67,7 @@ class Dispatcher:
         request = decode_body(registration.decoder, body)
         try:
             result = registration.handler(request, origin)
-            if hasattr(result, "__await__"):
+            if result is not None and hasattr(result, "__await__"):
                 future = asyncio.ensure_future(result)
                 registration.running[future] = None
                 future.add_done_callback(

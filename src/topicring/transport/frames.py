@@ -34,9 +34,10 @@ class ProtocolError(Exception):
 
 
 def decode_header(frame: bytes | memoryview) -> tuple[int, int, int, float]:
-    if len(frame) < HEADER_BYTES:
-        raise ProtocolError(f"a frame of {len(frame)} bytes has no header")
-    header = HEADER.unpack_from(frame)
+    try:
+        header = HEADER.unpack_from(frame)
+    except struct.error:
+        raise ProtocolError(f"a frame of {len(frame)} bytes has no header") from None
     if not math.isfinite(header[3]):
         raise ProtocolError(f"the sender's time must be finite, got {header[3]}")
     return header

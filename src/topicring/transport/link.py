@@ -15,7 +15,7 @@ from topicring.runtime.environment import Runtime
 from topicring.transport import frames
 from topicring.transport.calls import Call, CallTable, refuse_request
 from topicring.transport.dispatch import Body, Dispatcher
-from topicring.transport.frames import HEADER, HEADER_BYTES, ProtocolError
+from topicring.transport.frames import ERROR, HEADER, HEADER_BYTES, MESSAGE, REPLY, REQUEST, ProtocolError, decode_header
 from topicring.transport.health import PeerHealth
 from topicring.transport.method import Method, NoReplyError
 from topicring.transport.network import Connection
@@ -40,6 +40,7 @@ _REPLAY_MASK = (1 << _REPLAY_WINDOW) - 1
 
 class LinkOwner(Protocol):
     runtime: Runtime
+    local: PeerInfo
     call_table: CallTable
     dispatcher: Dispatcher
     overload: OverloadMonitor
@@ -90,6 +91,8 @@ class Link:
         self._ping_sequence = 0
         self._ping_sent_at: float | None = None
         self._probe_timer: asyncio.TimerHandle | None = None
+        if peer.host == owner.local.host:
+            health.clock.next_sample_time = math.inf  # A host is no second clock for itself.
 
     def bound_age(self, local_time: float) -> float | None:
         return self.health.clock.bound_age(local_time, self._request_sent_at)
@@ -104,13 +107,13 @@ class Link:
             return
         now = self._used_at = self.clock_sent_at = self._get_time()
         if call is None:
-            header = HEADER.pack(frames.MESSAGE, method.number, 0, now)
+            header = HEADER.pack(MESSAGE, method.number, 0, now)
         else:
             call_id = self._last_call_id = self._last_call_id + 1
             self.pending_count += 1
             call.owner = self
             self._call_table.add_call(call_id, call)
-            header = HEADER.pack(frames.REQUEST, method.number, call_id, now)
+            header = HEADER.pack(REQUEST, method.number, call_id, now)
         connection.send_frame(header + body)
         self._unanswered_count += 1
         if self._unanswered_count == 1:
@@ -135,7 +138,7 @@ class Link:
         if self.is_closed:
             return
         try:
-            kind, number, argument, sent_at = frames.decode_header(frame)
+            kind, number, argument, sent_at = decode_header(frame)
             now = self._get_time()
             health = self.health
             health.suspected_until = None
@@ -144,12 +147,17 @@ class Link:
             self._unanswered_count = 0
             if self._probe_timer is not None:
                 self._stop_probe()
-            if kind == frames.REQUEST or kind == frames.MESSAGE:
-                call_id = argument if kind == frames.REQUEST else None
-                if call_id is None or self._accept_request_id(call_id):
-                    self._used_at, self._request_sent_at = now, sent_at
-                    self._dispatcher.handle_request(self, number, call_id, frame[HEADER_BYTES:])
-            elif kind == frames.REPLY or kind == frames.ERROR:
+            if kind == REQUEST:
+                if argument == self._highest_request_id + 1 and not self._missing_requests:
+                    self._highest_request_id = argument
+                elif not self._accept_unordered_id(argument):
+                    return
+                self._used_at, self._request_sent_at = now, sent_at
+                self._dispatcher.handle_request(self, number, argument, frame[HEADER_BYTES:])
+            elif kind == MESSAGE:
+                self._used_at, self._request_sent_at = now, sent_at
+                self._dispatcher.handle_request(self, number, None, frame[HEADER_BYTES:])
+            elif kind == REPLY or kind == ERROR:
                 if number or self._overload.reports:
                     self._overload.record_report(self.peer.name, number, now)
                 self._handle_reply(kind, argument, frame[HEADER_BYTES:])
@@ -205,14 +213,13 @@ class Link:
             for call_id in [key for key, call in calls.items() if call.owner is self]:
                 self._fail_call(call_id, reason)
 
-    def _accept_request_id(self, call_id: int) -> bool:
+    def _accept_unordered_id(self, call_id: int) -> bool:
         """Admit each id once: a duplicate's refusal would hide that the original took effect."""
         gap = call_id - self._highest_request_id
         if gap > 0:
             self._highest_request_id = call_id
-            if gap > 1 or self._missing_requests:
-                shifted = (self._missing_requests + 1) << min(gap, _REPLAY_WINDOW)
-                self._missing_requests = (shifted - 2) & _REPLAY_MASK
+            shifted = (self._missing_requests + 1) << min(gap, _REPLAY_WINDOW)
+            self._missing_requests = (shifted - 2) & _REPLAY_MASK
             return True
         if not self._missing_requests >> -gap & 1:
             return False
@@ -223,7 +230,7 @@ class Link:
         call = self._call_table.calls.get(call_id)
         if call is None or call.owner is not self:
             return
-        if kind == frames.ERROR:
+        if kind == ERROR:
             result = self._dispatcher.decode_error(body)
         else:
             result = self._dispatcher.decode_reply(call.method, body)

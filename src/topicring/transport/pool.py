@@ -157,10 +157,8 @@ class LinkPool:
                 channel.refuse_queue(failure)
 
     def _create_loopback_link(self, is_bulk: bool) -> Link:
-        health = PeerHealth()
-        health.clock.next_sample_time = math.inf  # A process is no second clock for itself.
         connection = _LoopbackConnection(self.local.name)
-        link = Link(self, connection, self.local, health, is_bulk=is_bulk)
+        link = Link(self, connection, self.local, PeerHealth(), is_bulk=is_bulk)
         connection.set_receiver(link)
         return link
 

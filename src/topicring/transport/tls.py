@@ -12,6 +12,7 @@ from collections.abc import Callable
 from typing import Any, cast
 
 from topicring.model.errors import InvalidRequestError
+from topicring.runtime.environment import SystemRuntime
 from topicring.transport.address import parse_address
 from topicring.transport.frames import LENGTH, FrameReader, ProtocolError
 from topicring.transport.network import Receiver, ReceiverFactory
@@ -138,7 +139,7 @@ class _TlsConnection(asyncio.Protocol):
 
     def send_frame(self, frame: bytes) -> None:
         data = LENGTH.pack(len(frame)) + frame
-        now = time.monotonic()
+        now = SystemRuntime.get_time()
         if len(data) > RECORD_BYTES:
             self._flush_frames()
             self._encrypt_data(data)
