@@ -62,7 +62,7 @@ class _ColumnsType(types.StructRef):  # type: ignore[misc]
 
 
 structref.define_boxing(_ColumnsType, Columns)
-_COLUMNS_TYPE = _ColumnsType(
+COLUMNS_TYPE = _ColumnsType(
     [
         ("states", types.uint8[::1]),
         ("live_count", types.int64[::1]),
@@ -116,7 +116,7 @@ def create_columns(
     memory: Any, offsets: Rows, dimensions: int, states: Bytes, live_count: NDArray[np.int64]
 ) -> Columns:
     """Divide `memory`, a zeroed byte array, into the columns of a non-empty segment."""
-    columns: Columns = structref.new(_COLUMNS_TYPE)
+    columns: Columns = structref.new(COLUMNS_TYPE)
     columns.states = states
     columns.live_count = live_count
     columns.branch_count = -(-len(states) // BRANCH_ROWS)
@@ -154,7 +154,7 @@ def get_sibling_boxes(
 # A typed list's own methods are not cached on disk, and would compile in every process.
 @compile_kernel()
 def create_columns_list() -> list[Columns]:
-    segments: list[Columns] = List.empty_list(_COLUMNS_TYPE)
+    segments: list[Columns] = List.empty_list(COLUMNS_TYPE)
     return segments
 
 

@@ -5,15 +5,18 @@ and only the remaining *candidates* are compared by their exact distance.
 """
 
 import heapq
-from typing import Any, NamedTuple
+from typing import Any
 
 import numpy as np
+from numba import from_dtype, types
+from numba.experimental import structref
 from numpy.typing import NDArray
 
 from topicring.curve.jit import compile_kernel
 from topicring.index.block import BLOCK_ROWS, BRANCH_BLOCKS, compute_coefficients, filter_block
 from topicring.index.columns import (
     CACHE_LINE_BYTES,
+    COLUMNS_TYPE,
     DELETED,
     Columns,
     Rows,
@@ -42,11 +45,16 @@ from topicring.model.manifest import MAX_DIMENSIONS
 _CANDIDATE_BATCH_SIZE = 32
 
 
-class _Search(NamedTuple):
-    query: NDArray[np.float64]
+class Searcher(structref.StructRefProxy):  # type: ignore[misc]
+    """A table's segments with the scratch space of its searches. Only kernels read its fields.
+
+    Passing a typed list to a kernel would call into Python, and each allocation misses the cache.
+    """
+
+    segments: list[Columns]
     is_cosine: bool
+    query: NDArray[np.float64]
     heap: Hits
-    # Scratch space.
     block_distances: NDArray[np.float64]
     scales: NDArray[np.float64]
     coefficients: NDArray[np.float32]
@@ -54,36 +62,58 @@ class _Search(NamedTuple):
     candidates: Rows
 
 
+@structref.register
+class _SearcherType(types.StructRef):  # type: ignore[misc]
+    pass
+
+
+structref.define_boxing(_SearcherType, Searcher)
+_SEARCHER_TYPE = _SearcherType(
+    [
+        ("segments", types.ListType(COLUMNS_TYPE)),
+        ("is_cosine", types.boolean),
+        ("query", types.float64[::1]),
+        ("heap", from_dtype(HIT_DTYPE)[::1]),
+        ("block_distances", types.float64[::1]),
+        ("scales", types.float64[::1]),
+        ("coefficients", types.float32[::1]),
+        ("scores", types.float32[::1]),
+        ("candidates", types.int64[::1]),
+    ]
+)
+
+
+@compile_kernel()
+def create_searcher(segments: list[Columns], is_cosine: bool) -> Searcher:
+    searcher: Searcher = structref.new(_SEARCHER_TYPE)
+    searcher.segments = segments
+    searcher.is_cosine = is_cosine
+    searcher.block_distances = np.empty(BRANCH_BLOCKS, np.float64)
+    searcher.scales = np.empty(BRANCH_BLOCKS, np.float64)
+    searcher.coefficients = np.zeros(2 * MAX_DIMENSIONS * BRANCH_BLOCKS, np.float32)
+    searcher.scores = np.empty(BLOCK_ROWS, np.float32)
+    searcher.candidates = np.empty(_CANDIDATE_BATCH_SIZE + BLOCK_ROWS, np.int64)
+    return searcher
+
+
 @compile_kernel()
 def search_segments(
-    segments: list[Columns],
-    vector: bytes,
-    k: int,
-    radius: float,
-    start: bytes,
-    end: bytes,
-    is_cosine: bool,
-) -> bytes:
-    """Return the `k` nearest rows within `radius` and `start <= key < end`, encoded."""
-    heap = np.empty(k, HIT_DTYPE)
-    search = _Search(
-        decode_query(vector),
-        is_cosine,
-        heap,
-        np.empty(BRANCH_BLOCKS, np.float64),
-        np.empty(BRANCH_BLOCKS, np.float64),
-        np.zeros(2 * MAX_DIMENSIONS * BRANCH_BLOCKS, np.float32),
-        np.empty(BLOCK_ROWS, np.float32),
-        np.empty(_CANDIDATE_BATCH_SIZE + BLOCK_ROWS, np.int64),
-    )
+    searcher: Searcher, vector: bytes, k: int, radius: float, start: bytes, end: bytes
+) -> bytes | None:
+    """Return the `k` nearest rows within `radius` and `start <= key < end`, encoded, if any."""
+    segments = searcher.segments
+    searcher.query = decode_query(vector)
+    searcher.heap = heap = np.empty(k, HIT_DTYPE)
     hits = heap[:0]
     for segment, columns in enumerate(segments):
         reset_heap(heap, hits[-1].distance if len(hits) == k else radius, segment)
         span = find_boundary_row(columns, start), find_boundary_row(columns, end)
-        _search_segment(search, columns, span)
+        _search_segment(searcher, columns, span)
         hit_count = sort_heap(heap)
         if hit_count:
             hits = merge_hits(segments, hits, heap[:hit_count], k)
+    if not len(hits):
+        return None
     return encode_hits(segments, hits).tobytes()  # Returning an array would call into Python.
 
 
@@ -97,10 +127,12 @@ def _can_improve(
 
 
 @compile_kernel()
-def _search_segment(search: _Search, columns: Columns, span: tuple[int, int]) -> None:
-    heap, spans = search.heap, columns.row_spans
+def _search_segment(searcher: Searcher, columns: Columns, span: tuple[int, int]) -> None:
+    heap, spans = searcher.heap, columns.row_spans
     distances = np.empty(columns.branch_count, np.float64)
-    compute_box_distances(search.query, columns.boxes, len(distances), search.is_cosine, distances)
+    compute_box_distances(
+        searcher.query, columns.boxes, len(distances), searcher.is_cosine, distances
+    )
     branches = [
         (distance, branch)
         for branch, distance in enumerate(distances)
@@ -110,12 +142,16 @@ def _search_segment(search: _Search, columns: Columns, span: tuple[int, int]) ->
     while branches and branches[0][0] <= heap[0].distance:
         distance, branch = heapq.heappop(branches)
         if _can_improve(heap[0], distance, spans[branch, 0], spans[branch, 1], span):
-            _search_branch(search, columns, span, branch)
+            _search_branch(searcher, columns, span, branch)
 
 
 @compile_kernel()
-def _search_branch(search: _Search, columns: Columns, span: tuple[int, int], branch: int) -> None:
-    query, is_cosine, heap, distances, scales, coefficients, scores, candidates = search
+def _search_branch(
+    searcher: Searcher, columns: Columns, span: tuple[int, int], branch: int
+) -> None:
+    query, is_cosine, heap = searcher.query, searcher.is_cosine, searcher.heap
+    distances, scales, scores = searcher.block_distances, searcher.scales, searcher.scores
+    coefficients, candidates = searcher.coefficients, searcher.candidates
     codes, errors, spans = columns.codes, columns.code_errors, columns.row_spans
     first_block = branch * BRANCH_BLOCKS
     first_node = columns.branch_count + first_block
@@ -142,10 +178,10 @@ def _search_branch(search: _Search, columns: Columns, span: tuple[int, int], bra
         limit = (radius + errors[block]) * scales[sibling]
         count = filter_block(codes, block, coefficients, limit, scores, candidates, count)
         if count >= _CANDIDATE_BATCH_SIZE:
-            _check_candidates(search, columns, span, count)
+            _check_candidates(searcher, columns, span, count)
             count = 0
     if count:
-        _check_candidates(search, columns, span, count)
+        _check_candidates(searcher, columns, span, count)
 
 
 @compile_kernel(forceinline=True)
@@ -171,18 +207,18 @@ def _prefetch_blocks(
 
 @compile_kernel(forceinline=True)
 def _check_candidates(
-    search: _Search, columns: Columns, span: tuple[int, int], candidate_count: int
+    searcher: Searcher, columns: Columns, span: tuple[int, int], candidate_count: int
 ) -> None:
     tree_rows, vectors, states = columns.tree_rows, columns.vectors, columns.states
-    query, heap, candidates = search.query, search.heap, search.candidates
+    query, heap, candidates = searcher.query, searcher.heap, searcher.candidates
     row_count = 0
     for index in range(candidate_count):  # No branch depends on a read that may miss the cache.
         if candidates[index] < len(tree_rows):  # The last block may be partly empty.
             row = tree_rows[np.uint64(candidates[index])]
-            search.scores[0] = vectors[row, 0]  # A prefetch.
+            searcher.scores[0] = vectors[row, 0]  # A prefetch.
             candidates[np.uint64(row_count)] = row
             row_count += (span[0] <= row) & (row < span[1]) & (states[row] != DELETED)
     for index in range(row_count):
-        distance = compute_distance(query, vectors, candidates[index], search.is_cosine)
+        distance = compute_distance(query, vectors, candidates[index], searcher.is_cosine)
         if is_before(distance, candidates[index], heap[0].distance, heap[0].row):
             replace_root(heap, len(heap), distance, candidates[index])

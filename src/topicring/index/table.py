@@ -20,7 +20,7 @@ from topicring.index.rows import (
     filter_rows,
     sum_checksums,
 )
-from topicring.index.search import search_segments
+from topicring.index.search import create_searcher, search_segments
 from topicring.index.segment import Segment, list_columns
 from topicring.model.batch import DescriptorBatch, build_batch
 from topicring.model.descriptor import encode_payload_prefix, encode_source_field
@@ -56,7 +56,7 @@ class DescriptorTable:
         self._delete_rows = bind_kernel(delete_rows, self._columns, b"", b"")
         self._is_any_within = bind_kernel(is_any_within, b"", b"", math.inf, self._is_cosine)
         self._search_segments = bind_kernel(
-            search_segments, self._columns, b"", 1, math.inf, b"", b"", self._is_cosine
+            search_segments, self._searcher, b"", 1, math.inf, b"", b""
         )
 
     @classmethod
@@ -123,9 +123,9 @@ class DescriptorTable:
         if not 1 <= k <= MAX_SEARCH_HITS:
             raise ValueError(f"k must be in 1..{MAX_SEARCH_HITS}, got {k}")
         encoded_hits = self._search_segments(
-            self._columns, vector, k, radius, interval.start, interval.end, self._is_cosine
+            self._searcher, vector, k, radius, interval.start, interval.end
         )
-        hits = _HITS_DECODER.decode(encoded_hits)
+        hits = [] if encoded_hits is None else _HITS_DECODER.decode(encoded_hits)
         final_radius = hits[-1][0] if len(hits) == k else radius
         if self._buffered_rows and self._is_any_within(
             vector, self._buffered_vectors, final_radius, self._is_cosine
@@ -265,6 +265,7 @@ class DescriptorTable:
         # The largest segment is searched first, and gives the others a small radius.
         self._segments.sort(key=lambda segment: -len(segment.states))
         self._columns = list_columns(self._segments)
+        self._searcher = create_searcher(self._columns, self._is_cosine)
 
     def _merge_batches(self, batches: list[DescriptorBatch], limit: int) -> DescriptorBatch:
         merged = DescriptorBatch.concatenate(batches, self._dimensions)

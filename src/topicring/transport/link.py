@@ -15,7 +15,16 @@ from topicring.runtime.environment import Runtime
 from topicring.transport import frames
 from topicring.transport.calls import Call, CallTable, refuse_request
 from topicring.transport.dispatch import Body, Dispatcher
-from topicring.transport.frames import ERROR, HEADER, HEADER_BYTES, MESSAGE, REPLY, REQUEST, ProtocolError, decode_header
+from topicring.transport.frames import (
+    ERROR,
+    HEADER,
+    HEADER_BYTES,
+    MESSAGE,
+    REPLY,
+    REQUEST,
+    ProtocolError,
+    decode_header,
+)
 from topicring.transport.health import PeerHealth
 from topicring.transport.method import Method, NoReplyError
 from topicring.transport.network import Connection
@@ -157,7 +166,7 @@ class Link:
             elif kind == MESSAGE:
                 self._used_at, self._request_sent_at = now, sent_at
                 self._dispatcher.handle_request(self, number, None, frame[HEADER_BYTES:])
-            elif kind == REPLY or kind == ERROR:
+            elif kind in (REPLY, ERROR):
                 if number or self._overload.reports:
                     self._overload.record_report(self.peer.name, number, now)
                 self._handle_reply(kind, argument, frame[HEADER_BYTES:])
