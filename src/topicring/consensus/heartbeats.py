@@ -6,7 +6,8 @@ group, half the voters get each heartbeat after the other members. Either part t
 requests of the other, a grant is one interval old, and the interval can be longer.
 """
 
-from collections.abc import Sequence
+import math
+from collections.abc import Iterable, Sequence
 
 from topicring.consensus.local import LocalState
 from topicring.consensus.progress import Progress
@@ -14,6 +15,8 @@ from topicring.consensus.tracker import GroupTracker
 
 _LOW_LATENCY_ROUND_TRIP = 0.025
 _SECOND_PART_DELAY = 0.15
+# After an append to all members, the second part waits for the next append to replace it.
+_SECOND_PART_DELAY_AFTER_APPEND = 0.4
 
 
 class HeartbeatSchedule:
@@ -21,28 +24,35 @@ class HeartbeatSchedule:
         self._local = local
         self._tracker = tracker
         self.deadline = now
-        self._interval_end = now
-        self._earliest_end = now
+        self.interval_end = now
+        self._interval_start = -math.inf
         self._second_part: Sequence[Progress] = ()
 
-    def is_interval_over(self, is_broadcasting: bool, now: float) -> bool:
-        """An append to all members ends the interval early, and so replaces a heartbeat."""
-        return now >= (self._earliest_end if is_broadcasting else self._interval_end)
+    def record_broadcast(self, now: float) -> None:
+        """Let an append to all members replace the next heartbeat, or else the second part."""
+        age = now - self._interval_start
+        if age >= self._local.timing.heartbeat_interval / 2:
+            self.deadline = self.interval_end = now
+        elif age > 2 * _LOW_LATENCY_ROUND_TRIP:  # The requests that it confirms have arrived.
+            self.deadline = self.interval_end
 
-    def begin_interval(self, now: float) -> Sequence[Progress]:
+    def begin_interval(self, is_broadcasting: bool, now: float) -> Iterable[Progress]:
         """Return the members that get their heartbeats now."""
         local, tracker = self._local, self._tracker
         local.set_low_latency(self._is_low_latency())
-        self._earliest_end = now + local.timing.heartbeat_interval / 2
-        self.deadline = self._interval_end = now + local.heartbeat_interval
-        self._second_part = ()
-        if local.is_low_latency:
-            self.deadline = now + _SECOND_PART_DELAY
-            self._second_part = [voter for voter in tracker.voters if voter is not tracker.own][::2]
+        self._interval_start = now
+        self.deadline = self.interval_end = now + local.heartbeat_interval
+        if not local.is_low_latency:
+            return tracker.followers.values()
+        self._second_part = [voter for voter in tracker.voters if voter is not tracker.own][::2]
+        if is_broadcasting:
+            self.deadline = now + _SECOND_PART_DELAY_AFTER_APPEND
+            return tracker.followers.values()
+        self.deadline = now + _SECOND_PART_DELAY
         return [each for each in tracker.followers.values() if each not in self._second_part]
 
     def take_second_part(self) -> Sequence[Progress]:
-        self.deadline = self._interval_end
+        self.deadline = self.interval_end
         return self._second_part
 
     def _is_low_latency(self) -> bool:

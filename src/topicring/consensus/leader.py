@@ -142,7 +142,9 @@ class Leader:
             self._expedite_notifications()
         if now >= self._syncs.deadline:
             self._schedule_heartbeats(self._syncs.handle_timeout())
-        if self._heartbeats.is_interval_over(self._needs_broadcast, now):
+        if self._needs_broadcast:
+            self._heartbeats.record_broadcast(now)
+        if now >= self._heartbeats.interval_end:
             self._begin_interval(now)
         elif now >= self._heartbeats.deadline:
             self._schedule_periodic_heartbeats(self._heartbeats.take_second_part(), now)
@@ -253,7 +255,8 @@ class Leader:
             self.schedule_heartbeat(follower.member.id)
 
     def _begin_interval(self, now: float) -> None:
-        self._schedule_periodic_heartbeats(self._heartbeats.begin_interval(now), now)
+        followers = self._heartbeats.begin_interval(self._needs_broadcast, now)
+        self._schedule_periodic_heartbeats(followers, now)
         self._local.trim_index = self.tracker.compute_trim_index(now)
         self.must_step_down |= not self.tracker.has_reachable_majority(now)
         log = self._local.log

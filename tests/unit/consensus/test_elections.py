@@ -23,9 +23,15 @@ def test_first_founder_retries_until_the_others_exist():
 
 @pytest.mark.parametrize("seed", range(20))
 @pytest.mark.parametrize("delay", [0.012, WAN_DELAY])
-def test_leader_crash_leaves_no_lease_gap_and_stalls_writes_under_four_seconds(seed, delay):
+@pytest.mark.parametrize("write_count", [0, 10])
+def test_leader_crash_leaves_no_lease_gap_and_stalls_writes_under_four_seconds(
+    seed, delay, write_count
+):
     group = Group(5, 2, seed, delay).start()
     group.run_for(3 + group.rng.random())
+    for _ in range(write_count):
+        group[1].propose(is_routine=True)
+        group.run_for(group.rng.expovariate(3))
     group[1].crash()
     crash_time = group.now
 
