@@ -83,6 +83,7 @@ def build_qdrant(vectors):
                 default_segment_number=1, max_segment_size=10**8
             ),
             max_search_threads=1,
+            wal_enabled=False,  # Affects only the load, which needs less time and disk without it.
         )
         shard = qdrant.EdgeShard.create(directory, config)
         for start in range(0, len(vectors), UPSERT_ROWS):
