@@ -1,6 +1,8 @@
 import csv
+import errno
 import itertools
 import json
+import os
 
 import pytest
 from click.testing import CliRunner
@@ -123,6 +125,24 @@ def test_failed_export_leaves_no_valid_short_file(run_command, monkeypatch, tmp_
         path.write_bytes(run_command("export", "--format", file_format).stdout_bytes)
     assert "is invalid" in run_command("sync", path).stderr
     assert len(export_rows(run_command)) == 20
+
+
+@pytest.mark.parametrize(
+    ("error_number", "expected_exit_code"), [(None, 0), (errno.EINVAL, 0), (errno.EIO, 1)]
+)
+def test_export_syncs_directory_after_rename(
+    run_command, monkeypatch, tmp_path, error_number, expected_exit_code
+):
+    def record_sync(descriptor):
+        if os.path.samestat(os.fstat(descriptor), tmp_path.stat()):
+            synced_paths.extend(tmp_path.iterdir())
+            if error_number:
+                raise OSError(error_number, os.strerror(error_number))
+
+    path, synced_paths = tmp_path / "catalog.jsonl", []
+    monkeypatch.setattr(os, "fsync", record_sync)
+    assert run_command("export", "--output", path).exit_code == expected_exit_code
+    assert synced_paths == [path]
 
 
 def test_exported_text_is_not_formula(run_command, server):

@@ -1,6 +1,7 @@
 """`export`: write the published descriptors so that a failure never leaves a valid, short file."""
 
 import contextlib
+import errno
 import secrets
 import shutil
 from collections.abc import Iterable, Iterator
@@ -13,7 +14,7 @@ from topicring.client.files.formats import FileFormat, ProgressCallback, ignore_
 from topicring.client.files.listing import list_batches
 from topicring.client.sync_client import Client
 from topicring.model.api import Descriptor
-from topicring.runtime.files import open_replacement
+from topicring.runtime.files import open_replacement, sync_directory
 
 # Invalid at the end of every format: it is not JSON, has too few cells, and is no Parquet footer.
 _FAILURE_MARKER = b"\nEXPORT FAILED\n"
@@ -65,6 +66,12 @@ def open_atomically(path: Path) -> Iterator[BinaryIO]:
         if path.exists():
             shutil.copymode(path, partial_path)
         yield stream
+    try:
+        sync_directory(path.parent)
+    except OSError as error:
+        # A directory cannot be synced without read permission, or on some network file systems.
+        if error.errno not in (errno.EACCES, errno.EINVAL):
+            raise
 
 
 def _write_batches(
