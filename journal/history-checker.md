@@ -46,3 +46,16 @@ still used those hosts' URLs; it was stopped and repeated without them.
 Closing those gaps opened three smaller ones, now closed too: missing metadata read as version 0, which
 one test writes; the baseline listing was not checked for order and duplicates; and a history with other
 JSON spacing loaded as empty. The run on 1,000 peers was checked before these three changes.
+
+## A third reading
+
+Those three changes only add refusals, and each is right. But the first had no test, and five gaps
+remained. Each now has a case in `test_checker.py`. The run on 1,000 peers was not checked again.
+
+| Gap | Change |
+|---|---|
+| All metadata without a version read as -1, so a preloaded descriptor could lose its metadata unnoticed. Extra fields beside a version passed too. | Any metadata but a recorder's own reads as a negative checksum. |
+| The meaning of a stored version had changed, but not the format version. An older baseline would have given false violations. | The format version is 3. |
+| A lookup could return another descriptor than the requested one. | It is a violation of P5. |
+| A read with status 207 was neither an error nor checked. | Only a write may have it. |
+| Histories without any request passed. | `check` refuses them. |

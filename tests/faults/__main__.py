@@ -180,6 +180,8 @@ def check_histories(paths, baseline_path, process_count, clock_error):
     histories = [load_valid_history(path, Write) for path in paths]
     checker = Checker(histories, load_baseline(baseline_path) if baseline_path else (), clock_error)
     reports = check_files(checker, paths, process_count)
+    if not any(report.outcomes for report in reports):
+        raise click.ClickException("the histories hold no request, so nothing was checked")
     for report in reports:
         for message in report.messages:
             click.echo(message, err=True)

@@ -147,6 +147,8 @@ class Checker:
             yield from self._check_answer(call, pairs, clock_id)
         else:
             yield from self._check_vectors(pairs)
+        if isinstance(call, Lookup) and [row.source for row in call.rows] != [call.source]:
+            yield "P5", f"the lookup of {call.source} returned {call.rows}"
         if isinstance(call, Listing):
             if any(first.id > second.id for first, second in pairwise(call.rows)):
                 yield "P5", "the listing is not in id order"
@@ -233,7 +235,8 @@ def check_deletion_results(write, pairs):
 
 def check_error(call):
     expected_errors = EXPECTED_ERRORS[type(call)]
-    if call.status not in (None, 200, 207, expected_errors.get(call.error_code)):
+    success_statuses = (200, 207) if isinstance(call, Write) else (200,)
+    if call.status not in (None, *success_statuses, expected_errors.get(call.error_code)):
         yield "P4", f"unexpected status {call.status}, {call.error_code}: {call.error_message}"
     if call.status == 429 and not (call.retry_after or "").isdigit():
         yield "P4", f"status 429 has Retry-After={call.retry_after}"

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import msgspec
 
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 
 
 class Header(msgspec.Struct):
@@ -30,7 +30,7 @@ class Call(msgspec.Struct, tag=True, kw_only=True, omit_defaults=True):
 
 
 class Row(msgspec.Struct, omit_defaults=True):
-    """A descriptor. `version` is stored in its metadata, and is read as 0 if that has none."""
+    """A descriptor. `version` identifies its metadata, and is negative unless a recorder set it."""
 
     source: str
     version: int | None = None

@@ -3,6 +3,7 @@
 import random
 import time
 import uuid
+import zlib
 from collections import Counter
 
 import aiohttp
@@ -27,15 +28,18 @@ def create_idempotency_key():
     return str(uuid.UUID(int=(time.time_ns() // 10**6) << 80 | 7 << 76 | random_bits))
 
 
-# Of a preloaded row. No recorded write uses it, so lost metadata is a violation.
-UNVERSIONED = -1
+def parse_version(metadata):
+    """Return the version of a recorded write, or a negative checksum of any other `metadata`."""
+    version = metadata.get("version")
+    if len(metadata) == 1 and type(version) is int and version >= 0:
+        return version
+    return ~zlib.crc32(msgspec.json.encode(metadata, order="sorted"))
 
 
 def parse_row(document):
-    version = document["metadata"].get("version")
     return Row(
         document["source"],
-        version if type(version) is int else UNVERSIONED,
+        parse_version(document["metadata"]),
         document["id"],
         document.get("vector"),
         document.get("distance"),

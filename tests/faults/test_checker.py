@@ -4,11 +4,14 @@ import math
 
 import numpy as np
 import pytest
+from click.testing import CliRunner
 from msgspec.structs import replace
 
+from tests.faults.__main__ import main
 from tests.faults.brute_force import compute_distances, find_within_radii
 from tests.faults.checker import Checker
-from tests.faults.history import Header, History, Listing, Lookup, Query, Row, Write
+from tests.faults.history import Header, History, Listing, Lookup, Query, Row, Write, save_history
+from tests.faults.recorder import parse_version
 
 HEADER = Header("l2", "host-a", 0.0)
 UNKNOWN = {"status": 504, "error_code": "outcome_unknown"}
@@ -123,6 +126,8 @@ INVALID_HISTORIES = {
     "never written": ("P3", build_query(2, NEW, FIRST)),
     "refused write is visible": ("P4", build_write(2, NEW, **REFUSED), build_query(4, NEW, FIRST)),
     "internal error": ("P4", build_query(2, status=500, error_code="internal")),
+    "multi-status read": ("P4", build_query(2, status=207)),
+    "lookup of another descriptor": ("P5", build_call(Lookup, 2, FIRST.source, [SECOND])),
     "no Retry-After": ("P4", build_query(2, status=429, error_code="overloaded")),
     "duplicate result": ("P5", build_query(2, FIRST, FIRST)),
     "duplicate in listing": ("P5", build_listing(2, FIRST, SECOND, SECOND, THIRD)),
@@ -162,6 +167,32 @@ def test_invalid_history_is_reported(name):
 )
 def test_baseline_is_checked(call, expected_promises):
     assert find_promises(History(HEADER, [call]), baseline_rows=LOAD.rows) == expected_promises
+
+
+@pytest.mark.parametrize("stored", [{"version": 0}, {"version": -1}, {"title": "Ice"}])
+@pytest.mark.parametrize("changed", [{}, {"version": False}, {"version": 0, "title": "Ice"}])
+def test_changed_metadata_is_reported(stored, changed):
+    baseline_rows = [build_row(1, parse_version(stored))]
+    for metadata, expected_promises in (stored, set()), (changed, {"P2"}):
+        history = History(HEADER, [build_listing(2, build_row(1, parse_version(metadata)))])
+        assert find_promises(history, baseline_rows=baseline_rows) == expected_promises
+
+
+@pytest.mark.parametrize(
+    ("history", "baseline_rows", "expected_message"),
+    [
+        (History(HEADER, [LOAD]), [TIE, NEW], "duplicate or unordered"),
+        (History(HEADER, []), [NEW], "nothing was checked"),
+        (History(replace(HEADER, format_version=2), [LOAD]), [NEW], "format_version is 2"),
+    ],
+)
+def test_invalid_input_is_refused(tmp_path, monkeypatch, history, baseline_rows, expected_message):
+    monkeypatch.chdir(tmp_path)
+    monkeypatch.setattr("gc.disable", lambda: None)
+    save_history(history, tmp_path / "history")
+    save_history(History(HEADER, [build_listing(0, *baseline_rows)]), tmp_path / "baseline")
+    result = CliRunner().invoke(main, ["check", "history", "--baseline", "baseline"])
+    assert (result.exit_code, expected_message in result.stderr) == (1, True)
 
 
 @pytest.mark.parametrize(("clock_error", "expected_promises"), [(0.5, {"P2"}), (1.5, set())])
