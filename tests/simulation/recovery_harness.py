@@ -1,10 +1,13 @@
 """Builds simulated exchanges, destroys their majorities and runs recoveries on them."""
 
 import asyncio
+import contextlib
 import sys
+from unittest import mock
 
 from tests.simulation.exchange import Exchange
 from tests.simulation.logs import capture_logs
+from tests.simulation.network import SimulatedNetwork
 from tests.simulation.scenario import generate_scenario
 from tests.simulation.scheduler import Scheduler
 from tests.simulation.workload import Workload
@@ -26,6 +29,7 @@ class RecoveryHarness:
         self.exchange = Exchange(self.scheduler, scenario)
         self.workload = Workload(self.exchange)
         self.client = self.workload.client
+        self.wait_until = self.exchange.wait_until
         self.is_balancing = True
         self._rng = self.scheduler.create_rng("recovery")
         self._requested_handoffs = {}
@@ -115,8 +119,22 @@ class RecoveryHarness:
         await execute_plan(node, report)
         return report.takeovers
 
-    async def wait_until(self, condition):
-        await self.exchange.wait_until_resolved(lambda: None if condition() else "a test condition")
+    @contextlib.contextmanager
+    def refuse_connections(self, nodes):
+        """Reset and refuse every connection between `nodes` and the other peers."""
+        names, connect = {node.name for node in nodes}, SimulatedNetwork.connect
+
+        async def connect_or_refuse(network, address, create_receiver):
+            if (network.name in names) != (network.fabric.listeners[address].name in names):
+                raise ConnectionRefusedError(f"{address} refused the connection")
+            await connect(network, address, create_receiver)
+
+        for node in nodes:
+            for connection in list(node.network.connections):
+                if connection.remote_name not in names:
+                    connection.reset()
+        with mock.patch.object(SimulatedNetwork, "connect", connect_or_refuse):
+            yield
 
     async def check_nothing_is_lost(self):
         await self.wait_until_settled()

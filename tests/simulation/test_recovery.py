@@ -21,7 +21,8 @@ from topicring.curve.interval import KEY_SPACE, KEY_SPACE_START
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.overlay.gossip import Gossip
 from topicring.overlay.recovery import planner
-from topicring.replica.handoff.steps import SourcePhase, TargetPhase
+from topicring.replica.handoff.messages import PROPOSE_STEP, StepRequest
+from topicring.replica.handoff.steps import Handoff, Participant, Reserve, SourcePhase, TargetPhase
 
 # If set, the number of seeds for a long run, which also covers every handoff case.
 SEED_COUNT = int(os.environ.get("TOPICRING_RECOVERY_SEEDS", "0"))
@@ -140,6 +141,92 @@ def test_a_partitioned_majority_is_fenced_when_the_partition_ends(harness):
         # The documented limit: the majority was not lost, and acknowledges writes that will be.
         assert await harness.client.send_write(harness.create_registration(5), node=nodes[4])
         harness.exchange.fabric.remove_partition(partition)
+        await harness.wait_until_settled()
+        assert harness.list_stored_keys() == expected_keys
+
+
+def test_a_new_owner_starts_after_the_leases_of_the_dead_group_expire(harness):
+    @harness.run_test
+    async def run_steps():
+        nodes, neighbours = await harness.start_groups(2)
+        reader, *lost = sort_leader_last(nodes)
+        # Refused connections, unlike a partition, end each survey without a timeout.
+        with harness.refuse_connections(nodes):
+            report = await preview_recovery(neighbours[0])
+            execution = execute_plan(neighbours[0], report)
+            await harness.wait_until(lambda: neighbours[0].peer.membership.fences.fences, 0.001)
+            harness.destroy_nodes(lost)
+            assert reader.replica.log.has_lease()
+            await harness.wait_until(
+                lambda: any(node.replica.state.interval == KEY_SPACE for node in neighbours), 0.001
+            )
+            assert not reader.replica.log.has_lease(), "a lease outlasted the takeover"
+            await execution
+
+
+def test_a_group_refuses_the_reserve_of_a_fenced_group(harness, monkeypatch):
+    @harness.run_test
+    async def run_steps():
+        nodes, neighbours = await harness.start_groups(2)
+        survivor, *lost = sort_leader_last(nodes)
+        source, target = (group[0].replica.build_record() for group in (nodes, neighbours))
+        harness.destroy_nodes(lost)
+        await harness.recover_ranges(survivor)
+        # The target is unchanged, so only the fence invalidates a delayed request for a merge.
+        assert neighbours[0].replica.state.generation == target.generation
+        participants = (Participant(r.group_id, r.generation, r.members) for r in (source, target))
+        handoff = Handoff(1, source.interval, *participants)
+        request = StepRequest(target.group_id, Reserve(handoff.id, handoff, 1))
+        leader = sort_leader_last(neighbours)[-1]
+
+        async def send_reserve():
+            return await survivor.peer.endpoint.call(leader.info, PROPOSE_STEP, request, 10.0)
+
+        reply = await survivor.process.run(send_reserve())
+        assert not reply.is_accepted, "the Reserve was accepted"
+        assert leader.replica.state.incoming is None
+
+
+@pytest.mark.parametrize(
+    ("inside_counts", "is_record_lost"),
+    [((5, 5, 0, 0), False), ((3, 2), False), ((5, 0), True)],
+    ids=["whole groups", "a majority on each side", "unknown groups"],
+)
+def test_the_higher_generation_wins_if_both_sides_of_a_partition_recover(
+    harness, monkeypatch, inside_counts, is_record_lost
+):
+    if is_record_lost:
+        monkeypatch.setattr(planner, "_find_dead_ids", lambda *_: set())
+
+    @harness.run_test
+    async def run_steps():
+        inside, outside = sides = [], []
+        groups = await harness.start_groups(len(inside_counts))
+        for nodes, inside_count in zip(groups, inside_counts, strict=True):
+            inside += nodes[:inside_count]
+            outside += nodes[inside_count:]
+        harness.exchange.monitor.observe_replica = lambda _: None
+        partition = Partition(frozenset(node.name for node in inside))
+        harness.exchange.fabric.add_partition(partition)
+        assert all(await asyncio.gather(*(harness.recover_ranges(side[0]) for side in sides)))
+        winners = max(sides, key=lambda side: side[0].peer.membership.fences.fences[0].generation)
+        await harness.wait_until(lambda: all(node.is_ready for node in winners))
+        expected_ids = {node.stored_identity.group_id for node in winners}
+        expected_keys = sorted({key for node in winners for key in get_keys(node)})
+
+        harness.exchange.fabric.remove_partition(partition)
+        await harness.wait_until(
+            lambda: all(
+                node.is_ready and node.stored_identity.group_id in expected_ids
+                for node in inside + outside
+            )
+        )
+        # A restarted member, and a group that a split forms, have a generation below both fences.
+        for node in inside + outside:
+            node.kill()
+            node.start()
+        harness.add_nodes(5)
+        harness.is_balancing = True
         await harness.wait_until_settled()
         assert harness.list_stored_keys() == expected_keys
 

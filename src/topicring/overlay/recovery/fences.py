@@ -1,7 +1,7 @@
 """The recoveries that this peer knows of: a grow-only set, which gossip spreads and stores."""
 
 import contextlib
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 
 import msgspec
 
@@ -24,7 +24,8 @@ FETCH_CONTACT_COUNT = 3
 
 class FenceSet:
     def __init__(self, endpoint: Endpoint, gossip: Gossip, on_change: Callable[[], None]) -> None:
-        self.fences: list[Fence] = []
+        self.fences: list[Fence] = []  # By descending generation.
+        self._active_fences: list[Fence] = []  # Those that no active fence overrides.
         self._endpoint = endpoint
         self._gossip = gossip
         self._on_change = on_change
@@ -32,16 +33,18 @@ class FenceSet:
         gossip.watch_value(VALUE_NAME, self._accept_value)
 
     def covers(self, group_id: GroupId, generation: int, interval: Interval | None) -> bool:
-        return any(fence.covers(group_id, generation, interval) for fence in self.fences)
+        return any(self._match_fences(group_id, generation, interval))
 
     def find_covering(self, replica: Replica) -> list[Fence]:
+        if not self.fences:
+            return []
         group_id, state = replica.identity.group_id, replica.state
         generation, interval = state.generation, state.interval
         if interval is None and state.incoming:
             # The first snapshot of a group that a split formed: its Adopt may be unapplied.
             handoff = state.incoming.handoff
             generation, interval = handoff.source.generation, handoff.interval
-        return [fence for fence in self.fences if fence.covers(group_id, generation, interval)]
+        return list(self._match_fences(group_id, generation, interval))
 
     def is_finished(self, fence: Fence) -> bool:
         """Whether the range map shows a new owner for every interval of `fence`."""
@@ -55,7 +58,11 @@ class FenceSet:
     def add_fences(self, fences: Iterable[Fence]) -> None:
         if not (added := [fence for fence in fences if fence not in self.fences]):
             return
-        self.fences = self.fences + added
+        self.fences = sorted(self.fences + added, key=lambda fence: -fence.generation)
+        self._active_fences = []
+        for fence in self.fences:
+            if not any(active.overrides(fence) for active in self._active_fences):
+                self._active_fences.append(fence)
         self._gossip.range_map.exclude_records(
             lambda record: self.covers(record.group_id, record.generation, record.interval)
         )
@@ -94,6 +101,17 @@ class FenceSet:
             await changed.wait_for(lambda: not pending, FETCH_TIMEOUT)
         finally:
             await tasks.close()
+
+    def _match_fences(
+        self, group_id: GroupId, generation: int, interval: Interval | None
+    ) -> Iterator[Fence]:
+        # Handoffs add far less than a recovery, so `generation` identifies the last one before it.
+        origin = next((fence for fence in self.fences if fence.generation <= generation), None)
+        for fence in self._active_fences:
+            if group_id in fence.live_ids:
+                return  # No lower fence applies, even to a member whose snapshot predates it.
+            if fence.covers(group_id, generation, interval) or (origin and fence.overrides(origin)):
+                yield fence
 
     def _handle_exchange(self, fences: list[Fence], _: Sender) -> list[Fence]:
         self.add_fences(fences)

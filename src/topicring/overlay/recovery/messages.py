@@ -27,6 +27,11 @@ class Fence(msgspec.Struct, frozen=True, array_like=True):
             interval is not None and any(map(interval.overlaps, self.intervals))
         )
 
+    def overrides(self, other: "Fence") -> bool:
+        """Whether `other` is from the other side of a partition, and has the lower generation."""
+        has_conflict = not set(self.live_ids).isdisjoint(other.dead_ids)
+        return has_conflict and self.generation > other.generation
+
 
 class StateSummary(msgspec.Struct, array_like=True):
     interval: Interval | None
