@@ -4,6 +4,7 @@ import functools
 
 import pytest
 
+from tests.simulation import test_leaderless_reads as leaderless_reads
 from tests.simulation import test_scenarios as scenarios
 from tests.simulation.scheduler import SimulationError
 from topicring.coordinator.search import SearchPlan
@@ -41,6 +42,12 @@ MUTATIONS = {
         "topicring.consensus.rules.is_lease_valid_on_second_clock",
         lambda *_: True,
         scenarios.test_reader_whose_clock_stopped_refuses,
+        STALE_READ,
+    ),
+    "second_clock_of_a_voter": (
+        "topicring.consensus.rules.is_lease_valid_on_second_clock",
+        lambda *_: True,
+        leaderless_reads.test_clock_of_a_voter_reveals_that_a_lease_has_expired,
         STALE_READ,
     ),
     "third_disk": (

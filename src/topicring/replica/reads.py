@@ -45,7 +45,8 @@ async def _read_after_waiting(
     try:
         async with asyncio.timeout(request.timeout):
             if not has_lease:
-                await replica.log.confirm_read()
+                log, uses_quorum_reads = replica.log, replica.read_policy.uses_quorum_reads
+                await (log.confirm_read() if uses_quorum_reads else log.verify_lease())
                 reply = attempt(replica, request, replica.machine.pending.values())
             while reply is None:
                 await replica.wait_for_committed_entries()

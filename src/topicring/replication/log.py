@@ -1,6 +1,7 @@
 """A group's replicated log, as the rest of a peer uses it."""
 
 import asyncio
+import contextlib
 import math
 from dataclasses import dataclass
 
@@ -14,6 +15,9 @@ from topicring.replication.driver import Driver
 from topicring.transport.method import Sender
 
 _LINK_CHECK_PERIOD = 0.1
+# After this long without a confirmation, the leader may be dead.
+_USUAL_CONFIRMATION_DELAY = 0.25
+_CLOCK_READ_TIMEOUT = 0.5
 
 
 @dataclass(frozen=True)
@@ -196,6 +200,42 @@ class ReplicatedLog(Driver):
         if lease.confirmed_request < request:
             raise UnavailableError("the replica is recovering, is catching up or has no leader")
         return lease.confirmed_index
+
+    async def verify_lease(self) -> None:
+        """Like `confirm_read`, but if the leader is silent, use the lease and a voter's clock.
+
+        For a read whose sender is no second clock: it shares this host, or its link is new.
+        """
+        if self.has_lease():
+            with contextlib.suppress(TimeoutError, UnavailableError):
+                async with asyncio.timeout(_USUAL_CONFIRMATION_DELAY):
+                    await self.confirm_read()
+                    return
+            for peer in self._list_clock_peers():
+                if await self._check_lease_on_clock(peer):
+                    return
+        await self.confirm_read()
+
+    def _list_clock_peers(self) -> list[PeerInfo]:
+        """Return the connected voters on other hosts, nearest first, except for the leader."""
+        endpoint, local = self._router.endpoint, self._local
+        peers = [
+            peer
+            for voter_id in local.get_voter_ids()
+            if voter_id != local.leader_id
+            and (peer := self._messenger.get_peer(voter_id))
+            and peer.host != endpoint.local.host
+            and endpoint.is_connected(peer)
+            and not endpoint.is_suspected(peer)
+        ]
+        return sorted(peers, key=lambda peer: endpoint.get_round_trip(peer) or math.inf)
+
+    async def _check_lease_on_clock(self, peer: PeerInfo) -> bool:
+        if not self.has_lease():
+            return False
+        started_at, endpoint = self._local.lease.started_at, self._router.endpoint
+        age_bound = await endpoint.fetch_age_bound(peer, started_at, _CLOCK_READ_TIMEOUT)
+        return rules.is_lease_valid_on_second_clock(age_bound, self._local.timing.lease_duration)
 
     def _get_leader(self) -> Leader:
         if self._node.leader is None or not self.is_leader:
