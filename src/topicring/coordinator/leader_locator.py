@@ -54,7 +54,9 @@ class LeaderLocator:
 
     def is_group_down(self, record: RangeRecord) -> bool:
         """Return whether every member has refused a connection since the last one accepted one."""
-        return all(member.peer in self._unconnectable for member in record.members)
+        return bool(self._unconnectable) and all(
+            member.peer in self._unconnectable for member in record.members
+        )
 
     def _is_silent(self, peer: PeerInfo, now: float) -> bool:
         is_recent = now < self._silent_until.get(peer.name, -math.inf)

@@ -36,5 +36,7 @@ class RelayPolicy:
         if relay_count >= MAX_RELAYS_PER_WINDOW:
             return None
         self._relay_counts[record.group_id] = relay_count + 1
+        if choice := self._selector.find_idle_first_choice(record):
+            return choice[0]
         relay = self._selector.choose_peer(record, (), now)
         return relay if relay and self._endpoint.is_connected(relay) else None

@@ -51,7 +51,7 @@ class DescriptorTable:
         self._is_cosine = manifest.metric == "cosine"
         self._compaction: Compaction | None = None
         self._buffered_rows: dict[bytes, DescriptorBatch] = {}  # By key.
-        self._buffered_vectors = b""  # Includes those of rows deleted since the last flush.
+        self._buffered_vectors = b""  # Their concatenated `vector_data`.
         self._set_segments([])
         self._delete_rows = bind_kernel(delete_rows, self._columns, b"", b"")
         self._is_any_within = bind_kernel(is_any_within, b"", b"", math.inf, self._is_cosine)
@@ -83,9 +83,11 @@ class DescriptorTable:
         keys = batch.key_data
         if len(keys) == KEY_BYTES:
             self._delete_rows(self._columns, keys, b"")
+            if keys in self._buffered_rows:
+                self._remove_buffered_row(keys)
             self._buffered_rows[keys] = batch
             self._buffered_vectors += batch.vector_data
-            if len(self._buffered_vectors) >= MAX_BUFFERED_ROWS * len(batch.vector_data):
+            if len(self._buffered_rows) >= MAX_BUFFERED_ROWS:
                 self._flush_buffer()
         elif keys:
             if not are_keys_ascending(keys):
@@ -105,7 +107,7 @@ class DescriptorTable:
         elif (row := self._buffered_rows.get(keys)) is not None:
             if not row.payloads.startswith(prefix):
                 return OUTCOME_FORBIDDEN.to_bytes()
-            del self._buffered_rows[keys]
+            self._remove_buffered_row(keys)
             return OUTCOME_DELETED.to_bytes()
         return self._delete_rows(self._columns, keys, prefix)
 
@@ -234,14 +236,17 @@ class DescriptorTable:
         self._compaction = None
         self._set_segments(compaction.replace_sources(self._segments))
 
+    def _remove_buffered_row(self, key: bytes) -> None:
+        del self._buffered_rows[key]
+        self._buffered_vectors = b"".join([row.vector_data for row in self._buffered_rows.values()])
+
     def _flush_buffer(self) -> None:
         if self._buffered_rows:
             rows = [self._buffered_rows[key] for key in sorted(self._buffered_rows)]
             batch = DescriptorBatch.concatenate(rows, self._dimensions)
             segment = Segment.from_batch(batch, self._bounds)
-            self._buffered_rows.clear()
+            self._buffered_rows, self._buffered_vectors = {}, b""
             self._add_segment(segment)
-        self._buffered_vectors = b""
 
     def _add_segment(self, segment: Segment) -> None:
         self._segments.append(segment)

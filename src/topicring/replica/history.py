@@ -76,7 +76,8 @@ class RequestHistory:
         return np.where(nearest["key"] == key_strings, nearest["outcome"], np.uint8(NOT_APPLIED))
 
     def record_outcomes(self, request_key: bytes, keys: bytes, outcomes: bytes) -> None:
-        self._add_record(request_key, _encode_record(keys, outcomes))
+        record = keys + outcomes if len(outcomes) == 1 else _encode_record(keys, outcomes)
+        self._add_record(request_key, record)
         self._evict_records(get_issue_time_ms(request_key))
 
     def import_records(self, records: dict[bytes, bytes]) -> None:
@@ -110,8 +111,6 @@ class RequestHistory:
 
 
 def _encode_record(keys: bytes, outcomes: bytes) -> bytes:
-    if len(outcomes) == 1:
-        return keys + outcomes
     rows = np.empty(len(outcomes), _ROW)
     rows["key"] = np.frombuffer(keys, KEY_STRING)
     rows["outcome"] = np.frombuffer(outcomes, np.uint8)

@@ -90,7 +90,13 @@ class ReplicaService:
             return self._redirect_to_owners(request.interval)
         return scan_table(replica.state, pending, request, interval)
 
-    async def _handle_write(self, request: WriteRequest, _: Sender) -> WriteReply | Redirect:
+    def _handle_write(self, request: WriteRequest, _: Sender) -> Awaitable[WriteReply | Redirect]:
+        replica = self.replica
+        if request.may_relay and replica and not replica.log.is_leader and replica.log.leader:
+            return relay_write(self._context.endpoint, replica.log.leader.peer, request)
+        return self._commit_or_redirect(request)
+
+    async def _commit_or_redirect(self, request: WriteRequest) -> WriteReply | Redirect:
         write = validate_write(request.write, self._context.manifest.dimensions)
         replica = self.replica
         if replica and (
@@ -100,8 +106,6 @@ class ReplicaService:
         redirect = self._redirect_to_owners(write.get_span())
         if replica and write.is_within(replica.state.interval):
             redirect.leader = _get_leader(replica)
-        if request.may_relay and redirect.leader:
-            return await relay_write(self._context.endpoint, redirect.leader, request) or redirect
         return redirect
 
 

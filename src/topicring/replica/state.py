@@ -53,10 +53,10 @@ class RangeState:
 
     @property
     def writable_interval(self) -> Interval | None:
-        handoff = self.handoff
-        if handoff is None or (self.outgoing and self.outgoing.phase is SourcePhase.COPYING):
+        progress = self.outgoing or self.incoming
+        if progress is None or (self.outgoing and self.outgoing.phase is SourcePhase.COPYING):
             return self.interval
-        return remove_edge(self.interval, handoff.interval)
+        return remove_edge(self.interval, progress.handoff.interval)
 
     def apply_write(self, write: Write) -> bytes | WriteRejection:
         """Apply the rows that no earlier copy of this request applied. Return all outcomes."""

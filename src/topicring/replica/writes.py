@@ -9,6 +9,7 @@ from topicring.model.errors import (
     OutcomeUnknownError,
     OverloadedError,
     RequestExpiredError,
+    TopicringError,
     UnavailableError,
 )
 from topicring.model.keys import are_keys_ascending
@@ -26,6 +27,7 @@ from topicring.replica.messages import (
 from topicring.replica.replica import Replica
 from topicring.replica.state import WriteRejection
 from topicring.runtime.environment import Runtime
+from topicring.transport.calls import resolve_future
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.method import NoReplyError, NotSentError
 
@@ -48,7 +50,10 @@ async def commit_write(
     deadline = runtime.get_time() + request.timeout
     if request.batching_period:
         await _pace_bulk_write(replica, request, write.row_count)
-    while await _wait_until_writable(replica, write, deadline - runtime.get_time()):
+    while _is_responsible(replica, write):
+        if _is_blocked(replica, write):
+            await _wait_until_unblocked(replica, write, deadline - runtime.get_time())
+            continue
         _check_admission(runtime, replica, request.write.request_id)
         result = await replica.propose(request.write, deadline - runtime.get_time())
         if isinstance(result, bytes):
@@ -65,17 +70,25 @@ async def commit_write(
     return None
 
 
-async def relay_write(
+def relay_write(
     endpoint: Endpoint, leader: PeerInfo, request: WriteRequest
-) -> WriteReply | Redirect | None:
-    """Return the leader's reply to `request`, or None if it could not be sent."""
+) -> asyncio.Future[WriteReply | Redirect]:
+    """Pass `request` to `leader` unchecked. If it cannot be sent, redirect to `leader`."""
+
+    def finish_relay(
+        future: asyncio.Future[WriteReply | Redirect],
+        result: WriteReply | Redirect | TopicringError,
+    ) -> None:
+        if isinstance(result, NotSentError):
+            result = Redirect((), leader)
+        elif isinstance(result, NoReplyError):
+            result = OutcomeUnknownError(str(result))
+        resolve_future(future, result)
+
     relayed = WriteRequest(request.write, RELAYED_TIMEOUT_FRACTION * request.timeout)
-    try:
-        return await endpoint.call(leader, WRITE, relayed, request.timeout)
-    except NotSentError:
-        return None
-    except NoReplyError as error:
-        raise OutcomeUnknownError(str(error)) from error
+    future = asyncio.get_running_loop().create_future()
+    endpoint.start_call(leader, WRITE, relayed, request.timeout, finish_relay, future)
+    return future
 
 
 def validate_write(message: Registration | Deletion, dimensions: int) -> Write:
@@ -111,25 +124,25 @@ async def _pace_bulk_write(replica: Replica, request: WriteRequest, row_count: i
         await replica.write_batcher.wait_for_release(period)
 
 
-async def _wait_until_writable(replica: Replica, write: Write, timeout: float) -> bool:
-    """Wait while a handoff blocks `write`. Return whether this member can now write its keys."""
+def _is_responsible(replica: Replica, write: Write) -> bool:
+    return replica.log.is_leader and write.is_within(replica.state.interval)
 
-    def is_responsible() -> bool:
-        return replica.log.is_leader and write.is_within(replica.state.interval)
 
-    def is_writable() -> bool:
-        if write.row_count > 1 and _count_uncopied_rows(replica) >= MAX_UNCOPIED_ROWS:
-            return False
-        return write.is_within(replica.state.writable_interval)
+def _is_blocked(replica: Replica, write: Write) -> bool:
+    """Return whether a handoff blocks `write`, whose keys the group owns."""
+    if write.row_count > 1 and _count_uncopied_rows(replica) >= MAX_UNCOPIED_ROWS:
+        return True
+    return not write.is_within(replica.state.writable_interval)
 
-    if is_writable():
-        return replica.log.is_leader
+
+async def _wait_until_unblocked(replica: Replica, write: Write, timeout: float) -> None:
     try:
         async with asyncio.timeout(timeout):
-            await replica.wait_until(lambda: is_writable() or not is_responsible())
+            await replica.wait_until(
+                lambda: not (_is_responsible(replica, write) and _is_blocked(replica, write))
+            )
     except TimeoutError:
         raise UnavailableError(f"range {replica.state.interval} is frozen by a handoff") from None
-    return is_responsible()
 
 
 def _count_uncopied_rows(replica: Replica) -> int:
