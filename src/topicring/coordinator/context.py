@@ -9,6 +9,7 @@ from topicring.coordinator.dials import DialBudget
 from topicring.coordinator.prediction import RadiusPredictor
 from topicring.coordinator.relay import RelayPolicy
 from topicring.coordinator.selector import ReplicaSelector
+from topicring.coordinator.token_bucket import TokenBucket
 from topicring.curve.geometry import Geometry
 from topicring.curve.interval import Interval
 from topicring.model.manifest import Manifest
@@ -23,6 +24,9 @@ IMMEDIATE_RETRY_COUNT = 3
 MIN_BACKOFF = 0.01
 MAX_BACKOFF = 0.32
 REFRESH_TIMEOUT = 1.0
+# A refresh compares digests with four peers, and finds nothing while a range is really down.
+REFRESH_BURST = 16
+REFRESHES_PER_SECOND = 1.0
 
 
 class CoordinatorContext:
@@ -45,10 +49,13 @@ class CoordinatorContext:
         self.relay_policy = RelayPolicy(endpoint, self.selector)
         self.read_policy = read_policy
         self.radius_predictor = RadiusPredictor()
+        # The revision of the range map when a search reached no range, until a search reaches one.
+        self.isolated_revision: int | None = None
         self.tasks = TaskSet()
         self._partition: Geometry | None = None
         self._layout_version = self.range_map.layout_version
         self._refreshes: dict[Interval, asyncio.Task[None]] = {}
+        self._refresh_bucket = TokenBucket(REFRESH_BURST, REFRESHES_PER_SECOND, runtime.get_time())
 
     @cached_property
     def loop(self) -> asyncio.AbstractEventLoop:
@@ -71,6 +78,12 @@ class CoordinatorContext:
             task.add_done_callback(lambda _: self._refreshes.pop(interval))
             self._refreshes[interval] = task
         return task
+
+    def request_refresh(self, interval: Interval) -> None:
+        """Start a refresh if the rate limit allows. For a request that retries regardless."""
+        now = self.runtime.get_time()
+        if interval not in self._refreshes and self._refresh_bucket.acquire_token(now):
+            self.start_refresh(interval)
 
     def compute_backoff(self, previous_backoff: float) -> float:
         """Return the next delay of a jittered exponential backoff that starts from 0."""

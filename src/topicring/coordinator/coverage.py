@@ -1,6 +1,6 @@
 """The coverage proof: an answer is exact once every key is answered for or beyond the radius."""
 
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 
 from topicring.curve.geometry import Geometry
 from topicring.curve.interval import KEY_SPACE, Interval
@@ -57,6 +57,12 @@ class Coverage:
                     if len(uncovered) == limit:
                         return uncovered
         return uncovered
+
+    def iterate_bounds(self, partition: Geometry) -> Iterator[float]:
+        """Return the bounds of all intervals of `partition`, in ascending order."""
+        self._bounds, self._order = partition.rank_intervals(self._vector)
+        self._partition = partition
+        return map(self._bounds.__getitem__, self._order)
 
     def _compute_part_bound(self, partition: Geometry, part: Interval) -> float:
         if part not in self._part_bounds:

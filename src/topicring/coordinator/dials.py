@@ -1,9 +1,10 @@
-"""Limits the links that reads open to groups of which a member is reachable already.
+"""Limits the links that requests open to groups of which a member is reachable already.
 
 A TLS handshake costs as much CPU as about ten calls. Under overload every replica is late, lags or
 sheds at some time, and a new link for each such event would sustain the overload.
 """
 
+from topicring.coordinator.token_bucket import TokenBucket
 from topicring.model.ring import PeerInfo, RangeRecord
 from topicring.overlay.placement import get_live_members
 from topicring.transport.endpoint import Endpoint
@@ -15,24 +16,11 @@ URGENT_DIAL_BURST = 32
 URGENT_DIALS_PER_SECOND = 1.0
 
 
-class _TokenBucket:
-    def __init__(self, capacity: float, rate: float, now: float) -> None:
-        self._capacity = capacity
-        self._rate = rate
-        self._full_time = now  # When the bucket is full again.
-
-    def has_token(self, now: float) -> bool:
-        return (self._full_time - now) * self._rate <= self._capacity - 1
-
-    def take_token(self, now: float) -> None:
-        self._full_time = max(self._full_time, now) + 1 / self._rate
-
-
 class DialBudget:
     def __init__(self, endpoint: Endpoint, now: float) -> None:
         self._endpoint = endpoint
-        self._bucket = _TokenBucket(DIAL_BURST, DIALS_PER_SECOND, now)
-        self._urgent_bucket = _TokenBucket(URGENT_DIAL_BURST, URGENT_DIALS_PER_SECOND, now)
+        self._bucket = TokenBucket(DIAL_BURST, DIALS_PER_SECOND, now)
+        self._urgent_bucket = TokenBucket(URGENT_DIAL_BURST, URGENT_DIALS_PER_SECOND, now)
 
     def find_refused_names(self, record: RangeRecord, now: float, *, is_urgent: bool) -> list[str]:
         """Return the members of `record` that a call must not dial now."""
@@ -45,9 +33,9 @@ class DialBudget:
 
     def record_call(self, record: RangeRecord, peer: PeerInfo, now: float) -> None:
         """Charge for a call that is about to start. Replacing a group's only link is free."""
-        if self._needs_dial(peer) and self._is_group_reachable(record):
-            bucket = self._bucket if self._bucket.has_token(now) else self._urgent_bucket
-            bucket.take_token(now)
+        is_optional = self._needs_dial(peer) and self._is_group_reachable(record)
+        if is_optional and not self._bucket.acquire_token(now):
+            self._urgent_bucket.acquire_token(now)
 
     def _needs_dial(self, peer: PeerInfo) -> bool:
         return not (self._endpoint.is_connected(peer) or self._endpoint.get_pending_count(peer))

@@ -110,7 +110,11 @@ class Fanout(Generic[Request, Reply]):
             return
         if self._subrequests:
             unasked = self._update_subrequests(needed, now)
-            batch = self._plan.select_batch(unasked, self._is_round_over(now))
+            # A wider search would only add to the lag that makes the replies late.
+            is_round_over = self._is_round_over(now) and not (
+                self._subrequests and self._shedding.is_lag_local(now - self._start_time)
+            )
+            batch = self._plan.select_batch(unasked, is_round_over)
         else:
             batch = self._plan.select_batch(needed, True)
         self._start_batch(batch, now)
@@ -197,7 +201,7 @@ class Fanout(Generic[Request, Reply]):
         for name in subrequest.pending_names:
             self._context.selector.penalize_peer(name, now)
         if not is_healthy or len(subrequest.pending_names) > 1:
-            self._context.start_refresh(subrequest.interval)
+            self._context.request_refresh(subrequest.interval)
         return self._hedging.acquire_token(now, may_use_reserve=is_healthy)
 
     def _send_call(
@@ -265,7 +269,7 @@ class Fanout(Generic[Request, Reply]):
         self.last_failure = f"{peer.name} does not hold the range"
         if not self._context.gossip.merge_records(redirect.records):
             self._context.selector.penalize_peer(peer.name, now)
-            self._context.start_refresh(subrequest.interval)
+            self._context.request_refresh(subrequest.interval)
         self._schedule_retry(subrequest, peer, now, is_overloaded=False)
 
     def _schedule_retry(
@@ -285,7 +289,7 @@ class Fanout(Generic[Request, Reply]):
         # One backoff is routine during a handoff. From the second on, the range may be down.
         if subrequest.backoff:
             subrequest.stall_time = now
-            self._context.start_refresh(subrequest.interval)
+            self._context.request_refresh(subrequest.interval)
         self._extend_backoff(subrequest, now)
 
     def _extend_backoff(self, subrequest: _Subrequest, now: float) -> None:

@@ -28,8 +28,13 @@ class LeaderLocator:
         leader, endpoint = record.get_leader(), self._context.endpoint
         if leader and leader.name not in self._tried_names and not endpoint.is_suspected(leader):
             return leader
-        peer = self._context.selector.choose_peer(record, self._tried_names, now)
-        if peer is None:
+        # Gossip also names a new leader, so a further member is never urgent.
+        dial_budget = self._context.dial_budget
+        refused_names = dial_budget.find_refused_names(record, now, is_urgent=False)
+        excluded_names = self._tried_names.union(refused_names)
+        if peer := self._context.selector.choose_peer(record, excluded_names, now):
+            dial_budget.record_call(record, peer, now)
+        else:
             self._tried_names = {name for name, until in self._silent_until.items() if now < until}
         return peer
 

@@ -1,6 +1,6 @@
 """The exact top-k search: the home range gives a radius, then every range within it is asked.
 
-With a predicted radius, the ranges within the prediction are asked together with the home range.
+With a prediction, the ranges that are probably needed are asked together with the home range.
 """
 
 import math
@@ -12,6 +12,7 @@ from topicring.coordinator.context import CoordinatorContext
 from topicring.coordinator.coverage import Coverage
 from topicring.coordinator.fanout import Fanout
 from topicring.coordinator.hedging import HedgePolicy
+from topicring.coordinator.prediction import RadiusDistribution
 from topicring.curve.interval import Interval
 from topicring.curve.interval_set import IntervalSet
 from topicring.model.errors import UnavailableError
@@ -21,9 +22,9 @@ from topicring.replica.messages import SEARCH, SearchReply, SearchRequest
 # Until there are k hits, each round asks this many times as many ranges as the last.
 WIDENING_FACTOR = 4
 MAX_BATCH_SIZE = 1024
-# A speculative request searches this multiple of the predicted radius. Without a limit, each range
-# that is not needed would still find and send k hits.
-SPECULATIVE_RADIUS_RATIO = 1.25
+# A search that reaches no range in this time shows that this peer is cut off.
+MIN_ISOLATION_TIMEOUT = 1.0
+ISOLATED_RANGE_COUNT = 2
 
 Hit = tuple[float, bytes, bytes]  # (distance, key, payload)
 
@@ -45,19 +46,24 @@ async def run_search(
     is_predicting = mode == "always" or (
         mode == "auto" and hedging.delay < context.selector.local_round_trip
     )
-    predicted_radius = context.radius_predictor.predict_radius(k) if is_predicting else None
-    if predicted_radius is None:
+    distribution = context.radius_predictor.get_distribution(k) if is_predicting else None
+    if context.isolated_revision == context.range_map.revision:
+        plan: SearchPlan = IsolatedSearchPlan(context, vector, k)
+    elif distribution is None:
         plan = SearchPlan(context, vector, k)
     else:
-        plan = SpeculativeSearchPlan(context, vector, k, predicted_radius)
+        plan = SpeculativeSearchPlan(context, vector, k, distribution)
     fanout = Fanout(context, plan, hedging, timeout)
     missing = []
     if await fanout.run():
         missing = list(IntervalSet(plan.find_uncovered()))
         if not plan.searched:
+            if timeout >= MIN_ISOLATION_TIMEOUT:
+                context.isolated_revision = context.range_map.revision
             raise UnavailableError(f"ranges {missing} are unreachable: {fanout.last_failure}")
     elif is_predicting:
         context.radius_predictor.record_radius(k, plan.radius)
+    context.isolated_revision = None
     peer_count, range_count = len(fanout.contacted_names), len(plan.searched)
     return QueryAnswer(
         plan.hits, missing, peer_count, range_count, fanout.round_count, plan.searched
@@ -127,8 +133,19 @@ class SearchPlan:
                 self.radius = self.hits[-1][0]
 
 
+class IsolatedSearchPlan(SearchPlan):
+    """Asks only the nearest ranges until one answers, so that failing queries cause no overload.
+
+    A peer that is cut off receives no records. Any change of its map ends the use of this plan.
+    """
+
+    def find_needed(self) -> list[Interval]:
+        needed = super().find_needed()
+        return needed if self.searched else needed[:ISOLATED_RANGE_COUNT]
+
+
 class SpeculativeSearchPlan(SearchPlan):
-    """Adds to the first round a speculative request to each range within `predicted_radius`.
+    """Adds to the first round a speculative request to each range that is probably needed.
 
     Such a request has a guessed radius, so its reply proves nothing until k hits are known within
     that radius. Until then the reply is withheld. The next round discards withheld replies, which
@@ -136,13 +153,14 @@ class SpeculativeSearchPlan(SearchPlan):
     """
 
     def __init__(
-        self, context: CoordinatorContext, vector: bytes, k: int, predicted_radius: float
+        self, context: CoordinatorContext, vector: bytes, k: int, distribution: RadiusDistribution
     ) -> None:
         super().__init__(context, vector, k)
         self._batch_size = WIDENING_FACTOR
-        self._speculative_radius = SPECULATIVE_RADIUS_RATIO * predicted_radius
+        self._speculative_radius = distribution.speculative_radius
         partition = context.get_partition()
-        self._first_batch = self._coverage.find_uncovered(partition, predicted_radius)
+        range_count = distribution.choose_range_count(self._coverage.iterate_bounds(partition))
+        self._first_batch = self._coverage.find_uncovered(partition, math.inf, range_count)
         self._speculative_intervals = set(self._first_batch[1:])
         self._withheld_replies: dict[Interval, SearchReply] = {}
 

@@ -159,7 +159,7 @@ class _SpanWrite:
                 if self._can_retry_immediately(retry_count):
                     continue
             if self._error_type is not OverloadedError:
-                context.start_refresh(self._get_range())
+                context.request_refresh(self._get_range())
             backoff = context.compute_backoff(backoff)
             await asyncio.sleep(min(backoff, self._get_remaining_time()))
         self._fail_rows()

@@ -45,6 +45,8 @@ class LivenessMonitor:
             if not self._failing_since:
                 await self._replica.log.wait_while_following()
             await asyncio.sleep(PROBE_INTERVAL)
+            if self._endpoint.overload.shed_level:
+                continue  # Overload makes leases lapse, and the probes would prolong it.
             start_time = self._runtime.get_time()
             failed = [(record.group_id, record.term) for record in await self._find_failed_groups()]
             self._failing_since = {key: self._failing_since.get(key, start_time) for key in failed}
@@ -79,11 +81,15 @@ class LivenessMonitor:
 
     async def _probe_group(self, record: RangeRecord) -> bool:
         """Any member's lease shows that a majority confirmed a leader within the last seconds."""
-        leader = record.get_leader()
-        if leader and await self._probe_peer(leader, record.group_id):
-            return True
-        voters = [each.peer for each in record.members if each.is_voter and each.peer != leader]
-        return any(await asyncio.gather(*(self._probe_peer(p, record.group_id) for p in voters)))
+        peers = [each.peer for each in record.members if self._endpoint.is_connected(each.peer)]
+        is_own_group = record.group_id == self._replica.identity.group_id
+        # After a mass failure every member probes, so only leaders open further links to a group.
+        if self._replica.log.is_leader or is_own_group or not peers:
+            leader = record.get_leader()
+            if leader and await self._probe_peer(leader, record.group_id):
+                return True
+            peers = [each.peer for each in record.members if each.is_voter and each.peer != leader]
+        return any(await asyncio.gather(*(self._probe_peer(p, record.group_id) for p in peers)))
 
     async def _probe_peer(self, peer: PeerInfo, group_id: GroupId) -> bool:
         try:

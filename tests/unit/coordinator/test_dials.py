@@ -14,6 +14,7 @@ from tests.unit.coordinator.fakes import (
 )
 from topicring.coordinator import dials
 from topicring.model.errors import UnavailableError
+from topicring.replica.messages import Redirect
 
 RANGE_COUNT = 20
 
@@ -71,3 +72,13 @@ async def test_ranges_without_a_quorum_cause_a_bounded_number_of_dials():
         exchange.fail_group(group_id, UnavailableError("no leader"))
     await query_ranges(exchange, range(RANGE_COUNT))
     assert count_dialed_peers(exchange) <= dials.DIAL_BURST + dials.URGENT_DIAL_BURST + 2
+
+
+@run_in_virtual_time
+async def test_writes_to_leaderless_groups_cause_few_dials():
+    exchange, _ = build_exchange()
+    for group_id in range(RANGE_COUNT):
+        exchange.fail_group(group_id, Redirect(()))
+    results = await exchange.coordinator.register(exchange.rows, bytes(16), 5.0)
+    assert all(isinstance(result, UnavailableError) for result in results)
+    assert count_dialed_peers(exchange) <= dials.DIAL_BURST

@@ -8,12 +8,13 @@ import pytest
 from tests.unit.coordinator.fakes import REFUSED, SILENT, FakeExchange, run_in_virtual_time
 from tests.unit.coordinator.test_search import check_query
 from topicring.coordinator import prediction
-from topicring.coordinator.prediction import RadiusPredictor
+from topicring.coordinator.prediction import RadiusDistribution, RadiusPredictor
 from topicring.model.read_policy import ReadPolicy
 
 
 def build_exchange(monkeypatch, predicted_radius, **options):
-    monkeypatch.setattr(RadiusPredictor, "predict_radius", lambda self, k: predicted_radius)
+    distribution = RadiusDistribution([predicted_radius])
+    monkeypatch.setattr(RadiusPredictor, "get_distribution", lambda self, k: distribution)
     exchange = FakeExchange(16, **options)
     exchange.read_policy = ReadPolicy("always")
     return exchange
@@ -24,19 +25,34 @@ async def count_second_rounds(exchange, query_count):
     return sum([(await check_query(exchange, vector)).rounds > 1 for vector in vectors])
 
 
-def test_prediction_is_a_high_quantile_of_the_recent_radii_for_the_same_k():
+@pytest.mark.parametrize(
+    ("bounds", "expected_count"),
+    [
+        pytest.param([0.0], 1, id="one-range"),
+        pytest.param([0.0, 0.5, 0.9], 3, id="all-needed"),
+        pytest.param([5.0, 6.0], 1, id="none-needed"),
+        pytest.param([0.0, 0.5, 1.7, 3.0], 3, id="one-doubtful-range"),
+        pytest.param([0.0, 0.5, *[1.7] * 10, 3.0], 2, id="many-doubtful-ranges"),
+    ],
+)
+def test_range_count_weighs_needless_calls_against_a_second_round(bounds, expected_count):
+    distribution = RadiusDistribution(np.linspace(1, 2, 256).tolist())
+    assert distribution.choose_range_count(bounds) == expected_count
+
+
+def test_speculative_radius_exceeds_a_high_quantile_of_the_recent_radii_for_the_same_k():
     predictor = RadiusPredictor()
     for radius in [9.0] * 256 + [math.inf] + np.linspace(1, 2, 256).tolist():
         predictor.record_radius(20, radius)
-    assert predictor.predict_radius(20) == pytest.approx(1 + prediction.QUANTILE, abs=0.01)
-    assert predictor.predict_radius(1) is None
+    expected_radius = pytest.approx(prediction.RADIUS_MARGIN * (1 + prediction.QUANTILE), abs=0.01)
+    assert predictor.get_distribution(20).speculative_radius == expected_radius
+    assert predictor.get_distribution(1) is None
 
 
-def test_outliers_raise_the_prediction_only_to_a_multiple_of_the_median():
-    predictor = RadiusPredictor()
-    for radius in [1.0, 1.0, 1.0, 1e12] * 64:
-        predictor.record_radius(20, radius)
-    assert predictor.predict_radius(20) == prediction.MAX_MEDIAN_RATIO
+def test_outliers_add_no_ranges_and_raise_the_radius_only_to_a_multiple_of_the_median():
+    distribution = RadiusDistribution([1.0, 1.0, 1.0, 1e12] * 64)
+    assert distribution.choose_range_count([0.0, 0.5, *range(2, 100)]) == 2
+    assert distribution.speculative_radius == prediction.RADIUS_MARGIN * prediction.MAX_MEDIAN_RATIO
 
 
 def test_least_recently_used_k_is_evicted():
@@ -44,7 +60,8 @@ def test_least_recently_used_k_is_evicted():
     for k in range(1, 100):
         for recorded_k in [k, 20] * prediction.MIN_SAMPLE_COUNT:
             predictor.record_radius(recorded_k, 1.0)
-    assert (predictor.predict_radius(1), predictor.predict_radius(20)) == (None, 1.0)
+    assert predictor.get_distribution(1) is None
+    assert predictor.get_distribution(20) is not None
 
 
 @pytest.mark.parametrize("predicted_radius", [0.0, 0.1, 0.2, 0.25, 0.4, 10.0])

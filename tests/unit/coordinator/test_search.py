@@ -1,5 +1,6 @@
 import asyncio
 import random
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -12,6 +13,7 @@ from tests.unit.coordinator.fakes import (
     run_in_virtual_time,
 )
 from topicring.coordinator import hedging
+from topicring.coordinator.context import REFRESH_BURST, REFRESHES_PER_SECOND
 from topicring.curve.interval import KEY_SPACE
 from topicring.model.errors import OverloadedError, UnavailableError
 from topicring.model.vectors import canonicalize_vector
@@ -215,3 +217,39 @@ async def test_answers_are_exact_outside_missing_ranges_under_random_faults(seed
     for vector, answer in zip(vectors, answers, strict=True):
         assert answer.hits == exchange.compute_hits(vector, k, answer.missing)
         assert all(failed_rows.issuperset(exchange.find_rows(part)) for part in answer.missing)
+
+
+@run_in_virtual_time
+async def test_isolated_peer_asks_few_ranges_until_its_map_changes():
+    exchange = FakeExchange(16)
+    vector, calls = exchange.get_vector(3), exchange.endpoint.calls
+    for group_id in range(16):
+        exchange.fail_group(group_id, REFUSED)
+    for expected_range_count in (16, 2, 2):
+        calls.clear()
+        with pytest.raises(UnavailableError):
+            await exchange.coordinator.query(vector, 20, 2.0)
+        assert len({call.request.interval for call in calls}) == expected_range_count
+    exchange.replace_members(12)
+    exchange.gossip.merge_records(exchange.true_map.get_records())
+    answer = await exchange.coordinator.query(vector, 20, 2.0)
+    assert answer.searched == [exchange.get_interval(12)]
+
+
+@run_in_virtual_time
+async def test_first_query_after_an_isolation_is_exact():
+    exchange = FakeExchange(16)
+    exchange.endpoint.faults = dict.fromkeys(exchange.get_names(*range(16)), REFUSED)
+    with pytest.raises(UnavailableError):
+        await exchange.coordinator.query(exchange.get_vector(3), 20, 2.0)
+    exchange.endpoint.faults.clear()
+    await check_query(exchange, exchange.get_vector(3), k=500)
+
+
+@run_in_virtual_time
+async def test_dead_ranges_cause_a_bounded_number_of_refreshes():
+    exchange = FakeExchange(16)
+    exchange.endpoint.faults = dict.fromkeys(exchange.get_names(*range(15)), REFUSED)
+    refresh_routes = exchange.gossip.refresh_routes = mock.AsyncMock()
+    await exchange.coordinator.query(exchange.get_vector(3), 20, 4.0)
+    assert 0 <= refresh_routes.call_count - REFRESH_BURST <= 4 * REFRESHES_PER_SECOND

@@ -148,3 +148,11 @@ async def test_local_lag_postpones_a_failover(delay, expected_count, monkeypatch
     await exchange.coordinator.query(vector, 1, 2.0)
     exchange.endpoint.delays[exchange.endpoint.calls[0].name] = delay
     assert (await exchange.coordinator.query(vector, 1, 2.0)).peers_contacted == expected_count
+
+
+@run_in_virtual_time
+async def test_local_lag_does_not_widen_a_search(monkeypatch):
+    monkeypatch.setattr(OverloadMonitor, "loop_lag", 0.05)
+    exchange = FakeExchange()
+    exchange.endpoint.delays.default_factory = lambda: 0.6
+    assert (await exchange.coordinator.query(exchange.get_vector(3), 1, 2.0)).peers_contacted == 1
