@@ -1,10 +1,11 @@
-"""Count the peers that an exact top-20 query contacts, without running any. Prints a table.
+"""Count the peers that an exact top-k query contacts, without running any. Prints a table.
 
     python -m benchmarks.fanout topics seams [--descriptors 50000000 --ranges 200]
 
 Keys, geometry and the search plan are the production code. The ranges are those that the real
 balancing policy leaves on the ring model after a bulk load; each seed gives another ring, and
-another sample for the fitted grid. Every answer is compared with brute force.
+another sample for the fitted grid. Every answer is compared with brute force. The predicted
+columns are those of one coordinator that starts without samples.
 """
 
 import argparse
@@ -22,13 +23,13 @@ from tests.unit.overlay import model_workload
 from tests.unit.overlay.ring_model import RingModel
 from topicring.bench.brute_force import find_nearest_rows
 from topicring.coordinator.coverage import build_partition
-from topicring.coordinator.search import SearchPlan
+from topicring.coordinator.prediction import RadiusPredictor
+from topicring.coordinator.search import SearchPlan, SpeculativeSearchPlan
 from topicring.curve.hilbert import encode_vectors
 from topicring.curve.interval import DIGEST_BYTES, KEY_BYTES
 from topicring.model.grid import build_grid, fit_manifest
 from topicring.model.manifest import MAX_SAMPLE_ROWS, Manifest
 
-K = 20
 GROUP_SIZE = 10
 MODEL_KEYS_PER_RANGE = 2000
 LOAD_RATE = 250_000  # Rows per second.
@@ -70,14 +71,14 @@ def find_owners(manifest, ranges, vectors, threads):
     return np.concatenate(list(threads.map(find_chunk_owners, np.array_split(vectors, 256))))
 
 
-def search_ranges(range_indices, vectors, owners, queries, threads):
+def search_ranges(range_indices, vectors, owners, queries, k, threads):
     """Return for each query the nearest rows of its range in `range_indices`."""
     answers = [None] * len(queries)
 
     def search_range(range_index):
         rows = np.flatnonzero(owners == range_index)
         indices = np.flatnonzero(range_indices == range_index)
-        found = find_nearest_rows([vectors[rows]], queries[indices], K, thread_count=1)
+        found = find_nearest_rows([vectors[rows]], queries[indices], k, thread_count=1)
         for index, squares in zip(indices, found, strict=True):
             answers[index] = {rows[row]: square for row, square in squares.items()}
 
@@ -85,19 +86,30 @@ def search_ranges(range_indices, vectors, owners, queries, threads):
     return answers
 
 
-def run_plan(manifest, partition, query, squares, owners):
-    """Return the finished plan. Each range replies with its rows among those of `squares`."""
+def group_hits(manifest, partition, squares, owners):
+    """Return the ascending hits of each range, among the rows of `squares`."""
     get_distance = math.sqrt if manifest.metric == "l2" else lambda square: square / 2
     hits = {}
-    for row, square in squares.items():
-        hit = get_distance(square), row, b""
-        hits.setdefault(partition.intervals[owners[row]], []).append(hit)
-    plan = SearchPlan(SimpleNamespace(get_partition=lambda: partition), query.tobytes(), K)
+    for hit in sorted((get_distance(square), row, b"") for row, square in squares.items()):
+        hits.setdefault(partition.intervals[owners[hit[1]]], []).append(hit)
+    return hits
+
+
+def run_plan(plan, hits, expected_rows):
+    """Return the number of ranges that `plan` asks, and its number of rounds."""
+    record = SimpleNamespace(generation=0, configuration_index=0)
+    asked, round_count = set(), 0
     while needed := plan.find_needed():
-        for interval in plan.select_batch(needed, is_round_over=True):
-            reply = SimpleNamespace(interval=interval, hits=hits.get(interval, []), records=())
-            plan.accept_reply(interval, reply)
-    return plan
+        batch = plan.select_batch(needed, is_round_over=True)
+        radii = [plan.build_request(interval, record, 1.0).radius for interval in batch]
+        for interval, radius in zip(batch, radii, strict=True):
+            found = [hit for hit in hits.get(interval, ()) if hit[0] <= radius]
+            plan.accept_reply(interval, SimpleNamespace(interval=interval, hits=found, records=()))
+        asked.update(batch)
+        round_count += 1
+    if {row for _, row, _ in plan.hits} != expected_rows:
+        raise RuntimeError(f"{type(plan).__name__} returned other rows than brute force")
+    return len(asked), round_count
 
 
 def measure_ring(manifest, ranges, vectors, queries, nearest, threads):
@@ -107,18 +119,28 @@ def measure_ring(manifest, ranges, vectors, queries, nearest, threads):
     start = time.process_time()
     bounds = [partition.compute_bounds(query.tobytes()) for query in queries]
     bound_time = (time.process_time() - start) / len(queries)
-    home_answers = search_ranges(np.argmin(bounds, axis=1), vectors, owners, queries, threads)
-    plans = []
+    k, homes = len(nearest[0]), np.argmin(bounds, axis=1)
+    home_answers = search_ranges(homes, vectors, owners, queries, k, threads)
+    context, predictor = SimpleNamespace(get_partition=lambda: partition), RadiusPredictor()
+    results, final_radii = [], []
     for query, home_answer, expected in zip(queries, home_answers, nearest, strict=True):
-        plans.append(run_plan(manifest, partition, query, home_answer | expected, owners))
-        if {row for _, row, _ in plans[-1].hits} != expected.keys():
-            raise RuntimeError(f"the plan missed a result of query {query.tolist()}")
-    counts = [len(plan.searched) for plan in plans]
-    final_radii = np.array([[plan.radius] for plan in plans])
+        hits = group_hits(manifest, partition, home_answer | expected, owners)
+        plan = SearchPlan(context, query.tobytes(), k)
+        result = predicted_result = run_plan(plan, hits, expected.keys())
+        if distribution := predictor.get_distribution(k):
+            plan = SpeculativeSearchPlan(context, query.tobytes(), k, distribution)
+            predicted_result = run_plan(plan, hits, expected.keys())
+        predictor.record_radius(k, plan.radius)
+        results.append(result + predicted_result)
+        final_radii.append([plan.radius])
+    counts, rounds, predicted_counts, predicted_rounds = np.transpose(results)
     return {
         "Mean": np.mean(counts),
         "p99": round(np.percentile(counts, 99)),
-        "Mean within the final radius": (bounds <= final_radii).sum(axis=1).mean(),
+        "Second rounds %": 100 * np.mean(rounds > 1),
+        "Predicted: mean": np.mean(predicted_counts),
+        "Predicted: second rounds %": 100 * np.mean(predicted_rounds > 1),
+        "Mean within the final radius": (bounds <= np.array(final_radii)).sum(axis=1).mean(),
         "Mean with results": np.mean([len(set(owners[list(rows)])) for rows in nearest]),
         "Largest / mean range": np.bincount(owners).max() * len(ranges) / len(vectors),
         "Bounds µs": 1e6 * bound_time,
@@ -131,6 +153,7 @@ def parse_options():
     parser.add_argument("--descriptors", type=int, default=12_500_000)
     parser.add_argument("--ranges", type=int, default=100)
     parser.add_argument("--queries", type=int, default=4000)
+    parser.add_argument("-k", type=int, default=20)
     parser.add_argument("--bounds", type=float, nargs=2, help="default: the distribution's")
     parser.add_argument(
         "--sample-rows", type=int, nargs="+", default=[0, MAX_SAMPLE_ROWS], help="0 fits nothing"
@@ -151,7 +174,7 @@ def measure_distribution(options, name, processes, threads):
     }
     vectors = DISTRIBUTIONS[name].generate_vectors(options.descriptors, DATA_SEED)
     queries = DISTRIBUTIONS[name].generate_vectors(options.queries, QUERY_SEED)
-    nearest = find_nearest_rows([vectors], queries, K, options.jobs)
+    nearest = find_nearest_rows([vectors], queries, options.k, options.jobs)
     for row_count, each in rings.items():
         runs = [measure_ring(*ring, vectors, queries, nearest, threads) for ring in each]
         yield f"{name}, fitted to {row_count:,}" if row_count else name, runs

@@ -8,8 +8,10 @@ from bisect import bisect_left
 from collections import deque
 from collections.abc import Iterable
 
-# The number of needless calls that avoiding a second round is worth (journal/predicted-radius.md).
-SECOND_ROUND_COST = 6.0
+# Avoiding a second round is worth this many needless calls, plus a share of the calls that the
+# query probably needs (journal/predicted-radius.md).
+SECOND_ROUND_COST = 4.0
+SECOND_ROUND_COST_PER_RANGE = 0.4
 WINDOW_SIZE = 256
 MIN_SAMPLE_COUNT = 4
 MAX_WINDOW_COUNT = 16
@@ -27,21 +29,28 @@ class RadiusDistribution:
     def __init__(self, radii: Iterable[float]) -> None:
         self._radii = radii = sorted(radii)
         quantile, median = radii[int(QUANTILE * len(radii))], radii[len(radii) // 2]
+        self._median = median
         self.speculative_radius = RADIUS_MARGIN * min(quantile, MAX_MEDIAN_RATIO * median)
 
     def choose_range_count(self, ascending_bounds: Iterable[float]) -> int:
         """Return how many of the nearest ranges to ask at once, for the least expected cost.
 
-        A range is needless if the radius is below its bound. A second round follows if the first
-        omitted range is needed. So the count tends to end before a gap in the bounds.
+        Those within the median radius are always asked. A further range is needless if the radius
+        is below its bound, and a second round follows if the first omitted range is needed. So the
+        count tends to end before a gap in the bounds.
         """
         radii, bounds = self._radii, iter(ascending_bounds)
         next(bounds)  # The home range is always asked.
         count = best_count = 1
         needless_count, best_cost = 0.0, math.inf
+        second_round_cost = SECOND_ROUND_COST + SECOND_ROUND_COST_PER_RANGE
         for bound in bounds:
+            if bound <= self._median:
+                count += 1
+                second_round_cost += SECOND_ROUND_COST_PER_RANGE
+                continue
             needless_probability = bisect_left(radii, bound) / len(radii)
-            cost = needless_count + SECOND_ROUND_COST * (1 - needless_probability)
+            cost = needless_count + second_round_cost * (1 - needless_probability)
             if cost < best_cost:
                 best_count, best_cost = count, cost
             needless_count += needless_probability
