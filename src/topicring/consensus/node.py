@@ -142,9 +142,9 @@ class Node:
             return not local.is_hard_state_synced
         if self._write_deadline is None:
             self._write_deadline = now + local.timing.deferred_sync_delay
+        role = self.follower if self.leader is None else self.leader.tracker.own
         return (
-            self.leader is not None
-            or log.synced_index < self.follower.sync_index
+            log.synced_index < role.sync_index
             or local.leader_id is None
             or now >= self._write_deadline
             or local.is_recovering

@@ -1,6 +1,6 @@
 """Which members sync an entry at once. The others append it in memory, and sync in batches.
 
-A commit and its copies need 3 of 5 voters. So a routine entry is synced by the 3 that were fastest
+A commit and its copies need 3 of 5 voters. So a routine entry is synced by 3 that were timely
 when all were last asked, and by the others only if it is late. No safety rule depends on the
 selection: the leader counts only the syncs that were reported.
 """
@@ -24,13 +24,11 @@ class SyncSelector:
         self.deadline = math.inf  # When the selected voters are late.
         self._selected: list[Progress] = []
         self._timeout = 0.0
-        self._appended_at = 0.0  # Of the last entry.
         self._unselective_index = 0  # The last entry that all voters were asked to sync.
         self._late_index = 0
         self._backoff_index = 0
 
     def record_entry(self, index: int, is_routine: bool, now: float) -> None:
-        self._appended_at = now
         if is_routine and self._selected:
             self.deadline = now + self._timeout
             for voter in self._selected:
@@ -40,7 +38,7 @@ class SyncSelector:
 
     def request_all_syncs(self) -> None:
         self.deadline = math.inf
-        self._unselective_index = self._local.log.last_index
+        self._unselective_index = self._tracker.own.sync_index = self._local.log.last_index
         for follower in self._tracker.followers.values():
             follower.sync_index, follower.selected_index = self._unselective_index, 0
 
@@ -58,22 +56,17 @@ class SyncSelector:
     def record_durable_log(self) -> None:
         """Call when the last entry has become durable."""
         self.deadline = math.inf
-        index = self._local.log.last_index
+        tracker, index = self._tracker, self._local.log.last_index
         if index > self._unselective_index:
             return
         if any(voter.synced_index < self._late_index for voter in self._selected):
             self._backoff_index = index + _BACKOFF_ENTRY_COUNT
         self._selected = []
-        if index >= self._backoff_index and len(self._tracker.voters) == VOTER_COUNT:
-            self._select_voters(index)
-
-    def _select_voters(self, index: int) -> None:
-        own = self._tracker.own
-        synced = [voter for voter in self._tracker.voters if voter.synced_index == index]
-        if len(synced) < COPY_COUNT:
+        if index < self._backoff_index or len(tracker.voters) != VOTER_COUNT:
             return
-        synced.sort(key=lambda voter: (voter is not own, voter.heard_at))
-        slowest = synced[COPY_COUNT - 1]
-        self._timeout = slowest.lag.round_trip + self._local.timing.selected_sync_timeout
-        if slowest.heard_at - self._appended_at < self._timeout:
-            self._selected = synced[:COPY_COUNT]
+        synced = [voter for voter in tracker.voters if voter.synced_index == index]
+        # The leader is the busiest member, and its disk thread would wait for the GIL.
+        synced.sort(key=lambda voter: (voter is tracker.own, voter.heard_at))
+        self._selected = synced[:COPY_COUNT]
+        round_trip = max(each.lag.round_trip for each in self._selected if each is not tracker.own)
+        self._timeout = round_trip + self._local.timing.selected_sync_timeout

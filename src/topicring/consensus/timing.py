@@ -25,7 +25,7 @@ class Timing:
     # How long, beyond a round trip, a leader waits for the selected voters (syncs.py).
     selected_sync_timeout: float = 0.01
     # How long a member defers its fsync, if no write waits for its disk.
-    deferred_sync_delay: float = 2.0
+    deferred_sync_delay: float = 5.0
 
     def __post_init__(self) -> None:
         shortest_timeout = min(self.election_timeout, self.lease_duration, self.member_timeout)

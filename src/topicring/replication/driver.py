@@ -101,6 +101,8 @@ class Driver:
 
     async def close(self) -> None:
         """Release the lease, and fail all waiting proposals and reads."""
+        if self._is_running and self._node.needs_write():
+            self._writer.start_write()  # The disk finishes it before it closes.
         self._stop_member()
         await self._tasks.close()
 

@@ -37,16 +37,16 @@ def test_promoted_learner_syncs_at_once():
 
 
 def start_selective_group():
-    """Return a group whose routine entries are synced by members 1, 2 and 3."""
+    """Return a group whose routine entries are synced by members 2, 3 and 4."""
     group = Group(5, 1).start()
-    group[4].sync_delay = group[5].sync_delay = 0.002
+    group[5].sync_delay = 0.002
     group.run_for(5)
     group.commit_write()
     return group
 
 
-def test_three_fastest_voters_sync_routine_entries():
-    assert count_syncs(start_selective_group(), 20, is_routine=True) == [20] * 3 + [1] * 3
+def test_three_fastest_followers_sync_routine_entries():
+    assert count_syncs(start_selective_group(), 20, is_routine=True) == [1, 20, 20, 20, 1, 1]
 
 
 def test_all_voters_of_a_distant_group_sync_routine_entries():
@@ -60,7 +60,7 @@ def test_all_voters_sync_concurrent_entries():
     group.run_until(lambda: group[5].log.synced_index == index, timeout=0.005)
 
 
-@pytest.mark.parametrize("stalled_ids", [(1,), (2,), (2, 3), (1, 3)])
+@pytest.mark.parametrize("stalled_ids", [(2,), (2, 3), (1, 3)])
 def test_stalled_selected_disks_delay_one_write_by_the_timeout(stalled_ids):
     group = start_selective_group()
     for member_id in stalled_ids:
@@ -74,7 +74,7 @@ def test_intermittently_slow_disk_delays_under_one_percent_of_writes():
     group = start_selective_group()
     durations = []
     for _ in range(1000):
-        group[1].sync_delay = group.rng.choice((0.001, 0.05))
+        group[2].sync_delay = group.rng.choice((0.001, 0.05))
         durations.append(group.commit_write(is_routine=True))
         group.run_for(0.06)
     assert 0 < sum(duration > TIMING.selected_sync_timeout for duration in durations) < 10
@@ -100,8 +100,8 @@ def test_write_survives_the_loss_of_two_selected_voters_and_of_all_memory():
     index = group[1].log.last_index
     for server in group.running:
         server.crash()
-    for member_id in (3, 4, 5):
+    for member_id in (1, 4, 5):
         group[member_id].start()
-    assert group[4].log.last_index < index
+    assert group[1].log.last_index == group[5].log.last_index < index
     group.run_until(lambda: group.leader)
-    assert b"kept" in [entry.command for entry in group[4].images[-1].entries]
+    assert b"kept" in [entry.command for entry in group[5].images[-1].entries]
