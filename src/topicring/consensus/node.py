@@ -98,7 +98,8 @@ class Node:
         local = self.local
         if self.leader is None:
             self.follower.advance(now)
-            self._advance_election(now)
+            if now >= self._election_deadline or self._campaign is not None:
+                self._advance_election(now)
         if self.leader is not None:
             self.leader.advance(now)
             if self.leader.must_step_down:

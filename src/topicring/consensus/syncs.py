@@ -68,5 +68,5 @@ class SyncSelector:
         # The leader is the busiest member, and its disk thread would wait for the GIL.
         synced.sort(key=lambda voter: (voter is tracker.own, voter.heard_at))
         self._selected = synced[:COPY_COUNT]
-        round_trip = max(each.lag.round_trip for each in self._selected if each is not tracker.own)
-        self._timeout = round_trip + self._local.timing.selected_sync_timeout
+        round_trips = [each.lag.round_trip for each in self._selected if each is not tracker.own]
+        self._timeout = max(round_trips, default=0.0) + self._local.timing.selected_sync_timeout

@@ -5,6 +5,7 @@ batches messages. Disk writes finish in a callback, so no heartbeat waits for an
 """
 
 import asyncio
+import contextlib
 import math
 from collections.abc import Awaitable, Callable
 from typing import Any
@@ -25,7 +26,7 @@ from topicring.replication.transfer import SnapshotSource
 from topicring.replication.writer import LogWriter
 from topicring.runtime.environment import Runtime
 from topicring.runtime.tasks import Signal, TaskSet
-from topicring.storage.disk import Disk, Snapshot, StoredReplica
+from topicring.storage.disk import Disk, DiskFailedError, Snapshot, StoredReplica
 
 _TIMER_RESOLUTION = 0.001  # uvloop rounds delays to this, also downward.
 _MIN_STALL = 0.05
@@ -33,6 +34,7 @@ _BURST_WINDOW = 0.001
 _MAINTENANCE_INTERVAL = 30.0
 # A follower keeps at most this many applied bytes for members that it may come to lead.
 _FOLLOWER_RETENTION_BYTES = 16 << 20
+_MAX_UNTRIMMED_BYTES = 64 << 10
 
 
 class Driver:
@@ -66,9 +68,7 @@ class Driver:
         self._node = Node(self._local, now)
         self._messenger = Messenger(router.endpoint, stored.identity, self._log)
         self._applier = Applier(machine, self._log, stored.snapshot.point)
-        self._writer = LogWriter(
-            disk, stored, self._node, self._flush_effects, self._handle_failure
-        )
+        self._writer = LogWriter(disk, stored, self._node, self._finish_write, self._handle_failure)
         self._source = SnapshotSource(runtime, self._local, self._applier)
         self._snapshots = SnapshotManager(
             runtime, self._node, self._applier, self._writer, self._messenger
@@ -102,7 +102,8 @@ class Driver:
     async def close(self) -> None:
         """Release the lease, and fail all waiting proposals and reads."""
         if self._is_running and self._node.needs_write():
-            self._writer.start_write()  # The disk finishes it before it closes.
+            with contextlib.suppress(DiskFailedError):
+                self._writer.start_write()  # The disk finishes it before it closes.
         self._stop_member()
         await self._tasks.close()
 
@@ -157,6 +158,20 @@ class Driver:
             self._arm_timer(now)
         if node.is_write_due(now):
             self._writer.start_write()
+
+    def _finish_write(self) -> None:
+        """A follower with no timer to move and little to trim only has to report the write."""
+        node, local, now = self._node, self._local, self._runtime.get_time()
+        if (
+            local.leader_id in (None, local.id)
+            or now > self._timer_deadline - local.heartbeat_interval
+            or self._log.byte_count > _MAX_UNTRIMMED_BYTES
+        ):
+            self._flush_effects()
+            return
+        self._messenger.send_messages(node.advance(now))
+        if node.is_write_due(now):
+            self._schedule_flush()
 
     def _finish_event(self) -> None:
         self._track_new_entries()

@@ -82,11 +82,10 @@ class LogWriter:
             self._finished_count += 1
             if self._finished_count < self._awaited_count:
                 self.start_write()
-        except Exception as error:
-            self._on_failure(error)
-        else:
             self._write_finished.notify_satisfied()
             self._on_written()
+        except Exception as error:
+            self._on_failure(error)
 
     def _lower_watermark(self, position: tuple[int, int]) -> None:
         """Otherwise a crash just after a truncation would look like a rollback."""

@@ -5,7 +5,6 @@ and writes a new one, so the usual append is one statement that changes one page
 has lost its last rows has no trailer.
 """
 
-import itertools
 import sqlite3
 from collections.abc import Sequence
 from pathlib import Path
@@ -90,25 +89,22 @@ class LogFile:
         return entries
 
     def append_entries(self, hard_state: HardState, entries: Sequence[Entry]) -> None:
-        snapshot_index = self.trailer.snapshot.point.index
-        first_index = entries[0].index if entries else self._next_index
-        is_consecutive = all(entry.index == i for i, entry in enumerate(entries, first_index))
-        if not (is_consecutive and snapshot_index < first_index <= self._next_index):
-            raise ValueError(
-                f"entries must be consecutive and start in {snapshot_index + 1}.."
-                f"{self._next_index}, got {first_index}..{entries[-1].index}"
-            )
+        trailer, terms = self.trailer, self._terms
+        snapshot_index = trailer.snapshot.point.index
         deletions: list[_Statement] = []
-        if first_index < self._next_index:
-            deletions.append(("DELETE FROM log WHERE position >= ?", [first_index]))
-            del self._terms[first_index - snapshot_index :]
-        rows = []
+        if entries and snapshot_index < entries[0].index < self._next_index:
+            deletions.append(("DELETE FROM log WHERE position >= ?", [entries[0].index]))
+            del terms[entries[0].index - snapshot_index :]
+        values: list[int | bytes] = []
         for entry in entries:
-            record = encode_record(self._format_next_label(), _encode_entry(entry))
-            rows.append((entry.index, record))
-            self._terms.append(entry.term)
-        self.trailer = replace(self.trailer, hard_state=hard_state, last_term=self._terms[-1])
-        self._commit_rows(deletions, rows)
+            if entry.index != self._next_index:
+                raise ValueError(
+                    f"entries must be consecutive: expected {self._next_index}, got {entry.index}"
+                )
+            values += entry.index, encode_record(self._format_next_label(), _encode_entry(entry))
+            terms.append(entry.term)
+        self.trailer = Trailer(trailer.identity, hard_state, trailer.snapshot, terms[-1])
+        self._commit_rows(deletions, values)
 
     def set_snapshot(self, snapshot: SnapshotFile, *, keep_later_entries: bool) -> None:
         point, old_index = snapshot.point, self.trailer.snapshot.point.index
@@ -136,15 +132,18 @@ class LogFile:
         member_id = self.trailer.identity.member_id
         return f"member {member_id} entry {self._next_index} after term {self._terms[-1]}"
 
-    def _commit_rows(self, statements: list[_Statement], rows: list[tuple[int, bytes]]) -> None:
-        """Run `statements`, then write `rows` and the trailer, all in one transaction."""
+    def _commit_rows(self, statements: list[_Statement], values: list[int | bytes]) -> None:
+        """Run `statements`, then write rows and the trailer, all in one transaction.
+
+        `values` holds each row's position and record in turn.
+        """
         trailer = encode_record(f"trailer {self._next_index}", msgspec.msgpack.encode(self.trailer))
-        rows.append((self._next_index, trailer))
+        values += self._next_index, trailer
         # Each statement has to retake the GIL from the event loop, so rows share a statement.
-        for start in range(0, len(rows), _ROWS_PER_STATEMENT):
-            chunk = rows[start : start + _ROWS_PER_STATEMENT]
-            text = "INSERT OR REPLACE INTO log VALUES " + ",".join(["(?,?)"] * len(chunk))
-            statements.append((text, list(itertools.chain.from_iterable(chunk))))
+        for start in range(0, len(values), 2 * _ROWS_PER_STATEMENT):
+            chunk = values[start : start + 2 * _ROWS_PER_STATEMENT]
+            text = "INSERT OR REPLACE INTO log VALUES (?,?)" + ",(?,?)" * (len(chunk) // 2 - 1)
+            statements.append((text, chunk))
         if len(statements) > 1:
             statements = [("BEGIN", []), *statements, ("COMMIT", [])]
         for text, parameters in statements:

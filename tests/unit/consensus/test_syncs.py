@@ -4,7 +4,7 @@ from tests.unit.consensus.group import TIMING, Group, create_member
 
 
 def count_syncs(group, write_count, is_routine=False):
-    group.run_for(5)
+    group.run_for(2 * TIMING.deferred_sync_delay)
     initial_counts = {server.id: len(server.images) for server in group.running}
     for _ in range(write_count):
         group.commit_write(is_routine=is_routine)
