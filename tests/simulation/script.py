@@ -56,7 +56,7 @@ class Controller:
         self.exchange = exchange
         self.client = None
         self.is_balancer_enabled = False
-        self._actions = {}  # By group id: replaces the balancer's next decision.
+        self._actions = {}  # By group id: replaces the balancer's decisions.
         self._step_waiters = collections.defaultdict(list)
 
     @contextlib.contextmanager
@@ -67,7 +67,7 @@ class Controller:
         def plan_scripted_action(balancer, own, *args):
             if self.is_balancer_enabled:
                 return plan_action(balancer, own, *args)
-            return self._actions.pop(own.group_id, None)
+            return self._actions.get(own.group_id)
 
         def track_and_notify(machine, entries):
             track_entries(machine, entries)
@@ -118,8 +118,12 @@ class Controller:
         return await self.begin_action(source_id, action)
 
     async def begin_action(self, source_id, action):
+        """Like the balancer, repeat a refused `action`: a learner may still be joining."""
         self._actions[source_id] = action
-        return (await self.wait_for_step(Begin, "appended")).handoff
+        try:
+            return (await self.wait_for_step(Begin, "appended")).handoff
+        finally:
+            self._actions.pop(source_id, None)
 
     async def complete_handoff(self, kind, source_id, target_id=None):
         handoff = await self.begin_handoff(kind, source_id, target_id)
