@@ -9,7 +9,7 @@ from tests.simulation import test_scenarios as scenarios
 from tests.simulation.scheduler import SimulationError
 from topicring.coordinator.search import SearchPlan
 from topicring.replica.handoff.steps import SourcePhase
-from topicring.replica.reads import find_readable_part, scan_table
+from topicring.replica.reads import find_readable_interval, scan_table
 from topicring.replica.state import RangeState
 
 STALE_READ = "has stale or unwritten value"
@@ -63,8 +63,8 @@ MUTATIONS = {
         STALE_READ,
     ),
     "pending_release": (
-        "topicring.replica.service.find_readable_part",
-        lambda state, _, requested: find_readable_part(state, (), requested),
+        "topicring.replica.service.find_readable_interval",
+        lambda state, _: find_readable_interval(state, ()),
         scenarios.test_reader_honours_a_release_that_it_has_not_applied,
         STALE_READ,
     ),

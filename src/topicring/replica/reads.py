@@ -7,7 +7,7 @@ until those commands are applied or known to be uncommitted.
 """
 
 import asyncio
-from collections.abc import Awaitable, Callable, Collection
+from collections.abc import Callable, Collection
 from typing import TypeVar
 
 from topicring.curve.interval import Interval, increment_key
@@ -17,7 +17,6 @@ from topicring.replica.handoff.steps import Release
 from topicring.replica.messages import ScanReply, ScanRequest, SearchReply, SearchRequest
 from topicring.replica.replica import Replica
 from topicring.replica.state import RangeState, remove_edge
-from topicring.transport.method import Sender
 
 MAX_SCAN_BYTES = 2 << 20
 # Waiting for a larger pending deletion is cheaper than comparing its keys with the hits.
@@ -30,17 +29,10 @@ Pending = Collection[DecodedCommand]
 ReadAttempt = Callable[[Replica, Request, Pending], Reply | None]
 
 
-def read_fresh(
-    replica: Replica, sender: Sender, request: Request, attempt: ReadAttempt[Request, Reply]
-) -> Reply | Awaitable[Reply]:
-    has_lease = not replica.read_policy.uses_quorum_reads and replica.log.check_lease(sender)
-    reply = attempt(replica, request, replica.machine.pending.values()) if has_lease else None
-    return _read_after_waiting(replica, has_lease, request, attempt) if reply is None else reply
-
-
-async def _read_after_waiting(
+async def read_after_waiting(
     replica: Replica, has_lease: bool, request: Request, attempt: ReadAttempt[Request, Reply]
 ) -> Reply:
+    """Finish a read that found no valid lease, or whose `attempt` under the lease gave None."""
     reply = None
     try:
         async with asyncio.timeout(request.timeout):
@@ -59,17 +51,16 @@ async def _read_after_waiting(
     return reply
 
 
-def find_readable_part(state: RangeState, pending: Pending, requested: Interval) -> Interval | None:
-    """Return the owned part of `requested`, without any keys that a pending Release removes."""
-    owned, handoff = state.interval, state.handoff
+def find_readable_interval(state: RangeState, pending: Pending) -> Interval | None:
+    """Return the owned interval, without any keys that a pending Release removes."""
+    owned = state.interval
     for command in pending:
-        if isinstance(command, Release):
+        if type(command) is Release:
+            handoff = state.handoff
             if handoff is None or handoff.id != command.handoff_id:
                 return None  # Even Begin is unapplied, so this replica is far behind.
             owned = remove_edge(owned, handoff.interval)
-    if owned is None:
-        return None
-    return requested if owned.covers(requested) else owned.intersect(requested)
+    return owned
 
 
 def search_table(
@@ -81,7 +72,7 @@ def search_table(
         if not isinstance(command, Write):
             continue
         if command.rows is None:
-            if _may_delete_hit(command, hits):
+            if hits and _may_delete_hit(command, hits):
                 return None
         elif state.table.is_any_within(request.vector, command.rows.vector_data, radius):
             return None
@@ -89,9 +80,7 @@ def search_table(
 
 
 def _may_delete_hit(deletion: Write, hits: list[tuple[float, bytes, bytes]]) -> bool:
-    if deletion.row_count > MAX_COMPARED_KEYS:
-        return bool(hits)
-    return any(key in deletion.keys for _, key, _ in hits)
+    return deletion.row_count > MAX_COMPARED_KEYS or any(key in deletion.keys for _, key, _ in hits)
 
 
 def scan_table(

@@ -19,8 +19,8 @@ from topicring.replica.messages import (
 )
 from topicring.replica.reads import (
     Pending,
-    find_readable_part,
-    read_fresh,
+    find_readable_interval,
+    read_after_waiting,
     scan_table,
     search_table,
 )
@@ -34,6 +34,8 @@ class ReplicaService:
         self.replica: Replica | None = None
         self._context = context
         self._range_map = context.directory.range_map
+        self._overload = context.endpoint.overload
+        self._counters = context.counters
         context.endpoint.register(SEARCH, self._handle_search)
         context.endpoint.register(SCAN, self._handle_scan)
         context.endpoint.register(WRITE, self._handle_write)
@@ -55,37 +57,49 @@ class ReplicaService:
         replica = self.replica
         if replica is None:
             return self._redirect_to_owners(request.interval)
-        self._context.endpoint.overload.admit_remote_read()
-        self._context.counters.search_count += 1
+        self._overload.admit_remote_read()
+        self._counters.search_count += 1
         replica.search_meter.event_count += 1
-        return read_fresh(replica, sender, request, self._attempt_search)
+        has_lease = not replica.read_policy.uses_quorum_reads and replica.log.check_lease(sender)
+        pending = replica.machine.pending.values()
+        if has_lease and (reply := self._attempt_search(replica, request, pending)) is not None:
+            return reply
+        return read_after_waiting(replica, has_lease, request, self._attempt_search)
 
     def _attempt_search(
         self, replica: Replica, request: SearchRequest, pending: Pending
     ) -> SearchReply | Redirect | None:
-        state = replica.machine.state
-        interval = find_readable_part(state, pending, request.interval)
+        state, requested = replica.machine.state, request.interval
+        interval = find_readable_interval(state, pending)
+        if interval is not None and interval != requested:
+            interval = interval.intersect(requested)
         if interval is None:
-            return self._redirect_to_owners(request.interval)
+            return self._redirect_to_owners(requested)
         reply = search_table(state, pending, request, interval)
         version = state.generation, replica.log.configuration.index
         is_outdated = (request.generation, request.configuration_index) < version
-        if reply is not None and (is_outdated or interval is not request.interval):
-            reply.records = self._range_map.get_records(request.interval)
+        if reply is not None and (is_outdated or interval != requested):
+            reply.records = self._range_map.get_records(requested)
         return reply
 
     def _handle_scan(
         self, request: ScanRequest, sender: Sender
     ) -> ScanReply | Redirect | Awaitable[ScanReply | Redirect]:
-        if self.replica is None:
+        replica = self.replica
+        if replica is None:
             return self._redirect_to_owners(request.interval)
-        self._context.endpoint.overload.admit_remote_read()
-        return read_fresh(self.replica, sender, request, self._attempt_scan)
+        self._overload.admit_remote_read()
+        has_lease = not replica.read_policy.uses_quorum_reads and replica.log.check_lease(sender)
+        pending = replica.machine.pending.values()
+        if has_lease and (reply := self._attempt_scan(replica, request, pending)) is not None:
+            return reply
+        return read_after_waiting(replica, has_lease, request, self._attempt_scan)
 
     def _attempt_scan(
         self, replica: Replica, request: ScanRequest, pending: Pending
     ) -> ScanReply | Redirect | None:
-        interval = find_readable_part(replica.state, pending, request.interval)
+        readable = find_readable_interval(replica.state, pending)
+        interval = None if readable is None else readable.intersect(request.interval)
         if interval is None or interval.start != request.interval.start:
             return self._redirect_to_owners(request.interval)
         return scan_table(replica.state, pending, request, interval)

@@ -17,7 +17,7 @@ from topicring.model.ring import RangeLoad, RangeRecord
 from topicring.replica.handoff import copier, steps
 from topicring.replica.handoff.messages import HandoffRefusedError
 from topicring.replica.messages import SearchRequest
-from topicring.replica.reads import find_readable_part, search_table
+from topicring.replica.reads import find_readable_interval, search_table
 from topicring.replica.state import WriteRejection
 from topicring.runtime.environment import SystemRuntime
 
@@ -163,10 +163,10 @@ def test_group_takes_part_in_one_handoff(source, target):
 def test_reader_honours_pending_release_until_it_is_truncated(source):
     pending = source.machine.pending.values()
     entry = source.append_command(RELEASE)
-    assert find_readable_part(source.state, pending, KEY_SPACE) == KEPT
+    assert find_readable_interval(source.state, pending) == KEPT
     assert source.directory.records == [TARGET_RECORD]
     source.machine.track_entries([Entry(entry.index, 2)])
-    assert find_readable_part(source.state, pending, KEY_SPACE) == source.state.interval
+    assert find_readable_interval(source.state, pending) == source.state.interval
 
 
 def test_reader_waits_only_for_pending_write_that_changes_its_answer():
