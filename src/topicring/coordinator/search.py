@@ -109,21 +109,22 @@ class SearchPlan:
             self._vector,
             self._k,
             self.radius,
-            interval,
+            interval.start,
+            interval.end,
             record.generation,
             record.configuration_index,
             timeout,
         )
 
     def accept_reply(self, interval: Interval, reply: SearchReply) -> None:
-        if not interval.covers(reply.interval):
+        if reply.interval is not None and not interval.covers(reply.interval):
             raise ValueError(f"the reply for {reply.interval} exceeds the requested {interval}")
         if reply.records:
             self._context.gossip.merge_records(reply.records)
         self._merge_reply(interval, reply)
 
     def _merge_reply(self, interval: Interval, reply: SearchReply) -> None:
-        self.searched.append(reply.interval)
+        self.searched.append(reply.interval or interval)
         if reply.hits:
             # Only unanswered keys are requested, so no key arrives twice, even during a handoff.
             self.hits += reply.hits

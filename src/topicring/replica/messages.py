@@ -24,15 +24,21 @@ class SearchRequest(msgspec.Struct, array_like=True, gc=False):
     vector: bytes  # Canonical little-endian float32.
     k: int
     radius: float  # In the metric's distance, inclusive; infinite if unknown.
-    interval: Interval
+    # Not an Interval: they usually equal the replica's own boundaries, and then need no check.
+    start: bytes
+    end: bytes
     # The `version[:2]` of the record that the coordinator routed by.
     generation: int
     configuration_index: int
     timeout: float
 
+    @property
+    def interval(self) -> Interval:
+        return Interval(self.start, self.end)
+
 
 class SearchReply(msgspec.Struct, array_like=True, tag=1, gc=False):
-    interval: Interval  # The part of the requested interval that `hits` is exact for.
+    interval: Interval | None  # The requested keys that `hits` is exact for; None means all.
     hits: list[tuple[float, bytes, bytes]]  # (distance, key, payload), ascending.
     records: tuple[RangeRecord, ...] = ()  # Set if the coordinator's record is outdated.
 

@@ -14,7 +14,7 @@ from topicring.curve.interval import Interval, increment_key
 from topicring.model.errors import UnavailableError
 from topicring.replica.commands import DecodedCommand, Write
 from topicring.replica.handoff.steps import Release
-from topicring.replica.messages import ScanReply, ScanRequest, SearchReply, SearchRequest
+from topicring.replica.messages import ScanReply, ScanRequest, SearchRequest
 from topicring.replica.replica import Replica
 from topicring.replica.state import RangeState, remove_edge
 
@@ -65,7 +65,7 @@ def find_readable_interval(state: RangeState, pending: Pending) -> Interval | No
 
 def search_table(
     state: RangeState, pending: Pending, request: SearchRequest, interval: Interval
-) -> SearchReply | None:
+) -> list[tuple[float, bytes, bytes]] | None:
     hits = state.table.search(request.vector, request.k, request.radius, interval)
     radius = hits[-1][0] if len(hits) == request.k else request.radius
     for command in pending:
@@ -76,7 +76,7 @@ def search_table(
                 return None
         elif state.table.is_any_within(request.vector, command.rows.vector_data, radius):
             return None
-    return SearchReply(interval, hits)
+    return hits
 
 
 def _may_delete_hit(deletion: Write, hits: list[tuple[float, bytes, bytes]]) -> bool:

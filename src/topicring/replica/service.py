@@ -69,18 +69,23 @@ class ReplicaService:
     def _attempt_search(
         self, replica: Replica, request: SearchRequest, pending: Pending
     ) -> SearchReply | Redirect | None:
-        state, requested = replica.machine.state, request.interval
+        state = replica.machine.state
         interval = find_readable_interval(state, pending)
-        if interval is not None and interval != requested:
-            interval = interval.intersect(requested)
+        is_partial = False
+        if interval is not None and (
+            interval.start != request.start or interval.end != request.end
+        ):
+            interval = interval.intersect(request.interval)
+            is_partial = interval != request.interval
         if interval is None:
-            return self._redirect_to_owners(requested)
-        reply = search_table(state, pending, request, interval)
+            return self._redirect_to_owners(request.interval)
+        hits = search_table(state, pending, request, interval)
+        if hits is None:
+            return None
         version = state.generation, replica.log.configuration.index
-        is_outdated = (request.generation, request.configuration_index) < version
-        if reply is not None and (is_outdated or interval != requested):
-            reply.records = self._range_map.get_records(requested)
-        return reply
+        if is_partial or (request.generation, request.configuration_index) < version:
+            return SearchReply(interval, hits, self._range_map.get_records(request.interval))
+        return SearchReply(None, hits)
 
     def _handle_scan(
         self, request: ScanRequest, sender: Sender

@@ -170,12 +170,14 @@ def test_reader_honours_pending_release_until_it_is_truncated(source):
 
 
 def test_reader_waits_only_for_pending_write_that_changes_its_answer():
-    request = SearchRequest(ROWS.vectors[10].tobytes(), 1, math.inf, KEY_SPACE, 1, 1, 1.0)
+    request = SearchRequest(
+        ROWS.vectors[10].tobytes(), 1, math.inf, KEY_SPACE.start, KEY_SPACE.end, 1, 1, 1.0
+    )
     for build_write in (build_registration, build_deletion):
         group = Group()
         pending = group.machine.pending.values()
         group.apply_command(build_registration(1, ROWS))
         group.append_command(build_write(2, ROWS.slice(11, 20)))
-        assert search_table(group.state, pending, request, KEY_SPACE).hits[0][1] == ROWS.get_key(10)
+        assert search_table(group.state, pending, request, KEY_SPACE)[0][1] == ROWS.get_key(10)
         group.append_command(build_write(3, ROWS.slice(10, 11)))
         assert search_table(group.state, pending, request, KEY_SPACE) is None
