@@ -1,6 +1,7 @@
 """Slow, stalled and malformed clients."""
 
 import contextlib
+import email.utils
 import http.client
 import json
 import socket
@@ -60,6 +61,28 @@ def is_disconnected(client):
 )
 def test_malformed_http_gets_a_json_error(open_socket, data):
     assert read_error(open_socket(data)) == (400, "invalid_request")
+
+
+@pytest.mark.parametrize("path", ["/livez", "/v1/descriptors/invalid", "/"])
+def test_response_is_the_same_for_every_kind_of_connection(open_socket, path):
+    requests = [
+        ("HTTP/1.1", "keep-alive", None),
+        ("HTTP/1.0", "keep-alive", "keep-alive"),
+        ("HTTP/1.1", "close", "close"),
+    ]
+    client, responses = open_socket(), []
+    with client.makefile("rb") as stream:
+        for version, option, expected_option in requests:
+            request = f"GET {path} {version}\r\nHost: test\r\nConnection: {option}\r\n\r\n"
+            client.sendall(request.encode())
+            status = stream.readline().removeprefix(version.encode())
+            headers = dict(http.client.parse_headers(stream))
+            assert headers.pop("Connection", None) == expected_option
+            assert email.utils.parsedate_to_datetime(headers.pop("Date")).tzname() == "UTC"
+            headers.pop("Server", None)
+            responses.append((status, headers, stream.read(int(headers["Content-Length"]))))
+        assert stream.read() == b""
+    assert responses[0] == responses[1] == responses[2]
 
 
 def test_overload_is_refused_before_the_body_and_spares_inspection(

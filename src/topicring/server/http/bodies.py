@@ -8,6 +8,7 @@ from aiohttp.http import HttpProcessingError
 
 from topicring.model.errors import InvalidRequestError, OverloadedError, TooLargeError
 from topicring.server.http.connections import STALL_TIMEOUT, TransferBudget
+from topicring.server.http.responses import Response
 
 # Bodies up to this size bypass the budget, since the number of connections bounds their total.
 SMALL_BODY_BYTES = 64 << 10
@@ -40,13 +41,10 @@ async def receive_body(
 
 
 async def send_large_response(
-    request: web.BaseRequest,
-    response: web.Response,
-    body: bytes,
-    budget: TransferBudget,
-    can_refuse: bool,
+    request: web.BaseRequest, response: Response, budget: TransferBudget, can_refuse: bool
 ) -> web.StreamResponse:
-    """Send `body` in chunks, so that the transport holds no copy and progress is observable."""
+    """Send the body in chunks, so that the transport holds no copy and progress is observable."""
+    body = response.body
     stream = web.StreamResponse(status=response.status, headers=response.headers)
     stream.content_length = len(body)
     with budget.open_transfer(request) as transfer, contextlib.suppress(ConnectionError):

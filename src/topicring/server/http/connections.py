@@ -16,6 +16,7 @@ from aiohttp import web
 from topicring.model.errors import InvalidRequestError
 from topicring.runtime.environment import Runtime
 from topicring.server.http.responses import build_error_response
+from topicring.server.http.sending import build_web_response
 
 MAX_CONNECTIONS = 4096
 # Also bounds the time to send a request's headers. Longer than the 60 s of common proxies.
@@ -58,7 +59,8 @@ class Connection(web.RequestHandler):
     ) -> web.StreamResponse:
         if status != InvalidRequestError.http_status:
             return super().handle_error(request, status, exc, message)
-        response = build_error_response(InvalidRequestError(f"malformed HTTP request: {message}"))
+        error = InvalidRequestError(f"malformed HTTP request: {message}")
+        response = build_web_response(build_error_response(error))
         response.force_close()
         return response
 

@@ -5,12 +5,12 @@ from importlib import resources
 from importlib.resources.abc import Traversable
 
 import psutil
-from aiohttp import hdrs, web
+from aiohttp import hdrs
 
 from topicring.model import api
 from topicring.model.errors import UnavailableError
 from topicring.server.http.parameters import parse_boolean
-from topicring.server.http.responses import build_response, encode_json
+from topicring.server.http.responses import Response, encode_json
 from topicring.server.http.routing import Call, Operation
 from topicring.server.metrics import CONTENT_TYPE, Metrics
 from topicring.server.peer import Peer
@@ -57,39 +57,37 @@ class InspectionHandlers:
             Operation("metrics", "GET", "/metrics", self._get_metrics, "local"),
         ]
 
-    async def _get_ring(self, call: Call) -> web.Response:
+    async def _get_ring(self, call: Call) -> Response:
         """Return this peer's map of the ring."""
-        return build_response(encode_json(describe_ring(self._peer)))
+        return Response(encode_json(describe_ring(self._peer)))
 
-    async def _get_exchange(self, call: Call) -> web.Response:
+    async def _get_exchange(self, call: Call) -> Response:
         """Return the exchange's manifest."""
-        return build_response(encode_json(api.describe_exchange(self._peer.manifest)))
+        return Response(encode_json(api.describe_exchange(self._peer.manifest)))
 
-    async def _get_status(self, call: Call) -> web.Response:
+    async def _get_status(self, call: Call) -> Response:
         """Return this peer's state."""
         pss_bytes = None
         if parse_boolean(call.parameters, "memory"):
             # The kernel walks the page tables for this, which takes milliseconds.
             memory = await self._peer.runtime.run_in_worker(psutil.Process().memory_full_info)
             pss_bytes = memory.pss
-        return build_response(encode_json(describe_status(self._peer.get_status(), pss_bytes)))
+        return Response(encode_json(describe_status(self._peer.get_status(), pss_bytes)))
 
-    async def _check_live(self, call: Call) -> web.Response:
+    async def _check_live(self, call: Call) -> Response:
         """Succeed while the process serves HTTP."""
-        return build_response(encode_json(api.ProbeResponse("live")))
+        return Response(encode_json(api.ProbeResponse("live")))
 
-    async def _check_ready(self, call: Call) -> web.Response:
+    async def _check_ready(self, call: Call) -> Response:
         """Succeed while this peer holds a read lease and knows an owner for every id."""
         reason = self._peer.get_status().unready_reason
         if reason is not None:
             raise UnavailableError(reason)
-        return build_response(encode_json(api.ProbeResponse("ready")))
+        return Response(encode_json(api.ProbeResponse("ready")))
 
-    async def _get_metrics(self, call: Call) -> web.Response:
+    async def _get_metrics(self, call: Call) -> Response:
         """Return metrics in the Prometheus text format."""
-        return web.Response(
-            body=self._metrics.render_text(), headers={hdrs.CONTENT_TYPE: CONTENT_TYPE}
-        )
+        return Response(self._metrics.render_text(), headers=((hdrs.CONTENT_TYPE, CONTENT_TYPE),))
 
 
 def list_asset_operations() -> list[Operation]:
@@ -107,7 +105,6 @@ def list_asset_operations() -> list[Operation]:
     ]
 
 
-async def _get_asset(asset: Traversable, content_type: str, call: Call) -> web.Response:
-    return web.Response(
-        body=asset.read_bytes(), content_type=content_type, charset="utf-8", headers=_ASSET_HEADERS
-    )
+async def _get_asset(asset: Traversable, content_type: str, call: Call) -> Response:
+    headers = ((hdrs.CONTENT_TYPE, f"{content_type}; charset=utf-8"), *_ASSET_HEADERS.items())
+    return Response(asset.read_bytes(), headers=headers)

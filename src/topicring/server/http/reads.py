@@ -3,7 +3,6 @@
 import asyncio
 
 import msgspec
-from aiohttp import web
 
 from topicring.coordinator.coordinator import Coordinator
 from topicring.curve.interval import KEY_SPACE_START
@@ -17,7 +16,7 @@ from topicring.server.http.cursor import decode_cursor, encode_cursor
 from topicring.server.http.decoding import SLICE_ITEM_COUNT, decode_body
 from topicring.server.http.parameters import parse_integer
 from topicring.server.http.responses import (
-    build_response,
+    Response,
     encode_descriptors,
     encode_json,
     encode_query_response,
@@ -64,7 +63,7 @@ class ReadHandlers:
             ),
         ]
 
-    async def _answer_query(self, call: Call) -> web.Response:
+    async def _answer_query(self, call: Call) -> Response:
         """Return the exact k nearest descriptors."""
         query = decode_body(_QUERY_DECODER, call.body)
         if query.vector is not None and query.like is None:
@@ -86,14 +85,14 @@ class ReadHandlers:
             answer.peers_contacted, answer.ranges_searched, answer.rounds, searched
         )
         self._metrics.record_query(stats, is_partial=bool(answer.missing))
-        return build_response(encode_query_response(answer.hits, answer.missing, stats))
+        return Response(encode_query_response(answer.hits, answer.missing, stats))
 
-    async def _get_descriptor(self, call: Call) -> web.Response:
+    async def _get_descriptor(self, call: Call) -> Response:
         """Return one descriptor."""
         row = await self._fetch_row(parse_id(call.get_path_id()), call.get_timeout())
-        return build_response(encode_descriptors(row))
+        return Response(encode_descriptors(row))
 
-    async def _list_descriptors(self, call: Call) -> web.Response:
+    async def _list_descriptors(self, call: Call) -> Response:
         """List descriptors in id order."""
         publisher, source, cursor = map(call.parameters.get, ("publisher", "source", "cursor"))
         if publisher is not None:
@@ -118,7 +117,7 @@ class ReadHandlers:
             chunks.append(encode_descriptors(rows.slice(offset, stop)))
             await asyncio.sleep(0)
         next_cursor = None if next_start is None else encode_cursor(next_start, publisher, source)
-        return build_response(
+        return Response(
             b'{"descriptors":[%b],"next_cursor":%b}' % (b",".join(chunks), encode_json(next_cursor))
         )
 

@@ -1,11 +1,11 @@
-"""Response bodies. Stored payloads are JSON objects, so they are spliced in without parsing."""
+"""Responses. Stored payloads are JSON objects, so they are spliced in without parsing."""
 
 import itertools
 from binascii import hexlify
 from collections.abc import Sequence
 
 import msgspec
-from aiohttp import hdrs, web
+from aiohttp import hdrs
 
 from topicring.curve.interval import KEY_BYTES, Interval
 from topicring.model.api import ErrorDetail, ErrorResponse, QueryStats
@@ -15,21 +15,25 @@ from topicring.server.views import describe_interval
 
 RETRY_AFTER_SECONDS = 1
 
-_JSON_HEADERS = {hdrs.CONTENT_TYPE: "application/json"}
+Headers = tuple[tuple[str, str], ...]
+
+_JSON_HEADERS: Headers = ((hdrs.CONTENT_TYPE, "application/json"),)
 encode_json = msgspec.json.Encoder().encode
 
 
-def build_response(json_body: bytes, status: int = 200) -> web.Response:
-    return web.Response(body=json_body, status=status, headers=_JSON_HEADERS)
+class Response(msgspec.Struct, frozen=True, gc=False):
+    body: bytes
+    status: int = 200
+    headers: Headers = _JSON_HEADERS  # Sent verbatim, so never derived from a request.
 
 
-def build_error_response(error: TopicringError) -> web.Response:
-    response = build_response(encode_json(ErrorResponse(describe_error(error))), error.http_status)
+def build_error_response(error: TopicringError) -> Response:
+    headers = _JSON_HEADERS
     if isinstance(error, OverloadedError):
-        response.headers[hdrs.RETRY_AFTER] = str(RETRY_AFTER_SECONDS)
+        headers += ((hdrs.RETRY_AFTER, str(RETRY_AFTER_SECONDS)),)
     elif isinstance(error, UnauthenticatedError):
-        response.headers[hdrs.WWW_AUTHENTICATE] = "Bearer"
-    return response
+        headers += ((hdrs.WWW_AUTHENTICATE, "Bearer"),)
+    return Response(encode_json(ErrorResponse(describe_error(error))), error.http_status, headers)
 
 
 def describe_error(error: TopicringError) -> ErrorDetail:

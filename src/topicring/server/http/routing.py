@@ -5,10 +5,10 @@ from dataclasses import dataclass
 from typing import Literal
 
 import msgspec
-from aiohttp import web
 
 from topicring.model.api import MAX_ITEM_BYTES
 from topicring.runtime.environment import Runtime
+from topicring.server.http.responses import Response
 from topicring.trust.tokens import Claims
 
 
@@ -41,7 +41,7 @@ class Operation:
     name: str  # The operationId, and the label in metrics.
     method: str
     path: str  # May end in /{id}.
-    handler: Callable[[Call], Awaitable[web.Response]]  # Its docstring is the OpenAPI summary.
+    handler: Callable[[Call], Awaitable[Response]]  # Its docstring is the OpenAPI summary.
     # A local operation skips admission, so that an overloaded peer can still be inspected.
     kind: Literal["read", "write", "local", "asset"]
     response_type: type | None = None

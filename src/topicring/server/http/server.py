@@ -28,8 +28,9 @@ from topicring.server.http.inspection import InspectionHandlers, list_asset_oper
 from topicring.server.http.openapi import build_openapi
 from topicring.server.http.parameters import get_bearer_token, parse_integer, parse_parameters
 from topicring.server.http.reads import ReadHandlers
-from topicring.server.http.responses import build_error_response, build_response, encode_json
+from topicring.server.http.responses import Response, build_error_response, encode_json
 from topicring.server.http.routing import Call, Operation, Router
+from topicring.server.http.sending import build_web_response, convert_response
 from topicring.server.http.writes import WriteHandlers
 from topicring.server.metrics import Metrics
 from topicring.server.peer import Peer
@@ -95,7 +96,7 @@ class HttpServer:
         operations = self._router.find_operations(request.path)
         operation = operations.get(request.method)
         if operation is None:
-            return self._refuse_route(request, ", ".join(operations))
+            return build_web_response(self._refuse_route(request, ", ".join(operations)))
         try:
             response = await self._run_operation(operation, request)
         except TopicringError as error:
@@ -106,11 +107,14 @@ class HttpServer:
             response = self._report_error(error_type("internal error; see the peer's log"))
         duration = self._runtime.get_time() - start_time
         self._metrics.record_request(operation.name, response.status, duration)
+        if isinstance(response, Response):
+            return convert_response(request, response, self._runtime.get_wall_time())
         return response
 
     async def _run_operation(
         self, operation: Operation, request: web.BaseRequest
-    ) -> web.StreamResponse:
+    ) -> Response | web.StreamResponse:
+        """Return the response to send, or the stream of a large one that has been sent."""
         is_write = operation.kind == "write"
         claims, request_id = self._authenticate_write(request) if is_write else (None, b"")
         timeout = DEFAULT_WRITE_TIMEOUT if is_write else DEFAULT_READ_TIMEOUT
@@ -138,11 +142,10 @@ class HttpServer:
         else:
             response = await operation.handler(call)
         del call, body  # A client that reads slowly must not keep its request in memory.
-        content = response.body
-        if isinstance(content, bytes) and len(content) > SMALL_BODY_BYTES:
+        if len(response.body) > SMALL_BODY_BYTES:
             # 429 promises that nothing was written, so the response to a write is always sent.
             return await send_large_response(
-                request, response, content, self._budget, can_refuse=not is_write
+                request, response, self._budget, can_refuse=not is_write
             )
         return response
 
@@ -164,20 +167,18 @@ class HttpServer:
             return claims, generate_request_id(wall_time, self._runtime.rng)
         return claims, parse_request_id(idempotency_key)
 
-    def _refuse_route(self, request: web.BaseRequest, allowed_methods: str) -> web.Response:
+    def _refuse_route(self, request: web.BaseRequest, allowed_methods: str) -> Response:
         if not allowed_methods:
             message = f"unknown path {request.path[:200]!r}; see /openapi.json"
             return self._report_error(NotFoundError(message))
         message = f"method must be one of {allowed_methods}, got {request.method}"
         response = self._report_error(InvalidRequestError(message))
-        response.set_status(405)
-        response.headers[hdrs.ALLOW] = allowed_methods
-        return response
+        return Response(response.body, 405, (*response.headers, (hdrs.ALLOW, allowed_methods)))
 
-    def _report_error(self, error: TopicringError) -> web.Response:
+    def _report_error(self, error: TopicringError) -> Response:
         self._metrics.record_error(error.code)
         return build_error_response(error)
 
-    async def _get_openapi(self, call: Call) -> web.Response:
+    async def _get_openapi(self, call: Call) -> Response:
         """Return this description."""
-        return build_response(encode_json(build_openapi(self._operations)))
+        return Response(encode_json(build_openapi(self._operations)))

@@ -4,7 +4,6 @@ import asyncio
 from collections.abc import Sequence
 
 import msgspec
-from aiohttp import web
 
 from topicring.coordinator.coordinator import Coordinator
 from topicring.coordinator.writes import RowResult
@@ -16,7 +15,7 @@ from topicring.model.errors import ForbiddenError, TopicringError
 from topicring.model.manifest import Manifest
 from topicring.replica.messages import RowOutcome
 from topicring.server.http.decoding import SLICE_ITEM_COUNT, BatchDecoder, decode_body
-from topicring.server.http.responses import build_response, describe_error, encode_json
+from topicring.server.http.responses import Response, describe_error, encode_json
 from topicring.server.http.routing import Call, Operation
 from topicring.server.metrics import Metrics
 
@@ -74,20 +73,20 @@ class WriteHandlers:
             ),
         ]
 
-    async def _register_descriptor(self, call: Call) -> web.Response:
+    async def _register_descriptor(self, call: Call) -> Response:
         """Register a descriptor, or replace its metadata."""
         batch = self._build_row(call, decode_body(_REGISTER_DECODER, call.body))
         (outcome,) = await self._coordinator.register(batch, call.request_id, call.get_timeout())
         if isinstance(outcome, TopicringError):
             raise outcome
-        return build_response(encode_json(api.RegisterResponse(batch.key_data.hex())))
+        return Response(encode_json(api.RegisterResponse(batch.key_data.hex())))
 
-    async def _register_batch(self, call: Call) -> web.Response:
+    async def _register_batch(self, call: Call) -> Response:
         """Register up to 10,000 descriptors. Not atomic."""
         slices = []
         for first_index, request in _BATCH_REGISTER_DECODER.decode_slices(call.body):
             if not request.descriptors:
-                return build_response(encode_json(api.BatchResponse([])))
+                return Response(encode_json(api.BatchResponse([])))
             slices.append(self._build_batch(call, request.descriptors, first_index))
             await self._yield_to_loop()
         batch = DescriptorBatch.concatenate(slices, self._manifest.dimensions)
@@ -95,14 +94,14 @@ class WriteHandlers:
         outcomes = await self._coordinator.register(batch, call.request_id, call.get_timeout())
         return await self._report_outcomes(batch.key_data, outcomes, is_deletion=False)
 
-    async def _delete_descriptor(self, call: Call) -> web.Response:
+    async def _delete_descriptor(self, call: Call) -> Response:
         """Delete a descriptor."""
         (outcome,) = await self._delete_keys(call, [parse_id(call.get_path_id())])
         if isinstance(outcome, TopicringError):
             raise outcome
-        return build_response(encode_json(api.DeleteResponse(outcome == RowOutcome.APPLIED)))
+        return Response(encode_json(api.DeleteResponse(outcome == RowOutcome.APPLIED)))
 
-    async def _delete_batch(self, call: Call) -> web.Response:
+    async def _delete_batch(self, call: Call) -> Response:
         """Delete up to 10,000 descriptors. Not atomic."""
         keys = []
         for first_index, request in _BATCH_DELETE_DECODER.decode_slices(call.body):
@@ -152,7 +151,7 @@ class WriteHandlers:
 
     async def _report_outcomes(
         self, keys: bytes, outcomes: Sequence[RowResult], is_deletion: bool
-    ) -> web.Response:
+    ) -> Response:
         chunks = []
         status = 200
         for start in range(0, len(outcomes), SLICE_ITEM_COUNT):
@@ -169,4 +168,4 @@ class WriteHandlers:
                     results.append(api.BatchResult(descriptor_id, deleted))
             chunks.append(encode_json(results)[1:-1])
             await self._yield_to_loop()
-        return build_response(b'{"results":[%b]}' % b",".join(chunks), status)
+        return Response(b'{"results":[%b]}' % b",".join(chunks), status)
