@@ -105,3 +105,12 @@ def test_write_survives_the_loss_of_two_selected_voters_and_of_all_memory():
     assert group[1].log.last_index == group[5].log.last_index < index
     group.run_until(lambda: group.leader)
     assert b"kept" in [entry.command for entry in group[5].images[-1].entries]
+
+
+def test_member_that_loses_its_leader_stops_deferring():
+    group = start_selective_group()
+    group.run_for(2 * TIMING.deferred_sync_delay)
+    group.commit_write(is_routine=True)
+    group.isolate_members(6)
+    group.run_until(lambda: group[6].local.leader_id is None)
+    group.run_until(lambda: group[6].log.synced_index == group[6].log.last_index, timeout=0.002)

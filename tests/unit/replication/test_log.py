@@ -134,3 +134,36 @@ async def test_transfer_ends_when_the_successor_exits(cluster):
     async with asyncio.timeout(0.5):
         await cluster[1].process.run(cluster[1].log.transfer_leadership(2))
     assert cluster[1].log.is_leader
+
+
+async def write_routine_stream(cluster):
+    await cluster.found_group()
+    await asyncio.sleep(5.0)
+    for _ in range(10):
+        await asyncio.sleep(0.2)
+        await cluster[1].propose(b"routine", is_routine=True)
+
+
+@run_in_simulation
+async def test_follower_applies_a_routine_write_once_a_reader_asks(cluster):
+    async def request_commit_index():
+        cluster[2].log.request_commit_index()
+
+    await write_routine_stream(cluster)
+    await asyncio.sleep(0.05)
+    assert cluster[2].log.applied_index == cluster[1].log.applied_index - 1
+    await cluster[2].process.run(request_commit_index())
+    await cluster.wait_until_converged(timeout=0.01)
+
+
+@run_in_simulation
+async def test_close_writes_deferred_entries_but_no_watermark(cluster):
+    await write_routine_stream(cluster)
+    last_index = cluster[1].log.last_index
+    server = min(cluster.servers, key=lambda each: len(each.drive.image.replica.entries))
+    assert server.drive.image.replica.entries[-1].index < last_index
+    watermark = server.disk.read_watermark()
+    await server.process.run(server.log.close())
+    await server.process.run(server.disk.close())
+    assert server.drive.image.replica.entries[-1].index == last_index
+    assert server.disk.read_watermark() == watermark
