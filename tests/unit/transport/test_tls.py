@@ -18,6 +18,7 @@ from topicring.runtime.environment import SystemRuntime
 from topicring.transport.address import parse_address
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.frames import LENGTH, MAX_FRAME_BYTES
+from topicring.transport.link import MAX_QUEUED_BYTES
 from topicring.transport.method import CallError, NoReplyError, NotSentError
 from topicring.transport.tls import RECORD_BYTES, TlsNetwork
 from topicring.trust.authority import Authority
@@ -74,6 +75,24 @@ async def test_failing_callback_is_reported_and_keeps_the_link(authority, a, b):
     a.start_call(b.local, SLEEP, 0.0, 30, divmod, 1.0)
     assert await a.call(b.local, SLEEP, 0.01, 30) == 0.01
     assert [type(failure["exception"]) for failure in failures] == [ZeroDivisionError]
+
+
+@use_real_endpoints
+async def test_coalesced_frames_keep_their_order(authority, a, b):
+    rng = random.Random(1)
+    requests = [rng.randbytes(rng.choice([1, 100, 5000, RECORD_BYTES + 1])) for _ in range(200)]
+    await asyncio.gather(*(a.call(b.local, ECHO, data, 30) for data in requests))
+    assert b.received == requests
+
+
+@use_real_endpoints
+async def test_full_send_queue_refuses_calls_until_it_drains(authority, a, b):
+    await a.call(b.local, ECHO, b"", 30)
+    large_call = a.call(b.local, ECHO, bytes(MAX_QUEUED_BYTES + (16 << 20)), 30)
+    with pytest.raises(NotSentError, match="full"):
+        await a.call(b.local, ECHO, b"", 30)
+    await large_call
+    assert await a.call(b.local, ECHO, b"drained", 30) == b"drained"
 
 
 @use_real_endpoints
