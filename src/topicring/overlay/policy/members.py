@@ -14,10 +14,16 @@ from topicring.overlay.policy.view import RingView
 # A range is hot above this many times the queries of the mean range.
 HOT_RANGE_RATIO = 2.0
 # Queries per member, relative to the mean of the ring, above which a group requests learners. A
-# move costs a snapshot and a handshake with each reader, so ordinary skew must cause almost none.
+# move costs a snapshot and a handshake with each reader, so moderate skew must cause none.
 HOT_QUERY_RATIO = 1.5
 ORDINARY_QUERY_RATIO = 2.25
 DONOR_QUERY_RATIO = 1.2  # A group donates only while it stays below this.
+SURGE_QUERY_RATIO = 3.0
+# Learners that one plan moves for queries, per range of the ring: toward SURGE_QUERY_RATIO, and
+# beyond it. Unlimited, the moves would overload the ring just as its traffic rises.
+SURGE_MOVES_PER_RANGE = 0.12
+LOAD_MOVES_PER_RANGE = 0.03
+MIN_MOVE_LIMIT = 3
 # A mean of fewer queries a second per peer counts as this many, so that noise moves no learner.
 MIN_MEAN_QUERY_RATE = 4.0
 # Member counts, relative to the mean group.
@@ -43,18 +49,21 @@ class MemberQuotas:
         self.for_repair = [VOTER_COUNT] * len(pieces)
         self.for_split = [VOTER_COUNT * min(count, 2) for count in pieces]
         self.for_pieces = [VOTER_COUNT * min(count, MAX_PIECE_COUNT) for count in pieces]
+        self.for_size = [max(lowest, quota) for quota in self.for_pieces]
 
-        def compute_quota(rate: float, ratio: float, piece_quota: int) -> int:
-            return max(lowest, min(highest, math.ceil(rate / (ratio * mean_rate))), piece_quota)
+        def compute_quota(rate: float, ratio: float, size_quota: int) -> int:
+            return max(size_quota, min(highest, math.ceil(rate / (ratio * mean_rate))))
 
+        self.for_surge: list[int] = []
         self.for_load: list[int] = []
         self.retained: list[int] = []
-        for rate, piece_quota in zip(rates, self.for_pieces, strict=True):
+        for rate, size_quota in zip(rates, self.for_size, strict=True):
             deviation = math.sqrt(rate)  # The uncertainty of a measured rate.
             is_hot = rate - deviation > HOT_RANGE_RATIO * mean_rate * mean_count
             ratio = HOT_QUERY_RATIO if is_hot else ORDINARY_QUERY_RATIO
-            self.for_load.append(compute_quota(rate - deviation, ratio, piece_quota))
-            self.retained.append(compute_quota(rate + deviation, DONOR_QUERY_RATIO, piece_quota))
+            self.for_surge.append(compute_quota(rate - deviation, SURGE_QUERY_RATIO, size_quota))
+            self.for_load.append(compute_quota(rate - deviation, ratio, size_quota))
+            self.retained.append(compute_quota(rate + deviation, DONOR_QUERY_RATIO, size_quota))
         self.even = [math.ceil(mean_count * count) for count in pieces]
         limit = highest if view.has_data else math.ceil(MAX_EMPTY_MEMBER_RATIO * mean_count)
         self.limits = [
@@ -71,7 +80,9 @@ def plan_donations(
     counts = list(view.live_counts)
     donors = [i for i, record in enumerate(view.records) if record.group_id not in stalled_ids]
 
-    def fill_quotas(required: Sequence[int], floors: Sequence[int]) -> None:
+    def fill_quotas(
+        required: Sequence[int], floors: Sequence[int], move_limit: int | None = None
+    ) -> None:
         heap = [(quotas.retained[i] - counts[i], i) for i in donors if counts[i] > floors[i]]
         heapq.heapify(heap)
         # If learners are scarce, the groups that are furthest below their quota get them.
@@ -80,7 +91,7 @@ def plan_donations(
             for index, quota in enumerate(required)
             for count in range(counts[index], VOTER_COUNT if index in plan.merge_targets else quota)
         )
-        for _, recipient in deficits:
+        for _, recipient in deficits[:move_limit]:
             if not heap:
                 break
             priority, donor = heapq.heappop(heap)
@@ -92,7 +103,13 @@ def plan_donations(
 
     fill_quotas(quotas.for_repair, floors=quotas.for_repair)
     fill_quotas(quotas.for_split, floors=quotas.for_split)
-    fill_quotas(quotas.for_load, floors=quotas.retained)
+    fill_quotas(quotas.for_size, floors=quotas.retained)
+    for required, moves_per_range in (
+        (quotas.for_surge, SURGE_MOVES_PER_RANGE),
+        (quotas.for_load, LOAD_MOVES_PER_RANGE),
+    ):
+        move_limit = max(MIN_MOVE_LIMIT, round(moves_per_range * view.range_count))
+        fill_quotas(required, floors=quotas.retained, move_limit=move_limit)
     fill_quotas(quotas.even, floors=list(map(max, quotas.limits, quotas.even)))
     return donations
 
