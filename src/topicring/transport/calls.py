@@ -13,6 +13,7 @@ from topicring.transport.method import Method, NotSentError
 
 # Bounds how often the table is scanned while many calls expire; a timeout is late by at most this.
 TIMER_RESOLUTION = 0.005
+IDS_PER_LINK = 1 << 36
 
 
 class CallOwner(Protocol):
@@ -67,9 +68,9 @@ class CallTable:
         self._id_block_count = 0
 
     def reserve_call_ids(self) -> int:
-        """Return the first of 2**36 consecutive ids, for one link."""
+        """Return a multiple of IDS_PER_LINK. The ids that follow it belong to one link."""
         self._id_block_count += 1
-        return (self._id_block_count % (1 << 28)) << 36
+        return self._id_block_count * IDS_PER_LINK % (1 << 64)
 
     def add_call(self, call_id: int, call: Call) -> None:
         self.calls[call_id] = call

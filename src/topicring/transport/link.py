@@ -13,7 +13,7 @@ from typing import Any, Protocol
 from topicring.model.ring import PeerInfo, RingId
 from topicring.runtime.environment import Runtime
 from topicring.transport import frames
-from topicring.transport.calls import Call, CallTable, refuse_request
+from topicring.transport.calls import IDS_PER_LINK, Call, CallTable, refuse_request
 from topicring.transport.dispatch import Body, Dispatcher
 from topicring.transport.frames import (
     ERROR,
@@ -227,7 +227,10 @@ class Link:
         gap = call_id - self._highest_request_id
         if gap > 0:
             self._highest_request_id = call_id
-            shifted = (self._missing_requests + 1) << min(gap, _REPLAY_WINDOW)
+            sent_count = (
+                call_id - 1
+            ) % IDS_PER_LINK + 1  # No id before the link's first is missing.
+            shifted = (self._missing_requests + 1) << min(gap, sent_count, _REPLAY_WINDOW)
             self._missing_requests = (shifted - 2) & _REPLAY_MASK
             return True
         if not self._missing_requests >> -gap & 1:
