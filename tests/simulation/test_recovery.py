@@ -164,7 +164,7 @@ def test_a_new_owner_starts_after_the_leases_of_the_dead_group_expire(harness):
             await execution
 
 
-def test_a_group_refuses_the_reserve_of_a_fenced_group(harness, monkeypatch):
+def test_a_group_refuses_the_reserve_of_a_fenced_group(harness):
     @harness.run_test
     async def run_steps():
         nodes, neighbours = await harness.start_groups(2)
