@@ -96,13 +96,15 @@ def parse_vector(text: str, client: Client) -> list[float]:
     names = [f"v{axis}" for axis in range(exchange.dimensions)]
     labels = exchange.axis_labels or names
     axes = {name.casefold(): axis for axis, name in (*enumerate(names), *enumerate(labels))}
-    vector = [0.0] * exchange.dimensions
+    coordinates: dict[int, float] = {}
     for pair in text.split(","):
         label, _, value = pair.rpartition("=")
         if (axis := axes.get(label.strip().casefold())) is None:
             raise click.UsageError(f"vector has an unknown axis in {pair!r}; the axes are {labels}")
-        vector[axis] = _parse_coordinate(value)
-    return vector
+        if axis in coordinates:
+            raise click.UsageError(f"vector sets the axis {labels[axis]!r} twice")
+        coordinates[axis] = _parse_coordinate(value)
+    return [coordinates.get(axis, 0.0) for axis in range(exchange.dimensions)]
 
 
 def _parse_coordinate(text: str) -> float:

@@ -13,7 +13,7 @@ MAX_TITLE_LENGTH = 48
 
 
 @click.command("query")
-@click.argument("vector_argument", metavar="[VECTOR]", required=False)
+@click.argument("vector_arguments", metavar="[VECTOR]", nargs=-1)
 @click.option("--vector", help=VECTOR_HELP)
 @click.option("--like", metavar="ID", help="Use the vector of the descriptor with this id.")
 @click.option("-k", "--k", type=click.IntRange(1, MAX_K), default=DEFAULT_K, help="Result count.")
@@ -22,7 +22,7 @@ MAX_TITLE_LENGTH = 48
 def run_query(
     client: Client,
     as_json: bool,
-    vector_argument: str | None,
+    vector_arguments: tuple[str, ...],
     vector: str | None,
     like: str | None,
     k: int,
@@ -39,6 +39,7 @@ def run_query(
       topicring query --vector "$(cat vector.json)" --json
       topicring query --like ID
     """
+    vector_argument = " ".join(vector_arguments)
     if sum(map(bool, (vector_argument, vector, like))) != 1:
         raise click.UsageError("give exactly one of VECTOR, --vector and --like")
     text = vector_argument or vector

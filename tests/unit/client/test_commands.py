@@ -22,6 +22,17 @@ def test_register_and_query_accept_every_vector_format(run_command, server, vect
     assert result.stdout.strip() == hit["id"] == server.register_descriptor([-1, 0.5, 0], "s")
 
 
+def test_query_accepts_unquoted_coordinates(run_command, server):
+    server.register_descriptor([1, 2, 3])
+    (hit,) = json.loads(run_command("query", "1", "2", "3", "--json").stdout)["results"]
+    assert hit["distance"] == 0
+
+
+def test_axis_that_is_set_twice_is_refused(run_command):
+    result = run_command("register", "--source", "s", "--vector", "v1=1,Sea Level=2")
+    assert (result.exit_code, "twice" in result.stderr) == (2, True)
+
+
 def test_query_output_has_no_control_character_from_the_index(run_command, server):
     title = "é\x1b[2J\x9b\n\u202e"
     descriptor_id = server.register_descriptor([1, 2, 3], title=title)
