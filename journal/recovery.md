@@ -39,9 +39,30 @@ groups may be in a handoff with each other, so their copies must be ranked toget
   only copy, so the founder clears the watermark instead.
 - The overlap test missed a forgotten group that a split had formed: its first snapshot owns no keys.
   The first test for that passed without the fix, because the neighbour's log still named the group.
+- "If both sides of a partition recover, the higher generation fences the other" was documented but
+  untested, and only half true. See below.
+
+## Conflicting recoveries
+
+The first test of two recoveries across a partition never converged. The lower fence stayed in force,
+and it listed the winning side's groups as dead. Only members that had applied the higher takeover
+escaped it. So the winner's other groups were fenced, and each new learner, whose generation is 0,
+quarantined its replica and joined again without end. By the same predicate, a restart from a snapshot
+before the takeover would have quarantined a voter's copy.
+
+| Rule | Without it |
+|---|---|
+| A fence is void if a higher one lists one of its dead groups as live. | The winning side's later splits are fenced. |
+| The higher fence covers the groups whose generation descends from the void one. | A group that the losing side founded keeps its leader and its keys. |
+| A group that a fence lists as live is exempt from all lower ones. | Learners are fenced if the losing side did not know the group's id, so that its fence is not void. |
+
+In that last case the lower fence still covers a later split of a group that took nothing over. Another
+`recover` would then be needed. The rules use only fields that stored fences already have.
 
 ## Evidence
 
 316 simulated runs pass (79 cases, 4 seeds), of which 60 cases kill the source or the target of a shift,
-merge or split in 5 phases, with 0 or 1 survivors. No test isolates the wait for leases, the refusal of a
-fenced group's Reserve, or the quarantine after a sweep.
+merge or split in 5 phases, with 0 or 1 survivors. The wait for leases, the refusal of a fenced group's
+Reserve and each rule of the last table have a test that failed when that rule alone was removed. After
+those rules were added, the 24 cases without a handoff passed with 8 seeds each. No test isolates the
+quarantine after a sweep.
