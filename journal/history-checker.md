@@ -31,9 +31,14 @@ sent, which the old recorder would have excused. The unmodified peers had passed
   generators and the profiler shared the hosts, handshakes were 18% of the samples, dialling 6%, and
   searches 2%. The likely cause is that failovers and widened searches reach members without a warm link.
   A limit on failover dials, or remembering that a range is unreachable, was only reasoned about.
-- **One unexplained failure.** `test_two_disks_acknowledge_no_write` failed once at a load average near
+- **`bootstrap` failed on an overloaded host.** `test_two_disks_acknowledge_no_write` failed once at a load average near
   380, and its message was not kept. It left no history or logs, which suggests that the cluster did not
   start. 33 further runs and 489 starts of a 3-peer cluster under CPU contention did not reproduce it.
+  Nor did up to 63 busy loops on the test's core, until each had its own session: the scheduler shares a
+  core among sessions first. Then all 3 runs with 60 or 150 loops failed with the same symptoms.
+  `bootstrap` gave up after one handshake exceeded 4 s, whatever its `--timeout`. So the test was right,
+  and `bootstrap` now retries. With 150 loops, 2 of 3 rings were then founded, and the third was still
+  retrying when it was stopped.
 
 ## A mistake in the method
 

@@ -1,13 +1,17 @@
-"""Admission: the check of a joiner's advertised address, and the learners of a split."""
+"""Admission: founding, the check of a joiner's advertised address, and the learners of a split."""
 
 import asyncio
+import itertools
 from unittest import mock
 
 import pytest
 
 from tests.simulation.network import SimulatedNetwork
+from tests.simulation.run import run_scenario
+from tests.simulation.scenario import build_plain_scenario
 from tests.simulation.script import define_script_test, run_script
 from topicring.overlay.balancer import Cut, Split
+from topicring.transport.method import NotSentError
 
 
 def intercept_connections(intercepted_address, handle_attempt):
@@ -65,3 +69,27 @@ async def test_learners_of_an_intermediate_split_join_after_the_handoff(controll
     await asyncio.sleep(10.0)
     assert len(exchange.get_group_nodes(handoff.target.group_id)) == 8
     assert len(exchange.get_group_nodes(source_id)) == 6
+
+
+@pytest.mark.parametrize("slow_attempt", [0, 1], ids=["identification", "offer"])
+def test_founding_is_retried_after_a_timeout(slow_attempt):
+    attempts = itertools.count()
+
+    async def delay_one_connection():
+        if next(attempts) == slow_attempt:
+            await delay_connection()
+
+    async def found_ring(exchange):
+        with intercept_connections("p1.invalid:7000", delay_one_connection):
+            await exchange.found_ring(3)
+
+    assert run_scenario(build_plain_scenario(), script=found_ring).range_count == 1
+
+
+def test_founding_fails_if_a_connection_is_refused():
+    async def found_ring(exchange):
+        refusal = intercept_connections("p1.invalid:7000", refuse_connection)
+        with refusal, pytest.raises(NotSentError, match="refused"):
+            await exchange.found_ring(3)
+
+    assert run_scenario(build_plain_scenario(), script=found_ring).range_count == 0

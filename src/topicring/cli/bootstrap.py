@@ -60,7 +60,7 @@ async def _wait_for_listener(endpoint: Endpoint, address: str) -> None:
             return
         except NotSentError as error:
             if not isinstance(error.__cause__, ConnectionRefusedError):
-                raise
+                return  # `found_ring` retries after a timeout, and reports any other error.
         if attempt == 0:
             click.echo(f"Waiting for a peer to listen on {address}.", err=True)
         await asyncio.sleep(_RETRY_DELAY)

@@ -5,7 +5,9 @@ or delayed request can never recreate a voter that has lost its votes.
 """
 
 import asyncio
-from collections.abc import Sequence
+import logging
+from collections.abc import Awaitable, Callable, Sequence
+from typing import TypeVar
 
 from topicring.model.errors import InvalidRequestError
 from topicring.model.ring import (
@@ -28,12 +30,39 @@ from topicring.runtime.tasks import gather_results
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.method import CallError
 
+logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
 CALL_TIMEOUT = 4.0
 FOUND_ATTEMPT_COUNT = 3
 
 
 async def found_ring(runtime: Runtime, endpoint: Endpoint, addresses: Sequence[str]) -> RingId:
-    """Found a new ring on the peers at `addresses`, none of which may belong to a ring."""
+    """Found a new ring on the peers at `addresses`, none of which may belong to a ring.
+
+    Waits for slow peers indefinitely, so the caller needs a timeout.
+    """
+    members = await _retry_after_timeouts(runtime, lambda: _request_offers(endpoint, addresses))
+    ring_id, group_id = generate_id(runtime.rng), generate_id(runtime.rng)
+    request = FoundRequest(ring_id, group_id, tuple(members), None)
+    await _retry_after_timeouts(runtime, lambda: found_group(endpoint, request))
+    return ring_id
+
+
+async def _retry_after_timeouts(runtime: Runtime, attempt: Callable[[], Awaitable[T]]) -> T:
+    """Raise only an immediate first failure, as from a wrong address or certificate."""
+    started_at = runtime.get_time()
+    while True:
+        try:
+            return await attempt()
+        except CallError as error:
+            if runtime.get_time() - started_at < CALL_TIMEOUT / 2:
+                raise
+            logger.warning("retrying: %s", error)
+
+
+async def _request_offers(endpoint: Endpoint, addresses: Sequence[str]) -> list[Member]:
     hellos = await asyncio.gather(
         *(endpoint.identify(address, CALL_TIMEOUT) for address in addresses)
     )
@@ -46,15 +75,12 @@ async def found_ring(runtime: Runtime, endpoint: Endpoint, addresses: Sequence[s
     peers = list({hello.peer.name: hello.peer for hello in hellos}.values())
     if len(peers) < COPY_COUNT:
         raise InvalidRequestError(f"a ring needs {COPY_COUNT} distinct peers, got {len(peers)}")
-    members = await asyncio.gather(
+    return await asyncio.gather(
         *(
             request_offer(endpoint, peer, None, is_voter=index < VOTER_COUNT)
             for index, peer in enumerate(peers)
         )
     )
-    ring_id, group_id = generate_id(runtime.rng), generate_id(runtime.rng)
-    await found_group(endpoint, FoundRequest(ring_id, group_id, tuple(members), None))
-    return ring_id
 
 
 async def request_offer(
