@@ -13,6 +13,7 @@ import tempfile
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
+from functools import partial
 from typing import NamedTuple
 
 import numpy as np
@@ -62,7 +63,7 @@ def build_faiss(vectors):
     yield Searcher("faiss flat", find_rows, SCAN_QUERIES_PER_PASS)
 
 
-def build_qdrant(vectors):
+def build_qdrant(vectors, has_graph=True):
     import qdrant_edge as qdrant
 
     def create_search(**parameters):
@@ -80,7 +81,9 @@ def build_qdrant(vectors):
         config = qdrant.EdgeConfig(
             qdrant.EdgeVectorParams(DIMENSIONS, qdrant.Distance.Euclid),
             optimizers=qdrant.EdgeOptimizersConfig(
-                default_segment_number=1, max_segment_size=10**8
+                default_segment_number=1,
+                max_segment_size=10**8,
+                indexing_threshold=None if has_graph else 0,
             ),
             max_search_threads=1,
             wal_enabled=False,  # Affects only the load, which needs less time and disk without it.
@@ -92,12 +95,19 @@ def build_qdrant(vectors):
         shard.optimize()
         print(f"<!-- {shard.info().indexed_vectors_count} vectors are in HNSW graphs -->")
         yield Searcher("Qdrant Edge, exact", create_search(exact=True), SCAN_QUERIES_PER_PASS)
-        yield Searcher("Qdrant Edge, HNSW", create_search())
-        yield Searcher("Qdrant Edge, HNSW, ef 512", create_search(hnsw_ef=512))
+        if has_graph:
+            yield Searcher("Qdrant Edge, HNSW", create_search())
+            yield Searcher("Qdrant Edge, HNSW, ef 512", create_search(hnsw_ef=512))
         shard.close()
 
 
-BUILDERS = {"ckdtree": build_ckdtree, "faiss": build_faiss, "qdrant": build_qdrant}
+BUILDERS = {
+    "ckdtree": build_ckdtree,
+    "faiss": build_faiss,
+    "qdrant": build_qdrant,
+    # For sizes at which building the HNSW graph exceeds the memory.
+    "qdrant-exact": partial(build_qdrant, has_graph=False),
+}
 
 
 def measure_pass(searcher, vectors, queries, expected_distances):
