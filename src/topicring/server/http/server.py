@@ -3,7 +3,6 @@
 It uses aiohttp's low-level server, without `Application`; see journal/http-server.md.
 """
 
-import asyncio
 import logging
 from ssl import SSLContext
 
@@ -23,8 +22,9 @@ from topicring.server.http.bodies import (
     receive_body,
     send_large_response,
 )
-from topicring.server.http.connections import STALL_TIMEOUT, ConnectionManager, TransferBudget
+from topicring.server.http.connections import ConnectionManager, TransferBudget
 from topicring.server.http.inspection import InspectionHandlers, list_asset_operations
+from topicring.server.http.listener import Listener
 from topicring.server.http.openapi import build_openapi
 from topicring.server.http.parameters import get_bearer_token, parse_integer, parse_parameters
 from topicring.server.http.reads import ReadHandlers
@@ -40,7 +40,6 @@ from topicring.trust.tokens import Claims, TokenVerifier
 logger = logging.getLogger(__name__)
 
 SHUTDOWN_TIMEOUT = 2.0
-LISTEN_BACKLOG = 1024
 
 
 class HttpServer:
@@ -68,26 +67,20 @@ class HttpServer:
             *list_asset_operations(),
         ]
         self._router = Router(self._operations)
-        self._listener: asyncio.Server | None = None
+        self._listener: Listener | None = None
 
     async def start(self) -> None:
         """Listen. Afterwards `port` is the bound port, also if the listen address had port 0."""
         self._connections = ConnectionManager(self._handle_request)
-        self._listener = await asyncio.get_running_loop().create_server(
-            self._connections,
-            self._host,
-            self.port,
-            backlog=LISTEN_BACKLOG,
-            ssl=self._ssl_context,
-            ssl_handshake_timeout=None if self._ssl_context is None else STALL_TIMEOUT,
-        )
-        self.port = self._listener.sockets[0].getsockname()[1]
+        listener = Listener(self._connections, self._ssl_context)
+        self.port = await listener.start(self._host, self.port)
+        self._listener = listener
 
     async def close(self) -> None:
         """Stop listening, and give requests in progress SHUTDOWN_TIMEOUT to finish."""
         if self._listener is not None:
-            self._listener.close()
-            self._listener = None
+            listener, self._listener = self._listener, None
+            await listener.close()
             await self._connections.shutdown(SHUTDOWN_TIMEOUT)
 
     async def _handle_request(self, request: web.BaseRequest) -> web.StreamResponse:
