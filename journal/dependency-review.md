@@ -13,13 +13,10 @@ msgspec 0.23 and PyJWT 2.16. System calls were failed with `strace -e inject`.
 | `issued.jsonl` lists every token. | It was never synced. After a power cut, `revoke --publisher` could miss a token that was in use. | The record is synced before the token is returned. |
 | An expired certificate ends a peer's access. | TLS checks expiry only in the handshake, and links within a group never go idle. | A connection closes at the expiry of the other side's certificate. After a renewal, old connections therefore reconnect once. |
 | msgspec's decoding errors are `ValueError`s. | Not in 0.19 and 0.20, which were allowed. There a malformed credentials file would end in a traceback. | The minimum is 0.21. |
+| The transfer budget bounds what a connection buffers. | While a handler waits, aiohttp queues up to 32 pipelined requests: 4 MB of bodies or 16 MB of headers. | A smaller read buffer and a limit on the queued bytes; see [http-server.md](http-server.md#pipelining). |
 
 ## Mismatches, open
 
-- **Pipelined requests bypass the transfer budget.** While a handler waits, aiohttp queues up to 32
-  further requests with their bodies: 3.84 MB on one connection in a test. The connection limit and the
-  request and stall timeouts bound that, but only at gigabytes. aiohttp has no public setting for the
-  queue's length. docs/security.md advises a proxy for untrusted networks.
 - **A malformed chunk within a body** does not wake the handler. The client gets its 400 at the stall
   timeout, after 15 s.
 - **`export` does not sync the directory.** After a power cut the previous file may reappear, but never

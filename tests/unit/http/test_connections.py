@@ -1,11 +1,13 @@
 """Slow, stalled and malformed clients."""
 
+import asyncio
 import contextlib
 import email.utils
 import http.client
 import json
 import socket
 import threading
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -148,6 +150,49 @@ def test_client_that_never_reads_is_disconnected(server, open_socket, monkeypatc
     open_socket(b"GET /v1/descriptors?limit=3000 HTTP/1.1\r\nHost: test\r\n\r\n" * 200)
     assert is_aborted.wait(60)
     assert server.send_request("GET", "/v1/descriptors").status == 200
+
+
+def build_query_request(body_bytes=0, header_count=0):
+    body = b'{"vector":[0,0,0]}'.ljust(body_bytes)
+    padding = b"Padding: %b\r\n" % (b"p" * 8000) * header_count
+    head = b"POST /v1/query HTTP/1.1\r\nHost: test\r\nContent-Length: %d\r\n" % len(body)
+    return head + padding + b"\r\n" + body
+
+
+@pytest.mark.parametrize(("body_bytes", "header_count"), [(0, 0), (8000, 1), (120_000, 0)])
+def test_pipelined_requests_get_back_pressure(
+    server, open_socket, monkeypatch, body_bytes, header_count
+):
+    answer_query, request_count = server.coordinator.query, 200
+
+    async def answer_slowly(*arguments):
+        await asyncio.sleep(0.002)
+        return await answer_query(*arguments)
+
+    monkeypatch.setattr(server.coordinator, "query", answer_slowly)
+    client, requests = open_socket(), build_query_request(body_bytes, header_count) * request_count
+    with ThreadPoolExecutor() as executor, client.makefile("rb") as stream:
+        executor.submit(client.sendall, requests)
+        for _ in range(request_count):
+            assert stream.readline() == b"HTTP/1.1 200 OK\r\n"
+            stream.read(int(http.client.parse_headers(stream)["Content-Length"]))
+
+
+def test_sequential_requests_never_reach_the_queue_limit(server):
+    chunks = [b'{"vector":[0,0,0]}', *[b" " * 1000] * 200]
+    large_headers = {f"Padding-{index}": "p" * 8000 for index in range(50)}
+    with contextlib.closing(http.client.HTTPConnection("127.0.0.1", server.port, 60)) as client:
+        for body, headers in [(chunks, {}), (chunks[0], large_headers)] * 20:
+            client.request("POST", "/v1/query", body, headers)
+            assert json.load(client.getresponse())["results"] == []
+
+
+def test_pipelined_headers_are_bounded(server, open_socket, monkeypatch):
+    monkeypatch.setattr(server.coordinator, "query", lambda *_: asyncio.sleep(60))
+    client = open_socket()
+    with contextlib.suppress(ConnectionError):
+        client.sendall(build_query_request(header_count=50) * 5)
+    assert is_disconnected(client)
 
 
 def test_connection_limit_closes_the_least_recently_used(open_socket, monkeypatch):

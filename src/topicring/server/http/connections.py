@@ -9,9 +9,10 @@ import contextlib
 from collections import OrderedDict
 from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass
+from itertools import chain
 from typing import cast
 
-from aiohttp import web
+from aiohttp import EMPTY_PAYLOAD, StreamReader, web
 
 from topicring.model.errors import InvalidRequestError
 from topicring.runtime.environment import Runtime
@@ -26,17 +27,42 @@ STALL_TIMEOUT = 15.0
 MAX_TRANSFER_BYTES = 128 << 20
 # Younger transfers are never evicted, so that a burst of healthy ones cannot evict each other.
 MIN_EVICTION_AGE = 2.0
+# aiohttp queues 32 pipelined requests, or fewer once a body exceeds twice this size.
+READ_BUFFER_BYTES = 4 << 10
+# That back-pressure ignores headers. Only requests with over 16 KiB of them can reach this limit.
+MAX_QUEUED_BYTES = 1 << 20
+# Covers a request's method, version, whitespace and chunk sizes, which the parser discards.
+FRAMING_BYTES = 2 << 10
 
 
 class Connection(web.RequestHandler):
-    """aiohttp's protocol, with JSON for its own errors and a timeout for stalled writes."""
+    """aiohttp's protocol, with JSON errors and limits on stalled writes and on pipelining."""
 
     _stall_timer: asyncio.TimerHandle | None = None
+    _last_body: StreamReader = EMPTY_PAYLOAD  # Of the last request that was started.
+    _queued_bytes = 0  # Received for the requests after that one.
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         # aiohttp clears `self.transport` on close, while unsent bytes may still keep it open.
         self._open_transport = cast(asyncio.Transport, transport)
         super().connection_made(transport)
+
+    def data_received(self, data: bytes) -> None:
+        if data and self._last_body.is_eof():
+            self._queued_bytes += len(data)
+            if self._queued_bytes > MAX_QUEUED_BYTES:
+                self.abort()
+                return
+        super().data_received(data)
+
+    def dequeue_request(self, request: web.BaseRequest) -> None:
+        """Stop counting the bytes of `request`, whose handler is starting."""
+        self._last_body = body = request.content
+        # No request is queued behind an incomplete body.
+        byte_count = self._queued_bytes - body.total_bytes - FRAMING_BYTES if body.is_eof() else 0
+        if byte_count > 0:
+            byte_count -= len(request.raw_path) + sum(map(len, chain(*request.raw_headers)))
+        self._queued_bytes = max(byte_count, 0)
 
     def abort(self) -> None:
         self._open_transport.abort()
@@ -79,11 +105,13 @@ class ConnectionManager(web.Server):
             access_log=None,  # type: ignore[arg-type]  # Documented, but not in the annotation.
             keepalive_timeout=KEEPALIVE_TIMEOUT,
             auto_decompress=False,
-            read_bufsize=64 << 10,
+            read_bufsize=READ_BUFFER_BYTES,
             max_headers=64,
         )
 
-    def mark_used(self, connection: web.RequestHandler) -> None:
+    def start_request(self, request: web.BaseRequest) -> None:
+        connection: Connection = request.protocol  # type: ignore[assignment]
+        connection.dequeue_request(request)
         if connection in self._by_last_use:
             self._by_last_use.move_to_end(connection)
 

@@ -85,7 +85,7 @@ class HttpServer:
 
     async def _handle_request(self, request: web.BaseRequest) -> web.StreamResponse:
         start_time = self._runtime.get_time()
-        self._connections.mark_used(request.protocol)
+        self._connections.start_request(request)
         operations = self._router.find_operations(request.path)
         operation = operations.get(request.method)
         if operation is None:
