@@ -5,7 +5,11 @@ import socket
 import pytest
 import uvloop
 
+from tests.unit.http.fake_peer import FakePeer
+from tests.unit.server.test_tls_contexts import create_anonymous_context
 from topicring.server.http.listener import MAX_ACCEPTS_PER_ITERATION, Listener
+from topicring.server.http.server import HttpServer
+from topicring.server.tls_contexts import HttpsContext
 
 
 def test_burst_of_connections_is_accepted_in_few_iterations():
@@ -30,3 +34,37 @@ def test_burst_of_connections_is_accepted_in_few_iterations():
     with contextlib.ExitStack() as stack:
         uvloop.run(accept_burst(stack))
     assert len(transports) == client_count
+
+
+def test_burst_of_https_uploads_is_served_beside_failed_handshakes(
+    authority, verifier, tmp_path, caplog
+):
+    credentials = authority.issue_peer("https")
+    (certificate_path := tmp_path / "certificate.pem").write_text(credentials.certificate)
+    (key_path := tmp_path / "key.pem").write_text(credentials.private_key)
+    server_context = HttpsContext(certificate_path, key_path).listener_context
+    body = b'{"descriptors":[%b]}' % b",".join(
+        [b'{"vector":[0,0,0],"source":"s"}'.ljust(100_000)] * 30
+    )
+    request = (
+        f"POST /v1/descriptors/batch HTTP/1.1\r\nHost: test\r\nContent-Length: {len(body)}\r\n"
+        f"Authorization: Bearer {authority.issue_token('alice')}\r\n\r\n"
+    ).encode() + body
+
+    async def fetch_status_line(port, context, data):
+        reader, writer = await asyncio.open_connection("127.0.0.1", port, ssl=context)
+        with contextlib.closing(writer):
+            writer.write(data)
+            return await reader.readline()
+
+    async def send_burst():
+        peer = FakePeer(authority.manifest)
+        server = HttpServer(peer, verifier, "127.0.0.1:0", server_context, False)
+        await server.start()
+        clients = [(create_anonymous_context(), request), (None, b"GET / HTTP/1.0\r\n\r\n")] * 4
+        lines = await asyncio.gather(*(fetch_status_line(server.port, *each) for each in clients))
+        await server.close()
+        return lines
+
+    assert uvloop.run(send_burst()) == [b"HTTP/1.1 200 OK\r\n", b""] * 4
+    assert caplog.records == []
