@@ -69,6 +69,36 @@ answers before the change, each sent 0.6 to 1.2 s after a kill, and none after i
 One case remains. A new leader cannot tell whether the entries that were in flight at its
 predecessor's crash were acknowledged, so reads that they could change wait for its first commit.
 
+## Partial answers after two voters die
+
+In four regions, 1 query of 90,000 was partial after two voters of a group were killed. To find out why,
+two of 10 members were killed in the simulator, under 50 top-1 queries a second on about 500 keys. The
+members' state was printed at each partial answer. With the leader alive there was none, in 120 runs.
+With the leader among the two, there were three causes:
+
+| Cause | Members | Change |
+|---|---|---|
+| The coordinator had no warm link to a survivor. A new link has no clock sample from before the lease, so each member asked the dead leader. | All held leases, with nothing pending. | After 0.25 s, the member reads another voter's clock instead. |
+| The query's answer depended on a write that was in flight at the crash: the remaining case above. | All held leases, with that entry pending. | None; it is now a documented limit. |
+| The election outlasted the leases, in 2 of 120 runs in four regions. | None held a lease. | None |
+
+| Partial answers of 30,000, in 100 runs in four regions | Before | After |
+|---|---|---|
+| No writes | 1, and 49 queries over 1 s | 0, and 28 over 1 s |
+| 5 writes a second | 38 | 36 |
+
+The second cause dominates here only because the range is tiny: its probability is the chance that an
+answer contains one given descriptor. Among 50 million, that gives an estimated 0.01 partial answers per
+crash or fewer. So the first cause is the likely one for the observed answer, whose logs were not kept.
+
+Members already keep links to all voters, so the clock read needs no handshake. It does not replace the
+confirmation, because it is not batched and a dead voter would delay it. For the second cause, these
+options were only reasoned about:
+
+- Answering as if the entry were applied could show a write that is later truncated.
+- Committing inherited entries without the lease wait breaks the lease invariant, and the election alone
+  can exceed a 2 s timeout.
+
 ## Holes closed by reasoning
 
 - **Incarnations cannot be counters**, because a rolled-back disk reuses them. They are random. The
