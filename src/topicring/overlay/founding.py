@@ -28,6 +28,7 @@ from topicring.overlay.membership.messages import (
 from topicring.runtime.environment import Runtime
 from topicring.runtime.tasks import gather_results
 from topicring.transport.endpoint import Endpoint
+from topicring.transport.hello import HELLO_TIMEOUT, Hello
 from topicring.transport.method import CallError
 
 logger = logging.getLogger(__name__)
@@ -36,6 +37,7 @@ T = TypeVar("T")
 
 CALL_TIMEOUT = 4.0
 FOUND_ATTEMPT_COUNT = 3
+RETRY_DELAY = 0.5
 
 
 async def found_ring(runtime: Runtime, endpoint: Endpoint, addresses: Sequence[str]) -> RingId:
@@ -43,7 +45,31 @@ async def found_ring(runtime: Runtime, endpoint: Endpoint, addresses: Sequence[s
 
     Waits for slow peers indefinitely, so the caller needs a timeout.
     """
-    members = await _retry_after_timeouts(runtime, lambda: _request_offers(endpoint, addresses))
+
+    def identify_peer(address: str) -> Awaitable[Hello]:
+        return _retry_after_timeouts(runtime, lambda: endpoint.identify(address, HELLO_TIMEOUT))
+
+    hellos = await asyncio.gather(*map(identify_peer, addresses))
+    for hello in hellos:
+        if hello.ring_id is not None:
+            raise InvalidRequestError(
+                f"peer {hello.peer.name} already belongs to ring {hello.ring_id:x}; "
+                "a ring is founded once, and further peers join it with --join"
+            )
+    peers = list({hello.peer.name: hello.peer for hello in hellos}.values())
+    if len(peers) < COPY_COUNT:
+        raise InvalidRequestError(f"a ring needs {COPY_COUNT} distinct peers, got {len(peers)}")
+
+    def request_offers() -> Awaitable[list[Member]]:
+        """Offers expire, so a retry renews all of them."""
+        return asyncio.gather(
+            *(
+                request_offer(endpoint, peer, None, is_voter=index < VOTER_COUNT)
+                for index, peer in enumerate(peers)
+            )
+        )
+
+    members = await _retry_after_timeouts(runtime, request_offers)
     ring_id, group_id = generate_id(runtime.rng), generate_id(runtime.rng)
     request = FoundRequest(ring_id, group_id, tuple(members), None)
     await _retry_after_timeouts(runtime, lambda: found_group(endpoint, request))
@@ -60,27 +86,7 @@ async def _retry_after_timeouts(runtime: Runtime, attempt: Callable[[], Awaitabl
             if runtime.get_time() - started_at < CALL_TIMEOUT / 2:
                 raise
             logger.warning("retrying: %s", error)
-
-
-async def _request_offers(endpoint: Endpoint, addresses: Sequence[str]) -> list[Member]:
-    hellos = await asyncio.gather(
-        *(endpoint.identify(address, CALL_TIMEOUT) for address in addresses)
-    )
-    for hello in hellos:
-        if hello.ring_id is not None:
-            raise InvalidRequestError(
-                f"peer {hello.peer.name} already belongs to ring {hello.ring_id:x}; "
-                "a ring is founded once, and further peers join it with --join"
-            )
-    peers = list({hello.peer.name: hello.peer for hello in hellos}.values())
-    if len(peers) < COPY_COUNT:
-        raise InvalidRequestError(f"a ring needs {COPY_COUNT} distinct peers, got {len(peers)}")
-    return await asyncio.gather(
-        *(
-            request_offer(endpoint, peer, None, is_voter=index < VOTER_COUNT)
-            for index, peer in enumerate(peers)
-        )
-    )
+        await asyncio.sleep(RETRY_DELAY)
 
 
 async def request_offer(
