@@ -22,6 +22,9 @@ SMALL_RESULT_ROWS = 50
 # clients that limit their own concurrency, and a sequential one however slow the machine is.
 SLOW_READ_DURATION = 0.15
 SHEDDING_WINDOW = 10.0
+# Peers that share a CPU take few lag samples, so their shed levels can take seconds to rise. The
+# backlog of that time would outlast the leases.
+MAX_BACKLOG_DURATION = 0.4
 
 
 class Admission:
@@ -51,6 +54,7 @@ class Admission:
             start_times = self._read_start_times
             if start_times and read_start_time - start_times[0] > SLOW_READ_DURATION:
                 self._shedding_until = read_start_time + SHEDDING_WINDOW
+                self._check_backlog(read_start_time - start_times[0])
             if self.monitor.shed_level:
                 self._check_shed_level()
             start_times.append(read_start_time)
@@ -81,6 +85,14 @@ class Admission:
 
     def draw_priority(self, minimum: int) -> int:
         return self._runtime.rng.randrange(minimum, LEVEL_COUNT) if self.may_shed() else LEVEL_COUNT
+
+    def _check_backlog(self, oldest_read_age: float) -> None:
+        self.monitor.request_sample()
+        if oldest_read_age > MAX_BACKLOG_DURATION and self.monitor.is_lag_severe():
+            raise OverloadedError(
+                f"a read has been in flight at this peer for {1000 * oldest_read_age:.0f} ms, and "
+                f"its event loop lags by {1000 * self.monitor.loop_lag:.0f} ms"
+            )
 
     def _check_shed_level(self) -> None:
         level = self.monitor.shed_level

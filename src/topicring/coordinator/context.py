@@ -23,6 +23,8 @@ from topicring.transport.endpoint import Endpoint
 IMMEDIATE_RETRY_COUNT = 3
 MIN_BACKOFF = 0.01
 MAX_BACKOFF = 0.32
+# At a peer that is cut off, every request retries until its deadline.
+ISOLATED_BACKOFF = 1.2
 REFRESH_TIMEOUT = 1.0
 # A refresh compares digests with four peers, and finds nothing while a range is really down.
 REFRESH_BURST = 16
@@ -88,4 +90,6 @@ class CoordinatorContext:
     def compute_backoff(self, previous_backoff: float) -> float:
         """Return the next delay of a jittered exponential backoff that starts from 0."""
         ceiling = min(max(3 * previous_backoff, MIN_BACKOFF), MAX_BACKOFF)
+        if self.isolated_revision == self.range_map.revision:
+            ceiling = ISOLATED_BACKOFF
         return ceiling * self.runtime.rng.uniform(0.5, 1.0)

@@ -29,6 +29,7 @@ PERSISTENT_WEIGHT = 0.05
 # The recent lag reacts before the persistent lag, which damps oscillation.
 RECENT_LAG_LIMIT = 2 * TARGET_LAG
 RECENT_WEIGHT = 0.4
+SEVERE_LAG = 4 * TARGET_LAG
 MAX_READ_LAG = 0.25
 # A peer reports this multiple of its admitted share. Peers that are about equally overloaded then
 # refuse a read only at its entry, where no work has been spent on it.
@@ -55,6 +56,10 @@ class OverloadMonitor:
     def loop_lag(self) -> float:
         """The mean of the last few samples, in seconds; 0 after a second without a sample."""
         return self._recent_lag if self._runtime.get_time() < self._sample_time + 1 else 0.0
+
+    def is_lag_severe(self) -> bool:
+        """One stall is not enough, however long it lasts."""
+        return self._late_duration > MAX_SAMPLE_DURATION and self.loop_lag > SEVERE_LAG
 
     def count_request(self) -> None:
         self._request_count += 1

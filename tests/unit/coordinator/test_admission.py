@@ -4,12 +4,14 @@ import contextlib
 import pytest
 
 from tests.unit.coordinator.fakes import FakeExchange, run_in_virtual_time
+from tests.unit.transport.test_overload import LaggingRuntime
 from topicring.coordinator.admission import (
     MAX_BYTES,
     MAX_REQUESTS,
     MAX_RESULT_ROWS,
     SHEDDING_WINDOW,
     SLOW_READ_DURATION,
+    Admission,
 )
 from topicring.model.errors import OverloadedError
 
@@ -23,7 +25,7 @@ def create_admission(shed_level=0):
 
 @contextlib.contextmanager
 def hold_request(admission, body_bytes, is_read=False):
-    read_start_time = asyncio.get_running_loop().time() if is_read else None
+    read_start_time = admission._runtime.get_time() if is_read else None
     admission.admit_request(body_bytes, read_start_time)
     try:
         yield
@@ -101,4 +103,24 @@ async def test_shed_level_refuses_its_share_of_reads_and_no_writes():
 async def test_sequential_or_fast_reads_are_not_shed(read_count, duration):
     admission = create_admission(shed_level=255)
     await run_reads(admission, read_count, duration)
+    assert measure_admitted_share(admission, is_read=True) == 1
+
+
+@pytest.mark.parametrize(
+    ("lags", "is_refused"),
+    [
+        pytest.param([0.25] * 2, True, id="saturated"),
+        pytest.param([0.1] * 2, False, id="short-backlog"),
+        pytest.param([1.5], False, id="pause"),
+        pytest.param([0.005] * 50, False, id="dead-range"),
+    ],
+)
+@run_in_virtual_time
+async def test_old_read_and_severe_lag_refuse_reads_before_the_shed_level_rises(lags, is_refused):
+    runtime = LaggingRuntime()
+    admission = Admission(runtime, runtime.monitor)
+    with hold_request(admission, 300, is_read=True):
+        assert {await runtime.add_sample(lag) for lag in lags} == {0}
+        assert measure_admitted_share(admission, is_read=True) == (0 if is_refused else 1)
+        assert measure_admitted_share(admission, is_read=False) == 1
     assert measure_admitted_share(admission, is_read=True) == 1

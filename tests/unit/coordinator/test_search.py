@@ -230,6 +230,7 @@ async def test_isolated_peer_asks_few_ranges_until_its_map_changes():
         with pytest.raises(UnavailableError):
             await exchange.coordinator.query(vector, 20, 2.0)
         assert len({call.request.interval for call in calls}) == expected_range_count
+    assert len(calls) <= 16
     exchange.replace_members(12)
     exchange.gossip.merge_records(exchange.true_map.get_records())
     answer = await exchange.coordinator.query(vector, 20, 2.0)
