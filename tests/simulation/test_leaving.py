@@ -26,3 +26,15 @@ async def test_leave_after_an_undetected_failure_removes_the_failed_voter_first(
     assert failed_id not in log.get_electorate()
     await leave
     assert not leaving.is_running
+
+
+@define_script_test(6)
+async def test_leave_request_interrupts_the_long_wait_of_a_healthy_group(controller):
+    leader, leaving, *_ = controller.get_voters(controller.get_group_ids()[0])
+    await asyncio.sleep(20)
+    log = leader.replica.log
+    configuration = log.configuration
+    leave = asyncio.create_task(leaving.leave())
+    await asyncio.sleep(0.1)
+    assert log.configuration != configuration
+    await leave

@@ -3,11 +3,16 @@
 import asyncio
 import ctypes
 import gc
+import resource
+from collections import deque
 from collections.abc import Callable
 
 from topicring.model.ring import GroupId
 
 RELEASE_PERIOD = 10.0
+# A release takes over 1 ms. A heap that has not grown by this many pages gets one only rarely.
+MIN_NEW_PAGES = 256
+MAX_SKIPPED_RELEASES = 11
 
 # Parameters of glibc's mallopt(3).
 _M_TRIM_THRESHOLD = -1
@@ -32,11 +37,23 @@ def tune_allocator() -> None:
 
 async def release_free_memory(get_group_id: Callable[[], GroupId | None]) -> None:
     group_id = get_group_id()
+    fault_counts = deque([0, 0], maxlen=2)  # Two periods, because a buffer is freed after its use.
+    skipped_count = 0
     while True:
         await asyncio.sleep(RELEASE_PERIOD)
         previous_id, group_id = group_id, get_group_id()
         if previous_id not in (None, group_id):
             # A closed replica is one large reference cycle, and full collections are rare.
             gc.collect()
-        if _IS_GLIBC:
-            _LIBC.malloc_trim(0)  # `free` returns only the top of the heap.
+            skipped_count = MAX_SKIPPED_RELEASES
+        fault_count = resource.getrusage(resource.RUSAGE_SELF).ru_minflt
+        skipped_count += 1
+        if fault_count - fault_counts[0] >= MIN_NEW_PAGES or skipped_count > MAX_SKIPPED_RELEASES:
+            skipped_count = 0
+            _trim_heap()
+        fault_counts.append(fault_count)
+
+
+def _trim_heap() -> None:
+    if _IS_GLIBC:
+        _LIBC.malloc_trim(0)  # `free` returns only the top of the heap.

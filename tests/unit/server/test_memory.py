@@ -1,9 +1,15 @@
 import asyncio
 import gc
 import weakref
+from unittest import mock
 
 from tests.unit.coordinator.fakes import run_in_virtual_time
-from topicring.server.memory import RELEASE_PERIOD, release_free_memory
+from topicring.server.memory import (
+    MAX_SKIPPED_RELEASES,
+    MIN_NEW_PAGES,
+    RELEASE_PERIOD,
+    release_free_memory,
+)
 
 
 class ReferenceCycle:
@@ -24,3 +30,19 @@ async def test_cycles_are_collected_only_after_a_change_of_group():
     await asyncio.sleep(2 * RELEASE_PERIOD)
     assert reference() is None
     task.cancel()
+
+
+@run_in_virtual_time
+async def test_heap_is_trimmed_twice_after_growth_and_otherwise_rarely():
+    usage = mock.Mock(ru_minflt=0)
+    with (
+        mock.patch("resource.getrusage", return_value=usage),
+        mock.patch("topicring.server.memory._trim_heap") as trim_heap,
+    ):
+        task = asyncio.create_task(release_free_memory(lambda: 1))
+        await asyncio.sleep((MAX_SKIPPED_RELEASES + 1.5) * RELEASE_PERIOD)
+        assert trim_heap.call_count == 1
+        usage.ru_minflt += MIN_NEW_PAGES
+        await asyncio.sleep(5 * RELEASE_PERIOD)
+        assert trim_heap.call_count == 3
+        task.cancel()

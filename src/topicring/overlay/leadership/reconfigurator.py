@@ -26,7 +26,12 @@ from topicring.overlay.membership.messages import (
     MemberStatusRequest,
     RemovalNotice,
 )
-from topicring.overlay.placement import MemberState, choose_successor, plan_members
+from topicring.overlay.placement import (
+    UNREACHABLE_AFTER,
+    MemberState,
+    choose_successor,
+    plan_members,
+)
 from topicring.overlay.range_map import RangeMap
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import Replica
@@ -53,7 +58,7 @@ class Reconfigurator:
         self._joiners: dict[MemberId, Member] = {}
         self._leave_expiries: dict[MemberId, float] = {}
         self._leave_started_at = -math.inf  # Of the latest member that asked to leave.
-        self._has_joiners = Signal()
+        self._has_requests = Signal()
         # Held from reading the configuration until its successor is applied.
         self._change_lock = asyncio.Lock()
 
@@ -67,7 +72,9 @@ class Reconfigurator:
             except TopicringError as error:
                 logger.info("could not change the members: %s", error)
                 await asyncio.sleep(FIRST_CHECK_DELAY)
-            await self._has_joiners.wait_for(lambda: self._joiners, delay)
+                await self._has_requests.wait_for(lambda: self._joiners, delay)
+            else:
+                await self._wait_for_next_check(delay)
             delay = min(2 * delay, CHECK_PERIOD)
 
     def get_states(self) -> list[MemberState]:
@@ -90,7 +97,7 @@ class Reconfigurator:
                 await self._verify_address(member.peer)
             self._check_capacity()
             self._joiners[member.id] = member
-            self._has_joiners.notify()
+            self._has_requests.notify()
         is_admitted = await self._replica.changed.wait_for(
             lambda: self._log.configuration.get_member(member.id), CHANGE_TIMEOUT
         )
@@ -111,6 +118,7 @@ class Reconfigurator:
         if member_id not in self._leave_expiries:
             self._leave_started_at = now
         self._leave_expiries[member_id] = now + LEAVE_REQUEST_LIFETIME
+        self._has_requests.notify()
         live_count = sum(state.is_reachable for state in self.get_states())
         is_irreplaceable = self._is_only_group() and live_count <= COPY_COUNT
         return MemberStatus.IRREPLACEABLE if is_irreplaceable else MemberStatus.MEMBER
@@ -136,6 +144,16 @@ class Reconfigurator:
         """Avoid an election timeout, if another voter is caught up."""
         if successor_id := choose_successor(self.get_states(), self._replica.identity.member_id):
             await self._log.transfer_leadership(successor_id)
+
+    async def _wait_for_next_check(self, delay: float) -> None:
+        """A healthy group needs no check until a request, or until a member may be unreachable."""
+        states = self.get_states()
+        is_healthy = all(state.is_caught_up for state in states) and not self._leave_expiries
+        if is_healthy and delay == CHECK_PERIOD:
+            delay = max(delay, UNREACHABLE_AFTER - max(state.silence for state in states))
+        await self._has_requests.wait_for(
+            lambda: self._joiners or (is_healthy and self._leave_expiries), delay
+        )
 
     async def _confirm_leadership(self) -> bool:
         """Raise unless this leader is current. Return whether all its data is on 3 disks."""
