@@ -15,6 +15,8 @@ from topicring.model.ring import COPY_COUNT, VOTER_COUNT
 # After a selected disk has delayed an entry, all voters sync this many. So the selection delays
 # less than 1% of the entries, however often disks are slow.
 _BACKOFF_ENTRY_COUNT = 128
+# A selection expires, because a disk may become slow without reaching the timeout.
+_MAX_SELECTIVE_ENTRIES = 128
 
 
 class SyncSelector:
@@ -29,7 +31,8 @@ class SyncSelector:
         self._backoff_index = 0
 
     def record_entry(self, index: int, is_routine: bool, now: float) -> None:
-        if is_routine and self._selected:
+        is_expired = index > self._unselective_index + _MAX_SELECTIVE_ENTRIES
+        if is_routine and self._selected and not is_expired:
             self.deadline = now + self._timeout
             for voter in self._selected:
                 voter.sync_index = voter.selected_index = index

@@ -80,6 +80,13 @@ def test_intermittently_slow_disk_delays_under_one_percent_of_writes():
     assert 0 < sum(duration > TIMING.selected_sync_timeout for duration in durations) < 10
 
 
+def test_disk_that_becomes_slightly_slow_leaves_the_selection():
+    group = start_selective_group()
+    group[2].sync_delay = 0.008
+    durations = [group.commit_write(is_routine=True) for _ in range(200)]
+    assert durations[0] > 0.008 > max(durations[130:])
+
+
 def test_late_learner_does_not_make_the_other_voters_sync():
     group = start_selective_group()
     group[6].paused_until = group.now + 0.04
