@@ -10,7 +10,7 @@ import msgspec
 
 from topicring.model.errors import OverloadedError, TopicringError, UnavailableError, build_error
 from topicring.runtime.tasks import cancel_tasks
-from topicring.transport.frames import ERROR, MAX_BODY_BYTES, REPLY, ProtocolError
+from topicring.transport.frames import ERROR, REPLY, UndecodableBodyError
 from topicring.transport.method import Method, Sender
 
 # Per method, so that a flood of queries cannot make a peer refuse replication calls.
@@ -25,7 +25,7 @@ class Origin(Sender, Protocol):
 
 @dataclass(slots=True)
 class _Registration:
-    decoder: msgspec.msgpack.Decoder[Any]
+    decode_request: Callable[[Body], Any]
     handler: Callable[[Any, Sender], Any]
     running: dict[asyncio.Future[Any], None] = field(default_factory=dict)
 
@@ -34,7 +34,6 @@ class Dispatcher:
     def __init__(self) -> None:
         self.encode_body = msgspec.msgpack.Encoder().encode
         self._registrations: dict[int, _Registration] = {}
-        self._reply_decoders: dict[Method[Any, Any], msgspec.msgpack.Decoder[Any]] = {}
         self._error_decoder = msgspec.msgpack.Decoder(tuple[str, str])
 
     def register_handler(
@@ -42,17 +41,13 @@ class Dispatcher:
     ) -> None:
         if method.number in self._registrations:
             raise ValueError(f"method {method.number} already has a handler")
-        decoder = msgspec.msgpack.Decoder(method.request_type)
-        self._registrations[method.number] = _Registration(decoder, handler)
+        self._registrations[method.number] = _Registration(method.decode_request, handler)
 
-    def decode_reply(self, method: Method[Any, Any], body: Body) -> Any:
-        decoder = self._reply_decoders.get(method)
-        if decoder is None:
-            decoder = self._reply_decoders[method] = msgspec.msgpack.Decoder(method.reply_type)
-        return decode_body(decoder, body)
+    def encode_error(self, error: TopicringError) -> bytes:
+        return self.encode_body((error.code, str(error)))
 
     def decode_error(self, body: Body) -> TopicringError:
-        return build_error(*decode_body(self._error_decoder, body))
+        return build_error(*self._error_decoder.decode(body))
 
     def handle_request(self, origin: Origin, number: int, call_id: int | None, body: Body) -> None:
         """Run the handler of method `number`. A one-way message has no `call_id`."""
@@ -64,7 +59,10 @@ class Dispatcher:
             message = f"{MAX_RUNNING_HANDLERS} requests of method {number} are in progress"
             self._send_error(origin, call_id, OverloadedError(message))
             return
-        request = decode_body(registration.decoder, body)
+        try:
+            request = registration.decode_request(body)
+        except Exception as error:
+            raise UndecodableBodyError(error) from error
         try:
             result = registration.handler(request, origin)
             if result is not None and hasattr(result, "__await__"):
@@ -74,7 +72,7 @@ class Dispatcher:
                     functools.partial(self._finish_handler, registration, origin, call_id)
                 )
             elif call_id is not None:
-                self._send_result(origin, call_id, result)
+                origin.send_reply(REPLY, call_id, self.encode_body(result))
         except Exception as error:
             self._send_error(origin, call_id, error)
 
@@ -93,17 +91,11 @@ class Dispatcher:
         try:
             result = future.result()
             if call_id is not None:
-                self._send_result(origin, call_id, result)
+                origin.send_reply(REPLY, call_id, self.encode_body(result))
         except asyncio.CancelledError:
             self._send_error(origin, call_id, TopicringError("the handler was cancelled"))
         except Exception as error:
             self._send_error(origin, call_id, error)
-
-    def _send_result(self, origin: Origin, call_id: int, result: object) -> None:
-        body = self.encode_body(result)
-        if len(body) > MAX_BODY_BYTES:
-            raise TopicringError(f"the reply has {len(body)} bytes; the limit is {MAX_BODY_BYTES}")
-        origin.send_reply(REPLY, call_id, body)
 
     def _send_error(self, origin: Origin, call_id: int | None, error: Exception) -> None:
         if not isinstance(error, TopicringError):
@@ -112,11 +104,4 @@ class Dispatcher:
             )
             error = TopicringError(f"the handler failed with {type(error).__name__}")
         if call_id is not None:
-            origin.send_reply(ERROR, call_id, self.encode_body((error.code, str(error))))
-
-
-def decode_body(decoder: msgspec.msgpack.Decoder[Any], body: Body) -> Any:
-    try:
-        return decoder.decode(body)
-    except Exception as error:  # Also RecursionError, and whatever a type's own checks raise.
-        raise ProtocolError(f"undecodable body: {error}") from error
+            origin.send_reply(ERROR, call_id, self.encode_error(error))

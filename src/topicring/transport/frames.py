@@ -33,6 +33,13 @@ class ProtocolError(Exception):
     """The other side sent a malformed frame."""
 
 
+class UndecodableBodyError(ProtocolError):
+    """Wraps any error of a decoder: also RecursionError, and what a type's own checks raise."""
+
+    def __init__(self, cause: Exception) -> None:
+        super().__init__(f"undecodable body: {cause}")
+
+
 def decode_header(frame: bytes | memoryview) -> tuple[int, int, int, float]:
     try:
         header = HEADER.unpack_from(frame)
@@ -52,6 +59,10 @@ class FrameReader:
         self.handle_frame = handle_frame
         self._chunks: list[bytes] = []  # The start of an incomplete frame.
         self._missing_bytes = 0
+
+    @property
+    def has_partial_frame(self) -> bool:
+        return bool(self._chunks)
 
     def feed_data(self, data: bytes) -> None:
         # Copying a slice of one small chunk is cheaper than creating a memoryview.

@@ -15,7 +15,7 @@ from topicring.model.ring import PeerInfo, RingId, generate_id
 from topicring.runtime.environment import Runtime
 from topicring.transport import frames
 from topicring.transport.calls import fail_future
-from topicring.transport.dispatch import Body, decode_body
+from topicring.transport.dispatch import Body
 from topicring.transport.frames import ProtocolError
 from topicring.transport.method import NotSentError
 from topicring.transport.network import Connection, Network, Receiver
@@ -98,7 +98,10 @@ class Negotiator:
             raise IncompatiblePeerError(
                 f"{name} has protocol version {version}, not {frames.PROTOCOL_VERSION}"
             )
-        hello: Hello = decode_body(self._decoder, body)
+        try:
+            hello = self._decoder.decode(body)
+        except Exception as error:
+            raise frames.UndecodableBodyError(error) from error
         if hello.peer.name != name:
             problem = f"uses the name {hello.peer.name!r}, which is not in its certificate"
         elif name == self._local.name and hello.purpose != "identify":

@@ -10,6 +10,7 @@ import logging
 import math
 from typing import Any, Protocol
 
+from topicring.model.errors import TopicringError
 from topicring.model.ring import PeerInfo, RingId
 from topicring.runtime.environment import Runtime
 from topicring.transport import frames
@@ -19,10 +20,12 @@ from topicring.transport.frames import (
     ERROR,
     HEADER,
     HEADER_BYTES,
+    MAX_BODY_BYTES,
     MESSAGE,
     REPLY,
     REQUEST,
     ProtocolError,
+    UndecodableBodyError,
     decode_header,
 )
 from topicring.transport.health import PeerHealth
@@ -134,6 +137,9 @@ class Link:
             self.start_probe()
 
     def send_reply(self, kind: int, call_id: int, body: bytes) -> None:
+        if len(body) > MAX_BODY_BYTES:
+            message = f"the reply has {len(body)} bytes; the limit is {MAX_BODY_BYTES}"
+            kind, body = ERROR, self._dispatcher.encode_error(TopicringError(message))
         connection = self._connection
         # Requests stop at half of this limit, so they cannot starve replies.
         if not connection.has_backlog or connection.get_queued_bytes() <= 2 * MAX_QUEUED_BYTES:
@@ -242,10 +248,11 @@ class Link:
         call = self._call_table.calls.get(call_id)
         if call is None or call.owner is not self:
             return
-        if kind == ERROR:
-            result = self._dispatcher.decode_error(body)
-        else:
-            result = self._dispatcher.decode_reply(call.method, body)
+        decode = self._dispatcher.decode_error if kind == ERROR else call.method.decode_reply
+        try:
+            result = decode(body)
+        except Exception as error:
+            raise UndecodableBodyError(error) from error
         self._remove_call(call_id)
         try:
             call.callback(call.argument, result)

@@ -1,7 +1,8 @@
 """The vocabulary of remote calls: typed methods, the sender of a request, and call failures."""
 
-from dataclasses import dataclass
 from typing import Any, Generic, Protocol, TypeVar
+
+import msgspec
 
 from topicring.model.errors import TopicringError
 from topicring.model.ring import PeerInfo
@@ -10,7 +11,6 @@ Request = TypeVar("Request")
 Reply = TypeVar("Reply")
 
 
-@dataclass(frozen=True, eq=False)
 class Method(Generic[Request, Reply]):
     """A remote call, or a one-way message if `reply_type` is None.
 
@@ -18,11 +18,14 @@ class Method(Generic[Request, Reply]):
     gossip 40-49, membership 50-69, server 70-79.
     """
 
-    number: int
-    request_type: Any
-    reply_type: Any
-    # Bulk calls use a connection of their own, so that they delay no heartbeat or query.
-    is_bulk: bool = False
+    def __init__(
+        self, number: int, request_type: Any, reply_type: Any, *, is_bulk: bool = False
+    ) -> None:
+        self.number = number
+        self.decode_request = msgspec.msgpack.Decoder(request_type).decode
+        self.decode_reply = msgspec.msgpack.Decoder(reply_type).decode
+        # Bulk calls use a connection of their own, so that they delay no heartbeat or query.
+        self.is_bulk = is_bulk
 
 
 class Sender(Protocol):

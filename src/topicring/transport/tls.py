@@ -14,7 +14,7 @@ from typing import Any, cast
 from topicring.model.errors import InvalidRequestError
 from topicring.runtime.environment import SystemRuntime
 from topicring.transport.address import parse_address
-from topicring.transport.frames import LENGTH, FrameReader, ProtocolError
+from topicring.transport.frames import LENGTH, LENGTH_BYTES, FrameReader, ProtocolError
 from topicring.transport.network import Receiver, ReceiverFactory
 
 logger = logging.getLogger(__name__)
@@ -127,6 +127,7 @@ class _TlsConnection(asyncio.Protocol):
         self._outcome = outcome
         self._receiver: Receiver | None = None
         self._reader: FrameReader | None = None
+        self._has_partial_frame = False
         self._is_closed = False
         self._coalesced: bytearray | None = None
         self._coalesce_until = 0.0
@@ -142,7 +143,7 @@ class _TlsConnection(asyncio.Protocol):
         now = SystemRuntime.get_time()
         if len(data) > RECORD_BYTES:
             self._flush_frames()
-            self._encrypt_data(data)
+            self._write_records(data)
         elif self._coalesced is not None:
             self._coalesced += data
             if len(self._coalesced) > RECORD_BYTES:
@@ -150,8 +151,9 @@ class _TlsConnection(asyncio.Protocol):
         elif now < self._coalesce_until:
             self._coalesced = bytearray(data)
             asyncio.get_running_loop().call_soon(self._flush_frames)
-        else:
-            self._encrypt_data(data)
+        elif not self._transport.is_closing():
+            self._tls.write(data)
+            self._transport.write(self._outgoing.read())
         self._coalesce_until = now + COALESCING_WINDOW
 
     def get_queued_bytes(self) -> int:
@@ -190,8 +192,8 @@ class _TlsConnection(asyncio.Protocol):
         self.has_backlog = False
 
     def data_received(self, data: bytes | memoryview) -> None:
-        incoming = self._incoming
-        if self._reader is None:
+        incoming, reader = self._incoming, self._reader
+        if reader is None:
             self._receive_handshake_data(data)
             return
         if len(data) > RECORD_BYTES:
@@ -201,9 +203,15 @@ class _TlsConnection(asyncio.Protocol):
         incoming.write(data)
         try:
             # Each read returns a whole record, so no plaintext stays behind in OpenSSL.
-            while incoming.pending and self._reader is not None:
-                if plaintext := self._tls.read(RECORD_BYTES):
-                    self._reader.feed_data(plaintext)
+            while incoming.pending and self._receiver is not None:
+                plaintext = self._tls.read(RECORD_BYTES)
+                frame = plaintext[LENGTH_BYTES:]
+                is_one_frame = plaintext[:LENGTH_BYTES] == LENGTH.pack(len(frame))
+                if is_one_frame and not self._has_partial_frame:
+                    self._receiver.handle_frame(frame)
+                elif plaintext:
+                    reader.feed_data(plaintext)
+                    self._has_partial_frame = reader.has_partial_frame
                 else:
                     self.close()
         except ssl.SSLWantReadError:
@@ -215,14 +223,10 @@ class _TlsConnection(asyncio.Protocol):
     def _flush_frames(self) -> None:
         data, self._coalesced = self._coalesced, None
         if data is not None:
-            self._encrypt_data(bytes(data))
+            self._write_records(bytes(data))
 
-    def _encrypt_data(self, data: bytes) -> None:
-        if self._is_closed or self._transport.is_closing():
-            return
-        if len(data) <= RECORD_BYTES:
-            self._tls.write(data)
-            self._transport.write(self._outgoing.read())
+    def _write_records(self, data: bytes) -> None:
+        if self._transport.is_closing():
             return
         records = []
         for chunk in _split_into_records(data):

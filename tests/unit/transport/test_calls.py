@@ -3,8 +3,9 @@ import asyncio
 import pytest
 
 from tests.unit.transport.support import BULK_ECHO, ECHO, SLEEP, simulate
-from topicring.model.errors import ForbiddenError, OverloadedError, UnavailableError
+from topicring.model.errors import ForbiddenError, OverloadedError, TopicringError, UnavailableError
 from topicring.transport.dispatch import MAX_RUNNING_HANDLERS
+from topicring.transport.frames import MAX_BODY_BYTES
 from topicring.transport.link import MAX_PENDING_CALLS
 from topicring.transport.method import Method, NoReplyError, NotSentError
 
@@ -68,6 +69,16 @@ async def test_callback_gets_each_result_once_and_after_start_call_returns(fabri
         ("timeout", NoReplyError),
         ("closed", NotSentError),
     ]
+
+
+@simulate
+async def test_invalid_replies_fail_the_call(fabric, a, b):
+    b.endpoint.register(Method(9, int, bytes), lambda byte_count, sender: bytes(byte_count))
+    with pytest.raises(TopicringError, match="the limit is"):
+        await a.call(b, Method(9, int, bytes), MAX_BODY_BYTES)
+    assert a.endpoint.is_connected(b.peer)
+    with pytest.raises(NoReplyError, match="undecodable body"):
+        await a.call(b, Method(9, int, float), 1)
 
 
 @simulate

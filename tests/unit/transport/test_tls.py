@@ -17,7 +17,7 @@ from topicring.model.ring import PeerInfo
 from topicring.runtime.environment import SystemRuntime
 from topicring.transport.address import parse_address
 from topicring.transport.endpoint import Endpoint
-from topicring.transport.frames import LENGTH, MAX_FRAME_BYTES
+from topicring.transport.frames import HEADER_BYTES, LENGTH, MAX_FRAME_BYTES
 from topicring.transport.link import MAX_QUEUED_BYTES
 from topicring.transport.method import CallError, NoReplyError, NotSentError
 from topicring.transport.tls import RECORD_BYTES, TlsNetwork
@@ -93,6 +93,14 @@ async def test_full_send_queue_refuses_calls_until_it_drains(authority, a, b):
         await a.call(b.local, ECHO, b"", 30)
     await large_call
     assert await a.call(b.local, ECHO, b"drained", 30) == b"drained"
+
+
+@use_real_endpoints
+async def test_end_of_a_large_frame_is_not_read_as_a_frame(authority, a, b):
+    last_record = LENGTH.pack(100) + bytes(100)
+    prefix_bytes = LENGTH.size + HEADER_BYTES + 3  # With the type and length of a MessagePack bin.
+    request = bytes(RECORD_BYTES - prefix_bytes) + last_record
+    assert await a.call(b.local, ECHO, request, 30) == request
 
 
 @use_real_endpoints
