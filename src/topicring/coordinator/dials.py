@@ -24,12 +24,14 @@ class DialBudget:
 
     def find_refused_names(self, record: RangeRecord, now: float, *, is_urgent: bool) -> list[str]:
         """Return the members of `record` that a call must not dial now."""
+        names = [member.peer.name for member in record.members if self._needs_dial(member.peer)]
+        # Such lag also explains the timeouts that make a connected member suspected.
+        if self._endpoint.overload.is_lag_severe() and len(names) < len(record.members):
+            return names
         has_token = self._bucket.has_token(now) or (
             is_urgent and self._urgent_bucket.has_token(now)
         )
-        if has_token or not self._is_group_reachable(record):
-            return []
-        return [member.peer.name for member in record.members if self._needs_dial(member.peer)]
+        return [] if has_token or not self._is_group_reachable(record) else names
 
     def record_call(self, record: RangeRecord, peer: PeerInfo, now: float) -> None:
         """Charge for a call that is about to start. Replacing a group's only link is free."""

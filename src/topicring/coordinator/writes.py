@@ -150,7 +150,7 @@ class _SpanWrite:
                 self._failure = "no member of its group accepts a connection"
                 break
             elif peer := self._locator.choose_peer(route.record):
-                relay = None if retry_count else self._choose_relay(route, peer)
+                relay = self._choose_relay(route, peer, is_retry=retry_count > 0)
                 if await self._send_attempt(relay or peer, may_relay=bool(relay)):
                     return
                 if self._locator.is_group_down(route.record):
@@ -170,9 +170,9 @@ class _SpanWrite:
             retry_count <= IMMEDIATE_RETRY_COUNT and self._error_type is not OverloadedError
         )
 
-    def _choose_relay(self, route: Route, leader: PeerInfo) -> PeerInfo | None:
-        now = self._context.runtime.get_time()
-        return self._context.relay_policy.choose_relay(route.record, leader, len(self._rows), now)
+    def _choose_relay(self, route: Route, leader: PeerInfo, *, is_retry: bool) -> PeerInfo | None:
+        policy, now = self._context.relay_policy, self._context.runtime.get_time()
+        return policy.choose_relay(route.record, leader, len(self._rows), now, is_retry=is_retry)
 
     async def _send_attempt(self, peer: PeerInfo, *, may_relay: bool) -> bool:
         """Set the final result of each row, or return False if another attempt may succeed."""

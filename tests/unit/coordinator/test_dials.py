@@ -15,6 +15,7 @@ from tests.unit.coordinator.fakes import (
 from topicring.coordinator import dials
 from topicring.model.errors import UnavailableError
 from topicring.replica.messages import Redirect
+from topicring.transport.overload import OverloadMonitor
 
 RANGE_COUNT = 20
 
@@ -82,3 +83,16 @@ async def test_writes_to_leaderless_groups_cause_few_dials():
     results = await exchange.coordinator.register(exchange.rows, bytes(16), 5.0)
     assert all(isinstance(result, UnavailableError) for result in results)
     assert count_dialed_peers(exchange) <= dials.DIAL_BURST
+
+
+@pytest.mark.parametrize("fault", [SILENT, UnavailableError("no leader")])
+@run_in_virtual_time
+async def test_severely_lagging_peer_uses_only_its_open_links(fault, monkeypatch):
+    monkeypatch.setattr(OverloadMonitor, "is_lag_severe", lambda self: True)
+    exchange = FakeExchange(1, row_count=10)
+    exchange.endpoint.cold_names = set(exchange.get_names(0)[:-1])
+    exchange.fail_group(0, fault)
+    await query_ranges(exchange, [0])
+    await exchange.coordinator.register(exchange.rows, bytes(16), 10.0)
+    assert len(exchange.endpoint.calls) > 2
+    assert count_dialed_peers(exchange) == 0
