@@ -29,10 +29,12 @@ from topicring.model.manifest import Manifest
 
 CAPTURE_BATCH_BYTES = 1 << 20
 MAX_SEARCH_HITS = 1 << 20  # Bounds the memory of one search.
-# `upsert` itself merges segments below this size: that costs less than a switch of threads.
+# A flush itself merges segments below this size: that costs less than a switch of threads.
 _INLINE_MERGE_ROWS = 128
 # Every search reads the vectors of up to this many rows.
 MAX_BUFFERED_ROWS = 128
+# A bulk load arrives in small batches. A segment of this size takes about 3 ms to build.
+MAX_QUEUED_BYTES = 512 << 10
 
 _HITS_DECODER = msgspec.msgpack.Decoder(list[tuple[float, bytes, bytes]])
 
@@ -40,7 +42,8 @@ _HITS_DECODER = msgspec.msgpack.Decoder(list[tuple[float, bytes, bytes]])
 class DescriptorTable:
     """Segments and a write buffer, in which each key has at most one live row.
 
-    Single rows wait in the buffer. A read that one of them could affect flushes it first.
+    Single rows wait in the buffer. A read that one of them could affect flushes it first. Larger
+    batches wait in a queue until the next operation of another kind; the buffer is empty meanwhile.
 
     Only one thread may use a table. No result depends on how the rows are divided into segments.
     """
@@ -52,6 +55,8 @@ class DescriptorTable:
         self._compaction: Compaction | None = None
         self._buffered_rows: dict[bytes, DescriptorBatch] = {}  # By key.
         self._buffered_vectors = b""  # Their concatenated `vector_data`.
+        self._queued_batches: list[DescriptorBatch] = []
+        self._queued_bytes = 0
         self._set_segments([])
         self._delete_rows = bind_kernel(delete_rows, self._columns, b"", b"")
         self._is_any_within = bind_kernel(is_any_within, b"", b"", math.inf, self._is_cosine)
@@ -65,6 +70,7 @@ class DescriptorTable:
         table = cls(manifest)
         for data in segments:
             table.upsert(DescriptorBatch.decode(data, manifest.dimensions))
+        table._flush_writes()
         table._merge_segments(choose_sources(table._segments, IDLE_POLICY))
         return table
 
@@ -74,27 +80,32 @@ class DescriptorTable:
 
     @property
     def row_count(self) -> int:
-        return len(self._buffered_rows) + sum(segment.live_count for segment in self._segments)
+        """An estimate that flushes nothing: a queued row counts even if it replaces another."""
+        waiting_count = len(self._buffered_rows) + sum(map(len, self._queued_batches))
+        return waiting_count + sum(segment.live_count for segment in self._segments)
 
     def upsert(self, batch: DescriptorBatch) -> None:
         """Insert or replace the rows of `batch`, whose keys are strictly ascending."""
         if batch.dimensions != self._dimensions:
             raise ValueError(f"batch.dimensions must be {self._dimensions}, got {batch.dimensions}")
         keys = batch.key_data
-        if len(keys) == KEY_BYTES:
+        if len(keys) == KEY_BYTES and not self._queued_batches:
             self._delete_rows(self._columns, keys, b"")
             if keys in self._buffered_rows:
                 self._remove_buffered_row(keys)
             self._buffered_rows[keys] = batch
             self._buffered_vectors += batch.vector_data
             if len(self._buffered_rows) >= MAX_BUFFERED_ROWS:
-                self._flush_buffer()
+                self._flush_writes()
         elif keys:
             if not are_keys_ascending(keys):
                 raise ValueError("batch.keys must be strictly ascending")
-            segment = Segment.from_batch(batch, self._bounds)
-            self.delete(keys, None)
-            self._add_segment(segment)
+            if self._buffered_rows:
+                self._flush_writes()
+            self._queued_batches.append(batch)
+            self._queued_bytes += batch.byte_count
+            if self._queued_bytes >= MAX_QUEUED_BYTES:
+                self._flush_writes()
 
     def delete(self, keys: bytes, publisher: str | None) -> bytes:
         """Delete `publisher`'s rows among the concatenated `keys`, or anyone's if it is None.
@@ -102,8 +113,8 @@ class DescriptorTable:
         Return for each key 0 (deleted), 1 (absent) or 2 (another publisher's, and kept).
         """
         prefix = b"" if publisher is None else encode_payload_prefix(publisher)
-        if count_keys(keys) > 1:
-            self._flush_buffer()
+        if count_keys(keys) > 1 or self._queued_batches:
+            self._flush_writes()
         elif (row := self._buffered_rows.get(keys)) is not None:
             if not row.payloads.startswith(prefix):
                 return OUTCOME_FORBIDDEN.to_bytes()
@@ -112,7 +123,7 @@ class DescriptorTable:
         return self._delete_rows(self._columns, keys, prefix)
 
     def delete_interval(self, interval: Interval) -> None:
-        self._flush_buffer()
+        self._flush_writes()
         for segment in self._segments:
             segment.delete_interval(interval)
         self._set_segments(self._segments)
@@ -124,6 +135,8 @@ class DescriptorTable:
         self._check_vector(vector)
         if not 1 <= k <= MAX_SEARCH_HITS:
             raise ValueError(f"k must be in 1..{MAX_SEARCH_HITS}, got {k}")
+        if self._queued_batches:
+            self._flush_writes()
         encoded_hits = self._search_segments(
             self._searcher, vector, k, radius, interval.start, interval.end
         )
@@ -132,7 +145,7 @@ class DescriptorTable:
         if self._buffered_rows and self._is_any_within(
             vector, self._buffered_vectors, final_radius, self._is_cosine
         ):
-            self._flush_buffer()
+            self._flush_writes()
             return self.search(vector, k, final_radius, interval)
         return hits
 
@@ -144,7 +157,7 @@ class DescriptorTable:
     def get_rows(self, keys: bytes) -> DescriptorBatch:
         """Return the rows of those concatenated `keys` that are present, in key order."""
         key_count = count_keys(keys)
-        self._flush_buffer()
+        self._flush_writes()
         batches = []
         for segment in self._segments:
             rows = find_rows(segment.columns, keys)
@@ -164,7 +177,7 @@ class DescriptorTable:
             raise ValueError(f"limit must be at least 1, got {limit}")
         prefix = b"" if publisher is None else encode_payload_prefix(publisher)
         source_field = b"" if source is None else encode_source_field(source)
-        self._flush_buffer()
+        self._flush_writes()
         matches = DescriptorBatch.create_empty(self._dimensions)
         for segment in self._segments:
             span = segment.find_span(interval)
@@ -181,12 +194,14 @@ class DescriptorTable:
         return matches
 
     def count_rows(self, interval: Interval) -> int:
+        if self._queued_batches:
+            self._flush_writes()
         buffered_count = sum(key in interval for key in self._buffered_rows)
         return buffered_count + sum(segment.count_rows(interval) for segment in self._segments)
 
     def count_outside_bounds(self, interval: Interval) -> int:
         """Return the number of rows with a coordinate below or above the manifest's bounds."""
-        self._flush_buffer()
+        self._flush_writes()
         return sum(
             int(np.count_nonzero(segment.states[segment.find_span(interval)] == OUTSIDE_BOUNDS))
             for segment in self._segments
@@ -194,7 +209,7 @@ class DescriptorTable:
 
     def compute_checksum(self, interval: Interval) -> int:
         """Return the sum of a 32-bit hash of each row's key and payload."""
-        self._flush_buffer()
+        self._flush_writes()
         checksum = 0
         for segment in self._segments:
             span = segment.find_span(interval)
@@ -203,7 +218,7 @@ class DescriptorTable:
 
     def get_key_at_rank(self, interval: Interval, rank: int) -> bytes:
         """Return the key that has `rank` rows of `interval` below it."""
-        self._flush_buffer()
+        self._flush_writes()
         for segment in self._segments:
             if (key := self._find_key_at_rank(segment, interval, rank)) is not None:
                 return key
@@ -213,7 +228,7 @@ class DescriptorTable:
 
     def capture_segments(self) -> Iterator[bytes]:
         """Capture the rows now. Any thread may then iterate over them, as encoded batches."""
-        self._flush_buffer()
+        self._flush_writes()
         captured = [(segment, segment.states.copy()) for segment in self._segments]
         return (
             batch.encode()
@@ -225,6 +240,8 @@ class DescriptorTable:
         """Return the merge that is due, or None; always None until the last one is finished."""
         if self._compaction is not None:
             return None
+        if is_idle and self._queued_batches:
+            self._flush_writes()
         if sources := choose_sources(self._segments, IDLE_POLICY if is_idle else BUSY_POLICY):
             self._compaction = Compaction(sources)
         return self._compaction
@@ -240,12 +257,13 @@ class DescriptorTable:
         del self._buffered_rows[key]
         self._buffered_vectors = b"".join([row.vector_data for row in self._buffered_rows.values()])
 
-    def _flush_buffer(self) -> None:
-        if self._buffered_rows:
-            rows = [self._buffered_rows[key] for key in sorted(self._buffered_rows)]
-            batch = DescriptorBatch.concatenate(rows, self._dimensions)
+    def _flush_writes(self) -> None:
+        if batches := self._queued_batches or list(self._buffered_rows.values()):
+            batch = self._merge_batches(batches, sum(map(len, batches)))
             segment = Segment.from_batch(batch, self._bounds)
+            self._delete_rows(self._columns, batch.key_data, b"")
             self._buffered_rows, self._buffered_vectors = {}, b""
+            self._queued_batches, self._queued_bytes = [], 0
             self._add_segment(segment)
 
     def _add_segment(self, segment: Segment) -> None:
@@ -273,6 +291,7 @@ class DescriptorTable:
         self._searcher = create_searcher(self._columns, self._is_cosine)
 
     def _merge_batches(self, batches: list[DescriptorBatch], limit: int) -> DescriptorBatch:
+        """Return the first `limit` rows in key order. Of a repeated key, the last row is kept."""
         merged = DescriptorBatch.concatenate(batches, self._dimensions)
         if are_keys_ascending(merged.key_data):
             return merged.slice(0, limit)
@@ -302,7 +321,6 @@ def warm_up_kernels(manifest: Manifest) -> None:
     batch = build_batch(manifest, "publisher", np.ones((1, manifest.dimensions)), ["source"])
     vector = batch.vector_data
     table = DescriptorTable.from_segments(manifest, [batch.take([0]).encode()])
-    table._flush_buffer()
     table._merge_segments(table._segments)
     table.search(vector, 1, math.inf, KEY_SPACE)
     table.get_rows(batch.key_data)

@@ -11,7 +11,7 @@ from topicring.runtime.tasks import TaskSet
 # A table whose row count changed by more than this between two checks is being loaded in bulk.
 IDLE_ROW_CHANGE = 1_000
 # Fewer written rows than this wait for the next periodic check.
-ROWS_PER_CHECK = 128
+ROWS_PER_CHECK = 1024
 # A merge of this size takes under 1 ms, and less CPU than the handoff to a thread and back.
 MAX_INLINE_ROWS = 512
 

@@ -24,9 +24,10 @@ def check_searches(distribution, dimensions, metric, row_count):
     generate_vectors = DISTRIBUTIONS[distribution]
     manifest = Manifest(exchange_id="test", dimensions=dimensions, metric=metric)
     batch = build_sorted_batch(manifest, generate_vectors(rng, (row_count, dimensions)))
-    table, reference = DescriptorTable(manifest), ReferenceTable(manifest)
+    table = DescriptorTable.from_segments(manifest, [batch.encode()])
+    reference = ReferenceTable(manifest)
+    reference.upsert(batch)
     for target in (table, reference):
-        target.upsert(batch)
         target.upsert(batch.take(range(0, row_count, 7)))
         target.delete(batch.keys[::11].tobytes(), None)
     fresh = canonicalize_vectors(generate_vectors(rng, (2, dimensions)), dimensions, metric)

@@ -212,10 +212,21 @@ def test_search_flushes_the_buffer_only_for_a_row_within_its_radius():
 
 def test_buffered_row_is_deleted_only_by_its_publisher_and_only_once():
     batch = generate_batch(2)
-    table = create_table(batch, batch.slice(0, 1))
+    table = DescriptorTable.from_segments(MANIFEST, [batch.encode()])
+    table.upsert(batch.slice(0, 1))
     outcomes = [table.delete(batch.get_key(0), name) for name in ("al", "alice", "alice")]
     assert outcomes == [b"\x02", b"\x00", b"\x01"]
     assert table.scan(KEY_SPACE, 2) == batch.slice(1, 2)
+
+
+def test_queued_batches_become_one_segment_with_the_last_row_of_each_key():
+    old = generate_batch(300)
+    new = DescriptorBatch.from_payloads(old.keys, old.vectors, [b"new"] * 300)
+    table = create_table(old, new.slice(100, 300), new.slice(99, 100), old.slice(200, 300))
+    assert table.segment_count == 0
+    expected = list_rows(old)[:99] + list_rows(new)[99:200] + list_rows(old)[200:]
+    assert list_rows(table.scan(KEY_SPACE, 1000)) == expected
+    assert table.segment_count == 1
 
 
 def test_checksum_depends_on_every_key_and_payload():
@@ -240,7 +251,8 @@ def test_arbitrary_payloads_and_many_publishers_survive_a_merge():
     payloads += [b"a" * length for length in rng.integers(0, 700, 1000)]
     payloads += [rng.bytes(length) for length in rng.integers(0, 4, 1000)]
     batch = DescriptorBatch.from_payloads(batch.keys, batch.vectors, payloads[::-1])
-    table = create_table(batch.slice(0, 1000), batch.slice(1000, 3000))
+    table = DescriptorTable.from_segments(MANIFEST, [batch.slice(0, 1000).encode()])
+    table.upsert(batch.slice(1000, 3000))
     compact_table(table)
     assert table.scan(KEY_SPACE, 3000).encode() == batch.encode()
 
