@@ -25,6 +25,8 @@ from topicring.trust.authority import Authority
 
 _DEFAULT_PEER_COUNT = 10
 _PRELOADED_MODULES = ("cli.serve", "cli.bootstrap", "overlay.founding", "server.process")
+# `ssl` and `socket` import these on first use, which would copy 1.5 MiB of pages into each peer.
+_LAZY_STANDARD_MODULES = ("_strptime", "encodings.idna")
 
 _add_directory_option = click.option(
     "--data-dir",
@@ -159,6 +161,8 @@ def run_fork_server(
     gc.disable()  # Collections during the imports would take a tenth of their time.
     for module_name in _PRELOADED_MODULES:
         importlib.import_module(f"topicring.{module_name}")
+    for module_name in _LAZY_STANDARD_MODULES:
+        importlib.import_module(module_name)
     prepare_process(Authority.load(exchange_directory).manifest)
     gc.enable()
     root_command = context.find_root().command
