@@ -1,14 +1,16 @@
 """A replica's descriptors in memory, with exact nearest-neighbour search."""
 
 import bisect
+import functools
 import math
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 
 import msgspec
 import numpy as np
 
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE, Interval
 from topicring.curve.jit import bind_kernel
+from topicring.index.buffer import WriteBuffer
 from topicring.index.columns import OUTSIDE_BOUNDS, append_columns
 from topicring.index.compaction import BUSY_POLICY, IDLE_POLICY, Compaction, choose_sources
 from topicring.index.distance import is_any_within
@@ -31,19 +33,14 @@ CAPTURE_BATCH_BYTES = 1 << 20
 MAX_SEARCH_HITS = 1 << 20  # Bounds the memory of one search.
 # A flush itself merges segments below this size: that costs less than a switch of threads.
 _INLINE_MERGE_ROWS = 128
-# Every search reads the vectors of up to this many rows.
-MAX_BUFFERED_ROWS = 128
-# A bulk load arrives in small batches. A segment of this size takes about 3 ms to build.
-MAX_QUEUED_BYTES = 512 << 10
 
 _HITS_DECODER = msgspec.msgpack.Decoder(list[tuple[float, bytes, bytes]])
 
 
 class DescriptorTable:
-    """Segments and a write buffer, in which each key has at most one live row.
+    """Segments in which each key has at most one live row, and a write buffer.
 
-    Single rows wait in the buffer. A read that one of them could affect flushes it first. Larger
-    batches wait in a queue until the next operation of another kind; the buffer is empty meanwhile.
+    A read that a buffered row could affect first flushes the buffer into a segment.
 
     Only one thread may use a table. No result depends on how the rows are divided into segments.
     """
@@ -53,16 +50,9 @@ class DescriptorTable:
         self._bounds = manifest.bounds
         self._is_cosine = manifest.metric == "cosine"
         self._compaction: Compaction | None = None
-        self._buffered_rows: dict[bytes, DescriptorBatch] = {}  # By key.
-        self._buffered_vectors = b""  # Their concatenated `vector_data`.
-        self._queued_batches: list[DescriptorBatch] = []
-        self._queued_bytes = 0
+        self._buffer = WriteBuffer()
         self._set_segments([])
-        self._delete_rows = bind_kernel(delete_rows, self._columns, b"", b"")
-        self._is_any_within = bind_kernel(is_any_within, b"", b"", math.inf, self._is_cosine)
-        self._search_segments = bind_kernel(
-            search_segments, self._searcher, b"", 1, math.inf, b"", b""
-        )
+        self._delete_rows, self._is_any_within, self._search_segments = _bind_kernels()
 
     @classmethod
     def from_segments(cls, manifest: Manifest, segments: Iterable[bytes]) -> "DescriptorTable":
@@ -70,7 +60,7 @@ class DescriptorTable:
         table = cls(manifest)
         for data in segments:
             table.upsert(DescriptorBatch.decode(data, manifest.dimensions))
-        table._flush_writes()
+        table._flush_buffer()
         table._merge_segments(choose_sources(table._segments, IDLE_POLICY))
         return table
 
@@ -80,32 +70,24 @@ class DescriptorTable:
 
     @property
     def row_count(self) -> int:
-        """An estimate that flushes nothing: a queued row counts even if it replaces another."""
-        waiting_count = len(self._buffered_rows) + sum(map(len, self._queued_batches))
-        return waiting_count + sum(segment.live_count for segment in self._segments)
+        """An estimate that flushes nothing: a buffered batch counts even if it replaces rows."""
+        buffered_count = len(self._buffer.rows) + sum(map(len, self._buffer.batches))
+        return buffered_count + sum(segment.live_count for segment in self._segments)
 
     def upsert(self, batch: DescriptorBatch) -> None:
         """Insert or replace the rows of `batch`, whose keys are strictly ascending."""
         if batch.dimensions != self._dimensions:
             raise ValueError(f"batch.dimensions must be {self._dimensions}, got {batch.dimensions}")
         keys = batch.key_data
-        if len(keys) == KEY_BYTES and not self._queued_batches:
-            self._delete_rows(self._columns, keys, b"")
-            if keys in self._buffered_rows:
-                self._remove_buffered_row(keys)
-            self._buffered_rows[keys] = batch
-            self._buffered_vectors += batch.vector_data
-            if len(self._buffered_rows) >= MAX_BUFFERED_ROWS:
-                self._flush_writes()
+        if len(keys) == KEY_BYTES and not self._buffer.batches:
+            self._delete_rows(self._searcher, keys, b"")
+            self._buffer.add_row(batch)
         elif keys:
             if not are_keys_ascending(keys):
                 raise ValueError("batch.keys must be strictly ascending")
-            if self._buffered_rows:
-                self._flush_writes()
-            self._queued_batches.append(batch)
-            self._queued_bytes += batch.byte_count
-            if self._queued_bytes >= MAX_QUEUED_BYTES:
-                self._flush_writes()
+            self._buffer.add_batch(batch)
+        if self._buffer.is_full:
+            self._flush_buffer()
 
     def delete(self, keys: bytes, publisher: str | None) -> bytes:
         """Delete `publisher`'s rows among the concatenated `keys`, or anyone's if it is None.
@@ -113,17 +95,17 @@ class DescriptorTable:
         Return for each key 0 (deleted), 1 (absent) or 2 (another publisher's, and kept).
         """
         prefix = b"" if publisher is None else encode_payload_prefix(publisher)
-        if count_keys(keys) > 1 or self._queued_batches:
-            self._flush_writes()
-        elif (row := self._buffered_rows.get(keys)) is not None:
+        if count_keys(keys) > 1 or self._buffer.batches:
+            self._flush_buffer()
+        elif (row := self._buffer.rows.get(keys)) is not None:
             if not row.payloads.startswith(prefix):
                 return OUTCOME_FORBIDDEN.to_bytes()
-            self._remove_buffered_row(keys)
+            self._buffer.remove_row(keys)
             return OUTCOME_DELETED.to_bytes()
-        return self._delete_rows(self._columns, keys, prefix)
+        return self._delete_rows(self._searcher, keys, prefix)
 
     def delete_interval(self, interval: Interval) -> None:
-        self._flush_writes()
+        self._flush_buffer()
         for segment in self._segments:
             segment.delete_interval(interval)
         self._set_segments(self._segments)
@@ -135,17 +117,17 @@ class DescriptorTable:
         self._check_vector(vector)
         if not 1 <= k <= MAX_SEARCH_HITS:
             raise ValueError(f"k must be in 1..{MAX_SEARCH_HITS}, got {k}")
-        if self._queued_batches:
-            self._flush_writes()
+        if self._buffer.batches:
+            self._flush_buffer()
         encoded_hits = self._search_segments(
             self._searcher, vector, k, radius, interval.start, interval.end
         )
         hits = [] if encoded_hits is None else _HITS_DECODER.decode(encoded_hits)
         final_radius = hits[-1][0] if len(hits) == k else radius
-        if self._buffered_rows and self._is_any_within(
-            vector, self._buffered_vectors, final_radius, self._is_cosine
+        if self._buffer.rows and self._is_any_within(
+            vector, self._buffer.vector_data, final_radius, self._is_cosine
         ):
-            self._flush_writes()
+            self._flush_buffer()
             return self.search(vector, k, final_radius, interval)
         return hits
 
@@ -157,7 +139,7 @@ class DescriptorTable:
     def get_rows(self, keys: bytes) -> DescriptorBatch:
         """Return the rows of those concatenated `keys` that are present, in key order."""
         key_count = count_keys(keys)
-        self._flush_writes()
+        self._flush_buffer()
         batches = []
         for segment in self._segments:
             rows = find_rows(segment.columns, keys)
@@ -177,7 +159,7 @@ class DescriptorTable:
             raise ValueError(f"limit must be at least 1, got {limit}")
         prefix = b"" if publisher is None else encode_payload_prefix(publisher)
         source_field = b"" if source is None else encode_source_field(source)
-        self._flush_writes()
+        self._flush_buffer()
         matches = DescriptorBatch.create_empty(self._dimensions)
         for segment in self._segments:
             span = segment.find_span(interval)
@@ -194,14 +176,14 @@ class DescriptorTable:
         return matches
 
     def count_rows(self, interval: Interval) -> int:
-        if self._queued_batches:
-            self._flush_writes()
-        buffered_count = sum(key in interval for key in self._buffered_rows)
+        if self._buffer.batches:
+            self._flush_buffer()
+        buffered_count = sum(key in interval for key in self._buffer.rows)
         return buffered_count + sum(segment.count_rows(interval) for segment in self._segments)
 
     def count_outside_bounds(self, interval: Interval) -> int:
         """Return the number of rows with a coordinate below or above the manifest's bounds."""
-        self._flush_writes()
+        self._flush_buffer()
         return sum(
             int(np.count_nonzero(segment.states[segment.find_span(interval)] == OUTSIDE_BOUNDS))
             for segment in self._segments
@@ -209,7 +191,7 @@ class DescriptorTable:
 
     def compute_checksum(self, interval: Interval) -> int:
         """Return the sum of a 32-bit hash of each row's key and payload."""
-        self._flush_writes()
+        self._flush_buffer()
         checksum = 0
         for segment in self._segments:
             span = segment.find_span(interval)
@@ -218,7 +200,7 @@ class DescriptorTable:
 
     def get_key_at_rank(self, interval: Interval, rank: int) -> bytes:
         """Return the key that has `rank` rows of `interval` below it."""
-        self._flush_writes()
+        self._flush_buffer()
         for segment in self._segments:
             if (key := self._find_key_at_rank(segment, interval, rank)) is not None:
                 return key
@@ -228,7 +210,7 @@ class DescriptorTable:
 
     def capture_segments(self) -> Iterator[bytes]:
         """Capture the rows now. Any thread may then iterate over them, as encoded batches."""
-        self._flush_writes()
+        self._flush_buffer()
         captured = [(segment, segment.states.copy()) for segment in self._segments]
         return (
             batch.encode()
@@ -240,8 +222,8 @@ class DescriptorTable:
         """Return the merge that is due, or None; always None until the last one is finished."""
         if self._compaction is not None:
             return None
-        if is_idle and self._queued_batches:
-            self._flush_writes()
+        if is_idle and self._buffer.batches:
+            self._flush_buffer()
         if sources := choose_sources(self._segments, IDLE_POLICY if is_idle else BUSY_POLICY):
             self._compaction = Compaction(sources)
         return self._compaction
@@ -253,17 +235,12 @@ class DescriptorTable:
         self._compaction = None
         self._set_segments(compaction.replace_sources(self._segments))
 
-    def _remove_buffered_row(self, key: bytes) -> None:
-        del self._buffered_rows[key]
-        self._buffered_vectors = b"".join([row.vector_data for row in self._buffered_rows.values()])
-
-    def _flush_writes(self) -> None:
-        if batches := self._queued_batches or list(self._buffered_rows.values()):
+    def _flush_buffer(self) -> None:
+        if batches := self._buffer.list_contents():
             batch = self._merge_batches(batches, sum(map(len, batches)))
             segment = Segment.from_batch(batch, self._bounds)
-            self._delete_rows(self._columns, batch.key_data, b"")
-            self._buffered_rows, self._buffered_vectors = {}, b""
-            self._queued_batches, self._queued_bytes = [], 0
+            self._delete_rows(self._searcher, batch.key_data, b"")
+            self._buffer = WriteBuffer()
             self._add_segment(segment)
 
     def _add_segment(self, segment: Segment) -> None:
@@ -314,6 +291,19 @@ class DescriptorTable:
     def _check_vector(self, vector: bytes) -> None:
         if len(vector) != 4 * self._dimensions:
             raise ValueError(f"vector must be {4 * self._dimensions} bytes, got {len(vector)}")
+
+
+@functools.cache
+def _bind_kernels() -> tuple[
+    Callable[..., bytes], Callable[..., bool], Callable[..., bytes | None]
+]:
+    """Cached, because binding in a forked peer would copy 0.8 MiB of numba's pages."""
+    searcher = create_searcher(list_columns([]), False)
+    return (
+        bind_kernel(delete_rows, searcher, b"", b""),
+        bind_kernel(is_any_within, b"", b"", math.inf, False),
+        bind_kernel(search_segments, searcher, b"", 1, math.inf, b"", b""),
+    )
 
 
 def warm_up_kernels(manifest: Manifest) -> None:

@@ -20,9 +20,9 @@ from tests.unit.index.reference import (
     list_rows,
 )
 from topicring.curve.interval import KEY_SPACE
+from topicring.index.buffer import MAX_SINGLE_ROWS
 from topicring.index.table import (
     CAPTURE_BATCH_BYTES,
-    MAX_BUFFERED_ROWS,
     DescriptorTable,
     warm_up_kernels,
 )
@@ -190,7 +190,7 @@ def test_segment_count_stays_logarithmic():
 
 
 def test_single_rows_are_buffered_until_the_buffer_is_full():
-    batch = generate_batch(MAX_BUFFERED_ROWS)
+    batch = generate_batch(MAX_SINGLE_ROWS)
     table = create_table(*(batch.slice(row, row + 1) for row in range(1, len(batch))))
     assert table.count_rows(KEY_SPACE) == table.row_count == len(batch) - 1
     assert table.segment_count == 0
@@ -219,10 +219,12 @@ def test_buffered_row_is_deleted_only_by_its_publisher_and_only_once():
     assert table.scan(KEY_SPACE, 2) == batch.slice(1, 2)
 
 
-def test_queued_batches_become_one_segment_with_the_last_row_of_each_key():
+def test_buffered_batches_become_one_segment_with_the_last_row_of_each_key():
     old = generate_batch(300)
     new = DescriptorBatch.from_payloads(old.keys, old.vectors, [b"new"] * 300)
-    table = create_table(old, new.slice(100, 300), new.slice(99, 100), old.slice(200, 300))
+    table = create_table(
+        new.slice(0, 1), old, new.slice(100, 300), new.slice(99, 100), old.slice(200, 300)
+    )
     assert table.segment_count == 0
     expected = list_rows(old)[:99] + list_rows(new)[99:200] + list_rows(old)[200:]
     assert list_rows(table.scan(KEY_SPACE, 1000)) == expected

@@ -2,7 +2,8 @@ import asyncio
 
 import numpy as np
 
-from topicring.index.table import MAX_QUEUED_BYTES, DescriptorTable
+from topicring.index.buffer import MAX_BATCH_BYTES
+from topicring.index.table import DescriptorTable
 from topicring.model.batch import build_batch
 from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
@@ -19,7 +20,7 @@ class RuntimeWithOneFailure:
         return function()
 
 
-def build_table(segment_count, row_count=MAX_QUEUED_BYTES // 128):
+def build_table(segment_count, row_count=MAX_BATCH_BYTES // 128):
     manifest, rng = Manifest(exchange_id="test"), np.random.default_rng(1)
     table = DescriptorTable(manifest)
     for _ in range(segment_count):

@@ -1,0 +1,44 @@
+"""Upserted rows that are not in a segment yet."""
+
+from topicring.model.batch import DescriptorBatch
+
+# Every search reads the vectors of up to this many rows.
+MAX_SINGLE_ROWS = 128
+# A bulk load arrives in small batches. A segment of this size takes about 3 ms to build.
+MAX_BATCH_BYTES = 512 << 10
+
+
+class WriteBuffer:
+    """Single rows by key, and the batches that were upserted after them.
+
+    No segment has a live row with the key of a single row. Batches may repeat any key.
+    """
+
+    __slots__ = ("_batch_bytes", "batches", "is_full", "rows", "vector_data")
+
+    def __init__(self) -> None:
+        self.rows: dict[bytes, DescriptorBatch] = {}
+        self.vector_data = b""  # Of `rows`.
+        self.batches: list[DescriptorBatch] = []
+        self.is_full = False
+        self._batch_bytes = 0
+
+    def add_row(self, row: DescriptorBatch) -> None:
+        if row.key_data in self.rows:
+            self.remove_row(row.key_data)
+        self.rows[row.key_data] = row
+        self.vector_data += row.vector_data
+        self.is_full = len(self.rows) >= MAX_SINGLE_ROWS
+
+    def remove_row(self, key: bytes) -> None:
+        del self.rows[key]
+        self.vector_data = b"".join([row.vector_data for row in self.rows.values()])
+
+    def add_batch(self, batch: DescriptorBatch) -> None:
+        self.batches.append(batch)
+        self._batch_bytes += batch.byte_count
+        self.is_full = self._batch_bytes >= MAX_BATCH_BYTES
+
+    def list_contents(self) -> list[DescriptorBatch]:
+        """Return the rows and batches, oldest first."""
+        return [*self.rows.values(), *self.batches]
