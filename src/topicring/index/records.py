@@ -1,8 +1,10 @@
 """Kernels for payloads, stored as differences from a template so that each is read on its own.
 
 The first payload of each publisher in a segment is stored whole and becomes a *template*
-(publishers with the same hash share one). A *record* is three bytes (template index, prefix length,
-suffix length) and then the payload without the prefix and suffix that it shares with the template.
+(publishers with the same hash share one). Another payload has five parts: prefix, head, infix, tail
+and suffix. It shares the prefix, infix and suffix with the template, the last two at the same
+distance from the end. Its *record* is five bytes (the template index, and the lengths of the
+prefix, infix, tail and suffix), the head and the tail.
 """
 
 from typing import Any
@@ -27,16 +29,22 @@ def copy_bytes(source: Bytes, start: int, stop: int, target: Bytes, offset: int)
 
 @compile_kernel(forceinline=True)
 def _locate_parts(columns: Columns, row: int) -> tuple[tuple[Any, Any], ...]:
-    """Return the (start, stop) in `records` of a payload's prefix, middle and suffix."""
+    """Return the (start, stop) in `records` of each of a payload's five parts."""
     records, offsets = columns.records, columns.record_offsets
     start = offsets[row]
     template = columns.template_rows[records[start]] - 1
     prefix_start = offsets[template] + RECORD_HEADER_BYTES
     suffix_stop = np.int64(offsets[template + 1])
+    suffix_start = suffix_stop - records[start + 4]
+    infix_stop = suffix_start - records[start + 3]
+    tail_stop = np.int64(offsets[row + 1])
+    tail_start = tail_stop - records[start + 3]
     return (
         (prefix_start, prefix_start + records[start + 1]),
-        (start + RECORD_HEADER_BYTES, np.int64(offsets[row + 1])),
-        (suffix_stop - records[start + 2], suffix_stop),
+        (start + RECORD_HEADER_BYTES, tail_start),
+        (infix_stop - records[start + 2], infix_stop),
+        (tail_start, tail_stop),
+        (suffix_start, suffix_stop),
     )
 
 
@@ -93,7 +101,7 @@ def compress_record(columns: Columns, row: int, stop: int) -> None:
     start = header + RECORD_HEADER_BYTES
     template_index = hash_field(records, start, stop)[0] % len(templates)
     template = templates[template_index] - 1
-    prefix = suffix = 0
+    prefix = infix = tail = suffix = 0
     if template < 0:
         templates[template_index] = row + 1
     else:
@@ -110,8 +118,24 @@ def compress_record(columns: Columns, row: int, stop: int) -> None:
             records[np.uint64(stop - 1 - suffix)] == records[np.uint64(template_stop - 1 - suffix)]
         ):
             suffix += 1
-    records[header], records[header + 1], records[header + 2] = template_index, prefix, suffix
-    offsets[row + 1] = copy_bytes(records, start + prefix, stop - suffix, records, start)
+        limit = min(length - prefix - suffix, _MAX_SHARED_BYTES)
+        infix, tail = _find_infix(records, stop - suffix, template_stop - suffix, limit)
+    for index, value in enumerate((template_index, prefix, infix, tail, suffix)):
+        records[header + index] = value
+    tail_start = stop - suffix - tail
+    head_stop = copy_bytes(records, start + prefix, tail_start - infix, records, start)
+    offsets[row + 1] = copy_bytes(records, tail_start, stop - suffix, records, head_stop)
+
+
+@compile_kernel(forceinline=True)
+def _find_infix(records: Bytes, stop: int, template_stop: int, limit: int) -> tuple[int, int]:
+    """Return the longest match in the `limit` bytes before both stops, and the length after it."""
+    best = length = 0
+    for distance in range(1, limit + 1):
+        byte = records[np.uint64(stop - distance)]
+        length = (length + 1) * (byte == records[np.uint64(template_stop - distance)])
+        best = max(best, length << 8 | distance - length)
+    return best >> 8, best & 0xFF
 
 
 @compile_kernel(forceinline=True)

@@ -259,6 +259,18 @@ def test_arbitrary_payloads_and_many_publishers_survive_a_merge():
     assert table.scan(KEY_SPACE, 3000).encode() == batch.encode()
 
 
+def test_payloads_that_differ_in_a_few_bytes_are_restored():
+    rng, batch = np.random.default_rng(0), generate_batch(2000)
+    template, payloads = rng.bytes(900), []
+    for _ in range(len(batch)):
+        payload = bytearray(template)
+        for position in rng.integers(0, 900, rng.integers(6)):
+            payload[position : position + 1] = rng.bytes(rng.choice([0, 1, 1, 1, 2]))
+        payloads.append(b"publisher," + payload)
+    batch = DescriptorBatch.from_payloads(batch.keys, batch.vectors, payloads)
+    assert create_table(batch).scan(KEY_SPACE, 2000) == batch
+
+
 def test_lowest_and_highest_keys_are_stored():
     keys = decode_keys(bytes(48) + b"\xff" * 48)
     batch = DescriptorBatch.from_payloads(keys, np.zeros((2, 3), np.float32), [b"low", b"high"])
