@@ -18,6 +18,7 @@ from topicring.replica.state import RangeState
 from topicring.replication.log import ReplicatedLog
 from topicring.runtime.tasks import Signal, TaskSet
 from topicring.storage.disk import StoredReplica
+from topicring.transport.calls import fail_future
 
 MAINTENANCE_PERIOD = 4.0
 WRITE_SAMPLE_SIZE = 256
@@ -80,13 +81,13 @@ class Replica:
 
     async def propose(self, command: Command | None, timeout: float) -> object:
         """Return the result of `command` once it is applied and on 3 disks. None is a barrier."""
+        encoded = encode_command(command) if command else b""
+        result = self.log.submit_command(encoded, isinstance(command, (Registration, Deletion)))
+        timer = asyncio.get_running_loop().call_later(timeout, _expire_proposal, result, timeout)
         try:
-            async with asyncio.timeout(timeout):
-                encoded = encode_command(command) if command else b""
-                is_routine = isinstance(command, Registration | Deletion)
-                return await self.log.submit_command(encoded, is_routine)
-        except TimeoutError:
-            raise OutcomeUnknownError(f"the entry was not committed in {timeout:.3g} s") from None
+            return await result
+        finally:
+            timer.cancel()
 
     async def wait_until(self, condition: Callable[[], object]) -> None:
         """Wait for a condition on the log or the state, for as long as the replica is open."""
@@ -155,3 +156,7 @@ class Replica:
             self.search_meter.update_rate(self._runtime.get_time())
             self.write_meter.update_rate(self._runtime.get_time())
             self.log.read_rate = self.search_meter.rate
+
+
+def _expire_proposal(result: asyncio.Future[object], timeout: float) -> None:
+    fail_future(result, OutcomeUnknownError(f"the entry was not committed in {timeout:.3g} s"))

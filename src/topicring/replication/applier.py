@@ -26,7 +26,7 @@ class _Proposal:
     result: object = None
 
     def is_finished(self) -> bool:
-        return self.index <= self.leader.durable_index or self.future.cancelled()
+        return self.index <= self.leader.durable_index or self.future.done()
 
     def resolve_future(self) -> None:
         if not self.future.done():

@@ -146,6 +146,8 @@ class WriteHandlers:
         outcomes = await self._coordinator.delete(
             keys, publisher, call.request_id, call.get_timeout()
         )
+        if RowOutcome.FORBIDDEN not in outcomes:
+            return outcomes
         forbidden = ForbiddenError(_FORBIDDEN_MESSAGE)
         return [forbidden if outcome == RowOutcome.FORBIDDEN else outcome for outcome in outcomes]
 
