@@ -157,7 +157,6 @@ def _search_branch(
     first_node = columns.branch_count + first_block
     block_count = min(BRANCH_BLOCKS, len(codes) - first_block)
     boxes = get_sibling_boxes(columns.boxes, len(query), first_node, block_count)
-    scores[0] = _prefetch_branch(boxes, errors[first_block:], spans[first_node:], block_count)
     compute_box_distances(query, boxes, block_count, is_cosine, distances)
     nearest = 0
     for sibling in range(block_count):
@@ -166,7 +165,7 @@ def _search_branch(
         if distances[sibling] < distances[nearest]:
             nearest = sibling
     compute_coefficients(query, boxes, block_count, scales, coefficients)
-    scores[1] = _prefetch_blocks(codes, first_block, block_count, distances, heap[0].distance)
+    scores[0] = _prefetch_blocks(codes, first_block, block_count, distances, heap[0].distance)
     count = 0
     for step in range(BRANCH_BLOCKS):
         sibling = nearest ^ step  # The nearest block, then ever more distant subtrees.
@@ -203,22 +202,6 @@ def _prefetch_blocks(
             for word in range(codes.shape[1] // BLOCK_ROWS):
                 for index in range(0, BLOCK_ROWS, CACHE_LINE_BYTES // 4):
                     total += codes[first_block + sibling, np.uint64(word * BLOCK_ROWS + index)]
-    return total
-
-
-@compile_kernel(forceinline=True)
-def _prefetch_branch(
-    boxes: NDArray[np.float32],
-    errors: NDArray[np.float64],
-    spans: NDArray[np.uint32],
-    block_count: int,
-) -> float:
-    """Like `_prefetch_blocks`, for the three columns that describe a branch's blocks."""
-    total = 0.0
-    for index in range(0, block_count, CACHE_LINE_BYTES // 8):
-        total += errors[index] + spans[index, 0]
-    for index in range(0, len(boxes), CACHE_LINE_BYTES // 4):
-        total += boxes[index]
     return total
 
 
