@@ -15,7 +15,7 @@ until 0.8% of the queries need a second round. Cells are ranges contacted, mean 
 |---|---|---|---|---|
 | The home range only (two rounds) | 5.6 / 27 | 6.4 / 31 | 16.3 / 40 | 3.3 / 11 |
 | A fixed number of nearest ranges | 26.0 / 26 | 29.0 / 29 | 39.0 / 39 | 11.0 / 11 |
-| **One radius for all queries** | 12.2 / 38 | 14.7 / 40 | 21.5 / 43 | 5.1 / 16 |
+| One radius for all queries | 12.2 / 38 | 14.7 / 40 | 21.5 / 43 | 5.1 / 16 |
 | One radius for each home range | 11.3 / 38 | 13.1 / 39 | 20.7 / 40 | 5.3 / 17 |
 | A radius that falls with the range's rank | 11.4 / 34 | 13.1 / 36 | 20.9 / 40 | 5.3 / 14 |
 | Both of these | 11.0 / 33 | 12.8 / 37 | 20.0 / 40 | 5.3 / 14 |
@@ -24,7 +24,8 @@ until 0.8% of the queries need a second round. Cells are ranges contacted, mean 
 
 We expected one round for a few more peers, and expected a radius for each range to get there. Both were
 wrong: a range holds about 20 topics of different density. The last row needs half an hour of one
-coordinator's queries at peak load. So one quantile of the last 256 radii is used, which needs no gossip.
+coordinator's queries at peak load. So the first design used one quantile of the last 256 radii, which
+needs no gossip.
 
 ## Across regions
 
@@ -36,7 +37,7 @@ work; that is too few to rank p99 values on these noisy machines.
 |---|---|---|---|---|---|
 | Two rounds | 81, 84 | 148, 106 | 5.6, 5.7 | 87%, 87% | 42, 36 |
 | 90th percentile | 58, 62 | 99, 134 | 9.4, 9.1 | 5%, 15% | 45, 43 |
-| **98th percentile** | 60, 60 | 130, 97 | 11.4, 12.4 | 14%, 4% | 51, 46 |
+| 98th percentile | 60, 60 | 130, 97 | 11.4, 12.4 | 14%, 4% | 51, 46 |
 
 The 14% and 15% include coordinators on slow machines that had turned prediction off. Without writes, a
 query cost 6.1 ms of CPU with two rounds and 7.1 ms at the 70th percentile (one run each; p50 57 ms, but
@@ -55,6 +56,41 @@ in a different order on each.
 
 Here the additional calls take longer than the round that they save. With prediction, 1.0 to 2.1% of the
 queries still counted two rounds, so the goal of one round at p99 is narrowly missed even then.
+
+## Expected cost instead of a quantile
+
+The 98th percentile doubled the peers, and still left the p99 above 80 ms. So we gave up one round at
+p99, and looked for the fewest second rounds within 1.25 times the peers. Offline, from the real bounds
+and exact radii of 3,000 top-20 queries over 100 ranges. Cells are second rounds at 1.1 / 1.2 times the
+peers of two rounds, which has 81 to 91% of them.
+
+| First round | 50M `topics` | 12.5M `blob` | 12.5M `sphere` |
+|---|---|---|---|
+| A lower quantile | 27% / 18% | 29% / 9% | 13% / 6% |
+| **The number of ranges with the least expected cost** | 18% / 12% | 15% / 3% | 11% / 6% |
+| The same, with radii grouped by the number of near ranges | 17% / 12% | 6% / 2% | 10% / 6% |
+| The same, with each home range's median radius | 15% / 9% | 7% / 2% | 8% / 4% |
+
+Expected cost adds one doubtful range, but not ten at the same distance, since it takes all ten to save
+the round. A hint for each range would need gossip for each k, and gains 1 to 3 points at 1.2 times.
+
+The value of a round, in needless calls; cells are the ratio of peers / second rounds:
+
+| Value | `topics` | `blob` | `sphere` | 12.5M `uniform` |
+|---|---|---|---|---|
+| 6 | 1.13 / 16% | 1.07 / 21% | 1.14 / 8% | 0.89 / 55% |
+| 4, plus 0.5 for each range asked | 1.07 / 28% | 1.07 / 34% | 1.12 / 10% | 1.00 / 92% |
+| **4, plus 0.4 for each range within the median radius** | 1.18 / 15% | 1.16 / 14% | 1.12 / 11% | 0.96 / 20% |
+| That, with k = 1 | 1.22 / 12% | 1.36 / 11% | 1.15 / 9% | 0.99 / 27% |
+| That, with k = 1,000 | 1.07 / 22% | 0.92 / 25% | 0.71 / 20% | 0.98 / 10% |
+| For comparison, the 98th percentile | 2.20 / 1% | 1.30 / 1% | 1.56 / 1% | 1.11 / 1% |
+
+The second row was a mistake: asking fewer ranges then makes the second round look cheaper. Ratios below 1
+are real, because the home range alone overestimates the radius. These counts assume that a first round
+of several ranges finds the final radius; `benchmarks/fanout.py` runs the real plans instead.
+
+We only reasoned about valuing a round more if a range has no near replica. Placement gives every range
+one, and after a failure the map shows the loss only when the worst seconds are over.
 
 ## Decision
 
