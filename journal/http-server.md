@@ -78,3 +78,23 @@ With cold caches, aiohttp's request and response objects cost about a tenth of a
 all peers. Commit `cdd535f` replaced them with our own connection handling on `httptools`. It was
 reverted: keep-alive, pipelining, `Expect`, header limits and back-pressure face anonymous clients,
 and a maintained library is worth that tenth.
+
+## Pipelining
+
+aiohttp queues 32 pipelined requests and has no public setting for that number. We measured the most
+bytes that one connection had received but not handled, with a handler that takes 3 ms:
+
+| Each request | `read_bufsize` 64 KiB | 4 KiB |
+|---|--:|--:|
+| 7 KB body | 0.47 MB | 0.47 MB |
+| 20 KB body | 0.85 MB | 0.28 MB |
+| 120 KB body | 4.08 MB | 0.38 MB |
+| 480 KB of headers | 15.6 MB | 15.6 MB |
+
+A queued body of over twice `read_bufsize` pauses reading, so the smaller buffer gives back-pressure.
+We had assumed that bodies were the worst case. For headers, the connection now counts its queued bytes
+and closes at 1 MiB.
+
+Two options were only reasoned about. Setting the protocol's private queue length takes two lines, but
+any release of aiohttp may break it. Pausing the transport ourselves needs to know when the queue is
+empty, which is not public either, and aiohttp resumes reading whenever a handler reads a body.
