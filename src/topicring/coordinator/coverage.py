@@ -35,9 +35,9 @@ class Coverage:
     ) -> list[Interval]:
         """Return up to `limit` unanswered intervals that may hold a hit within `radius`.
 
-        They are the nearest ones, in order. An empty result proves the answer exact. Any result of
-        `build_partition` gives a valid proof, because it spans the key space and a bound depends
-        on the interval alone.
+        The nearest intervals of `partition` come first. An empty result proves the answer exact.
+        Any result of `build_partition` gives a valid proof, because it spans the key space and a
+        bound depends on the interval alone.
         """
         if partition is not self._partition:
             self._bounds, self._order = partition.rank_intervals(self._vector)

@@ -1,0 +1,45 @@
+import itertools
+import math
+import random
+
+import numpy as np
+import pytest
+
+from topicring.coordinator.coverage import Coverage, build_partition
+from topicring.curve.interval import KEY_BYTES, KEY_SPACE_END, Interval
+from topicring.model.manifest import Manifest
+
+MANIFEST = Manifest(exchange_id="test", dimensions=2)
+CELL_COUNT = 32
+EDGES = [bytes([8 * cell]).ljust(KEY_BYTES, b"\0") for cell in range(CELL_COUNT)] + [KEY_SPACE_END]
+
+
+def build_intervals(cuts):
+    return [Interval(EDGES[start], EDGES[end]) for start, end in itertools.pairwise(cuts)]
+
+
+@pytest.mark.parametrize("seed", range(20))
+def test_uncovered_intervals_match_a_cell_by_cell_model(seed):
+    """Answers are intervals of the current partition at first, and later also of another one."""
+    rng = random.Random(seed)
+    vector = np.float32([rng.random(), rng.random()]).tobytes()
+    cells = build_intervals(range(CELL_COUNT + 1))
+    bounds = dict(zip(cells, build_partition(MANIFEST, cells).compute_bounds(vector), strict=True))
+    ranges, other_ranges = (
+        build_intervals([0, *sorted(rng.sample(range(1, CELL_COUNT), 9)), CELL_COUNT])
+        for _ in range(2)
+    )
+    partition, coverage = build_partition(MANIFEST, ranges), Coverage(vector)
+    for answer in rng.sample(ranges, 3) + rng.sample(other_ranges, 3):
+        coverage.answers.append(answer)
+        cells = [cell for cell in cells if not answer.covers(cell)]
+        radius = rng.choice([*bounds.values(), math.inf])
+        uncovered = coverage.find_uncovered(partition, radius)
+        parts = [[cell for cell in bounds if part.covers(cell)] for part in uncovered]
+        needed_cells = {cell for cell in cells if bounds[cell] <= radius}
+        assert needed_cells <= set(itertools.chain(*parts)) <= set(cells)
+        assert all(min(map(bounds.get, part)) <= radius for part in parts)
+        owners = [owner for part in uncovered for owner in ranges if owner.covers(part)]
+        owner_bounds = [partition.compute_bound(vector, owner) for owner in owners]
+        assert owner_bounds == sorted(owner_bounds)
+        assert coverage.find_uncovered(partition, radius, 2) == uncovered[:2]
