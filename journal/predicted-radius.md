@@ -87,7 +87,8 @@ The value of a round, in needless calls; cells are the ratio of peers / second r
 
 The second row was a mistake: asking fewer ranges then makes the second round look cheaper. Ratios below 1
 are real, because the home range alone overestimates the radius. These counts assume that a first round
-of several ranges finds the final radius; `benchmarks/fanout.py` runs the real plans instead.
+of several ranges finds the final radius. With the real plans, `benchmarks/fanout.py` gives 6.60 peers
+instead of 5.56 for `topics`, and 15.5% second rounds instead of 87.6%.
 
 We only reasoned about valuing a round more if a range has no near replica. Placement gives every range
 one, and after a failure the map shows the loss only when the worst seconds are over.
