@@ -40,6 +40,9 @@ The first change gains nothing measurable alone. The last cut the dials from 3,7
 the two slower machines, they still lose most of their goodput for the 15 s of the run, and writes stall
 for 11 s instead of 14 to 30 s. Over 96 s at 3,500/s, two machines kept 1,425 and 1,389/s.
 
+These runs allowed a burst of 4 dials. 1,000 peers then still opened 3,000 links in the first 4 s of a
+step to peak load, so we lowered it to 2. That change was not measured by itself.
+
 ## Steeper shedding, not kept
 
 All peers switched variants every 6 s of one overload of about 3 times the sustainable rate.

@@ -9,7 +9,8 @@ from topicring.model.ring import PeerInfo, RangeRecord
 from topicring.overlay.placement import get_live_members
 from topicring.transport.endpoint import Endpoint
 
-DIAL_BURST = 4
+# Enough to pass two silent members. Every peer of a machine may spend it in the same second.
+DIAL_BURST = 2
 DIALS_PER_SECOND = 0.1
 # A second budget, for the reads that would otherwise reach their deadline.
 URGENT_DIAL_BURST = 32
