@@ -36,9 +36,10 @@ sent, which the old recorder would have excused. The unmodified peers had passed
   start. 33 further runs and 489 starts of a 3-peer cluster under CPU contention did not reproduce it.
   Nor did up to 63 busy loops on the test's core, until each had its own session: the scheduler shares a
   core among sessions first. Then all 3 runs with 60 or 150 loops failed with the same symptoms.
-  `bootstrap` gave up after one handshake exceeded 4 s, whatever its `--timeout`. So the test was right,
-  and `bootstrap` now retries. With 150 loops, 2 of 3 rings were then founded, and the third was still
-  retrying when it was stopped.
+  `bootstrap` gave up after one handshake exceeded 4 s, whatever its `--timeout`. That is the likely cause,
+  so the test is unchanged and `bootstrap` now retries. With 75 loops, founding failed in 2 of 4 runs
+  before, and in none of 4 after. Two runs of each version then exceeded the test's 120 s waits, which
+  leaves a history. With 150 loops, handshakes kept exceeding the transport's own 5 s timeout.
 
 ## A mistake in the method
 
