@@ -61,7 +61,7 @@ In that last case the lower fence still covers a later split of a group that too
 
 ## Evidence
 
-316 simulated runs pass (79 cases, 4 seeds), of which 60 cases kill the source or the target of a shift,
+336 simulated runs pass (84 cases, 4 seeds), of which 60 cases kill the source or the target of a shift,
 merge or split in 5 phases, with 0 or 1 survivors. The wait for leases, the refusal of a fenced group's
 Reserve and each rule of the last table have a test that failed when that rule alone was removed. After
 those rules were added, the 24 cases without a handoff passed with 8 seeds each. No test isolates the
