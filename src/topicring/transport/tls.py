@@ -133,7 +133,7 @@ class _TlsConnection(asyncio.Protocol):
         self._coalesce_until = 0.0
 
     def set_receiver(self, receiver: Receiver) -> None:
-        if self._reader is None:
+        if self._reader is None:  # The connection has closed already.
             asyncio.get_running_loop().call_soon(receiver.handle_close)
         else:
             self._receiver, self._reader.handle_frame = receiver, receiver.handle_frame
@@ -206,6 +206,7 @@ class _TlsConnection(asyncio.Protocol):
             while incoming.pending and self._receiver is not None:
                 plaintext = self._tls.read(RECORD_BYTES)
                 frame = plaintext[LENGTH_BYTES:]
+                # Most records hold exactly one frame, and can bypass the reader.
                 is_one_frame = plaintext[:LENGTH_BYTES] == LENGTH.pack(len(frame))
                 if is_one_frame and not self._has_partial_frame:
                     self._receiver.handle_frame(frame)
@@ -227,6 +228,10 @@ class _TlsConnection(asyncio.Protocol):
 
     def _write_records(self, data: bytes) -> None:
         if self._transport.is_closing():
+            return
+        if len(data) <= RECORD_BYTES:
+            self._tls.write(data)
+            self._transport.write(self._outgoing.read())
             return
         records = []
         for chunk in _split_into_records(data):
