@@ -78,7 +78,7 @@ With the leader among the two, there were three causes:
 
 | Cause | Members | Change |
 |---|---|---|
-| The coordinator had no warm link to a survivor. A new link has no clock sample from before the lease, so each member asked the dead leader. | All held leases, with nothing pending. | After 0.25 s, the member reads another voter's clock instead. |
+| The coordinator had no warm link to a survivor. A new link has no clock sample from before the lease, so each member asked the dead leader. | All held leases, with nothing pending. | After 0.25 s, the member compares its log with the voters' logs instead. |
 | The query's answer depended on a write that was in flight at the crash: the remaining case above. | All held leases, with that entry pending. | None; it is now a documented limit. |
 | The election outlasted the leases, in 2 of 120 runs in four regions. | None held a lease. | None |
 
@@ -91,8 +91,14 @@ The second cause dominates here only because the range is tiny: its probability 
 answer contains one given descriptor. Among 50 million, that gives an estimated 0.01 partial answers per
 crash or fewer. So the first cause is the likely one for the observed answer, whose logs were not kept.
 
-Members already keep links to all voters, so the clock read needs no handshake. It does not replace the
-confirmation, because it is not batched and a dead voter would delay it. For the second cause, these
+The figures are from the first change, which checked the lease on the clock of any other voter. It was
+unsafe. In the simulator, a voter's host stopped for 5 s, and 2 s later the reader's host stopped while
+a write committed. The two stops cancelled out, and the reader returned the old value, whichever of the
+3 voters had stopped. Followers exchange a frame only every 25 s or so, so no sample showed the first stop.
+
+The comparison of logs is Raft's election restriction, and needs no clock. It needs a majority instead of
+one voter, and fails on a member that lacks an entry which that majority has. It does not replace the
+confirmation, because it is not batched. For the second cause, these
 options were only reasoned about:
 
 - Answering as if the entry were applied could show a write that is later truncated.

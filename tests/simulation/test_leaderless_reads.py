@@ -36,11 +36,29 @@ def test_lease_holder_answers_a_caller_that_is_no_second_clock(caller_kind):
 
 
 @define_script_test(5)
-async def test_clock_of_a_voter_reveals_that_a_lease_has_expired(controller):
+async def test_logs_of_the_voters_reveal_that_a_lease_has_expired(controller):
     [group_id] = controller.get_group_ids()
     await asyncio.sleep(WARM_UP_DURATION)
     leader, reader, *_ = controller.get_voters(group_id)
     key = controller.get_key(controller.get_interval(group_id))
+    with controller.partition_nodes([reader], [leader]):
+        reader.host.pause(stop_clock=True)
+        await controller.update_key(key, leader)
+        reader.host.resume()
+        assert not await controller.read_replica(key, reader, reader, SHORT_TIMEOUT)
+        assert reader.replica.log.has_lease()
+
+
+@define_script_test(5)
+async def test_reader_refuses_if_its_clock_stopped_after_that_of_a_voter(controller):
+    [group_id] = controller.get_group_ids()
+    await asyncio.sleep(WARM_UP_DURATION)
+    leader, reader, voter, *_ = controller.get_voters(group_id)
+    key = controller.get_key(controller.get_interval(group_id))
+    voter.host.pause(stop_clock=True)
+    await asyncio.sleep(5.0)
+    voter.host.resume()
+    await asyncio.sleep(2.0)
     with controller.partition_nodes([reader], [leader]):
         reader.host.pause(stop_clock=True)
         await controller.update_key(key, leader)

@@ -44,10 +44,10 @@ MUTATIONS = {
         scenarios.test_reader_whose_clock_stopped_refuses,
         STALE_READ,
     ),
-    "second_clock_of_a_voter": (
-        "topicring.consensus.rules.is_lease_valid_on_second_clock",
-        lambda *_: True,
-        leaderless_reads.test_clock_of_a_voter_reveals_that_a_lease_has_expired,
+    "log_comparison": (
+        "topicring.consensus.rules.has_committed_entries",
+        lambda _, positions: len(positions) >= 3,
+        leaderless_reads.test_logs_of_the_voters_reveal_that_a_lease_has_expired,
         STALE_READ,
     ),
     "third_disk": (

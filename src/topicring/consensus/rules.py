@@ -129,3 +129,15 @@ def is_grant_usable(grant_index: int, match_index: int) -> bool:
 def is_lease_valid_on_second_clock(age_bound: float | None, lease_duration: float) -> bool:
     """The local clock may have stopped, so a bound from the clock of another host must agree."""
     return age_bound is not None and add_drift(age_bound) < lease_duration
+
+
+def has_committed_entries(log: EntryLog, positions: Mapping[MemberId, tuple[int, int]]) -> bool:
+    """A log that could win an election holds every entry committed before `positions` were read.
+
+    `positions` holds the last positions of members that count in quorums.
+    """
+    voter_ids = [member.id for member in log.configuration.members if member.is_voter]
+    vote_count = sum(
+        positions[each] <= log.last_position for each in voter_ids if each in positions
+    )
+    return 2 * vote_count > len(voter_ids)

@@ -38,7 +38,7 @@ async def read_after_waiting(
         async with asyncio.timeout(request.timeout):
             if not has_lease:
                 log, uses_quorum_reads = replica.log, replica.read_policy.uses_quorum_reads
-                await (log.confirm_read() if uses_quorum_reads else log.verify_lease())
+                await (log.confirm_read() if uses_quorum_reads else log.confirm_read_or_poll())
                 reply = attempt(replica, request, replica.machine.pending.values())
             while reply is None:
                 await replica.wait_for_committed_entries()

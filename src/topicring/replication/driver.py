@@ -10,11 +10,13 @@ import math
 from collections.abc import Awaitable, Callable
 from typing import Any
 
+from topicring.consensus import rules
 from topicring.consensus.local import LocalState
 from topicring.consensus.log import EntryLog
 from topicring.consensus.messages import Append
 from topicring.consensus.node import Node
 from topicring.consensus.timing import Timing
+from topicring.model.errors import UnavailableError
 from topicring.model.ring import MemberId, PeerInfo
 from topicring.replication.applier import Applier
 from topicring.replication.machine import StateMachine
@@ -138,6 +140,11 @@ class Driver:
 
     def handle_chunk_request(self, request: ChunkRequest) -> Awaitable[Chunk]:
         return self._source.serve_chunk(request)
+
+    def handle_position_request(self) -> tuple[int, int]:
+        if not rules.is_counted_in_quorum(self._local.is_recovering):
+            raise UnavailableError(f"member {self._local.id:x} is recovering")
+        return self._log.last_position
 
     def _finish_plain_append(self, leader_id: MemberId, append: Append, now: float) -> None:
         """Do the part of `_flush_effects` that a plain append can call for."""

@@ -9,15 +9,16 @@ from topicring.consensus import rules
 from topicring.consensus.errors import NotLeaderError
 from topicring.consensus.leader import Leader
 from topicring.consensus.state import Configuration
-from topicring.model.errors import UnavailableError
+from topicring.model.errors import TopicringError, UnavailableError
 from topicring.model.ring import Member, MemberId, PeerInfo
 from topicring.replication.driver import Driver
+from topicring.replication.messages import GET_LAST_POSITION
 from topicring.transport.method import Sender
 
 _LINK_CHECK_PERIOD = 0.1
 # After this long without a confirmation, the leader may be dead.
 _USUAL_CONFIRMATION_DELAY = 0.25
-_CLOCK_READ_TIMEOUT = 0.5
+_POLL_TIMEOUT = 0.5
 
 
 @dataclass(frozen=True)
@@ -201,41 +202,46 @@ class ReplicatedLog(Driver):
             raise UnavailableError("the replica is recovering, is catching up or has no leader")
         return lease.confirmed_index
 
-    async def verify_lease(self) -> None:
-        """Like `confirm_read`, but if the leader is silent, use the lease and a voter's clock.
+    async def confirm_read_or_poll(self) -> None:
+        """Like `confirm_read`, but if the leader is silent, compare the log with the voters' logs.
 
-        For a read whose sender is no second clock: it shares this host, or its link is new.
+        Only a follower with a lease polls. That limits the traffic; safety does not depend on it.
         """
-        if self.has_lease():
+        if self._node.leader is None and self.has_lease():
             with contextlib.suppress(TimeoutError, UnavailableError):
                 async with asyncio.timeout(_USUAL_CONFIRMATION_DELAY):
                     await self.confirm_read()
                     return
-            for peer in self._list_clock_peers():
-                if await self._check_lease_on_clock(peer):
-                    return
+            if await self._poll_voters():
+                return
         await self.confirm_read()
 
-    def _list_clock_peers(self) -> list[PeerInfo]:
-        """Return the connected voters on other hosts, nearest first, except for the leader."""
-        endpoint, local = self._router.endpoint, self._local
-        peers = [
-            peer
-            for voter_id in local.get_voter_ids()
-            if voter_id != local.leader_id
-            and (peer := self._messenger.get_peer(voter_id))
-            and peer.host != endpoint.local.host
-            and endpoint.is_connected(peer)
-            and not endpoint.is_suspected(peer)
-        ]
-        return sorted(peers, key=lambda peer: endpoint.get_round_trip(peer) or math.inf)
+    async def _poll_voters(self) -> bool:
+        """Return whether the log is proven to hold every entry committed before this call."""
+        local, endpoint = self._local, self._router.endpoint
+        positions: dict[MemberId, tuple[int, int]] = {}
 
-    async def _check_lease_on_clock(self, peer: PeerInfo) -> bool:
-        if not self.has_lease():
-            return False
-        started_at, endpoint = self._local.lease.started_at, self._router.endpoint
-        age_bound = await endpoint.fetch_age_bound(peer, started_at, _CLOCK_READ_TIMEOUT)
-        return rules.is_lease_valid_on_second_clock(age_bound, self._local.timing.lease_duration)
+        def record_position(voter_id: MemberId, result: tuple[int, int] | TopicringError) -> None:
+            if not isinstance(result, TopicringError):
+                positions[voter_id] = result
+                self._read_progress.notify_satisfied()
+
+        for voter_id in local.get_voter_ids():
+            peer = self._messenger.get_peer(voter_id)
+            if peer and voter_id != local.leader_id and not endpoint.is_suspected(peer):
+                request = self.identity.group_id, voter_id
+                endpoint.start_call(
+                    peer, GET_LAST_POSITION, request, _POLL_TIMEOUT, record_position, voter_id
+                )
+        read_request = local.lease.request_read()  # A leader that is only slow ends the wait too.
+        self._schedule_flush()
+        return await self._read_progress.wait_for(
+            lambda: (
+                local.lease.confirmed_request >= read_request
+                or rules.has_committed_entries(self._log, positions)
+            ),
+            _POLL_TIMEOUT,
+        )
 
     def _get_leader(self) -> Leader:
         if self._node.leader is None or not self.is_leader:

@@ -35,3 +35,7 @@ class Chunk(msgspec.Struct, frozen=True, array_like=True):
 SEND_MESSAGE: Method[Envelope, None] = Method(10, Envelope, None)
 SEND_BULK_MESSAGE: Method[Envelope, None] = Method(11, Envelope, None, is_bulk=True)
 FETCH_CHUNK: Method[ChunkRequest, Chunk] = Method(12, ChunkRequest, Chunk, is_bulk=True)
+# From a group and one of its members to the term and index of that member's last entry.
+GET_LAST_POSITION: Method[tuple[GroupId, MemberId], tuple[int, int]] = Method(
+    13, tuple[GroupId, MemberId], tuple[int, int]
+)

@@ -7,6 +7,7 @@ from topicring.model.errors import UnavailableError
 from topicring.model.ring import GroupId, MemberId, PeerInfo
 from topicring.replication.messages import (
     FETCH_CHUNK,
+    GET_LAST_POSITION,
     SEND_BULK_MESSAGE,
     SEND_MESSAGE,
     Chunk,
@@ -23,6 +24,8 @@ class LogReceiver(Protocol):
 
     def handle_chunk_request(self, request: ChunkRequest) -> Awaitable[Chunk]: ...
 
+    def handle_position_request(self) -> tuple[int, int]: ...
+
 
 class LogRouter:
     def __init__(self, endpoint: Endpoint) -> None:
@@ -31,6 +34,7 @@ class LogRouter:
         endpoint.register(SEND_MESSAGE, self._route_envelope)
         endpoint.register(SEND_BULK_MESSAGE, self._route_envelope)
         endpoint.register(FETCH_CHUNK, self._route_chunk_request)
+        endpoint.register(GET_LAST_POSITION, self._route_position_request)
 
     def add_route(self, identity: Identity, receiver: LogReceiver) -> None:
         self._receivers[identity.group_id, identity.member_id] = receiver
@@ -44,7 +48,14 @@ class LogRouter:
             receiver.handle_envelope(envelope, sender.peer)
 
     def _route_chunk_request(self, request: ChunkRequest, sender: Sender) -> Awaitable[Chunk]:
-        receiver = self._receivers.get((request.group_id, request.receiver_id))
-        if receiver is None:
-            raise UnavailableError(f"member {request.receiver_id:x} is not on this peer")
+        receiver = self._get_receiver(request.group_id, request.receiver_id)
         return receiver.handle_chunk_request(request)
+
+    def _route_position_request(self, ids: tuple[GroupId, MemberId], _: Sender) -> tuple[int, int]:
+        return self._get_receiver(*ids).handle_position_request()
+
+    def _get_receiver(self, group_id: GroupId, member_id: MemberId) -> LogReceiver:
+        receiver = self._receivers.get((group_id, member_id))
+        if receiver is None:
+            raise UnavailableError(f"member {member_id:x} is not on this peer")
+        return receiver

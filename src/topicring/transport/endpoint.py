@@ -19,8 +19,6 @@ from topicring.transport.warmer import LinkWarmer
 
 Argument = TypeVar("Argument")
 
-READ_CLOCK: Method[None, float] = Method(0, None, float)
-
 
 class Endpoint:
     def __init__(
@@ -34,7 +32,6 @@ class Endpoint:
         self._warmer = LinkWarmer(self._pool)
         self._remotes = self._pool.remotes
         self._encode_body = self._pool.dispatcher.encode_body
-        self.register(READ_CLOCK, lambda *_: runtime.get_time())
 
     async def start(self) -> None:
         await self._pool.negotiator.listen()
@@ -91,16 +88,6 @@ class Endpoint:
         Raises `NotSentError`, or its subclass `IncompatiblePeerError`.
         """
         return await self._pool.negotiator.dial(address, None, "identify", timeout)
-
-    async def fetch_age_bound(
-        self, peer: PeerInfo, local_time: float, timeout: float
-    ) -> float | None:
-        """Like `Sender.bound_age`, but until this call, on the clock of `peer`. Never raises."""
-        try:
-            remote_time = await self.call(peer, READ_CLOCK, None, timeout)
-        except TopicringError:
-            return None
-        return self._remotes[peer.name].health.clock.bound_age(local_time, remote_time)
 
     @property
     def ring_id(self) -> RingId | None:

@@ -167,3 +167,29 @@ async def test_close_writes_deferred_entries_but_no_watermark(cluster):
     await server.process.run(server.disk.close())
     assert server.drive.image.replica.entries[-1].index == last_index
     assert server.disk.read_watermark() == watermark
+
+
+async def poll_without_leader(cluster, failed_ids):
+    for member_id in failed_ids:
+        cluster[member_id].process.kill()
+    await cluster[2].process.run(cluster[2].log.confirm_read_or_poll())
+
+
+@run_in_simulation
+async def test_poll_confirms_a_read_with_three_of_five_voters(cluster):
+    await cluster.found_group()
+    await poll_without_leader(cluster, failed_ids=(1, 5))
+    with pytest.raises(UnavailableError):
+        await poll_without_leader(cluster, failed_ids=(4,))
+
+
+@run_in_simulation
+async def test_poll_does_not_count_a_recovering_voter(cluster):
+    await cluster.found_group()
+    cluster[1].process.kill()
+    cluster[3].host.power_off()
+    cluster[3].host.power_on()
+    await cluster[3].start()
+    assert cluster[2].log.has_lease()
+    with pytest.raises(UnavailableError):
+        await poll_without_leader(cluster, failed_ids=(5,))
