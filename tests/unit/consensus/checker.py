@@ -2,6 +2,7 @@
 
 from collections import defaultdict
 
+from topicring.consensus import rules
 from topicring.model.ring import COPY_COUNT
 
 
@@ -39,6 +40,13 @@ class Checker:
             _, read_index = reads.pop(0)
             assert self._has_committed(log, read_index), "stale confirmed read"
             assert server.local.lease.confirmed_index >= read_index, "stale confirmed read"
+
+    def check_polls(self):
+        running = self._group.running
+        positions = {s.id: s.log.last_position for s in running if not s.local.is_recovering}
+        for server in running:
+            if rules.has_committed_entries(server.log, positions):
+                assert self._has_committed(server.log, self.commit_index), "stale polled read"
 
     def _has_committed(self, log, index):
         return index <= log.base_index or (

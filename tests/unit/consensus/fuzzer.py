@@ -159,9 +159,12 @@ class Fuzzer:
         self.group.heal_partitions()
 
     def _do_change_network(self):
+        self._set_network(delays=(0.001, 0.02, 0.08), fault_rates=(0, 0, 0.03, 0.25))
+
+    def _set_network(self, delays, fault_rates):
         rng = self._rng
-        delay = self.group.delay = rng.choice((0.001, 0.02, 0.08))
-        loss_rate, duplication_rate, late_rate = rng.choices((0, 0, 0.03, 0.25), k=3)
+        delay = self.group.delay = rng.choice(delays)
+        loss_rate, duplication_rate, late_rate = rng.choices(fault_rates, k=3)
 
         def get_delays(*_):
             copy_count = (rng.random() >= loss_rate) + (rng.random() < duplication_rate)
@@ -173,11 +176,29 @@ class Fuzzer:
         self.group.get_delays = get_delays
 
 
-def run_seeds(seeds):
+class StreamFuzzer(Fuzzer):
+    """Steady writes on a fast network, where syncs are selected and notifications deferred."""
+
+    def _do_propose(self):
+        rng = self._rng
+        for _ in range(rng.randint(1, 14)):
+            for server in self._sample_leaders():
+                server.propose(rng.randbytes(8), is_routine=rng.random() < 0.97)
+            self.group.run_for(rng.expovariate(rng.choice((8, 8, 300))))
+            self._do_poll()
+
+    def _do_poll(self):
+        self.group.checker.check_polls()
+
+    def _do_change_network(self):
+        self._set_network(delays=(0.0005, 0.002, 0.008), fault_rates=(0, 0, 0, 0.005, 0.02))
+
+
+def run_seeds(seeds, fuzzer_class=Fuzzer):
     counters = Counter()
     for seed in seeds:
         try:
-            counters += Fuzzer(seed).run()
+            counters += fuzzer_class(seed).run()
         except Exception as error:
             error.add_note(f"seed={seed}")
             raise
@@ -185,4 +206,5 @@ def run_seeds(seeds):
 
 
 if __name__ == "__main__":
-    print(dict(run_seeds(range(int(sys.argv[1]), int(sys.argv[2]) + 1))))
+    for fuzzer_class in (Fuzzer, StreamFuzzer):
+        print(dict(run_seeds(range(int(sys.argv[1]), int(sys.argv[2]) + 1), fuzzer_class)))
