@@ -98,8 +98,10 @@ a write committed. The two stops cancelled out, and the reader returned the old 
 
 The comparison of logs is Raft's election restriction, and needs no clock. It needs a majority instead of
 one voter, and fails on a member that lacks an entry which that majority has. It does not replace the
-confirmation, because it is not batched. For the second cause, these
-options were only reasoned about:
+confirmation, because it is not batched. On a later commit, the same 100 runs without writes gave no
+partial answer with either method. With writes, the clock gave 67 and the logs 36, each in 9 runs.
+
+For the second cause, these options were only reasoned about:
 
 - Answering as if the entry were applied could show a write that is later truncated.
 - Committing inherited entries without the lease wait breaks the lease invariant, and the election alone

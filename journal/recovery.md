@@ -59,6 +59,12 @@ before the takeover would have quarantined a voter's copy.
 In that last case the lower fence still covers a later split of a group that took nothing over. Another
 `recover` would then be needed. The rules use only fields that stored fences already have.
 
+They do not settle three fences. Let side A recover twice and side B once, with a generation between
+A's two, and let no original group survive. Then no fence is void. `FenceSet.covers` exempts A's first
+new group, which A's second fence lists as live, and nothing covers B's owner of the same keys. Only the
+predicate was run for this case. A fence would have to list the fences that its author knew; that was
+not built, and the case is a documented limit.
+
 ## Evidence
 
 336 simulated runs pass (84 cases, 4 seeds), of which 60 cases kill the source or the target of a shift,
