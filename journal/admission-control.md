@@ -165,6 +165,23 @@ postponed no failover. With both fixed, they dialed 3,900, and goodput was 164/s
 The necessary handshakes still saturate 7 cores for 3 to 5 s, in which queries are refused. Started 12 s
 after the restart, the same load had no miss.
 
+## Timeouts instead of refusals
+
+Ten saturated peers let many requests time out, and answered others long after `timeout_ms`. The
+controller was not the cause. uvloop accepts one connection per loop iteration, and an open-loop client
+opens a connection whenever its others are busy. So the requests waited in the listen backlog, where
+the peer neither counts nor times them. The listener now accepts up to 64 connections per iteration.
+
+10 peers with 125,000 `topics` descriptors on an 8-core VM were offered 14,000 queries and 50 writes a
+second for 12 s. A second client timed 400 queries, each on a new connection. Three alternating runs:
+
+| Accepts per iteration | Timeouts | Answers within 300 ms | Slowest response to the second client |
+|---|---|---|---|
+| 1 | 36,151, 34,838, 44,541 | 54,964, 48,035, 55,748 | 13.0, 11.4, 11.4 s |
+| **64** | 0, 0, 0 | 82,502, 96,671, 94,332 | 0.95, 0.98, 0.84 s |
+
+`timeout_ms` still starts when the peer has read the request, so a paused process can exceed it.
+
 ## Known limits
 
 The roofline is the sustainable rate less the cost of the refusals, each a whole HTTP exchange. When 2,048

@@ -77,7 +77,8 @@ These options were reasoned about; `tests/unit/http/test_connections.py` checks 
 With cold caches, aiohttp's request and response objects cost about a tenth of a query's CPU over
 all peers. Commit `cdd535f` replaced them with our own connection handling on `httptools`. It was
 reverted: keep-alive, pipelining, `Expect`, header limits and back-pressure face anonymous clients,
-and a maintained library is worth that tenth.
+and a maintained library is worth that tenth. Serializing the common response directly, within aiohttp,
+recovered a part of it; see [query-cpu.md](query-cpu.md#kept).
 
 ## Pipelining
 

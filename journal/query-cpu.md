@@ -86,8 +86,7 @@ The first row is two changes, each too small for this method. Timers around them
 | The allocator's free blocks filled before the fork, for a compact heap | +3 | |
 | Debian's interpreter, which is built with profile-guided optimization | -3, -2, +1 | |
 
-The callback, flattening, ranking and `__slots__` variants were built on the llhttp server. A lighter
-response class within aiohttp was not tried.
+The callback, flattening, ranking and `__slots__` variants were built on the llhttp server.
 
 ## Wrong guesses
 
@@ -115,3 +114,62 @@ as all the kept changes together.
 
 The histograms in plain lists were withdrawn as well: they saved about 1% by duplicating
 prometheus-client.
+
+## Second attempt: the coordinator alone
+
+### Method
+
+The method above cannot see a gain of 2%. Two whole rings on the same cores were no better: their
+runs differed by 5 to 10%. So each variant now gets 30 forked processes that only coordinate, with the
+real HTTP server and TLS transport, and 100 that only search, each one range of 1M descriptors. All
+variants get the same queries, 90 a second, at the same time and on the same 3 or 4 cores of an 8-core
+AMD EPYC VM. The figure is the coordinators' `schedstat` time per query, over runs of 8 s.
+
+Within one start, the ratio of two variants repeats to about 1%. A new start shifts it by up to 2%,
+probably through the memory layout. There are no writes and no gossip. In the next two tables, the
+replicas searched 0.93 times the requested radius, so they returned somewhat fewer hits than real ones.
+
+### Kept
+
+| Each row adds to the previous one; `topics`, 9.4 peers | µs, four runs | Gain |
+|---|---|--:|
+| Before | 2,502, 2,575, 2,562, 2,437 | |
+| Replies by callback; an idle first choice skips the cost comparison and the shedding; one bound kernel call ranks the ranges | 2,285, 2,372, 2,344, 2,218 | 8.5% |
+| Admission without context managers; the vector as bytes; observations buffered for prometheus-client | 2,199, 2,290, 2,262, 2,147 | 3.5% |
+| The response to a keep-alive request serialized directly | 2,051, 2,151, 2,139, 2,002 | 6.2% |
+
+The changes within a row were not measured separately. Two in the first had been rejected above as
+noise. Outside the transport, a query runs 94 distinct Python functions instead of 134.
+
+### Rejected
+
+| Option | % for each start | Reason |
+|---|---|---|
+| The hedge timer left to fire, as a shared one would at 3 queries a second | +3.9, +1.7 | A wake-up costs more than cancelling a timer. |
+| No hedge timer | -0.5, -2.3, -4.9 | An upper bound for any timer design |
+| A snapshot with each range's record, first choice and link, never invalidated | -0.2, -2.4, -2.6, -3.7 | An upper bound. Invalidation would involve the map, the selector and the transport. |
+| No task for each request, by giving aiohttp a proxy of the loop | -1.9, -2.9 | It depends on aiohttp's internals. From Python 3.12 on, aiohttp starts the task eagerly. |
+| Coverage by set difference while all answers are whole ranges, with cached interval hashes | +0.1, -0.9, -0.1, +0.3 | A second path through the proof, for no gain |
+| Hits appended to one `bytearray` | +1.8, -1.0 | |
+
+Encoding the request once was not built: timers put all encoding at 14 µs a query.
+
+We expected 50 µs from the set difference, because timers around every statement attributed 150 µs to
+the coverage proof. The timers cost about 0.55 µs each, and so inflate loops of cheap statements.
+
+### Result
+
+These runs compare commits `95fafd4` and `ec962c4`, so they include changes of the transport. Each
+cell has three runs of each of two instances.
+
+| µs of coordinator CPU per query | Before | After |
+|---|---|---|
+| `topics`, 9.1 peers | 2,221 to 2,370, mean 2,283 | 1,811 to 1,958, mean 1,877 |
+| `blob`, 19.0 peers, 60 queries a second | 3,249 to 3,482, mean 3,337 | 2,648 to 2,863, mean 2,734 |
+
+That is 18%, where the aim was half. The two rows suggest that a further peer costs 87 µs instead of
+106, and the rest 1.1 ms instead of 1.3; they were measured at different times.
+
+In `perf`, Linux, libc, OpenSSL and uvloop take 38% of a coordinator's CPU, or about 0.7 ms for 9 peers.
+That is the floor for these messages. The interpreter takes 55%, spread over the transport, aiohttp and
+the coordinator.
