@@ -61,7 +61,16 @@ def count_choices(records, peer):
 
 @pytest.mark.parametrize(
     ("peer_count", "group_size", "range_count"),
-    [(3, 5, 1), (9, 5, 1), (10, 5, 2), (15, 5, 3), (200, 5, 36), (1000, 10, 100), (4000, 20, 200)],
+    [
+        (3, 5, 1),
+        (9, 5, 1),
+        (10, 5, 2),
+        (15, 5, 3),
+        (200, 5, 36),
+        (500, 10, 50),
+        (1000, 20, 50),
+        (4000, 20, 200),
+    ],
 )
 def test_automatic_sizes(peer_count, group_size, range_count):
     assert compute_group_size(MANIFEST, peer_count) == group_size
@@ -74,7 +83,7 @@ def test_range_count_never_falls_when_a_peer_joins():
 
 
 def test_fixed_group_size_sets_the_range_count():
-    assert compute_range_count(replace(MANIFEST, group_size=20), 1000) == 50
+    assert compute_range_count(replace(MANIFEST, group_size=10), 1000) == 100
 
 
 @pytest.mark.parametrize("row_counts", [[0, 0, 0], [300, 0, 0], [11_500, 9_000, 9_500]])

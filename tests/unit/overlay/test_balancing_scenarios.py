@@ -29,7 +29,7 @@ def loaded_model():
     return model
 
 
-@pytest.mark.parametrize(("peer_count", "range_count"), [(9, 1), (10, 2), (15, 3), (300, 54)])
+@pytest.mark.parametrize(("peer_count", "range_count"), [(9, 1), (10, 2), (15, 3), (300, 50)])
 def test_empty_ring_splits_as_peers_join(peer_count, range_count):
     model = build_model(peer_count)
     assert len(model.get_peer_names()) == peer_count

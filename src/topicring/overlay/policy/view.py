@@ -1,6 +1,5 @@
 """The ring as the balancer sees it: sizes and member counts once current handoffs have ended."""
 
-import math
 from collections.abc import Sequence
 
 from topicring.model.manifest import MAX_GROUP_SIZE, MIN_GROUP_SIZE, Manifest
@@ -8,8 +7,10 @@ from topicring.model.ring import VOTER_COUNT, GroupId, RangeRecord
 from topicring.overlay.placement import get_live_members
 from topicring.overlay.range_map import RangeMap
 
-# `auto` keeps this ratio of range count to group size: 100 to 10 on 1,000 peers.
-AUTO_RANGES_PER_MEMBER = 10
+# With `auto`, the ring stays at this many ranges while its groups grow from the smallest size to
+# the largest. A further range would cost queries more than a further learner costs writes; see
+# journal/group-size.md.
+AUTO_RANGE_COUNT = 50
 # Beyond the first peers, this share stays learners even in groups of 5, for repair and hot ranges.
 SPARE_SHARE = 0.1
 PEERS_WITHOUT_SPARES = 40
@@ -25,22 +26,19 @@ MIN_EXCESS_ROWS = 250
 
 
 def compute_group_size(manifest: Manifest, peer_count: int) -> int:
-    return round(_compute_mean_group_size(manifest, peer_count))
+    if manifest.group_size != "auto":
+        return manifest.group_size
+    return min(MAX_GROUP_SIZE, max(MIN_GROUP_SIZE, round(peer_count / AUTO_RANGE_COUNT)))
 
 
 def compute_range_count(manifest: Manifest, peer_count: int) -> int:
     """Return the number of ranges that `peer_count` live peers split into."""
+    if manifest.group_size == "auto":
+        range_count = max(AUTO_RANGE_COUNT, peer_count // MAX_GROUP_SIZE)
+    else:
+        range_count = peer_count // manifest.group_size
     spare_count = int(SPARE_SHARE * max(0, peer_count - PEERS_WITHOUT_SPARES))
-    range_count = int(peer_count / _compute_mean_group_size(manifest, peer_count))
     return max(1, min(range_count, (peer_count - spare_count) // VOTER_COUNT))
-
-
-def _compute_mean_group_size(manifest: Manifest, peer_count: int) -> float:
-    if manifest.group_size != "auto":
-        return manifest.group_size
-    # Not rounded, so that the range count never falls when a peer joins.
-    size = math.sqrt(peer_count / AUTO_RANGES_PER_MEMBER)
-    return min(MAX_GROUP_SIZE, max(MIN_GROUP_SIZE, size))
 
 
 def get_current_records(range_map: RangeMap) -> dict[GroupId, RangeRecord]:
