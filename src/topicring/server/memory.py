@@ -10,9 +10,9 @@ from collections.abc import Callable
 from topicring.model.ring import GroupId
 
 RELEASE_PERIOD = 10.0
-# A release takes over 1 ms. A heap that has not grown by this many pages gets one only rarely.
+# A release takes over 1 ms. A heap that has not grown by this many pages gets one less often.
 MIN_NEW_PAGES = 256
-MAX_SKIPPED_RELEASES = 11
+MAX_SKIPPED_RELEASES = 5  # Evicting deduplication records frees memory without any growth.
 
 # Parameters of glibc's mallopt(3).
 _M_TRIM_THRESHOLD = -1
