@@ -8,14 +8,14 @@ unless stated.
 
 Every lease holder must append a write before it is acknowledged, and 3 disks must have it.
 
-| For one write in a group of 10 | Floor | Before | Now |
-|---|---|---|---|
-| Messages within the group | 18 | 27 | 27 |
-| Heartbeat messages, at 5 writes a second | 0 | 7.2 | 2.2 |
-| Messages between the entry peer and the leader | 2 | 2, and usually a TLS handshake | 2 or 4 |
-| fsyncs, each with a thread handoff and back | 3 | 10 | 5.5 |
-| Compactions in a thread | 0 | about 2 | almost 0 |
-| Table updates | 10 | 10 | 10 |
+| For one write in a group of 10 | Floor | Before | First pass | [Second pass](#second-pass-routine-writes) |
+|---|---|---|---|---|
+| Messages within the group | 18 | 27 | 27 | 18.9, heartbeats included |
+| Heartbeat messages, at 5 writes a second | 0 | 7.2 | 2.2 | under 0.9 |
+| Messages between the entry peer and the leader | 2 | 2, and usually a TLS handshake | 2 or 4 | 2 or 4 |
+| fsyncs, each with a thread handoff and back | 3 | 10 | 5.5 | 3.3 |
+| Compactions in a thread | 0 | about 2 | almost 0 | almost 0 |
+| Table updates | 10 | 10 | 10 | 10 |
 
 A voter makes about 25 system calls for an append (`strace`), mostly `epoll_pwait` and `futex`. They
 are not the cost. In `perf`, the interpreter has 50% of the samples, the kernel 31%, TLS 3% and
@@ -28,8 +28,8 @@ about ten times what it does in a loop. Timed in place on a busy 32-core machine
 | SQLite append with its fsync, without the handoff | 0.5 ms | 0.25 ms with it |
 | Upsert of one row | 0.25 ms | 0.03 ms |
 
-At these prices the floor is about 20 × 0.4 + 3 × 0.5 + 10 × 0.3 = 12.5 ms, and a write now takes
-14.3 to 15.0 ms above idle on 250 peers. What helps is to remove wake-ups.
+At these prices the floor is about 20 × 0.4 + 3 × 0.5 + 10 × 0.3 = 12.5 ms, and after the first pass a
+write took 14.3 to 15.0 ms above idle on 250 peers. What helps is to remove wake-ups.
 
 ## Method
 
@@ -84,6 +84,103 @@ write. On 250 restarted peers with 3.1M descriptors and 125 writes a second, alt
 | **Relayed** | 2.29, 2.19, 2.24 | 7.6, 7.2, 7.7 | 17, 17, 18 |
 
 After a restart more links are closed than in a steady state, so this overstates the gain somewhat.
+
+## Second pass: routine writes
+
+At 1,000 peers a write still took 21 ms. The aim was to remove 60% of its replication and disk share.
+Two options that the first pass rejected are now in, each with a bound on its price
+([routine writes](../docs/replication.md#routine-writes)).
+
+The method is the same, with the scheduler's own accounting for each thread. Figures are ms of CPU per
+write over 40 peers, idle cost included, in three windows of 20 or 25 s. Rows that are compared ran at
+the same time. A first attempt put four exchanges on 2 cores; it saturated them, and showed almost no
+difference between variants.
+
+| Change | Without | With | Gain |
+|---|---|---|---|
+| The next append replaces the commit notification | 17.0, 15.7, 20.0 | 16.0, 14.7, 18.5 | 7% |
+| 3 of 5 voters sync at once | 17.0, 15.7, 20.0 | 16.6, 15.0, 19.5 | 3% |
+| The leader advances only for a reply that can change something | 13.0, 11.8, 15.0 | 12.7, 11.8, 14.4 | 2% |
+| A write finishes in a callback, without a task, event or lock | 12.7, 11.8, 14.4 | 12.6, 11.7, 14.1 | 1% |
+| A short path for a follower's in-order append | 12.6, 11.7, 14.1 | 12.1, 11.4, 13.2 | 4% |
+| The membership's wait condition is not evaluated for each write | 12.1, 11.4, 13.2 | 12.0, 11.1, 13.3 | 1% |
+| An append replaces the second part of a heartbeat | 12.0, 11.1, 13.3 | 11.6, 10.9, 13.1 | 2% |
+| The leader does not sync; syncs are deferred 5 s; a selection survives a harmless timeout | 12.5, 13.5, 13.4 | 12.3, 12.8, 12.8 | 4% |
+| A follower reports a finished write without its other effects | 12.3, 12.8, 12.8 | 12.1, 12.6, 12.9 | 1% |
+| Rejected: a special case for sending one entry, and 14% fewer calls on the leader | 12.5, 14.5, 21.4 | 13.3, 14.6, 20.7 | 0 |
+
+From the third row on, both sides include the first two rows and the table's write buffer. The gains of
+1% are within the noise. Together the rows save 3.7 ms of 17.6. That is an estimated 35% of the
+replication and disk share, so the aim is missed.
+
+| Work in `consensus/`, `replication/` and `runtime/` for one simulated write | Distinct functions | Bytecodes |
+|---|---|---|
+| Leader, with no replies batched | 117, now 97 | 30,900, now 14,100 |
+| Voter that syncs | 68, now 35 | 3,600 to 4,300, now 1,250 |
+| Learner | 54, now 24 | 2,850, now 1,010 |
+
+The wrong guess was that the leader's bytecodes were its cost. Halving them saved 7% of its CPU,
+because the repeated code was warm and real replies arrive in batches.
+
+With the cheaper table update, relay and transport of the same release, 250 peers with 3.1M descriptors
+and 125 writes a second, restarted alternately, gave these figures. The machine slowed during the runs.
+
+| | ms per write above idle | Median, ms | p99, ms |
+|---|---|---|---|
+| Before | 14.0, 20.2, 25.1 | 6.8, 10.9, 16.3 | 14, 25, 45 |
+| After | 9.4, 9.3, 10.5 | 6.3, 6.2, 7.3 | 10, 9, 15 |
+
+Groups of 20 took 15.8, 16.9 and 18.1 ms where groups of 10 took 10.0, 11.8 and 11.9. So a learner adds
+0.5 to 0.6 ms to a write, of which 0.16 ms is its idle cost.
+
+### What remains
+
+Timed in place with a wrapper around each method, which adds 1 to 2 µs a call:
+
+| Step | ms | Times per write |
+|---|---|---|
+| A follower's TLS, framing and `write` | 0.26 | 9 |
+| A follower's protocol and driver | 0.18 | 9 |
+| The leader's TLS, framing and system calls | 1.5 | 1 |
+| The leader's protocol and driver, with 490 wrapped calls | 1.9 | 1 |
+| SQLite's insert, with 2 `pwrite` calls and the `fdatasync` | 0.3 | 3.3 |
+| The rest of a sync: encoding, both handoffs and the watermark | 0.3 | 3.3 |
+
+Only reasoned about: appending on the event loop with the fsync in a thread, since `write` can also
+block on a stalled disk; a watermark in a memory map, which a kill could tear; and encoding an entry
+once for all followers, which saves a copy of 200 bytes.
+
+### The price of selected syncs
+
+Write latency in virtual time, over 5,000 writes with a round trip of 1 ms. An fsync takes 1 ms unless
+stated.
+
+| Disks | All voters: median, p99, maximum | Selected | Voters' fsyncs per write |
+|---|---|---|---|
+| All fast | 2, 2, 2 | 2, 2, 2 | 3.1 |
+| One slows to 50 ms | 6, 6, 6 | 2, 6, 13 | 3.1 |
+| One slows to 8 ms | 6, 6, 6 | 2, 6, 9 | 3.1 |
+| One takes 50 ms for 10% of its fsyncs | 2, 6, 6 | 2, 6, 13 | 4.8 |
+| Each takes 50 ms for 1% | 2, 6, 6 | 2, 6, 14 | 4.7 |
+| Each is log-normal, with sigma 1 | 3.7, 6, 8 | 3.5, **11**, 14 | 4.4 |
+| Each takes 10 to 30 ms | 21, 29, 31 | **24, 31**, 31 | 4.4 |
+
+A group that is not low-latency selects nothing. A routine write is on exactly 3 disks for up to 6 s,
+and in the memory of every other lease holder.
+
+### The price of deferred notifications
+
+If the leader crashes while its last write is acknowledged but pending, a read that this write could
+change waits about 3.5 s for the next commit. That is a listing of the range, or a query that has the
+written descriptor among its results. In simulated crashes of a group with a round trip of 1 ms:
+
+| Writes a second | 1 | 2 | 5 | 50 |
+|---|---|---|---|---|
+| Crashes that leave such a write | 1% | 23% | 89% | 90% |
+
+A fixed delay was only reasoned about: at 5 writes a second, 0.25 s would keep 29% of the notifications,
+and would expose a lone write for all of that time. The delay is therefore 4 mean gaps, and zero for
+sparse writes. None of 4,200 crashes, at round trips of 1 and 24 ms, had a lease gap.
 
 ## Memory during a bulk load
 
