@@ -8,6 +8,7 @@ from topicring.coordinator import coordinator
 from topicring.index import table
 from topicring.model.manifest import Manifest
 from topicring.server.memory import tune_allocator
+from topicring.trust.tokens import warm_up_verification
 
 
 @functools.cache
@@ -17,6 +18,7 @@ def prepare_process(manifest: Manifest) -> None:
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     table.warm_up_kernels(manifest)
     coordinator.warm_up_kernels(manifest)
+    warm_up_verification()
     gc.collect()
     # Collections skip frozen objects: pauses stay short, and pages shared by a fork stay shared.
     gc.freeze()

@@ -5,8 +5,9 @@ import functools
 import msgspec
 
 from topicring.model.errors import UnauthenticatedError
+from topicring.trust.certificates import encode_private_key, encode_public_key, generate_key
 from topicring.trust.revocation import RevocationList
-from topicring.trust.signing import verify_document
+from topicring.trust.signing import sign_document, verify_document
 
 MAX_TOKEN_LENGTH = 2048
 _CACHED_TOKEN_COUNT = 1024
@@ -47,3 +48,10 @@ class TokenVerifier:
                 f"{wall_time - claims.expires_at:.0f} seconds ago"
             )
         return claims
+
+
+def warm_up_verification() -> None:
+    """Verify a token of a temporary key: the first verification initialises two libraries."""
+    key = generate_key()
+    token = sign_document(Claims("publisher", "id", 1), "token", "warm-up", encode_private_key(key))
+    TokenVerifier("warm-up", encode_public_key(key)).verify_token(token, wall_time=0)
