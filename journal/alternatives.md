@@ -24,8 +24,23 @@ faiss-cpu 1.16.1, qdrant-edge-py 0.10.0. A pass has 2,000 queries, or 50 for a f
 | Qdrant Edge, HNSW: 9.9% of answers wrong | 12.5M `topics` | 0.56, 0.43, 0.40 | | |
 | The same with `hnsw_ef` 512: 3.0% wrong | 12.5M `topics` | 1.72, 1.91, 2.66 | | |
 
-No other answer was wrong. The 8 threads share one interpreter, and kept 6 to 7 cores busy. Qdrant was
-not measured at 50M: the machine had 17 GiB in use while it built the index of 12.5M.
+No other answer was wrong. The 8 threads share one interpreter, and kept 6 to 7 cores busy.
+
+## Qdrant at 50M
+
+`python benchmarks/alternatives.py qdrant-exact faiss ckdtree --descriptors 50000000` ran on another VM of
+that size. An earlier run on it had `qdrant` instead of `qdrant-exact`. No answer was wrong.
+
+| System | CPU ms per query, one thread | In the earlier run |
+|---|---|---|
+| Qdrant Edge, exact | 1,675, 1,698, 1,367 | Failed |
+| faiss flat | 427, 395, 379 | 375, 327, 319 |
+| `cKDTree`, presorted | 6.11, 6.90, 6.48 | 5.99, 7.94, 6.66 |
+
+HNSW was not measured. The load took 15 minutes, 9 GiB of disk and about 10 GiB of heap. `optimize` then
+refused to start: it needed 17.9 GiB of free disk, and had 14.4. Memory would probably have been next,
+since building the graph of 2M vectors added about 1 GiB of heap. The exact search therefore ran on the
+segment as it was loaded, which may overstate its cost by the factor of 1.5 to 2 seen below.
 
 ## A first run was unfair to Qdrant
 
