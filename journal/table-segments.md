@@ -1,4 +1,4 @@
-# Immutable segments, and no write buffer
+# Immutable segments
 
 ## Problem
 
@@ -13,7 +13,7 @@ machine.
 |---|---|
 | A mutable kd-tree | Reasoned only. A capture needs copy-on-write, and key order needs a second mutable index. |
 | Segments and a write buffer | Reasoned only. Every read would have two implementations. |
-| **Every upsert is a segment** | One row takes 20 to 34 µs at the median, and 36 to 59 µs with its share of merges. That left a buffer little to gain. |
+| **Every upsert is a segment** | One row takes 20 to 34 µs at the median, and 36 to 59 µs with its share of merges. That seemed to leave a buffer little to gain, but [one was added later](single-row-writes.md). |
 
 Each extra segment slows a search. Mean µs on `topics`, cache-cold, for the same 125,000 rows:
 
