@@ -56,3 +56,22 @@ periods stayed, because each bounds the time to repair something.
 
 250 peers now use 0.34 cores, or 1.35 ms a second each, and send under 500 bytes a second each with
 TCP headers. The goal is missed.
+
+## Second pass
+
+Exchanges of 40 peers ran side by side, from 150 s after their load. The figures are ms of CPU a second
+for each peer in three windows of 40 s. The machine was slower than above: the same old code measured
+1.2 to 2.1 ms within one hour.
+
+| Each row adds to the previous one | ms a second | Gain |
+|---|---|---|
+| Before | 2.05, 1.89, 1.94 | |
+| Short paths for a heartbeat and its reply ([write cost](write-cost.md#second-pass-routine-writes)), and a cheaper transport | 2.00, 1.81, 1.84 | 4% |
+| The heap is trimmed only after it grew, or every 2 minutes; a healthy group's members are checked only when one could be unreachable | 1.74, 1.58, 1.66 | 12% |
+
+Heartbeats were assumed to be most of the cost, but timed in place they are under half. A follower's
+largest other item was the heap trim, at 1.3 ms a call. The longer member check has a price: a member's
+new address can enter the configuration up to 4 s later.
+
+250 peers, measured 30 s after a restart, used 0.34, 0.34 and 0.39 cores against 0.32, 0.49 and 0.42
+before, which shows no clear gain. The goal is still missed.
