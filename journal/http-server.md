@@ -96,6 +96,10 @@ A queued body of over twice `read_bufsize` pauses reading, so the smaller buffer
 We had assumed that bodies were the worst case. For headers, the connection now counts its queued bytes
 and closes at 1 MiB.
 
+That limit also closed a connection with 8 small queries ahead of a 3 MB batch: reading each query's
+body ended the pause that the batch had caused. The connection now ignores such a resumption while
+requests are queued.
+
 Two options were only reasoned about. Setting the protocol's private queue length takes two lines, but
 any release of aiohttp may break it. Pausing the transport ourselves needs to know when the queue is
 empty, which is not public either, and aiohttp resumes reading whenever a handler reads a body.

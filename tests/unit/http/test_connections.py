@@ -159,23 +159,36 @@ def build_query_request(body_bytes=0, header_count=0):
     return head + padding + b"\r\n" + body
 
 
-@pytest.mark.parametrize(("body_bytes", "header_count"), [(0, 0), (8000, 1), (120_000, 0)])
-def test_pipelined_requests_get_back_pressure(
-    server, open_socket, monkeypatch, body_bytes, header_count
-):
-    answer_query, request_count = server.coordinator.query, 200
+@pytest.fixture
+def slow_queries(server, monkeypatch):
+    answer_query = server.coordinator.query
 
     async def answer_slowly(*arguments):
         await asyncio.sleep(0.002)
         return await answer_query(*arguments)
 
     monkeypatch.setattr(server.coordinator, "query", answer_slowly)
-    client, requests = open_socket(), build_query_request(body_bytes, header_count) * request_count
+
+
+def assert_pipeline_is_answered(client, requests, request_count):
     with ThreadPoolExecutor() as executor, client.makefile("rb") as stream:
         executor.submit(client.sendall, requests)
         for _ in range(request_count):
             assert stream.readline() == b"HTTP/1.1 200 OK\r\n"
             stream.read(int(http.client.parse_headers(stream)["Content-Length"]))
+
+
+@pytest.mark.parametrize(("body_bytes", "header_count"), [(0, 0), (8000, 1), (120_000, 0)])
+def test_pipelined_requests_get_back_pressure(open_socket, slow_queries, body_bytes, header_count):
+    requests = build_query_request(body_bytes, header_count) * 200
+    assert_pipeline_is_answered(open_socket(), requests, 200)
+
+
+def test_large_batch_behind_pipelined_queries_gets_back_pressure(server, open_socket, slow_queries):
+    item = b'{"vector":[0,0,0],"source":"s"}'.ljust(100_000)
+    body = b'{"descriptors":[%b]}' % b",".join([item] * 30)
+    head = build_upload_headers(server, len(body)).replace(b"Expect: 100-continue\r\n", b"")
+    assert_pipeline_is_answered(open_socket(), build_query_request() * 25 + head + body, 26)
 
 
 def test_sequential_requests_never_reach_the_queue_limit(server):

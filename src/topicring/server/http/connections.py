@@ -55,6 +55,12 @@ class Connection(web.RequestHandler):
                 return
         super().data_received(data)
 
+    def resume_reading(self, resume_parser: bool = True) -> None:
+        # aiohttp resumes whenever a body is read, even if a queued request's body caused the pause.
+        # `resume_parser` is False when that body is complete, which does end its pause.
+        if not (resume_parser and self._queued_bytes):
+            super().resume_reading(resume_parser)
+
     def dequeue_request(self, request: web.BaseRequest) -> None:
         """Stop counting the bytes of `request`, whose handler is starting."""
         self._last_body = body = request.content
