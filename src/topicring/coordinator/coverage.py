@@ -40,8 +40,7 @@ class Coverage:
         bound depends on the interval alone.
         """
         if partition is not self._partition:
-            self._bounds, self._order = partition.rank_intervals(self._vector)
-            self._partition = partition
+            self._rank_intervals(partition)
         for interval in self.answers[self._merged_count :]:
             self._answered.add(interval)
         self._merged_count = len(self.answers)
@@ -60,9 +59,12 @@ class Coverage:
 
     def iterate_bounds(self, partition: Geometry) -> Iterator[float]:
         """Return the bounds of all intervals of `partition`, in ascending order."""
+        self._rank_intervals(partition)
+        return map(self._bounds.__getitem__, self._order)
+
+    def _rank_intervals(self, partition: Geometry) -> None:
         self._bounds, self._order = partition.rank_intervals(self._vector)
         self._partition = partition
-        return map(self._bounds.__getitem__, self._order)
 
     def _compute_part_bound(self, partition: Geometry, part: Interval) -> float:
         if part not in self._part_bounds:

@@ -233,9 +233,8 @@ class Link:
         gap = call_id - self._highest_request_id
         if gap > 0:
             self._highest_request_id = call_id
-            sent_count = (
-                call_id - 1
-            ) % IDS_PER_LINK + 1  # No id before the link's first is missing.
+            # No id before the link's first is missing.
+            sent_count = (call_id - 1) % IDS_PER_LINK + 1
             shifted = (self._missing_requests + 1) << min(gap, sent_count, _REPLAY_WINDOW)
             self._missing_requests = (shifted - 2) & _REPLAY_MASK
             return True
