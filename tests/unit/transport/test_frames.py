@@ -126,8 +126,10 @@ async def test_fuzzed_frames_never_raise_into_the_loop(fabric, a, b):
 @simulate
 async def test_refused_hello_gets_the_reason_and_no_service(fabric, a, b):
     request = HEADER.pack(frames.REQUEST, ECHO.number, 1, 0.0) + msgspec.msgpack.encode(b"x")
+    version = frames.PROTOCOL_VERSION
     for hello, reason in [
-        (encode_hello(a.peer, version=2), b"protocol version 2, not 1"),
+        (encode_hello(a.peer, version - 1), b"version %d, not %d" % (version - 1, version)),
+        (encode_hello(a.peer, version + 1), b"version %d, not %d" % (version + 1, version)),
         (encode_hello(PeerInfo("other", "a:1", "a", "local")), b"not in its certificate"),
     ]:
         client = RawClient(a)
