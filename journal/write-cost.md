@@ -194,3 +194,10 @@ nothing (406, 378, 476 MiB against 427, 419, 422), and that excess is not explai
 A single group of 5 that loaded the same rows, with no handoff, had no such excess: 340 to 355 MiB on
 every member. In three runs the event loop's longest delay was 22 to 60 ms on a follower, checkpoints
 and compactions included, and 76 to 101 ms on the leader.
+
+## Disk space after a bulk load
+
+A loaded peer kept up to 18 MB of log beside a snapshot of 23 MB, because a checkpoint waits until the
+log is as large as the snapshot. An idle log now needs only an eighth of that. In one run of 3 peers with
+200,000 descriptors, each fell from 68 to 43 MiB within 65 s of the load. Of the rest, 13 MiB is the WAL,
+which shrinks at the next append. The peak does not fall.
