@@ -13,6 +13,9 @@ RELEASE_PERIOD = 10.0
 # A release takes over 1 ms. A heap that has not grown by this many pages gets one less often.
 MIN_NEW_PAGES = 256
 MAX_SKIPPED_RELEASES = 5  # Evicting deduplication records frees memory without any growth.
+# A closed replica is one large reference cycle, and full collections are rare. A running job or
+# call may still refer to it at the first collection.
+COLLECTIONS_PER_GROUP_CHANGE = 3
 
 # Parameters of glibc's mallopt(3).
 _M_TRIM_THRESHOLD = -1
@@ -38,12 +41,14 @@ def tune_allocator() -> None:
 async def release_free_memory(get_group_id: Callable[[], GroupId | None]) -> None:
     group_id = get_group_id()
     fault_counts = deque([0, 0], maxlen=2)  # Two periods, because a buffer is freed after its use.
-    skipped_count = 0
+    skipped_count = due_collection_count = 0
     while True:
         await asyncio.sleep(RELEASE_PERIOD)
         previous_id, group_id = group_id, get_group_id()
-        if previous_id not in (None, group_id):
-            # A closed replica is one large reference cycle, and full collections are rare.
+        if group_id != previous_id:
+            due_collection_count = COLLECTIONS_PER_GROUP_CHANGE
+        if due_collection_count:
+            due_collection_count -= 1
             gc.collect()
             skipped_count = MAX_SKIPPED_RELEASES
         fault_count = resource.getrusage(resource.RUSAGE_SELF).ru_minflt

@@ -33,6 +33,20 @@ async def test_cycles_are_collected_only_after_a_change_of_group():
 
 
 @run_in_virtual_time
+async def test_cycle_that_outlives_the_first_collection_is_collected():
+    group_id, replica = 1, ReferenceCycle()
+    reference = weakref.ref(replica)
+    task = asyncio.create_task(release_free_memory(lambda: group_id))
+    await asyncio.sleep(RELEASE_PERIOD / 2)
+    group_id = None
+    await asyncio.sleep(RELEASE_PERIOD)
+    del replica
+    await asyncio.sleep(RELEASE_PERIOD)
+    assert reference() is None
+    task.cancel()
+
+
+@run_in_virtual_time
 async def test_heap_is_trimmed_twice_after_growth_and_otherwise_rarely():
     usage = mock.Mock(ru_minflt=0)
     with (
