@@ -96,6 +96,16 @@ def test_flash_crowd_shares_scarce_learners_evenly(loaded_model):
     assert set(loaded_model.action_counts) == {"Donate"}
 
 
+@pytest.mark.parametrize(("query_rate", "is_enlarged"), [(3000, False), (30_000, True)])
+def test_large_group_grows_only_if_its_members_are_busy(query_rate, is_enlarged):
+    model = build_model(400, group_size=20)
+    load_rows(model, 1_500_000)
+    model.workload.query_rate, model.workload.hot_topic = query_rate, 50
+    assert model.compute_query_imbalance() > 2
+    assert model.run_until_settled() < 200
+    assert (max(len(group.members) for group in model.ranges) > 22) == is_enlarged
+
+
 def test_write_surge_is_spread(loaded_model):
     workload = loaded_model.workload
     workload.start_surge(loaded_model.now, duration=120, writes_per_second=500)

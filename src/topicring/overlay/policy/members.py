@@ -6,6 +6,7 @@ import random
 from collections import Counter
 from collections.abc import Container, Sequence
 
+from topicring.model.manifest import MAX_GROUP_SIZE
 from topicring.model.ring import VOTER_COUNT, GroupId, PeerInfo
 from topicring.overlay.placement import Spread, exclude_member, get_live_members
 from topicring.overlay.policy.ranges import MAX_PIECE_COUNT, RangePlan
@@ -26,10 +27,14 @@ LOAD_MOVES_PER_RANGE = 0.03
 MIN_MOVE_LIMIT = 3
 # A mean of fewer queries a second per peer counts as this many, so that noise moves no learner.
 MIN_MEAN_QUERY_RATE = 4.0
+# Each member adds to its leader's cost of a write, and the leader of a large group is its busiest
+# peer. So queries enlarge a group beyond MAX_GROUP_SIZE only above this rate per member.
+MAX_MEMBER_QUERY_RATE = 250.0
 # Member counts, relative to the mean group.
 MIN_MEMBER_RATIO = 0.8
 MAX_MEMBER_RATIO = 2
 MAX_EMPTY_MEMBER_RATIO = 1.35  # Evening out costs nothing while there is no data to copy.
+MAX_LARGE_MEMBER_RATIO = 1.1  # For groups beyond MAX_GROUP_SIZE.
 # A joining peer follows a preference at most this often: the preferred group may be dead.
 PREFERENCE_PROBABILITY = 0.85
 
@@ -52,7 +57,8 @@ class MemberQuotas:
         self.for_size = [max(lowest, quota) for quota in self.for_pieces]
 
         def compute_quota(rate: float, ratio: float, size_quota: int) -> int:
-            return max(size_quota, min(highest, math.ceil(rate / (ratio * mean_rate))))
+            limit = min(highest, max(MAX_GROUP_SIZE, rate / MAX_MEMBER_QUERY_RATE))
+            return max(size_quota, math.ceil(min(limit, rate / (ratio * mean_rate))))
 
         self.for_surge: list[int] = []
         self.for_load: list[int] = []
@@ -66,6 +72,7 @@ class MemberQuotas:
             self.retained.append(compute_quota(rate + deviation, DONOR_QUERY_RATIO, size_quota))
         self.even = [math.ceil(mean_count * count) for count in pieces]
         limit = highest if view.has_data else math.ceil(MAX_EMPTY_MEMBER_RATIO * mean_count)
+        limit = min(limit, round(MAX_LARGE_MEMBER_RATIO * max(MAX_GROUP_SIZE, mean_count)))
         self.limits = [
             max(limit * count, retained)
             for count, retained in zip(pieces, self.retained, strict=True)
