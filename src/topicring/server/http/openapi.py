@@ -25,7 +25,7 @@ _PARAMETERS = {
 _LOCAL_ERRORS = {400: "invalid_request", 413: "too_large", 429: "overloaded", 503: "unavailable"}
 _ERRORS = {
     "local": _LOCAL_ERRORS,
-    "read": {**_LOCAL_ERRORS, 404: "not_found"},
+    "read": {**_LOCAL_ERRORS, 404: "not_found", 500: "internal"},
     "write": {
         **_LOCAL_ERRORS,
         400: "invalid_request, request_expired or clock_skew",
