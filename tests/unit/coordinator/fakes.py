@@ -247,7 +247,8 @@ class FakeExchange:
         outside = Interval(KEY_SPACE_START, KEY_SPACE_END).subtract(interval)
         hits = self.compute_hits(np.frombuffer(request.vector, np.float32), request.k, outside)
         records = (record,) if request.generation < record.generation else ()
-        return SearchReply(interval, [hit for hit in hits if hit[0] <= request.radius], records)
+        hits = [hit for hit in hits if hit[0] <= request.radius]
+        return SearchReply(None if interval == request.interval else interval, hits, records)
 
     def _scan_rows(self, record, peer, request):
         if request.interval.start not in record.interval:

@@ -61,7 +61,7 @@ def test_least_recently_used_k_is_evicted():
         for recorded_k in [k, 20] * prediction.MIN_SAMPLE_COUNT:
             predictor.record_radius(recorded_k, 1.0)
     assert predictor.get_distribution(1) is None
-    assert predictor.get_distribution(20) is not None
+    assert predictor.get_distribution(20).speculative_radius == prediction.RADIUS_MARGIN
 
 
 @pytest.mark.parametrize("predicted_radius", [0.0, 0.1, 0.2, 0.25, 0.4, 10.0])

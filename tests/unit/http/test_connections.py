@@ -12,7 +12,7 @@ from concurrent.futures import ThreadPoolExecutor
 import pytest
 
 from tests.unit.http.test_operations import register_rows
-from topicring.coordinator.admission import Admission
+from topicring.coordinator.admission import MAX_RESULT_ROWS, Admission
 from topicring.model.api import MAX_BODY_BYTES
 from topicring.model.errors import OverloadedError
 from topicring.server.http import bodies, connections
@@ -98,6 +98,20 @@ def test_overload_is_refused_before_the_body_and_spares_inspection(
     assert server.send_request("POST", "/v1/query", {}).status == 429
     for path in ("/livez", "/readyz", "/metrics", "/v1/status", "/v1/ring"):
         assert server.send_request("GET", path).status == 200
+
+
+@pytest.mark.parametrize("error", [None, OverloadedError("full"), RuntimeError("defect")])
+def test_admission_is_released_after_every_outcome(server, error):
+    server.coordinator.error = error
+    for request in [
+        ("POST", "/v1/query", {"vector": [0, 0, 0]}),
+        ("GET", "/v1/descriptors"),
+        ("POST", "/v1/descriptors", {"vector": [0, 0, 0], "source": "s"}),
+    ]:
+        assert (server.send_request(*request).status == 200) == (error is None)
+    admission = server.coordinator.admission
+    assert (admission.request_count, admission.byte_count) == (0, 0)
+    admission.reserve_rows(MAX_RESULT_ROWS)  # Raises if any row is still reserved.
 
 
 def test_stalled_uploads_hold_no_admission(server, open_socket):
