@@ -66,6 +66,9 @@ functions and 932 bytecodes.
 | No nested `Interval` in a request or a full reply; a replay window that starts empty | 23 | 761 | -6% |
 | A record with one frame bypasses `FrameReader`; decoding and encrypting inlined | 19 | 687 | 0%; -2% as the mean of six copies |
 
+The wrapper around a leased read was later restored: removing it gained nothing, and duplicated the lease
+check.
+
 Clock samples are now packed into one `bytes` object. That applies only between hosts, and was not
 measured. Neither was `start_call`, which passes a reply to a callback without a future, by itself.
 

@@ -7,7 +7,7 @@ until those commands are applied or known to be uncommitted.
 """
 
 import asyncio
-from collections.abc import Callable, Collection
+from collections.abc import Awaitable, Callable, Collection
 from typing import TypeVar
 
 from topicring.curve.interval import Interval, increment_key
@@ -17,6 +17,7 @@ from topicring.replica.handoff.steps import Release
 from topicring.replica.messages import ScanReply, ScanRequest, SearchRequest
 from topicring.replica.replica import Replica
 from topicring.replica.state import RangeState, remove_edge
+from topicring.transport.method import Sender
 
 MAX_SCAN_BYTES = 2 << 20
 # Waiting for a larger pending deletion is cheaper than comparing its keys with the hits.
@@ -29,7 +30,15 @@ Pending = Collection[DecodedCommand]
 ReadAttempt = Callable[[Replica, Request, Pending], Reply | None]
 
 
-async def read_after_waiting(
+def read_fresh(
+    replica: Replica, sender: Sender, request: Request, attempt: ReadAttempt[Request, Reply]
+) -> Reply | Awaitable[Reply]:
+    has_lease = not replica.read_policy.uses_quorum_reads and replica.log.check_lease(sender)
+    reply = attempt(replica, request, replica.machine.pending.values()) if has_lease else None
+    return _read_after_waiting(replica, has_lease, request, attempt) if reply is None else reply
+
+
+async def _read_after_waiting(
     replica: Replica, has_lease: bool, request: Request, attempt: ReadAttempt[Request, Reply]
 ) -> Reply:
     """Finish a read that found no valid lease, or whose `attempt` under the lease gave None."""

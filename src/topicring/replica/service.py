@@ -20,7 +20,7 @@ from topicring.replica.messages import (
 from topicring.replica.reads import (
     Pending,
     find_readable_interval,
-    read_after_waiting,
+    read_fresh,
     scan_table,
     search_table,
 )
@@ -60,11 +60,7 @@ class ReplicaService:
         self._overload.admit_remote_read()
         self._counters.search_count += 1
         replica.search_meter.event_count += 1
-        has_lease = not replica.read_policy.uses_quorum_reads and replica.log.check_lease(sender)
-        pending = replica.machine.pending.values()
-        if has_lease and (reply := self._attempt_search(replica, request, pending)) is not None:
-            return reply
-        return read_after_waiting(replica, has_lease, request, self._attempt_search)
+        return read_fresh(replica, sender, request, self._attempt_search)
 
     def _attempt_search(
         self, replica: Replica, request: SearchRequest, pending: Pending
@@ -94,11 +90,7 @@ class ReplicaService:
         if replica is None:
             return self._redirect_to_owners(request.interval)
         self._overload.admit_remote_read()
-        has_lease = not replica.read_policy.uses_quorum_reads and replica.log.check_lease(sender)
-        pending = replica.machine.pending.values()
-        if has_lease and (reply := self._attempt_scan(replica, request, pending)) is not None:
-            return reply
-        return read_after_waiting(replica, has_lease, request, self._attempt_scan)
+        return read_fresh(replica, sender, request, self._attempt_scan)
 
     def _attempt_scan(
         self, replica: Replica, request: ScanRequest, pending: Pending
