@@ -1,9 +1,10 @@
 # Group size: 5, 10 or 20
 
 With a fixed number of peers, larger groups mean fewer ranges. A query then contacts fewer peers, but
-each write goes to more replicas, and each peer stores more. The default, `auto`, is
+each write goes to more replicas, and each peer stores more. The default, `auto`, was first
 `sqrt(peers / 10)` between 5 and 20: 5 up to 250 peers, 10 at 1,000 and 20 at 4,000. It was chosen from
-query fan-out, before the cost of writes had been measured.
+query fan-out, before the cost of writes had been measured. A comparison at 240 peers kept it; a
+[later one at 1,000](#at-1000-peers-with-cheaper-writes) replaced it.
 
 ## Method
 
@@ -91,9 +92,9 @@ misses were 5 queries refused as `overloaded`, in the second machine's first sta
 With groups of 5 and 10, the first stage had a higher p99 than the last one, despite the last one's hot
 topic. So the first stage probably includes warm-up, even after 45 s of settling.
 
-## Decision
+## First decision
 
-`auto` stays. At 240 peers it chooses 5, and these measurements agree. **They do not confirm its larger
+`auto` stayed. At 240 peers it chooses 5, and these measurements agree. **They do not confirm its larger
 sizes**, since sizes were not compared at 1,000 or 4,000 peers. The rest is reasoning only:
 
 - Each contacted peer costs about 0.45 ms. A larger ring has a larger fan-out, so halving its range
@@ -106,3 +107,38 @@ sizes**, since sizes were not compared at 1,000 or 4,000 peers. The rest is reas
   caught-up learners to replace a dead voter.
 
 At this scale, `--group-size 10` saves CPU above about 7 queries per write, and 20 above about 18.
+
+## At 1,000 peers, with cheaper writes
+
+Once a learner's share of a write had fallen to about 0.45 ms ([write cost](write-cost.md)), we ran all three
+sizes with 1,000 peers and 12.5M descriptors: commit `e839f87`, one 32-core virtual machine, one load each,
+in the order 10, 20, 5. Tests ran on up to 6 of the cores meanwhile, which inflates the tail latencies.
+Cells with three values are consecutive 15 s stages at peak load, the first directly after idling.
+
+| Group size | 5 | 10 | 20 |
+|---|---|---|---|
+| Ranges | 181 | 101 | 50 |
+| Peers contacted, mean / p99 | 8.5 / 43 | 6.4 / 30 | 4.5 / 18 |
+| CPU per query, ms | 4.8 | 4.2 | 3.1 |
+| CPU per write, ms | 11.4 | 13.9 | 15.6 |
+| Cores at peak load | 24.3, 22.8, 22.8 | 22.9, 20.7, 20.6 | 21.7, 19.9, 19.2 |
+| Query p99, ms | 15% refused, 90, 41 | 10% refused, 50, 20 | 78, 23, 15 |
+| Write p99, ms | 1,655, 139, 60 | 885, 76, 33 | 188, 50, 37 |
+| Mean leader's CPU / mean peer's | 1.2 | 1.5 | 2.3 |
+| Idle cores | 2.4 | 1.6 | 1.5 |
+| Load with rebalancing, 1,000 rows/s | 85 | 87 | 62 |
+| Mean PSS after the load, MiB | 49 | 59 | 80 |
+| Disk of all peers, GiB | 12 | 19 | 36 |
+
+We had expected a tie between 10 and 20, from 0.5 ms for each further learner. Doubling the group added
+only 1.7 ms to a write. A likely reason is that a group then gets 10 writes a second, so appends replace
+more of its heartbeats.
+
+**`auto` is now `peers / 50`**, between 5 and 20. It is unchanged up to 250 peers and from 4,000. Tail
+latency and CPU per query matter most, and groups of 20 win both. They pay with memory (since cut to 66 to
+73 MiB), twice the disk, a slower load, and leaders that are the busiest peers. An exchange with fewer than
+about 2 queries per write, or with small disks, is better off with `--group-size 10`. Sizes between 10 and
+20 were not measured.
+
+In the ring model, 1,000 loaded peers merged from 101 ranges to 51 in 79 s, with the largest range at 1.19
+times the mean.

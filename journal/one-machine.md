@@ -4,7 +4,7 @@
 where the query p99 was 15 to 20 ms. We assumed that 1,000 peers on 32 cores would behave alike, and ran
 them late. They do not: with 100 ranges a query contacts 6.3 peers, not 3.8.
 
-**Every run at peak load** (1,000 peers, 12.5M `topics` descriptors, 3,000 queries and 500 writes a second):
+**The first runs at peak load** (1,000 peers, 12.5M `topics` descriptors, 3,000 queries and 500 writes a second):
 
 | Commit | Conditions | Queries missed | Query p99 |
 |---|---|---|---|
@@ -32,9 +32,61 @@ writes is flat: the interpreter has 54% of the busy time and Linux 25%. A write 
 - Up to 3,000 new connections a second, probably from failovers, each with a TLS handshake.
 - About 100 learners moved to other groups within the first minutes of traffic, each with a snapshot and new links.
 
-**Not tried**, in the order that we expect to gain most:
+## Making it fit
 
-1. Fit the grid by default, which needs a way to re-key an exchange once it holds data.
-2. Spare learners the writes that cannot affect them soon: for example, leases only for the learners that
-   coordinators use, and batched entries for the rest.
-3. Postpone learner moves and new links while the peers involved are shedding.
+Each row is a fresh load on one machine, and adds to the row above. Stages last 15 s after 5 s of warm-up.
+Except in the last row, tests ran on up to 6 cores. Each change's own gain is in the linked entries.
+
+| Commit | Change | Cores of 3,000 queries; of 500 writes, idle included | Peak load, by stage |
+|---|---|---|---|
+| `95fafd4` | | 23.7 while learners moved; 13.1 | 24% refused |
+| `547b14e` | [Selected fsyncs, deferred notifications](write-cost.md), [a write buffer](single-row-writes.md), rates gossiped among leaders only | 19.5 while learners moved; 8.7 | 32%, 8% refused |
+| `e839f87` | Paced learner moves, [a dial budget](retry-storms.md), shorter [query](query-cpu.md) and [message](message-cost.md) paths | 14.2; 8.6 | 10% refused; p99 of 50, 20 ms |
+| `dd6ca9b` | [Groups of 20](group-size.md) | 10.8; 9.4 | 6% refused; p99 of 58, 53 ms |
+| `199241f` | No learner moves beyond 20 members; a quiet machine | | p99 of 27, 35, 10 ms |
+
+### The balancer was the largest amplifier
+
+With queries alone, a leader used 42 ms of CPU a second and another member 20. Ordinary traffic gives ranges
+0.3 to 2.9 times the mean number of searches, so about 70 learners moved as soon as it began. A move costs
+its peer about a second, and each of its readers a handshake. While any move is pending, every leader also
+forwards announcements and plans once a second, and every peer ranks all its links again.
+
+| Option | Outcome |
+|---|---|
+| A threshold of 2.25 times the mean instead of 1.5 | Rejected in the ring model: a flash crowd stayed above twice the mean |
+| That threshold only for ranges under twice the mean range | Kept, but no visible gain. We had assumed that ordinary skew ends at 1.9; 15 of 100 ranges are above it. |
+| Changes of rate sent to leaders only, every 1.5 s, and no new plan for them | Kept, and measured with the row above: a leader's excess over a member fell from 21 to 8 ms a second |
+| At most 3 moves per plan and 100 ranges, and 12 more for a surge | Kept. The ring model still spreads a flash crowd in 22 s. |
+| Enlarging hot groups of 20 to 33 | Rejected: their leaders used 5.1 times the mean CPU, and the 45 moves raised the p99 to 235 ms |
+| **No more than 20 members below 250 searches a second each** | The busiest peer, a voter of the hot group, uses 3.3 times the mean, or 6% of a core. The p99 stays under 17 ms. |
+
+### Why a cold function is slow
+
+One piece of Python, in µs on a 32-core AMD EPYC virtual machine:
+
+| In a loop | After 1 ms asleep | After 10 ms asleep | After 10 ms of spinning | 8 processes in turn | 32 to 512 in turn |
+|---|---|---|---|---|---|
+| 52 | 186 | 430 | 500 | 78 | 194 to 216 |
+
+The caches go cold with time alone, probably through the host's other tenants. So sending a range's reads to
+fewer replicas would not keep them warm, and we did not build it.
+
+A dependent load from scattered pages took 640 to 800 ns, and 310 to 340 with huge pages, so we expected
+much from them. Collapsing the heap of every sixth peer saved those peers 5% of their CPU. With Python's
+small objects on that heap too (`PYTHONMALLOC=malloc`), it saved 10%, for 70 MiB a peer. Rejected.
+
+### A leak
+
+A few of 1,000 peers kept 80 to 210 MiB more than the rest. Each held a closed replica: the one collection
+after a change of group had run while something still referred to it. With three collections, the largest
+PSS after a load fell from 285 to 87 MiB.
+
+### Only reasoned about
+
+- **Fitting the grid to the first batch.** Ids would depend on whichever publisher came first, and all peers
+  would have to agree on the grid before any write.
+- **Leases for only some learners.** About 2.5 ms of a write in a group of 10, and little across regions, where
+  most members are needed as readers. Each change of the set costs hundreds of handshakes.
+- **Batching the searches of many queries at a few delegates.** It is the one way we see to make `blob` much
+  cheaper, since no bound prunes a dense topic. It adds a hop and a batching delay, and concentrates load.
