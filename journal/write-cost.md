@@ -198,6 +198,9 @@ and compactions included, and 76 to 101 ms on the leader.
 ## Disk space after a bulk load
 
 A loaded peer kept up to 18 MB of log beside a snapshot of 23 MB, because a checkpoint waits until the
-log is as large as the snapshot. An idle log now needs only an eighth of that. In one run of 3 peers with
+log is as large as the snapshot. We let an idle log need only an eighth of that. In one run of 3 peers with
 200,000 descriptors, each fell from 68 to 43 MiB within 65 s of the load. Of the rest, 13 MiB is the WAL,
 which shrinks at the next append. The peak does not fall.
+
+That change was withdrawn. All logs of a load become idle together, so 841 of 1,000 peers wrote a checkpoint
+within 40 s, and an idle exchange used 11 cores.

@@ -226,8 +226,6 @@ class Driver:
             log.trim(min(max(self._local.trim_index, floor), applier.applied_index))
 
     def _start_jobs(self, now: float) -> None:
-        if now >= self._maintenance_deadline:
-            self._snapshots.check_idleness()
         if self._snapshot_job is None and self._snapshots.has_job():
             self._snapshot_job = self._tasks.spawn(self._run_snapshot_job())
         configuration = self._log.configuration

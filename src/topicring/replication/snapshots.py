@@ -18,8 +18,6 @@ from topicring.storage.disk import Snapshot
 logger = logging.getLogger(__name__)
 
 MIN_CHECKPOINT_COST = 8 << 20
-# An idle log gets its checkpoint earlier, which frees the disk space of a finished bulk load.
-_IDLE_CHECKPOINT_FRACTION = 0.125
 _MIN_RETRY_DELAY = 0.05
 _MAX_RETRY_DELAY = 1.0
 
@@ -41,8 +39,6 @@ class SnapshotManager:
         self._writer = writer
         self._messenger = messenger
         self._snapshot_bytes = 0
-        self._checked_index = 0
-        self._idle_index = 0  # The applied index of the check before the last.
         self._retry_delay = _MIN_RETRY_DELAY
         self._download_timeout: asyncio.Timeout | None = None
 
@@ -50,10 +46,6 @@ class SnapshotManager:
         """Install the snapshot that was loaded from the disk."""
         state = await self._decode_state(self._measure_snapshot(snapshot))
         self._applier.install_state(snapshot.point, state)
-
-    def check_idleness(self) -> None:
-        """Call periodically. The log is idle if no entry was applied since the previous call."""
-        self._idle_index, self._checked_index = self._checked_index, self._applier.applied_index
 
     def has_job(self) -> bool:
         return self._needs_download() or self._needs_checkpoint()
@@ -78,9 +70,7 @@ class SnapshotManager:
 
     def _needs_checkpoint(self) -> bool:
         # In proportion to the snapshot, so the bytes written per byte logged stay bounded.
-        limit = max(self._snapshot_bytes, MIN_CHECKPOINT_COST)
-        is_idle = self._applier.applied_index == self._idle_index
-        return self._applier.replay_cost > limit * (_IDLE_CHECKPOINT_FRACTION if is_idle else 1)
+        return self._applier.replay_cost > max(self._snapshot_bytes, MIN_CHECKPOINT_COST)
 
     async def _download_snapshot(self) -> tuple[int, Snapshot] | None:
         local, messenger = self._node.local, self._messenger

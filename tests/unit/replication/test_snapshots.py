@@ -21,21 +21,6 @@ async def test_checkpoints_are_amortised_and_restore_the_state(cluster):
 
 
 @run_in_simulation
-async def test_idle_log_gets_a_checkpoint_unless_it_is_small(cluster):
-    await cluster.found_group(3)
-    for _ in range(2):
-        await cluster[1].propose(LARGE_COMMAND)
-    for _ in range(10):
-        await asyncio.sleep(10)
-        await cluster[1].propose(b"active")
-    assert all(server.drive.image.replica.snapshot.point.index == 1 for server in cluster.servers)
-    await asyncio.sleep(65)
-    await cluster[1].propose(b"small")
-    await asyncio.sleep(65)
-    assert [len(server.drive.image.replica.entries) for server in cluster.servers] == [1] * 3
-
-
-@run_in_simulation
 async def test_learner_needs_one_snapshot_during_a_bulk_load(cluster):
     await cluster.found_group(3)
     for _ in range(10):
