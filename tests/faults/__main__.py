@@ -5,6 +5,7 @@ import functools
 import gc
 import json
 import resource
+import signal
 import socket
 import sys
 import time
@@ -27,6 +28,7 @@ from tests.faults.workload import Workload, create_topics
 
 URL_RELOAD_INTERVAL = 5
 LISTING_TIMEOUT_MS = 60_000
+READ_OUTCOMES = {"Query ok", "Lookup ok", "Listing ok"}
 INPUT_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 DIRECTORY = click.Path(file_okay=False, path_type=Path)
 POSITIVE = click.FloatRange(0, min_open=True)
@@ -84,13 +86,18 @@ def record_history(seed, *, topics_path, load, duration, **recorder_options):
         async with open_recorder(**recorder_options) as (recorder, manifest):
             topics = np.load(topics_path, "r") if topics_path else create_topics(manifest)
             workload = Workload(recorder, topics, seed)
-            asyncio.get_running_loop().call_later(duration, workload.stop_load)
+            loop = asyncio.get_running_loop()
+            loop.call_later(duration, workload.stop_load)
+            # A cancelled write would be absent from the history, although it may take effect.
+            loop.add_signal_handler(signal.SIGINT, workload.stop_load)
             await workload.generate_load(*load)
             return workload.skipped_count
 
     _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (file_limit, file_limit))
-    return asyncio.run(run_workload())
+    skipped_count = asyncio.run(run_workload())
+    signal.signal(signal.SIGINT, signal.SIG_IGN)  # A worker's exit would terminate the others.
+    return skipped_count
 
 
 @click.group(help=__doc__, context_settings={"show_default": True})
@@ -120,13 +127,17 @@ def main():
 def record_histories(
     url_file, token, query_rate, write_rate, drift_row_count, process_count, **options
 ):
-    """Send load, and write one history per process. A query and a lookup follow each write."""
+    """Send load, and write one history per process. A query and a lookup follow each write.
+
+    Ctrl-C ends the load early, and waits for the requests in flight.
+    """
     url_file = UrlFile(url_file)
     token = token or url_file.token
     if (write_rate or drift_row_count) and not token:
         raise click.UsageError("--write-rate and --drift-rows need --token unless they are 0")
     load = [total / process_count for total in (query_rate, write_rate, drift_row_count)]
     record = functools.partial(record_history, url_file=url_file, token=token, load=load, **options)
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
     with ProcessPoolExecutor(process_count) as pool:
         skipped_count = sum(pool.map(record, np.random.SeedSequence().spawn(process_count)))
     click.echo(f"Skipped {skipped_count} operations because too many were in flight.")
@@ -180,12 +191,12 @@ def check_histories(paths, baseline_path, process_count, clock_error):
     histories = [load_valid_history(path, Write) for path in paths]
     checker = Checker(histories, load_baseline(baseline_path) if baseline_path else (), clock_error)
     reports = check_files(checker, paths, process_count)
-    if not any(report.outcomes for report in reports):
-        raise click.ClickException("the histories hold no request, so nothing was checked")
     for report in reports:
         for message in report.messages:
             click.echo(message, err=True)
     click.echo(json.dumps(summarize_reports(reports), indent=2))
+    if all(READ_OUTCOMES.isdisjoint(report.outcomes) for report in reports):
+        raise click.ClickException("the histories hold no complete read, so nothing was checked")
     sys.exit(any(report.violation_count for report in reports))
 
 

@@ -240,7 +240,10 @@ def check_error(call):
         yield "P4", f"unexpected status {call.status}, {call.error_code}: {call.error_message}"
     if call.status == 429 and not (call.retry_after or "").isdigit():
         yield "P4", f"status 429 has Retry-After={call.retry_after}"
-    for error_code in {row.error_code for row in call.rows} - {None, *expected_errors}:
+    item_errors = {row.error_code for row in call.rows} - {None}
+    if isinstance(call, Write) and bool(item_errors) != (call.status == 207):
+        yield "P4", f"status {call.status} has the item errors {sorted(item_errors)}"
+    for error_code in item_errors - expected_errors.keys():
         yield "P4", f"unexpected item error {error_code}"
 
 

@@ -127,6 +127,8 @@ INVALID_HISTORIES = {
     "refused write is visible": ("P4", build_write(2, NEW, **REFUSED), build_query(4, NEW, FIRST)),
     "internal error": ("P4", build_query(2, status=500, error_code="internal")),
     "multi-status read": ("P4", build_query(2, status=207)),
+    "multi-status write without an error": ("P4", build_write(2, NEW, status=207)),
+    "item error with status 200": ("P4", build_write(2, replace(NEW, error_code="unavailable"))),
     "lookup of another descriptor": ("P5", build_call(Lookup, 2, FIRST.source, [SECOND])),
     "no Retry-After": ("P4", build_query(2, status=429, error_code="overloaded")),
     "duplicate result": ("P5", build_query(2, FIRST, FIRST)),
@@ -183,6 +185,7 @@ def test_changed_metadata_is_reported(stored, changed):
     [
         (History(HEADER, [LOAD]), [TIE, NEW], "duplicate or unordered"),
         (History(HEADER, []), [NEW], "nothing was checked"),
+        (History(HEADER, [LOAD, build_query(2, **REFUSED)]), [NEW], "nothing was checked"),
         (History(replace(HEADER, format_version=2), [LOAD]), [NEW], "format_version is 2"),
     ],
 )

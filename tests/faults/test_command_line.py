@@ -2,6 +2,8 @@
 
 import asyncio
 import json
+import os
+import signal
 import sys
 
 import pytest
@@ -23,6 +25,21 @@ async def data_directory(tmp_path, monkeypatch, pytestconfig):
     await run_command("cluster", "up", "--peers=6", "--listen-host", get_loopback_host(), *options)
     yield tmp_path / "cluster"
     await run_command("cluster", "down", "--delete", *options)
+
+
+async def test_interrupted_recording_holds_every_write(data_directory, tmp_path):
+    options = ["--url-file", data_directory / "cluster.json", "--output-dir", tmp_path]
+    command = [sys.executable, "-m", "tests.faults", "record", *options, "--duration=100"]
+    process = await asyncio.create_subprocess_exec(*command, process_group=0)
+    async with asyncio.timeout(90):
+        while not any(path.stat().st_size for path in tmp_path.glob("*.jsonl")):
+            await asyncio.sleep(0.1)
+        os.killpg(process.pid, signal.SIGINT)
+        assert await process.wait() == 0
+
+    await run_tool("list", *options)
+    summary = json.loads(await run_tool("check", *tmp_path.glob("*.jsonl")))
+    assert summary["violation_count"] == 0
 
 
 async def test_churn_is_recorded_and_checked(data_directory, tmp_path):

@@ -107,11 +107,13 @@ class Workload:
             write = await self.recorder.send_write(original.rows, original.idempotency_key)
         else:
             write = await self._write_with_retries(self._choose_rows())
-        # A stale replica is most likely to be observed right after the response.
+        # A stale replica is most likely to be observed right after the response. The reads are
+        # concurrent, because the first one makes the leader send a deferred commit notification.
         row = write.rows[0]
-        await self.recorder.send_query(row.vector, k=5)
-        if row.id:
-            await self.recorder.send_lookup(row)
+        async with asyncio.TaskGroup() as tasks:
+            tasks.create_task(self.recorder.send_query(row.vector, k=5))
+            if row.id:
+                tasks.create_task(self.recorder.send_lookup(row))
 
     def _choose_rows(self):
         row_count = self._choose_item([1, 1, 1, 4])
