@@ -6,7 +6,7 @@ import time
 
 from msgspec.structs import replace
 
-from tests.faults.exchange import get_followers
+from tests.faults.exchange import get_followers, wait_until
 from tests.faults.skewed_clock import build_program, set_clock_offset
 
 DAY = 86_400
@@ -23,10 +23,16 @@ async def pause_during_write(exchange, key_range, name):
         exchange.recorder.send_lookup(row, url=url),
     )
     await exchange.wait_for_progress(3)
+
+    async def send_admitted_query():
+        # With little CPU, the resumed peer sheds reads before it checks its lease.
+        query = await exchange.recorder.send_query(row.vector, k=1, url=url, timeout_ms=2000)
+        return query.status != 429 and query
+
     # With the others paused, it can neither renew its expired lease nor use another replica.
     exchange.send_signal(signal.SIGSTOP, *other_names)
     exchange.send_signal(signal.SIGCONT, name)
-    query = await exchange.recorder.send_query(row.vector, k=1, url=url, timeout_ms=2000)
+    query = await wait_until(send_admitted_query, f"{name} admits a query")
     exchange.send_signal(signal.SIGCONT, *other_names)
     await reads
     assert query.status == 503
