@@ -93,11 +93,20 @@ instead of 5.56 for `topics`, and 15.5% second rounds instead of 87.6%.
 We only reasoned about valuing a round more if a range has no near replica. Placement gives every range
 one, and after a failure the map shows the loss only when the worst seconds are over.
 
+On the second setup of [wide-area.md](wide-area.md), at 3,000 queries a second without writes. Each row is
+three consecutive stages; all peers restarted between the rows.
+
+| Mode | p50, ms | p99, ms | Peers contacted | CPU per query, ms |
+|---|---|---|---|---|
+| **`auto`** | 57, 56, 57 | 93, 89, 93 | 4.8 | 5.12, 5.04, 5.15 |
+| `never` | 82, 81, 81 | 111, 108, 108 | 4.1 | 4.58, 4.34, 4.19 |
+| **`auto`** | 57, 57, 57 | 92, 92, 92 | 4.9 | 5.00, 4.94, 4.78 |
+
 ## Decision
 
 `auto` predicts while the hedge delay, which tracks the replicas' service time, is below the round trip
-within the region. It chose two rounds on one machine. Across regions it contacted 12.4 peers at 3,000
-queries a second, 7.0 at 10,000 and 5.9 at 14,000, so it uses only spare CPU. After an overload, the hedge
+within the region. It chose two rounds on one machine. Across regions it contacted 4.9 peers at 3,000
+queries a second, 4.4 at 12,000 and 4.1 at 16,000, so it uses only spare CPU. After an overload, the hedge
 delay takes a few hundred replies to fall, and prediction stays off that long.
 
 Speculative requests carry a radius, so that a range that is not needed returns nothing. Sending none is

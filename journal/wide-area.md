@@ -1,6 +1,6 @@
 # 1,000 peers in four regions
 
-## Setup
+## First setup: 100 groups of 10
 
 Sixteen 8-core AMD EPYC virtual machines, four to a region, with 63 peers each (one with 55), and one
 client machine per region. Round trips were emulated: 20 ms within a region, 80, 120 or 160 ms between
@@ -24,7 +24,7 @@ and from 97 to 103 ms, so we dropped it. We suspected garbage collection and per
 the tail. Sampling 63 peers for half a minute found no collection over 3 ms, and under 3% of the CPU in
 link maintenance and planning.
 
-## What limits the figures
+## What limited the figures
 
 - **Query p99, 90 to 110 ms.** The median is 59 ms. Between 2 and 6% of the queries take a second round or
   a hedge, and each of those takes about 80 ms. The quietest region reached 81 to 84 ms.
@@ -37,9 +37,37 @@ link maintenance and planning.
 - **Write stall, 4.3 to 6.6 s.** A dead member's lease blocks commits for 3.5 s. If its host is silent, a
   client's retry after 3 s can probably also wait 2.5 s for the dead leader; we did not trace this.
 
+## Second setup: 50 groups of 20
+
+Commit `fcfc395` on thirty-two 4-core machines with 31 or 32 peers each (one with 23), because each peer
+now stores 1M rows. The network and the data were the same. Code, group size and machines all changed,
+so no difference below belongs to one change.
+
+| | First | Second |
+|---|---|---|
+| Query p99 at peak load | 110, 90, 100 ms | 98, 134, 93 ms |
+| Peers contacted | 12.2 | 4.9 |
+| CPU per query, without writes | 8.6 ms | 4.8 to 5.2 ms |
+| Worst 10 s p99, with churn and a silent machine | 161, 174, 319 ms | 98 ms |
+| Highest rate with a p99 under 300 ms | 12,000/s | 12,000/s |
+| Answered within 300 ms at 36,000/s | 13,254/s | 12,819/s |
+| From a restart of all peers until the links are open | 4 minutes | 75 and 90 s, of which 50 s to load the data |
+
+- **The rate did not rise with the cheaper query.** Under load the first setup had turned prediction off
+  too. At saturation the peers got only 71 of the 128 cores; the emulated network and the hypervisor took
+  most of the rest. Writes take about 12 of the 71. At 14,000/s the p99 was 371 ms and 0.8% were refused.
+  The most timely answers were 15,900/s, of 20,000 offered.
+- **Losing a machine is easier here.** It held 23 peers instead of 55, and a region has about five readers
+  of each range instead of two. Clients tried another peer after 250 ms.
+- **The 134 ms** came from one region, whose p99 was 193 ms in that stage. We did not find why.
+
 ## Open findings
 
-- When two voters died in each of four groups, one of 90,000 answers was partial. We did not find why.
-- Inside a region that is cut off, most queries fail with `overloaded` instead of `unavailable`.
-- Links take about 4 minutes to warm after a restart of all peers, and the p99 reached 300 ms meanwhile.
-- A restart of all peers that was spread over tens of seconds caused needless handoffs.
+- A region was cut off for 40 s, and the other three missed no query meanwhile. But members are removed
+  after 30 s, so on their return its peers joined groups anew and copied 1M rows each. That saturated
+  their machines for 73 to 108 s. The other regions refused 1.4% of their queries in the first 30 s, and
+  one of them 11% for 5 s. Keeping the data of an absent learner for longer should avoid most of this.
+- Inside that region the CPUs still saturate, so only 43% of its failures were `unavailable`. Nearly all
+  others were `overloaded`, including those after the cut. See [retry-storms.md](retry-storms.md).
+- In the first setup, one of 90,000 answers was partial when two voters died in each of four groups. We
+  did not find why. The second had none.
