@@ -65,3 +65,34 @@ remained. Each now has a case in `test_checker.py`. The run on 1,000 peers was n
 | A lookup could return another descriptor than the requested one. | It is a violation of P5. |
 | A read with status 207 was neither an error nor checked. | Only a write may have it. |
 | Histories without any request passed. | `check` refuses them. |
+
+## A fourth reading, and the run after selected syncs
+
+The five changes are right. Four smaller gaps remained.
+
+| Gap | Change |
+|---|---|
+| Histories whose reads had all failed passed. | `check` requires a complete read. This at once caught a final listing that had reached no peer. |
+| A batch's status, 200 or 207, was not compared with its item errors. | A mismatch violates P4. |
+| The lookup after a write followed the query, which had already requested the commit notification. | They are concurrent. |
+| Ctrl-C dropped the writes in flight from a history. | It stops the load and waits for them. |
+
+**Counting copies.** A restart after a power loss succeeds even if only one disk has a write, so it says
+little about selected syncs. Instead, all peers were stopped at one instant, the hosts lost power, and
+copies of the logs were searched for the request ids of the acknowledged writes. The first count showed
+8 writes on one disk only. They had been acknowledged just before a checkpoint, and the search had ignored
+snapshots. With snapshots, three further counts found no write on fewer than 3 hosts.
+
+**Partitions still cause overload.** The limits on dials shortened the refusals after healing from 29 s to
+21 s. But the larger side completed 24% of its queries, against 29% before. Each figure is one trial, and
+groups grew from 10 to 20 between them. This run was not profiled.
+
+**A wrong test.** `test_wall_clocks_jump` failed in 10 of 31 runs with up to 4 tests on a core. It required
+503 from a resumed peer, whose event loop lagged by over 100 ms and which therefore answered 429. The
+test now requires 503 for the first admitted query. It passed 32 of 32 runs under that load, and fails if
+the lease check is removed.
+
+**A mistake in the method.** The restart after the first full power loss omitted peers that churn had
+killed, but two of them had since rejoined as voters. Their ranges waited for them, `cluster up` timed out
+on 15 hosts, and it killed every peer that it had started. The recording continued, so
+[docs/promises.md](../docs/promises.md) lists both as faults.
