@@ -57,6 +57,9 @@ so no difference below belongs to one change.
   too. At saturation the peers got only 71 of the 128 cores; the emulated network and the hypervisor took
   most of the rest. Writes take about 12 of the 71. At 14,000/s the p99 was 371 ms and 0.8% were refused.
   The most timely answers were 15,900/s, of 20,000 offered.
+- **CPU per query ties with presorted `cKDTree`.** The first client machine that we tried gave 5.47 ms, which
+  looked like a win. The other three gave 4.28, 4.62 and 5.26 ms, so our 5.0 ms is 1.02 times their mean.
+  Without prediction it is 0.88 times.
 - **Losing a machine is easier here.** It held 23 peers instead of 55, and a region has about five readers
   of each range instead of two. Clients tried another peer after 250 ms.
 - **The 134 ms** came from one region, whose p99 was 193 ms in that stage. We did not find why.
