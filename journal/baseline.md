@@ -69,3 +69,23 @@ topicring bench --peers 100 --descriptors 1250000 \
 - The third run of `5d44a36` had CPU contention on its host, which probably explains its latencies.
 - Its first run counted as settled, after 10 s without a handoff, with 17 of 18 ranges and a largest
   range of 1.47 times the mean. Its 52,900 rows/s therefore omits part of the rebalancing.
+
+## After the work on writes and messages
+
+The same comparison with `--duration 15`, three alternating runs each.
+
+| | `baseline` | `0845cf3` | Ratio of medians |
+|---|---|---|---|
+| Cores at peak load | 13.1, 14.7, 12.3 | 9.5, 9.2, 8.8 | 0.70 |
+| Query p50, ms | 4.3, 4.9, 3.8 | 3.7, 3.4, 3.3 | 0.80 |
+| Query p99, ms | 18.0, 14.8, 7.2 | 8.6, 6.6, 5.9 | Ranges overlap |
+| Write p99, ms | 38.7, 30.7, 14.7 | 16.6, 12.5, 13.7 | Ranges overlap |
+| PSS per peer, mean, MiB | 63, 69, 68 | 41, 39, 40 | 0.60 |
+| Idle cores | 0.166, 0.152, 0.155 | 0.128, 0.113, 0.109 | 0.73 |
+| Start-up, s | 15.8, 14.4, 14.6 | 13.8, 11.1, 10.8 | 0.76 |
+| Load with rebalancing, 1,000 rows/s | 31.6, 29.3, 29.0 | 36.5, 45.3, 34.5 | 1.25 |
+| Load until the last acknowledgement, 1,000 rows/s | 198, 229, 230 | 131, 193, 177 | **0.77** |
+| Time that virtual CPUs waited for the host, s | 59, 98, 9 | 41, 14, 6 | |
+
+The load is acknowledged more slowly in every run, but settles sooner. The baseline had more contention on its
+host; the least contended pair still has a ratio of 0.72 in cores.

@@ -142,3 +142,7 @@ about 2 queries per write, or with small disks, is better off with `--group-size
 
 In the ring model, 1,000 loaded peers merged from 101 ranges to 51 in 79 s, with the largest range at 1.19
 times the mean.
+
+Fewer ranges settle more slowly. In the model, a load in random order now settles 52 s after its end instead
+of 0, and a sorted one after 94 s instead of 31. On processes, `sphere` loaded at 40,000 rows a second,
+rebalancing included, and `topics` at 74,000.

@@ -45,6 +45,13 @@ Except in the last row, tests ran on up to 6 cores. Each change's own gain is in
 | `dd6ca9b` | [Groups of 20](group-size.md) | 10.8; 9.4 | 6% refused; p99 of 58, 53 ms |
 | `199241f` | No learner moves beyond 20 members; a quiet machine | | p99 of 27, 35, 10 ms |
 
+**These gains are not confirmed by alternating runs at this size.** Such a comparison of `95fafd4` and `fcfc395`
+ended after three of six runs, when its virtual machine failed. The one run of `fcfc395` had timed out under
+heavy contention on the host, before it could stop its peers. The two runs of `95fafd4` show how much the host
+matters: one refused 33 to 49% of its queries in every stage. The other, without contention, refused 13% in the
+first stage, then had a p99 of 20 and 9 ms on 22 and 18 cores, and needed only 3.3 ms per query.
+[At 100 peers](baseline.md) the comparison succeeded.
+
 ### The balancer was the largest amplifier
 
 With queries alone, a leader used 42 ms of CPU a second and another member 20. Ordinary traffic gives ranges
