@@ -35,18 +35,22 @@ def test_lease_holder_answers_a_caller_that_is_no_second_clock(caller_kind):
     run_script(read_without_leader, [5, 5])
 
 
-@define_script_test(5)
-async def test_logs_of_the_voters_reveal_that_a_lease_has_expired(controller):
-    [group_id] = controller.get_group_ids()
-    await asyncio.sleep(WARM_UP_DURATION)
-    leader, reader, *_ = controller.get_voters(group_id)
-    key = controller.get_key(controller.get_interval(group_id))
+async def assert_read_refused_after_clock_stop(controller, key, leader, reader):
     with controller.partition_nodes([reader], [leader]):
         reader.host.pause(stop_clock=True)
         await controller.update_key(key, leader)
         reader.host.resume()
         assert not await controller.read_replica(key, reader, reader, SHORT_TIMEOUT)
         assert reader.replica.log.has_lease()
+
+
+@define_script_test(5)
+async def test_logs_of_the_voters_reveal_that_a_lease_has_expired(controller):
+    [group_id] = controller.get_group_ids()
+    await asyncio.sleep(WARM_UP_DURATION)
+    leader, reader, *_ = controller.get_voters(group_id)
+    key = controller.get_key(controller.get_interval(group_id))
+    await assert_read_refused_after_clock_stop(controller, key, leader, reader)
 
 
 @define_script_test(5)
@@ -59,12 +63,7 @@ async def test_reader_refuses_if_its_clock_stopped_after_that_of_a_voter(control
     await asyncio.sleep(5.0)
     voter.host.resume()
     await asyncio.sleep(2.0)
-    with controller.partition_nodes([reader], [leader]):
-        reader.host.pause(stop_clock=True)
-        await controller.update_key(key, leader)
-        reader.host.resume()
-        assert not await controller.read_replica(key, reader, reader, SHORT_TIMEOUT)
-        assert reader.replica.log.has_lease()
+    await assert_read_refused_after_clock_stop(controller, key, leader, reader)
 
 
 @define_script_test(5)
