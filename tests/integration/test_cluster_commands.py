@@ -15,6 +15,7 @@ import pytest
 
 from tests.unit.trust.handshake import get_remote_certificate
 from topicring import Client, LocalCluster
+from topicring.cluster.launcher import stop_peers
 from topicring.cluster.state import ClusterDirectory
 from topicring.model.errors import TopicringError, UnauthenticatedError
 from topicring.server.pid_file import find_process, wait_for_exit
@@ -115,7 +116,9 @@ def test_cluster_restarts_with_its_ring_and_data(start_cluster, tmp_path):
     with socket.create_server(parse_address(state.peers[2].address)):
         result = run_command("cluster", "up", "--data-dir", tmp_path / "main", expected_exit_code=1)
     assert state.peers[2].address in result.stderr
-    assert count_running(state.peers) == 0
+    assert "keep running" in result.stderr
+    wait_until(lambda: is_ready(wiped))
+    assert count_running(state.peers) == 4
 
     peers = start_cluster("main", "--peers", 5).peers
     assert [peer.url for peer in peers] == [peer.url for peer in state.peers]
@@ -141,6 +144,20 @@ def test_peers_are_added_join_from_another_directory_and_leave(start_cluster, tm
     run_command("leave", "--data-dir", founder.data_dir)
     assert count_running([founder]) == 0
     assert query_ids(joined) == [descriptor_id]
+
+
+def test_terminated_restart_leaves_its_peers_running(start_cluster, tmp_path):
+    paused, stopped, _ = start_cluster("main", "--peers", 3).peers
+    directory = ClusterDirectory(tmp_path / "main")
+    stop_peers([stopped])
+    os.kill(paused.pid, signal.SIGSTOP)  # The command waits for this peer.
+    arguments = ["cluster", "up", "--data-dir", directory.path]
+    with subprocess.Popen([sys.executable, "-m", "topicring", *arguments]) as command:
+        wait_until(lambda: directory.load_state().peers[1].pid != stopped.pid)
+        command.terminate()
+    assert command.returncode == 1
+    os.kill(paused.pid, signal.SIGCONT)
+    wait_until(lambda: is_ready(stopped))
 
 
 def test_revocation_reaches_every_peer_and_survives_a_restart():

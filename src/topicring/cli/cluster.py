@@ -2,8 +2,10 @@
 
 import gc
 import importlib
+import signal
 import time
-from contextlib import closing
+from collections.abc import Iterator
+from contextlib import closing, contextmanager
 from pathlib import Path
 from typing import Any, get_args
 
@@ -18,7 +20,7 @@ from topicring.cli.operator_options import (
     select_given_options,
 )
 from topicring.cluster.fork_server import serve_fork_requests
-from topicring.cluster.launcher import Launcher, stop_peers
+from topicring.cluster.launcher import DEFAULT_START_TIMEOUT, Launcher, stop_peers
 from topicring.cluster.state import ClusterDirectory
 from topicring.model.read_policy import RadiusPrediction
 from topicring.trust.authority import Authority
@@ -37,8 +39,29 @@ _add_directory_option = click.option(
     help="Holds cluster.json, and the peers' data, credentials and logs.",
 )
 _add_timeout_option = click.option(
-    "--timeout", type=SECONDS, default=600.0, help="Seconds for the peers to become ready."
+    "--timeout",
+    type=SECONDS,
+    default=DEFAULT_START_TIMEOUT,
+    help="Fail if no further peer becomes ready for this many seconds.",
 )
+
+
+@contextmanager
+def _open_launcher(directory: ClusterDirectory) -> Iterator[Launcher]:
+    # As an exception, SIGTERM lets the launcher record the peers that it has started.
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with closing(Launcher(directory, is_background=True)) as launcher:
+        try:
+            yield launcher
+        except BaseException:
+            if launcher.has_detached:
+                click.echo(
+                    "The peers that have started keep running. `topicring cluster up` waits for "
+                    "them again, and `topicring cluster down` stops the cluster.",
+                    err=True,
+                )
+            raise
+        launcher.detach()
 
 
 @click.group("cluster")
@@ -94,10 +117,9 @@ def start_cluster(
           --listen-host 0.0.0.0 --advertise-host east --region east --name-prefix east
     """
     start_time = time.monotonic()
-    with closing(Launcher(directory)) as launcher:
+    with _open_launcher(directory) as launcher:
         given_options = select_given_options(options)
         launcher.start_cluster(peer_count or _DEFAULT_PEER_COUNT, given_options, timeout)
-        launcher.detach()
     peers = launcher.state.peers
     if peer_count not in (None, len(peers)):
         click.echo(
@@ -122,9 +144,8 @@ def add_peers(peer_count: int, directory: ClusterDirectory, timeout: float) -> N
     Example:
       topicring cluster add --peers 5 --data-dir my-cluster
     """
-    with closing(Launcher(directory)) as launcher:
+    with _open_launcher(directory) as launcher:
         peers = launcher.add_peers(peer_count, timeout)
-        launcher.detach()
     click.echo(f"{len(peers)} new peers are ready, and listed in {directory.state_path}")
 
 

@@ -13,7 +13,7 @@ import numpy as np
 
 from topicring import Client
 from topicring.cli.demo_data import AXIS_LABELS, Catalog, build_topic_vector, generate_catalog
-from topicring.cluster.launcher import Launcher, stop_peers
+from topicring.cluster.launcher import DEFAULT_START_TIMEOUT, Launcher, stop_peers
 from topicring.cluster.state import ClusterDirectory, ClusterPeer, ClusterState
 from topicring.model.api import QueryResponse
 from topicring.model.errors import TopicringError
@@ -23,7 +23,6 @@ _DESCRIPTOR_COUNT = 30_000
 _RESULT_COUNT = 20
 _QUERY_WEIGHTS = {"ice": 0.9, "ocean": 0.7, "climate": 0.2, "imagery": 0.2}
 _QUERY_VECTOR = build_topic_vector(_QUERY_WEIGHTS)
-_START_TIMEOUT = 300.0
 
 
 @click.command("demo")
@@ -44,12 +43,12 @@ def run_demo(keep: bool) -> None:
         _print_heading(f"1. Starting {_PEER_COUNT} peer processes (a first run compiles kernels)")
         start_time = time.perf_counter()
         options = {"topic_space": "demo", "axis_labels": AXIS_LABELS}
-        launcher.start_cluster(_PEER_COUNT, options, _START_TIMEOUT)
+        launcher.start_cluster(_PEER_COUNT, options, DEFAULT_START_TIMEOUT)
         click.echo(f"Ready after {time.perf_counter() - start_time:.1f} s.")
         nearest_id = _run_scenario(launcher.state)
         if keep:
             _print_heading("6. Restarting the killed peers")
-            launcher.start_cluster(_PEER_COUNT, options, _START_TIMEOUT)
+            launcher.start_cluster(_PEER_COUNT, options, DEFAULT_START_TIMEOUT)
             launcher.detach()
             _print_next_commands(directory, launcher.state, nearest_id)
 

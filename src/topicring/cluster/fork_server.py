@@ -3,7 +3,7 @@
 Forked peers share the pages of the interpreter, the libraries and the compiled kernels. The fork
 server is a separate process, so its owner may have threads and a running event loop. The two
 exchange JSON lines over the server's standard input and output. When the owner closes the pipe or
-dies, the server kills its children, unless the owner detached first.
+dies, the server kills its children, except those that the owner has detached.
 """
 
 import logging
@@ -40,7 +40,7 @@ class _Fork(msgspec.Struct, tag=True):
 
 
 class _Detach(msgspec.Struct, tag=True):
-    pass
+    pids: list[int]
 
 
 class ForkServer:
@@ -51,6 +51,8 @@ class ForkServer:
     ) -> None:
         self._log_path = log_path
         self._lock = threading.Lock()
+        self._request_id = 0
+        self._started_pids: list[int] = []
         with log_path.open("ab") as log_file:
             self._process = subprocess.Popen(
                 command,
@@ -66,16 +68,24 @@ class ForkServer:
 
     def start_command(self, arguments: list[str], log_file: str) -> int:
         """Fork a child that runs `arguments`, and return its pid."""
-        return self._send_request(_Fork(arguments, log_file, should_wait=False))
+        pid = self._send_request(_Fork(arguments, log_file, should_wait=False))
+        self._started_pids.append(pid)
+        return pid
 
     def run_command(self, arguments: list[str], log_file: str) -> int:
         """Fork a child that runs `arguments`, and return its exit code."""
         return self._send_request(_Fork(arguments, log_file, should_wait=True))
 
     def detach(self) -> None:
-        """Leave the children running. The server reaps them, and exits after the last one."""
-        self._send_request(_Detach())
-        self._close_pipes()
+        """Leave the children running. The server reaps them, and exits after the last one.
+
+        The child of an interrupted `start_command` is killed, because the owner lacks its pid.
+        """
+        if self._started_pids:
+            self._send_request(_Detach(self._started_pids))
+            self._close_pipes()
+        else:
+            self.close()
 
     def close(self) -> None:
         """Kill the children, and wait until they and the server have exited."""
@@ -90,10 +100,13 @@ class ForkServer:
 
     def _send_request(self, request: _Fork | _Detach) -> int:
         with self._lock, suppress(BrokenPipeError):
-            self._requests.write(msgspec.json.encode(request) + b"\n")
+            self._request_id += 1
+            self._requests.write(msgspec.json.encode((self._request_id, request)) + b"\n")
             self._requests.flush()
-            if reply := self._replies.readline():
-                return int(reply)
+            for reply in self._replies:
+                request_id, value = map(int, reply.split())
+                if request_id == self._request_id:  # Any other request was interrupted.
+                    return value
         raise TopicringError(f"the fork server exited; {describe_log(self._log_path)}")
 
 
@@ -108,34 +121,35 @@ def serve_fork_requests(run_command: CommandRunner) -> None:
     """Serve the owner, and return once no child is left."""
     signal.signal(signal.SIGCHLD, signal.SIG_IGN)  # The kernel reaps children as they exit.
     signal.signal(signal.SIGTERM, signal.default_int_handler)
+    detached_pids: set[int] = set()
     try:
         with suppress(KeyboardInterrupt, BrokenPipeError):
-            for request in _read_requests():
+            for request_id, request in _read_requests():
                 if isinstance(request, _Detach):
-                    print(0, flush=True)
-                    _wait_for_children()
+                    detached_pids.update(request.pids)
+                    print(request_id, 0, flush=True)
                     return
                 run = _run_child if request.should_wait else _fork_child
-                print(run(request, run_command), flush=True)
+                print(request_id, run(request, run_command), flush=True)
     finally:
         signal.signal(signal.SIGTERM, signal.SIG_IGN)
         for child in psutil.Process().children():
-            with suppress(psutil.NoSuchProcess):
-                child.kill()
+            if child.pid not in detached_pids:
+                with suppress(psutil.NoSuchProcess):
+                    child.kill()
         _wait_for_children()
 
 
-def _read_requests() -> Iterator[_Fork | _Detach]:
-    decoder = msgspec.json.Decoder(_Fork | _Detach)
-    owner_pid = os.getppid()
+def _read_requests() -> Iterator[tuple[int, _Fork | _Detach]]:
+    decoder = msgspec.json.Decoder(tuple[int, _Fork | _Detach])
+    owner_pid, partial_line = os.getppid(), b""
     # A process forked by the owner inherits the pipe, so end of file alone can miss its death.
     while os.getppid() == owner_pid:
-        # The owner awaits each reply, so no second request can hide in the read buffer.
         if select.select([sys.stdin], [], [], _OWNER_CHECK_INTERVAL)[0]:
-            line = sys.stdin.buffer.readline()
-            if not line.endswith(b"\n"):
+            if not (data := os.read(sys.stdin.fileno(), select.PIPE_BUF)):
                 return
-            yield decoder.decode(line)
+            *lines, partial_line = (partial_line + data).split(b"\n")
+            yield from map(decoder.decode, lines)
 
 
 def _wait_for_children() -> None:

@@ -1,7 +1,6 @@
 """Starting and stopping the peers of one cluster directory."""
 
 import signal
-import time
 from collections.abc import Iterable, Sequence
 from contextlib import suppress
 from pathlib import Path
@@ -18,38 +17,52 @@ from topicring.model.errors import InvalidRequestError, TopicringError
 from topicring.server.pid_file import find_process, wait_for_exit
 from topicring.trust.authority import Authority
 
+DEFAULT_START_TIMEOUT = 300.0
+
 _STOP_TIMEOUT = 30.0
 _MAX_FOUNDER_COUNT = 20  # They form one group. All other peers join at once.
 
 
 class Launcher:
-    """Owns the peers that it starts: `close` kills them, unless `detach` came first."""
+    """Owns the peers that it starts: `close` kills them, unless `detach` came first.
+
+    With `is_background`, peers of an existing ring are detached as soon as they run. They may be
+    a range's majority before they are all ready, so a later failure must not kill them.
+
+    Each `timeout` limits the time without progress, not the total time.
+    """
 
     state: ClusterState  # Set by `start_cluster` and `add_peers`.
 
-    def __init__(self, directory: ClusterDirectory, *, is_temporary: bool = False) -> None:
+    def __init__(
+        self,
+        directory: ClusterDirectory,
+        *,
+        is_temporary: bool = False,
+        is_background: bool = False,
+    ) -> None:
+        self.has_detached = False
         self._directory = directory
         self._is_temporary = is_temporary
+        self._is_background = is_background
         self._reservations = PortReservations()
         self._fork_server: ForkServer | None = None
 
     def start_cluster(self, peer_count: int, options: ClusterOptions, timeout: float) -> None:
         """Create the cluster, or start the stopped peers of an existing one; wait until ready."""
-        deadline = time.monotonic() + timeout
         self._directory.path.mkdir(mode=0o700, parents=True, exist_ok=True)
         with self._directory.hold_lock():
             if self._directory.state_path.exists():
                 self._load_state()
                 check_options_match(self.state, options)
-                self._start_peers(self.state.peers, deadline)
+                self._start_peers(self.state.peers, timeout)
             else:
-                self._create_cluster(peer_count, options, deadline)
-            self._wait_until_ready(self.state.peers, deadline)
+                self._create_cluster(peer_count, options, timeout)
+            self._wait_until_ready(self.state.peers, timeout)
 
     def add_peers(self, peer_count: int, timeout: float) -> list[ClusterPeer]:
         if peer_count < 1:
             raise InvalidRequestError(f"peers must be at least 1, got {peer_count}")
-        deadline = time.monotonic() + timeout
         self._directory.check_exists()
         with self._directory.hold_lock():
             self._load_state()
@@ -59,21 +72,22 @@ class Launcher:
                     f"no peer in {self._directory.path} is running; run `topicring cluster up`"
                 )
             peers = self._provision_peers(peer_count, seeds)
-            self._start_peers(peers, deadline)
-            self._wait_until_ready(peers, deadline)
+            self._start_peers(peers, timeout)
+            self._wait_until_ready(peers, timeout)
             return peers
 
     def restart_peer(self, peer: ClusterPeer, timeout: float) -> None:
-        self._start_peers([peer], time.monotonic() + timeout)
+        self._start_peers([peer], timeout)
 
     def wait_for_running_peers(self, timeout: float) -> None:
-        self._wait_until_ready(_find_running_peers(self.state.peers), time.monotonic() + timeout)
+        self._wait_until_ready(_find_running_peers(self.state.peers), timeout)
 
     def detach(self) -> None:
         """Let the started peers outlive this process."""
         if self._fork_server is not None:
             self._fork_server.detach()
             self._fork_server = None
+        self.has_detached = True
 
     def close(self) -> None:
         if self._fork_server is not None:
@@ -87,34 +101,38 @@ class Launcher:
         self.state = self._directory.load_state()
         self._reservations.reserve_ports(list_ports(self.state.peers))
 
-    def _create_cluster(self, peer_count: int, options: ClusterOptions, deadline: float) -> None:
+    def _create_cluster(self, peer_count: int, options: ClusterOptions, timeout: float) -> None:
         """Invariant: `cluster.json` exists only if the ring does, so a restart never founds."""
         self.state = create_state(self._directory, peer_count, options)
         try:
             peers = self._provision_peers(peer_count, [])
             founders = [] if self.state.settings.seeds else peers[:_MAX_FOUNDER_COUNT]
             if founders:
-                self._found_ring(founders, deadline)
+                self._found_ring(founders, timeout)
         except BaseException:
             # No client has seen the token yet, so there is no data to keep. The logs remain.
             self.close()
             self._directory.delete_cluster(self.state)
             raise
         self._directory.save_state(self.state)
-        self._start_peers(peers[len(founders) :], deadline)
+        self._start_peers(peers[len(founders) :], timeout, is_new_ring=bool(founders))
 
     def _provision_peers(self, peer_count: int, seeds: Sequence[str]) -> list[ClusterPeer]:
         peers = provision_peers(self._directory, self.state, peer_count, self._reservations, seeds)
         self.state.peers += peers
         return peers
 
-    def _start_peers(self, peers: Sequence[ClusterPeer], deadline: float) -> None:
+    def _start_peers(
+        self, peers: Sequence[ClusterPeer], timeout: float, *, is_new_ring: bool = False
+    ) -> None:
         # A peer may hold data as soon as it runs, so it is recorded even if a later fork fails.
         try:
             self._fork_peers(peers)
         finally:
             self._directory.save_state(self.state)
-        wait_until_listening(peers, deadline)
+            if self._is_background and not is_new_ring:
+                self.detach()
+        wait_until_listening(peers, timeout)
 
     def _fork_peers(self, peers: Sequence[ClusterPeer]) -> None:
         running_names = {peer.name for peer in _find_running_peers(peers)}
@@ -123,18 +141,18 @@ class Launcher:
                 arguments = peer.command[len(TOPICRING_COMMAND) :]
                 peer.pid = self._get_fork_server().start_command(arguments, peer.log_file)
 
-    def _found_ring(self, peers: Sequence[ClusterPeer], deadline: float) -> None:
+    def _found_ring(self, peers: Sequence[ClusterPeer], timeout: float) -> None:
         self._fork_peers(peers)
-        wait_until_listening(peers, deadline)
+        wait_until_listening(peers, timeout)
         log_path = self._directory.log_directory / "bootstrap.log"
         arguments = ["bootstrap", "--exchange-dir", self.state.exchange_dir]
-        arguments += ["--timeout", str(max(1.0, deadline - time.monotonic()))]
+        arguments += ["--timeout", str(timeout)]
         arguments += [peer.address for peer in peers]
         if self._get_fork_server().run_command(arguments, str(log_path)) != 0:
             raise TopicringError(f"founding the ring failed; {describe_log(log_path)}")
 
-    def _wait_until_ready(self, peers: Sequence[ClusterPeer], deadline: float) -> None:
-        wait_until_ready(peers, Authority.load(Path(self.state.exchange_dir)).manifest, deadline)
+    def _wait_until_ready(self, peers: Sequence[ClusterPeer], timeout: float) -> None:
+        wait_until_ready(peers, Authority.load(Path(self.state.exchange_dir)).manifest, timeout)
 
     def _get_fork_server(self) -> ForkServer:
         if self._fork_server is None:

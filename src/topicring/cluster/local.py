@@ -5,7 +5,7 @@ import tempfile
 from pathlib import Path
 from typing import Any, Self
 
-from topicring.cluster.launcher import Launcher, stop_peers
+from topicring.cluster.launcher import DEFAULT_START_TIMEOUT, Launcher, stop_peers
 from topicring.cluster.state import ClusterDirectory, ClusterPeer
 from topicring.model.errors import InvalidRequestError
 
@@ -17,7 +17,7 @@ class LocalCluster:
     `data_dir` of an earlier cluster, the same peers restart. `options` are manifest fields
     (`dimensions`, `metric`, `bounds`, `group_size`, `topic_space`, `axis_labels`), fields of
     `ClusterSettings`, a `sample` (vectors, or a descriptor file) to fit the grid to, or the
-    `exchange_dir` of an existing exchange.
+    `exchange_dir` of an existing exchange. A start fails after `timeout` seconds without progress.
     """
 
     def __init__(
@@ -25,7 +25,7 @@ class LocalCluster:
         peers: int = 10,
         data_dir: str | os.PathLike[str] | None = None,
         *,
-        timeout: float = 300.0,
+        timeout: float = DEFAULT_START_TIMEOUT,
         **options: Any,
     ) -> None:
         self._timeout = timeout

@@ -1,7 +1,9 @@
 """Waiting, through the HTTP API, until started peers serve and the ring has stopped splitting."""
 
 import http.client
+import logging
 import time
+from collections import deque
 from collections.abc import Callable, Sequence
 from contextlib import closing
 from pathlib import Path
@@ -18,26 +20,29 @@ from topicring.model.manifest import Manifest
 from topicring.model.ring import VOTER_COUNT
 from topicring.overlay.balancer import compute_range_count
 
+logger = logging.getLogger(__name__)
+
 Body = TypeVar("Body")
 
 _POLL_INTERVAL = 0.1
+_REPORT_INTERVAL = 20.0
 _REQUEST_TIMEOUT = 5.0
 _SAMPLED_MAP_COUNT = 32
 # A ring that is under load or has dead members may never settle. It still serves requests.
 _SETTLE_TIMEOUT = 15.0
 
 
-def wait_until_listening(peers: Sequence[ClusterPeer], deadline: float) -> None:
-    _wait_for_each_peer(peers, _is_listening, deadline)
+def wait_until_listening(peers: Sequence[ClusterPeer], timeout: float) -> None:
+    _wait_for_each_peer(peers, _is_listening, timeout)
 
 
-def wait_until_ready(peers: Sequence[ClusterPeer], manifest: Manifest, deadline: float) -> None:
-    """Raise if a peer exits, or is not ready at `deadline` (on `time.monotonic`)."""
+def wait_until_ready(peers: Sequence[ClusterPeer], manifest: Manifest, timeout: float) -> None:
+    """Raise if a peer exits, or if no further peer becomes ready for `timeout` seconds."""
     if peers:
-        _wait_for_each_peer(peers, _is_ready, deadline)
-        _wait_until_settled(peers, manifest, deadline)
+        _wait_for_each_peer(peers, _is_ready, timeout)
+        _wait_until_settled(peers, manifest, timeout)
         # A split moves members to a new group, where they must catch up again.
-        _wait_for_each_peer(peers, _is_ready, deadline)
+        _wait_for_each_peer(peers, _is_ready, timeout)
 
 
 def is_ring_settled(ring: Ring, peer_names: set[str], manifest: Manifest) -> bool:
@@ -55,27 +60,44 @@ def is_ring_settled(ring: Ring, peer_names: set[str], manifest: Manifest) -> boo
 
 
 def _wait_for_each_peer(
-    peers: Sequence[ClusterPeer], condition: Callable[[ClusterPeer], bool], deadline: float
+    peers: Sequence[ClusterPeer], condition: Callable[[ClusterPeer], bool], timeout: float
 ) -> None:
-    for peer in peers:
-        while not condition(peer):
-            _check_running(peers)
-            if time.monotonic() >= deadline:
-                status = _fetch_body(peer, "/v1/status", Status)
-                reason = status.unready_reason if status else f"{peer.url} does not answer"
-                raise UnavailableError(
-                    f"timed out waiting for {peer.name}: {reason}; "
-                    f"{describe_log(Path(peer.log_file))}"
-                )
-            time.sleep(_POLL_INTERVAL)
+    pending = deque(peers)
+    progress_time = report_time = time.monotonic()
+    while pending:
+        peer = pending[0]
+        if condition(peer):
+            pending.popleft()
+            progress_time = report_time = time.monotonic()
+            continue
+        _check_running(peers)
+        now = time.monotonic()
+        if now - progress_time >= timeout:
+            raise UnavailableError(
+                f"no progress for {timeout:g} s, {_describe_wait(pending)}; "
+                f"{describe_log(Path(peer.log_file))}"
+            )
+        if now - report_time >= _REPORT_INTERVAL:
+            logger.warning("still %s", _describe_wait(pending))
+            report_time = now
+        pending.rotate(-1)  # One slow peer must not hide the progress of the others.
+        time.sleep(_POLL_INTERVAL)
 
 
-def _wait_until_settled(peers: Sequence[ClusterPeer], manifest: Manifest, deadline: float) -> None:
+def _describe_wait(pending: Sequence[ClusterPeer]) -> str:
+    peer = pending[0]
+    status = _fetch_body(peer, "/v1/status", Status)
+    reason = status.unready_reason if status else f"{peer.url} does not answer"
+    others = f" and {len(pending) - 1} more" if len(pending) > 1 else ""
+    return f"waiting for {peer.name} ({reason}){others}"
+
+
+def _wait_until_settled(peers: Sequence[ClusterPeer], manifest: Manifest, timeout: float) -> None:
     """Wait until sampled peers agree on a settled ring, for as long as the range count rises."""
     sample = peers[:: -(-len(peers) // _SAMPLED_MAP_COUNT)]
     peer_names = {peer.name for peer in peers}
     highest_range_count, progress_time = 0, time.monotonic()
-    while time.monotonic() < min(deadline, progress_time + _SETTLE_TIMEOUT):
+    while time.monotonic() < progress_time + min(timeout, _SETTLE_TIMEOUT):
         layouts = []
         for peer in sample:
             ring = _fetch_body(peer, "/v1/ring", Ring)

@@ -2,6 +2,7 @@ import os
 import signal
 import sys
 from contextlib import closing
+from unittest.mock import Mock
 
 import psutil
 import pytest
@@ -54,6 +55,23 @@ def test_detached_server_exits_after_its_last_child(server, log_path):
     assert wait_for_exit([child, parent], 0.2) == [child, parent]
     child.kill()
     assert not wait_for_exit([parent], 30)
+
+
+def test_detach_after_an_interrupted_start_keeps_only_known_children(server, log_path, monkeypatch):
+    known_pids = [server.start_command([], str(log_path))]
+    with monkeypatch.context() as patch, pytest.raises(KeyboardInterrupt):
+        patch.setattr(server, "_replies", iter(Mock(side_effect=KeyboardInterrupt), None))
+        server.start_command([], str(log_path))
+    known_pids.append(server.start_command([], str(log_path)))
+    children = psutil.Process(known_pids[0]).parent().children()
+    [unknown] = [child for child in children if child.pid not in known_pids]
+    assert server.run_command(["3"], str(log_path)) == 3
+    server.detach()
+    assert not wait_for_exit([unknown], 30)
+    survivors = wait_for_exit(children, 0.2)
+    for child in survivors:
+        child.kill()
+    assert sorted(child.pid for child in survivors) == sorted(known_pids)
 
 
 def test_failed_server_reports_its_log(log_path):
