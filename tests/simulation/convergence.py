@@ -49,7 +49,8 @@ def _find_group_reason(replicas, peers):
         return f"has a handoff pending: outgoing={state.outgoing}, incoming={state.incoming}"
     if state.interval is None:
         return "owns no keys"
-    members = log.configuration.members
+    # A dead member may remain as absent, and so in no range record; a live one must not.
+    members = [member for member in log.configuration.members if not member.is_absent]
     live_ids = {replica.log.identity.member_id for replica in replicas}
     if expected_voter_count < VOTER_COUNT:
         # A dead voter is removed only for a replacement, and so small an exchange has none.

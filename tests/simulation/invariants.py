@@ -45,7 +45,7 @@ class OwnershipMonitor:
                 )
             return
         phases = tuple(handoff and handoff.phase for handoff in (state.outgoing, state.incoming))
-        members = log.configuration.members
+        members = tuple(member for member in log.configuration.members if not member.is_absent)
         self.groups[group_id] = GroupView(log.applied_index, members, state, ownership, phases)
         if previous is None or ownership != previous.ownership:
             self._check_single_writer(group_id, state.writable_interval)

@@ -10,6 +10,7 @@ from tests.simulation.scenario import build_plain_scenario
 from tests.simulation.script import define_script_test, run_script
 from topicring.model.errors import OverloadedError
 from topicring.model.ring import COPY_COUNT
+from topicring.overlay import placement
 from topicring.overlay.leadership.reconfigurator import Reconfigurator
 from topicring.replica.handoff import steps
 
@@ -90,6 +91,7 @@ def test_peers_join_at_once():
     assert run_scenario(scenario, script=add_peers).peer_count == 50
 
 
+@mock.patch.object(placement, "REMOVE_AFTER", placement.ABSENT_AFTER)
 @define_script_test(6, request_rate=1.0)
 async def test_peer_returns_after_its_removal_although_the_leader_is_overloaded(controller):
     exchange, [group_id] = controller.exchange, controller.get_group_ids()
@@ -106,6 +108,7 @@ async def test_peer_returns_after_its_removal_although_the_leader_is_overloaded(
     assert node.stored_identity != identity
 
 
+@mock.patch.object(placement, "REMOVE_AFTER", placement.ABSENT_AFTER)
 @define_script_test(3)
 async def test_removed_peer_returns_to_a_group_that_needs_its_disk(controller):
     exchange, [group_id] = controller.exchange, controller.get_group_ids()

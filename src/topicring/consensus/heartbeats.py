@@ -62,4 +62,5 @@ class HeartbeatSchedule:
             and follower.round >= follower.heartbeat_round
             and not follower.is_recovering
             for follower in self._tracker.followers.values()
+            if not follower.member.is_absent
         )

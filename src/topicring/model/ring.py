@@ -32,10 +32,12 @@ class PeerInfo(msgspec.Struct, frozen=True, array_like=True, gc=False):
     region: str
 
 
-class Member(msgspec.Struct, frozen=True, array_like=True, gc=False):
+class Member(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
     id: MemberId
     peer: PeerInfo
     is_voter: bool
+    # A learner that has long been silent. It keeps its id and its copy, but is in no range record.
+    is_absent: bool = False
 
 
 class HandoffSummary(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -11,8 +11,11 @@ from topicring.model.ring import COPY_COUNT, VOTER_COUNT, Member, MemberId, Peer
 
 # Seconds of silence after which a member is reported as unreachable, and a voter is replaced.
 UNREACHABLE_AFTER = 5.0
-# An unreachable learner stays this long, so that a restarted peer need not copy the range again.
-REMOVE_AFTER = 30.0
+# After this long, a learner is absent: the rest of the ring treats it as gone.
+ABSENT_AFTER = 30.0
+# It stays a member for longer than a host's reboot takes, so that it returns by replaying the log
+# instead of copying a range. See journal/returning-peers.md.
+REMOVE_AFTER = 600.0
 # The number of voters that a group can lose at once.
 MAX_VOTERS_PER_DOMAIN = VOTER_COUNT - COPY_COUNT
 
@@ -23,10 +26,20 @@ class MemberState:
     silence: float  # Seconds since the leader heard from the member.
     is_caught_up: bool
     is_leaving: bool
+    needs_snapshot: bool
 
     @property
     def is_reachable(self) -> bool:
-        return self.silence < UNREACHABLE_AFTER
+        return self.silence < UNREACHABLE_AFTER and not self.member.is_absent
+
+    @property
+    def is_absent(self) -> bool:
+        """An election resets `silence`, so only a member that has caught up ends its absence."""
+        return self.silence >= ABSENT_AFTER or (self.member.is_absent and not self.is_caught_up)
+
+    @property
+    def is_expired(self) -> bool:
+        return self.silence >= (ABSENT_AFTER if self.needs_snapshot else REMOVE_AFTER)
 
 
 class Spread:
@@ -83,20 +96,19 @@ def plan_members(
     first, so the quorum shrinks only if `can_shrink`, and only while a voter asks to leave.
     """
     obsolete_ids = _find_superseded_ids(states) | {
-        state.member.id for state in states if state.is_leaving or state.silence >= REMOVE_AFTER
+        state.member.id for state in states if state.is_leaving or state.is_expired
     }
     toggled = _choose_demotion(states, leader_id, can_shrink) or _choose_promotion(
         states, leader_id
     )
-    current = tuple(state.member for state in states)
-    changed = (
-        replace(member, is_voter=not member.is_voter) if member is toggled else member
-        for member in current
-    )
-    planned = tuple(
-        member for member in changed if member.is_voter or member.id not in obsolete_ids
-    )
-    return None if planned == current else planned
+    planned = []
+    for state in states:
+        member = state.member
+        is_voter = not member.is_voter if member is toggled else member.is_voter
+        if is_voter or member.id not in obsolete_ids:
+            is_absent = state.is_absent and not is_voter
+            planned.append(replace(member, is_voter=is_voter, is_absent=is_absent))
+    return None if planned == [state.member for state in states] else tuple(planned)
 
 
 def find_spreading_learner(members: Sequence[Member], leader_id: MemberId | None) -> Member | None:

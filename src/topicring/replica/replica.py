@@ -126,7 +126,7 @@ class Replica:
             interval=state.interval,
             generation=state.generation,
             configuration_index=log.configuration.index,
-            members=log.configuration.members,
+            members=tuple(member for member in log.configuration.members if not member.is_absent),
             term=log.term,
             sequence=0,
             leader_id=log.leader.id if log.leader else None,

@@ -27,6 +27,7 @@ class MemberHealth:
     is_caught_up: bool
     peer: PeerInfo | None  # As last seen on the wire, which reveals a new address.
     read_rate: float
+    needs_snapshot: bool = False  # The leader's log no longer has the entries that it lacks.
 
 
 class ReplicatedLog(Driver):
@@ -117,7 +118,9 @@ class ReplicatedLog(Driver):
             return MemberHealth(math.inf, False, peer, 0.0)
         now = self._runtime.get_time()
         is_caught_up = leader.grants.is_caught_up(follower, now)
-        return MemberHealth(now - follower.heard_at, is_caught_up, peer, follower.read_rate)
+        needs_snapshot = follower.next_index <= self._log.base_index
+        silence = now - follower.heard_at
+        return MemberHealth(silence, is_caught_up, peer, follower.read_rate, needs_snapshot)
 
     def submit_command(self, command: bytes, is_routine: bool = False) -> asyncio.Future[object]:
         """Append `command`. The future has its result once it is applied and on COPY_COUNT disks.

@@ -179,6 +179,7 @@ class RingModel:
                 silence=self.now - self._death_times.get(member.peer.name, self.now),
                 is_caught_up=self.now >= group.caught_up_times.get(member.id, 0.0),
                 is_leaving=member.peer.name in self._leaving_names,
+                needs_snapshot=True,  # No peer returns, so the model has no absent members.
             )
             for member in group.members
         ]

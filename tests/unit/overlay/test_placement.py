@@ -8,6 +8,7 @@ from msgspec.structs import replace
 from tests.unit.overlay.builders import build_member, build_record
 from topicring.curve.interval import KEY_SPACE
 from topicring.overlay.placement import (
+    ABSENT_AFTER,
     REMOVE_AFTER,
     UNREACHABLE_AFTER,
     MemberState,
@@ -28,6 +29,7 @@ def build_states(regions, voter_count=5, silences=None, leaving=(), lagging=(), 
             (silences or {}).get(index, 0.0),
             is_caught_up=index not in lagging,
             is_leaving=index in leaving,
+            needs_snapshot=False,
         )
         for index, region in enumerate(regions)
     ]
@@ -70,6 +72,22 @@ def test_unreachable_voters_are_replaced_and_stay_as_learners():
 def test_dead_and_leaving_learners_are_removed_in_one_step():
     steps = plan_all_steps(build_states("aaaaaaa", silences={5: REMOVE_AFTER}, leaving=[6]))
     assert list(map(len, steps)) == [7, 5]
+
+
+def test_silent_learners_become_absent_unless_they_need_a_snapshot():
+    states = build_states("aaaaaaa", silences=dict.fromkeys([1, 5, 6], ABSENT_AFTER))
+    states[6] = dataclasses.replace(states[6], needs_snapshot=True)
+    _, members = plan_all_steps(states)
+    assert [member.is_absent for member in members] == [False] * 5 + [True]
+
+
+def test_absent_learner_is_promoted_only_after_it_has_caught_up_and_returned():
+    *voters, learner = build_states("aaaaa", voter_count=4, lagging=[4])
+    learner = dataclasses.replace(learner, member=replace(learner.member, is_absent=True))
+    assert plan_members([*voters, learner], LEADER_ID, can_shrink=False) is None
+    steps = plan_all_steps([*voters, dataclasses.replace(learner, is_caught_up=True)])
+    flags = [(members[4].is_absent, members[4].is_voter) for members in steps]
+    assert flags == [(True, False), (False, False), (False, True)]
 
 
 @pytest.mark.parametrize("can_shrink", [False, True])

@@ -47,6 +47,8 @@ class RecordPublisher:
             return None
         unreachable_ids, lagging_ids = [], []
         for state in self._reconfigurator.get_states():
+            if state.member.is_absent:
+                continue
             # A leaving member counts as gone, so that other groups see the need to replace it.
             if state.is_leaving or not state.is_reachable:
                 unreachable_ids.append(state.member.id)

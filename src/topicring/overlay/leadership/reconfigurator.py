@@ -86,7 +86,11 @@ class Reconfigurator:
         for member in self._log.configuration.members:
             health = self._log.get_member_health(member.id)
             is_leaving = member.id in self._leave_expiries
-            states.append(MemberState(member, health.silence, health.is_caught_up, is_leaving))
+            states.append(
+                MemberState(
+                    member, health.silence, health.is_caught_up, is_leaving, health.needs_snapshot
+                )
+            )
         return states
 
     async def admit_member(self, request: JoinRequest) -> Configuration:
@@ -224,7 +228,8 @@ class Reconfigurator:
         """Refuse more members than a leader can replicate to; the group splits, and they retry."""
         peer_count = sum(len(record.members) for record in self._range_map.get_records())
         capacity = 4 * compute_group_size(self._context.manifest, peer_count) + 10
-        if len(self._log.configuration.members) + len(self._joiners) >= capacity:
+        member_count = sum(not member.is_absent for member in self._log.configuration.members)
+        if member_count + len(self._joiners) >= capacity:
             raise OverloadedError(f"the group has its limit of {capacity} members")
 
     async def _verify_address(self, peer: PeerInfo) -> None:
