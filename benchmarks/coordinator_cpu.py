@@ -1,6 +1,6 @@
 """Time the Hilbert encoder, the range bounds and the coordinator's own share of a query.
 
-    python benchmarks/coordinator_cpu.py [--ranges 200] [--profile blob]
+    python -m benchmarks.coordinator_cpu [--ranges 200] [--profile blob]
 
 Replies are computed once and then replayed from memory, so the figures exclude the transport and
 the replicas. Caches are warm.
@@ -13,11 +13,11 @@ from types import SimpleNamespace
 import click
 import uvloop
 
+from tests.batches import encode_vectors
 from topicring.bench.workload import DIMENSIONS, PROFILES, generate_vectors, get_bounds, get_metric
 from topicring.coordinator.coordinator import Coordinator
 from topicring.coordinator.coverage import build_partition
 from topicring.curve.grid import Grid
-from topicring.curve.hilbert import encode_vectors
 from topicring.curve.interval import KEY_SPACE, Interval, find_shortest_boundary
 from topicring.index.table import DescriptorTable
 from topicring.model.batch import build_batch

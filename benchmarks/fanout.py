@@ -19,13 +19,13 @@ from unittest import mock
 import numpy as np
 
 from benchmarks.distributions import DISTRIBUTIONS
+from tests.batches import encode_vectors
 from tests.unit.overlay import model_workload
 from tests.unit.overlay.ring_model import RingModel
 from topicring.bench.brute_force import find_nearest_rows
 from topicring.coordinator.coverage import build_partition
 from topicring.coordinator.prediction import RadiusPredictor
 from topicring.coordinator.search import SearchPlan, SpeculativeSearchPlan
-from topicring.curve.hilbert import encode_vectors
 from topicring.curve.interval import DIGEST_BYTES, KEY_BYTES
 from topicring.model.grid import build_grid, fit_manifest
 from topicring.model.manifest import MAX_SAMPLE_ROWS, Manifest

@@ -1,7 +1,7 @@
 """Time one replica's table: cache-cold searches, writes and memory.
 
-    python benchmarks/search_kernel.py search [--profile blob] [--range-rows 500000]
-    python benchmarks/search_kernel.py operations
+    python -m benchmarks.search_kernel search [--profile blob] [--range-rows 500000]
+    python -m benchmarks.search_kernel operations
 
 The data set is cut into equal ranges in Hilbert order. A query makes a *home* search, without a
 radius, in its own range, and a *neighbour* search with the resulting radius in every other range
@@ -16,6 +16,7 @@ import click
 import numpy as np
 import psutil
 
+from tests.batches import encode_vectors
 from topicring.bench.workload import (
     DIMENSIONS,
     PROFILES,
@@ -26,7 +27,6 @@ from topicring.bench.workload import (
 )
 from topicring.curve.geometry import Geometry
 from topicring.curve.grid import Grid
-from topicring.curve.hilbert import encode_vectors
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE, Interval
 from topicring.index.table import DescriptorTable, warm_up_kernels
 from topicring.model.batch import build_batch

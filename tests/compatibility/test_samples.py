@@ -8,9 +8,10 @@ from unittest import mock
 import numpy as np
 import pytest
 
+from tests.batches import assemble_batch, get_payload
 from tests.compatibility import write_sample
 from topicring.curve.interval import KEY_SPACE, KEY_SPACE_START
-from topicring.model.batch import DescriptorBatch, build_batch
+from topicring.model.batch import build_batch
 from topicring.model.keys import decode_keys
 from topicring.replica.commands import decode_write
 from topicring.replica.messages import Registration, RowOutcome
@@ -62,7 +63,7 @@ async def test_every_descriptor_is_listed_and_keeps_its_id(sample, expected):
         rows, _ = await coordinator.list_descriptors(KEY_SPACE_START, 1000, None, None, TIMEOUT)
         listed = {}
         for row, vector in enumerate(rows.vectors.tolist()):
-            payload = json.loads(rows.get_payload(row))
+            payload = json.loads(get_payload(rows, row))
             fields = [payload["publisher"], payload["source"], vector, payload["metadata"]]
             listed[rows.get_key(row).hex()] = fields
         assert listed == expected["descriptors"]
@@ -80,7 +81,7 @@ async def test_deduplication_records_survive(sample, expected):
         checksum = state.table.compute_checksum(KEY_SPACE)
         for request_id, ids in expected["registrations"].items():
             keys, vectors = decode_keys(bytes.fromhex("".join(ids))), np.zeros((len(ids), 4), "f4")
-            rows = DescriptorBatch.from_payloads(keys, vectors, [b"{}"] * len(ids))
+            rows = assemble_batch(keys, vectors, [b"{}"] * len(ids))
             repeat = decode_write(Registration(bytes.fromhex(request_id), rows.encode()), 4)
             assert state.apply_write(repeat) == bytes([RowOutcome.APPLIED] * len(ids))
         assert state.table.compute_checksum(KEY_SPACE) == checksum

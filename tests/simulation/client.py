@@ -3,6 +3,7 @@
 import logging
 from dataclasses import dataclass
 
+from tests.batches import get_payload
 from tests.simulation.history import History, Outcome, ViolationError, format_key
 from tests.simulation.invariants import check_durability
 from tests.simulation.loop import ProcessKilledError
@@ -52,7 +53,7 @@ class CheckedClient:
             key = batch.get_key(index)
             self.origins[key] = (publisher, source)
             self.history.add_key(key, batch.vectors[index])
-            writes.append(self.history.add_write(key, batch.get_payload(index)))
+            writes.append(self.history.add_write(key, get_payload(batch, index)))
 
         def send(coordinator, timeout):
             return coordinator.register(batch, request_id, timeout)
@@ -129,7 +130,7 @@ class CheckedClient:
         )
         if not isinstance(rows, Exception):
             self._exchange.counters["lookups"] += 1
-            self.history.check_value(key, rows.get_payload(0) if len(rows) else None, tick)
+            self.history.check_value(key, get_payload(rows, 0) if len(rows) else None, tick)
 
     async def list_page(self, start, limit, publisher=None, source=None, timeout=READ_TIMEOUT):
         """Return the start of the next page: None after the last, and `start` after an error."""

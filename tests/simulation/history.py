@@ -13,6 +13,8 @@ from dataclasses import dataclass, field
 
 import numpy as np
 
+from tests.batches import get_payload
+
 
 class ViolationError(Exception):
     """The system broke a promise."""
@@ -128,7 +130,7 @@ class History:
         if not _is_ascending(keys) or not all(key in interval for key in keys):
             raise ViolationError(f"listed keys are unordered, repeated or outside {interval}")
         for index, key in enumerate(keys):
-            self.check_value(key, rows.get_payload(index), start_tick)
+            self.check_value(key, get_payload(rows, index), start_tick)
             if not is_match(key):
                 raise self._build_violation(key, "does not match the listing's filter")
         columns = [self._columns[key] for key in keys]

@@ -17,16 +17,11 @@ _BLOCK_ROWS = 256
 _WORD_COUNT = CURVE_BYTES // 4
 
 
-def encode_vectors(grid: Grid, vectors: NDArray[np.float32]) -> NDArray[np.uint8]:
-    """Return the index of each finite vector: big-endian, left-aligned in CURVE_BYTES bytes."""
-    if vectors.ndim != 2 or vectors.shape[1] != grid.dimensions:
-        raise ValueError(f"vectors must have shape (n, {grid.dimensions}), got {vectors.shape}")
-    indices = encode_vector_data(grid, vectors.astype(np.float32, copy=False).tobytes())
-    return np.frombuffer(indices, np.uint8).reshape(-1, CURVE_BYTES)
-
-
 def encode_vector_data(grid: Grid, vector_data: bytes) -> bytes:
-    """Like `encode_vectors`, from concatenated float32 vectors to concatenated indices."""
+    """Return the concatenated indices of the finite float32 vectors in `vector_data`.
+
+    An index is big-endian, and left-aligned in CURVE_BYTES bytes.
+    """
     low, high = grid.bounds
     indices = _encode_rows(vector_data, grid.dimensions, float(low), float(high), grid.axis_bits)
     return grid.tree.prepend_paths(vector_data, indices) if grid.tree else indices

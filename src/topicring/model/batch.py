@@ -63,12 +63,6 @@ class DescriptorBatch(msgspec.Struct, frozen=True, gc=False):
         return cls(vectors.shape[1], keys.tobytes(), vectors.tobytes(), offsets.tobytes(), payloads)
 
     @classmethod
-    def from_payloads(
-        cls, keys: Keys, vectors: Vectors, payloads: Sequence[bytes]
-    ) -> "DescriptorBatch":
-        return cls.from_arrays(keys, vectors, _compute_offsets(payloads), b"".join(payloads))
-
-    @classmethod
     def create_empty(cls, dimensions: int) -> "DescriptorBatch":
         return cls(dimensions, b"", b"", _UINT32.pack(0), b"")
 
@@ -148,10 +142,6 @@ class DescriptorBatch(msgspec.Struct, frozen=True, gc=False):
     def get_key(self, index: int) -> bytes:
         start = range(0, len(self.key_data), KEY_BYTES)[index]
         return self.key_data[start : start + KEY_BYTES]
-
-    def get_payload(self, index: int) -> bytes:
-        start, stop = _SPAN.unpack_from(self.offset_data, range(len(self))[index] * _UINT32.size)
-        return self.payloads[start:stop]
 
     def take(self, indices: Sequence[int] | NDArray[np.integer[Any]]) -> "DescriptorBatch":
         rows = np.asarray(indices, np.intp)
@@ -248,7 +238,7 @@ def build_batch(
         raise InvalidRequestError(f"row {len(payloads)}: {error}") from None
     vector_data = stored.tobytes()
     keys = _compute_keys(manifest, publisher, encoded_sources, vector_data)
-    offsets = _compute_offsets(payloads).tobytes()
+    offsets = np.fromiter(itertools.accumulate(map(len, payloads), initial=0), np.uint32).tobytes()
     return DescriptorBatch(manifest.dimensions, keys, vector_data, offsets, b"".join(payloads))
 
 
@@ -262,10 +252,6 @@ def build_row(
     payload = encode_payload(publisher, source, encode_metadata(metadata))
     offsets = _SPAN.pack(0, len(payload))
     return DescriptorBatch(manifest.dimensions, key, vector_data, offsets, payload)
-
-
-def _compute_offsets(payloads: Sequence[bytes]) -> NDArray[np.uint32]:
-    return np.fromiter(itertools.accumulate(map(len, payloads), initial=0), np.uint32)
 
 
 def _compute_keys(

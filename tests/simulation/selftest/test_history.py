@@ -1,9 +1,9 @@
 import numpy as np
 import pytest
 
+from tests.batches import assemble_batch
 from tests.simulation.history import History, Outcome, ViolationError
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE, Interval
-from topicring.model.batch import DescriptorBatch
 from topicring.model.keys import decode_keys
 
 A, B, C, D = (bytes([index]) * KEY_BYTES for index in (1, 2, 3, 4))
@@ -28,9 +28,7 @@ def is_readable(history, payload, start_tick=None):
 
 def build_rows(keys, vectors=VECTORS):
     coordinates = np.array([vectors[key] for key in keys], np.float32)
-    return DescriptorBatch.from_payloads(
-        decode_keys(b"".join(keys)), coordinates, [b"old"] * len(keys)
-    )
+    return assemble_batch(decode_keys(b"".join(keys)), coordinates, [b"old"] * len(keys))
 
 
 @pytest.fixture

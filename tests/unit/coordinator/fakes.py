@@ -10,6 +10,7 @@ from types import SimpleNamespace
 import numpy as np
 from msgspec.structs import replace
 
+from tests.batches import get_payload
 from tests.simulation.runtime import SimulatedRuntime
 from tests.simulation.scheduler import Scheduler
 from topicring.coordinator.coordinator import Coordinator
@@ -229,7 +230,7 @@ class FakeExchange:
         hits = []
         for row in distances.argsort(kind="stable").tolist():
             if len(hits) < k and not any(self.keys[row] in interval for interval in excluded):
-                hits.append((float(distances[row]), self.keys[row], self.rows.get_payload(row)))
+                hits.append((float(distances[row]), self.keys[row], get_payload(self.rows, row)))
         return hits
 
     def _handle_call(self, peer, method, request):
@@ -257,7 +258,7 @@ class FakeExchange:
         rows = self.find_rows(interval)
         if request.source is not None:
             source = f'"{request.source}"'.encode()
-            rows = [row for row in rows if source in self.rows.get_payload(row)]
+            rows = [row for row in rows if source in get_payload(self.rows, row)]
         rows = rows[: request.limit]
         end = increment_key(self.keys[rows[-1]]) if len(rows) == request.limit else interval.end
         return ScanReply(self.rows.take(rows).encode(), end)
@@ -267,7 +268,7 @@ class FakeExchange:
             rows = {key.tobytes(): None for key in decode_keys(request.write.keys)}
         else:
             batch = DescriptorBatch.decode(request.write.rows, self.manifest.dimensions)
-            rows = {batch.get_key(row): batch.get_payload(row) for row in range(len(batch))}
+            rows = {batch.get_key(row): get_payload(batch, row) for row in range(len(batch))}
         assert list(rows) == sorted(rows)
         if not all(key in record.interval for key in rows):
             return None

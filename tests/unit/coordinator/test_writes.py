@@ -2,6 +2,7 @@ import asyncio
 
 import pytest
 
+from tests.batches import get_payload
 from tests.unit.coordinator.fakes import (
     REFUSED,
     SILENT,
@@ -54,7 +55,7 @@ async def test_last_of_repeated_keys_is_stored():
     exchange = FakeExchange()
     batch = build_batch(exchange.manifest, "p", [[0.5] * 4] * 2, ["s"] * 2, [{"v": 1}, {"v": 2}])
     assert await exchange.coordinator.register(batch, REQUEST_ID, 15.0) == [APPLIED] * 2
-    assert exchange.written == {batch.get_key(0): batch.get_payload(1)}
+    assert exchange.written == {batch.get_key(0): get_payload(batch, 1)}
 
 
 @run_in_virtual_time

@@ -5,11 +5,11 @@ import pytest
 from hypothesis import given, settings
 from hypothesis import strategies as st
 
+from tests.batches import encode_vectors
 from tests.unit.curve.trees import generate_planes
 from topicring.curve.boxes import compute_region
 from topicring.curve.geometry import Geometry
 from topicring.curve.grid import Grid, find_cell_edge
-from topicring.curve.hilbert import encode_vectors
 from topicring.curve.interval import (
     KEY_SPACE,
     KEY_SPACE_END,

@@ -3,9 +3,9 @@ import math
 import numpy as np
 import pytest
 
+from tests.batches import encode_vectors
 from tests.unit.curve.trees import find_leaf, generate_planes
 from topicring.curve.grid import Grid
-from topicring.curve.hilbert import encode_vectors
 from topicring.curve.planes import PlaneTree, build_plane_type
 
 

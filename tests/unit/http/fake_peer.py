@@ -10,6 +10,7 @@ from types import SimpleNamespace
 import numpy as np
 import uvloop
 
+from tests.batches import get_payload
 from topicring.coordinator.admission import Admission
 from topicring.coordinator.search import QueryAnswer
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE, KEY_SPACE_END, Interval
@@ -39,7 +40,7 @@ class FakeCoordinator:
         self._record_call(timeout)
         vector = np.frombuffer(vector, np.float32)
         hits = sorted(
-            (float(np.linalg.norm(row.vectors[0].astype(float) - vector)), key, row.get_payload(0))
+            (float(np.linalg.norm(row.vectors[0].astype(float) - vector)), key, get_payload(row, 0))
             for key, row in self.rows.items()
         )
         return QueryAnswer(
@@ -68,7 +69,7 @@ class FakeCoordinator:
 
     async def list_descriptors(self, start, limit, publisher, source, timeout):
         self._record_call(timeout)
-        payloads = {key: json.loads(row.get_payload(0)) for key, row in self.rows.items()}
+        payloads = {key: json.loads(get_payload(row, 0)) for key, row in self.rows.items()}
         keys = sorted(
             key
             for key, payload in payloads.items()
@@ -96,7 +97,7 @@ class FakeCoordinator:
     def _delete_row(self, key, publisher):
         if key not in self.rows:
             return RowOutcome.ABSENT
-        if publisher not in (None, json.loads(self.rows[key].get_payload(0))["publisher"]):
+        if publisher not in (None, json.loads(get_payload(self.rows[key], 0))["publisher"]):
             return RowOutcome.FORBIDDEN
         del self.rows[key]
         return RowOutcome.APPLIED

@@ -4,6 +4,7 @@ import json
 
 import numpy as np
 
+from tests.batches import get_payload
 from topicring.curve.interval import KEY_SPACE, KEY_SPACE_END, KEY_SPACE_START, Interval
 from topicring.model.batch import build_batch
 from topicring.model.keys import decode_keys, sort_unique_keys
@@ -11,7 +12,7 @@ from topicring.model.keys import decode_keys, sort_unique_keys
 
 def list_rows(batch):
     return [
-        (batch.get_key(index), batch.vectors[index].tobytes(), batch.get_payload(index))
+        (batch.get_key(index), batch.vectors[index].tobytes(), get_payload(batch, index))
         for index in range(len(batch))
     ]
 

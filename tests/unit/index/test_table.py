@@ -11,6 +11,7 @@ import numpy as np
 import pytest
 from numba.core.dispatcher import Dispatcher
 
+from tests.batches import assemble_batch, get_payload
 from tests.unit.index.reference import (
     DISTRIBUTIONS,
     ReferenceTable,
@@ -85,7 +86,7 @@ class TableModel:
         metadata = encode_metadata({"title": "x" * self.choose_item([0, 3, 900])})
         fields = [json.loads(payload) for _, _, payload in list_rows(batch)]
         payloads = [encode_payload(row["publisher"], row["source"], metadata) for row in fields]
-        batch = DescriptorBatch.from_payloads(batch.keys, batch.vectors, payloads)
+        batch = assemble_batch(batch.keys, batch.vectors, payloads)
         self.table.upsert(batch)
         self.reference.upsert(batch)
 
@@ -175,7 +176,7 @@ def test_deletions_during_a_threaded_compaction_are_kept():
             assert table.delete(batch.slice(start, start + 20).key_data, "alice") == bytes(20)
         future.result()
     table.finish_compaction(compaction)
-    assert table.segment_count == 1
+    assert len(table._segments) == 1
     assert table.scan(KEY_SPACE, 20_000).encode() == batch.slice(10_000, 20_000).encode()
 
 
@@ -184,18 +185,18 @@ def test_segment_count_stays_logarithmic():
     for row in range(len(batch)):
         table.upsert(batch.slice(row, row + 1))
         compact_table(table, is_idle=False)
-        assert table.segment_count <= 18
+        assert len(table._segments) <= 18
     compact_table(table, is_idle=True)
-    assert table.segment_count <= 3
+    assert len(table._segments) <= 3
 
 
 def test_single_rows_are_buffered_until_the_buffer_is_full():
     batch = generate_batch(MAX_SINGLE_ROWS)
     table = create_table(*(batch.slice(row, row + 1) for row in range(1, len(batch))))
     assert table.count_rows(KEY_SPACE) == table.row_count == len(batch) - 1
-    assert table.segment_count == 0
+    assert len(table._segments) == 0
     table.upsert(batch.slice(0, 1))
-    assert table.segment_count == 1
+    assert len(table._segments) == 1
     assert table.scan(KEY_SPACE, len(batch)) == batch
 
 
@@ -205,7 +206,7 @@ def test_search_flushes_the_buffer_only_for_a_row_within_its_radius():
     assert table.search(bytes(12), 1, math.inf, KEY_SPACE)[0][1] == tied.get_key(1)
     table.upsert(build_sorted_batch(MANIFEST, np.full((1, 3), 2.0)))
     assert table.search(bytes(12), 1, math.inf, KEY_SPACE)[0][1] == tied.get_key(1)
-    assert table.segment_count == 1
+    assert len(table._segments) == 1
     table.upsert(tied.slice(0, 1))
     assert table.search(bytes(12), 1, math.inf, KEY_SPACE)[0][1] == tied.get_key(0)
 
@@ -221,27 +222,27 @@ def test_buffered_row_is_deleted_only_by_its_publisher_and_only_once():
 
 def test_buffered_batches_become_one_segment_with_the_last_row_of_each_key():
     old = generate_batch(300)
-    new = DescriptorBatch.from_payloads(old.keys, old.vectors, [b"new"] * 300)
+    new = assemble_batch(old.keys, old.vectors, [b"new"] * 300)
     table = create_table(
         new.slice(0, 1), old, new.slice(100, 300), new.slice(99, 100), old.slice(200, 300)
     )
-    assert table.segment_count == 0
+    assert len(table._segments) == 0
     expected = list_rows(old)[:99] + list_rows(new)[99:200] + list_rows(old)[200:]
     assert list_rows(table.scan(KEY_SPACE, 1000)) == expected
-    assert table.segment_count == 1
+    assert len(table._segments) == 1
 
 
 def test_checksum_depends_on_every_key_and_payload():
     batch = generate_batch(3)
-    first, second, third = (batch.get_payload(row) for row in range(3))
+    first, second, third = (get_payload(batch, row) for row in range(3))
     other_keys = batch.keys.copy()
     other_keys[2, -1] ^= 1
     variants = [
         batch,
         batch.slice(0, 2),
-        DescriptorBatch.from_payloads(other_keys, batch.vectors, [first, second, third]),
-        DescriptorBatch.from_payloads(batch.keys, batch.vectors, [second, first, third]),
-        DescriptorBatch.from_payloads(batch.keys, batch.vectors, [first, second, third + b" "]),
+        assemble_batch(other_keys, batch.vectors, [first, second, third]),
+        assemble_batch(batch.keys, batch.vectors, [second, first, third]),
+        assemble_batch(batch.keys, batch.vectors, [first, second, third + b" "]),
     ]
     checksums = {create_table(variant).compute_checksum(KEY_SPACE) for variant in variants}
     assert len(checksums) == len(variants)
@@ -252,7 +253,7 @@ def test_arbitrary_payloads_and_many_publishers_survive_a_merge():
     payloads = [encode_payload(f"publisher-{row % 700}", f"source-{row}") for row in range(1000)]
     payloads += [b"a" * length for length in rng.integers(0, 700, 1000)]
     payloads += [rng.bytes(length) for length in rng.integers(0, 4, 1000)]
-    batch = DescriptorBatch.from_payloads(batch.keys, batch.vectors, payloads[::-1])
+    batch = assemble_batch(batch.keys, batch.vectors, payloads[::-1])
     table = DescriptorTable.from_segments(MANIFEST, [batch.slice(0, 1000).encode()])
     table.upsert(batch.slice(1000, 3000))
     compact_table(table)
@@ -267,13 +268,13 @@ def test_payloads_that_differ_in_a_few_bytes_are_restored():
         for position in rng.integers(0, 900, rng.integers(6)):
             payload[position : position + 1] = rng.bytes(rng.choice([0, 1, 1, 1, 2]))
         payloads.append(b"publisher," + payload)
-    batch = DescriptorBatch.from_payloads(batch.keys, batch.vectors, payloads)
+    batch = assemble_batch(batch.keys, batch.vectors, payloads)
     assert create_table(batch).scan(KEY_SPACE, 2000) == batch
 
 
 def test_lowest_and_highest_keys_are_stored():
     keys = decode_keys(bytes(48) + b"\xff" * 48)
-    batch = DescriptorBatch.from_payloads(keys, np.zeros((2, 3), np.float32), [b"low", b"high"])
+    batch = assemble_batch(keys, np.zeros((2, 3), np.float32), [b"low", b"high"])
     table = create_table(batch)
     assert list_rows(table.scan(KEY_SPACE, 1)) == list_rows(batch)[:1]
     assert [hit[2] for hit in table.search(bytes(12), 5, 0.0, KEY_SPACE)] == [b"low", b"high"]

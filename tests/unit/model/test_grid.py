@@ -2,8 +2,8 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from tests.batches import encode_vectors
 from topicring.curve.geometry import Geometry
-from topicring.curve.hilbert import encode_vectors
 from topicring.curve.interval import (
     DIGEST_BYTES,
     KEY_SPACE_END,

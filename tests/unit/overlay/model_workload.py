@@ -6,9 +6,9 @@ from bisect import bisect_left
 
 import numpy as np
 
+from tests.batches import encode_vectors
 from topicring.bench import workload
 from topicring.curve.grid import Grid
-from topicring.curve.hilbert import encode_vectors
 from topicring.curve.interval import DIGEST_BYTES, KEY_BYTES
 
 SURGE_SAMPLE_COUNT = 2000

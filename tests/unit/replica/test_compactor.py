@@ -39,7 +39,7 @@ async def test_failed_compaction_is_reported_and_retried_at_the_next_periodic_ch
     for _ in range(5):
         compactor.check_table()
         await asyncio.sleep(0)
-    assert (errors, runtime.call_count, table.segment_count) == ([MemoryError], 1, 4)
+    assert (errors, runtime.call_count, len(table._segments)) == ([MemoryError], 1, 4)
     compactor.check_idle_table()
     await asyncio.sleep(0)
-    assert table.segment_count == 1
+    assert len(table._segments) == 1
