@@ -53,7 +53,7 @@ These options were reasoned about; `tests/unit/transport/test_clock.py` checks t
 - Chosen: that sample, or a later one if it gives a larger bound, and none older than 40 s. A later
   sample reveals a stop of the sender's clock; the age limit makes the remaining assumption explicit.
   Two stops of equal length, one on each host with no frame between them, look like no stop at all.
-  No rule on two clocks can detect that.
+  No rule on two clocks can detect that, so the sender [corrects its clock](clock-stops.md).
 
 ## Faults found
 

@@ -7,8 +7,7 @@ import functools
 
 from tests.simulation.network import Partition
 from topicring.model.ring import COPY_COUNT
-
-_HOST_PAUSE_GAP = 15.0
+from topicring.transport.clock import MIN_STOP_GAP
 
 
 async def crash_nodes(injector, nodes):
@@ -61,7 +60,7 @@ async def pause_host(injector, nodes):
     await injector.hold_fault()
     host.resume()
     # Clocks stop on one host at a time: no lease may span the stops of two hosts.
-    await injector.hold_fault(_HOST_PAUSE_GAP)
+    await injector.hold_fault(MIN_STOP_GAP)
     injector.paused_host = None
 
 

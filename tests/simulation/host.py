@@ -1,5 +1,7 @@
 """A simulated machine: its clocks, its processes and its power supply."""
 
+import asyncio
+
 from tests.simulation.loop import Process
 
 WALL_TIME_ORIGIN = 1_800_000_000.0
@@ -56,6 +58,11 @@ class Host:
             self._set_time(self._stopped_time + 1e-9)
         for process in self.processes:
             process.resume()
+
+    async def stop_clock(self, duration):
+        self.pause(stop_clock=True)
+        await asyncio.sleep(duration)
+        self.resume()
 
     def power_off(self):
         """Kill every process without closing its connections, and lose the watermarks."""

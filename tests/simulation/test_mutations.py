@@ -4,6 +4,7 @@ import functools
 
 import pytest
 
+from tests.simulation import test_clock_stops as clock_stops
 from tests.simulation import test_leaderless_reads as leaderless_reads
 from tests.simulation import test_scenarios as scenarios
 from tests.simulation.scheduler import SimulationError
@@ -42,6 +43,16 @@ MUTATIONS = {
         "topicring.consensus.rules.is_lease_valid_on_second_clock",
         lambda *_: True,
         scenarios.test_reader_whose_clock_stopped_refuses,
+        STALE_READ,
+    ),
+    "clock_correction": (
+        "topicring.transport.clock.CorrectedClock.correction",
+        property(lambda _: 0.0, lambda *_: None),
+        functools.partial(
+            clock_stops.test_reader_refuses_if_its_clock_stopped_after_that_of_the_caller,
+            stop_count=1,
+            is_isolated=False,
+        ),
         STALE_READ,
     ),
     "log_comparison": (

@@ -10,8 +10,9 @@ PROTOCOL_VERSION: Final = 2
 MAX_FRAME_BYTES: Final = 64 << 20
 
 LENGTH: Final = struct.Struct("<I")
-# Frame kind, method number (in a reply: the shed level), argument, the sender's monotonic time.
+# Frame kind, method number (in a reply: the shed level), argument, the sender's corrected time.
 HEADER: Final = struct.Struct("<BBQd")
+MONOTONIC_TIME: Final = struct.Struct("<d")
 LENGTH_BYTES: Final = LENGTH.size
 HEADER_BYTES: Final = HEADER.size
 MAX_BODY_BYTES: Final = MAX_FRAME_BYTES - HEADER_BYTES
@@ -23,7 +24,7 @@ REPLY: Final = 2  # The call id.
 ERROR: Final = 3  # The call id. The body is (code, message).
 MESSAGE: Final = 4
 PING: Final = 5  # A sequence number.
-PONG: Final = 6  # The ping's sequence number.
+PONG: Final = 6  # The ping's sequence number. The body is the sender's MONOTONIC_TIME.
 RING: Final = 7  # The ring id that the sender has adopted since its hello.
 IDLE: Final = 8  # The sender has no use for the link, but may still start a call on it.
 FINISH: Final = 9  # The sender has no pending call on the link, and will start none.
@@ -48,6 +49,16 @@ def decode_header(frame: bytes | memoryview) -> tuple[int, int, int, float]:
     if not math.isfinite(header[3]):
         raise ProtocolError(f"the sender's time must be finite, got {header[3]}")
     return header
+
+
+def decode_monotonic_time(body: bytes | memoryview) -> float:
+    try:
+        seconds: float = MONOTONIC_TIME.unpack(body)[0]
+    except struct.error as error:
+        raise UndecodableBodyError(error) from error
+    if not math.isfinite(seconds):
+        raise ProtocolError(f"the sender's monotonic time must be finite, got {seconds}")
+    return seconds
 
 
 class FrameReader:

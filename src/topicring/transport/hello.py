@@ -15,6 +15,7 @@ from topicring.model.ring import PeerInfo, RingId, generate_id
 from topicring.runtime.environment import Runtime
 from topicring.transport import frames
 from topicring.transport.calls import fail_future
+from topicring.transport.clock import CorrectedClock
 from topicring.transport.dispatch import Body
 from topicring.transport.frames import ProtocolError
 from topicring.transport.method import NotSentError
@@ -50,6 +51,7 @@ class Negotiator:
         open_link: Callable[["Negotiation", Hello], Receiver],
     ) -> None:
         self.runtime = runtime
+        self.clock = CorrectedClock(runtime.get_time())
         self.open_link = open_link
         self.ring_id: RingId | None = None
         self.revoked_names: frozenset[str] = frozenset()
@@ -144,7 +146,8 @@ class Negotiation:
     def send_hello(self, purpose: Purpose, refusal: str | None = None) -> None:
         hello = self._negotiator.build_hello(purpose, refusal)
         self.sent_at, self.sent_ring_id = self._negotiator.runtime.get_time(), hello.ring_id
-        header = frames.HEADER.pack(frames.HELLO, 0, frames.PROTOCOL_VERSION, self.sent_at)
+        corrected_time = self.sent_at + self._negotiator.clock.correction
+        header = frames.HEADER.pack(frames.HELLO, 0, frames.PROTOCOL_VERSION, corrected_time)
         self.connection.send_frame(header + msgspec.msgpack.encode(hello))
 
     def handle_frame(self, frame: Body) -> None:

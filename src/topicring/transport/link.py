@@ -8,13 +8,14 @@ and closes the connection once its own pending calls have ended.
 import asyncio
 import logging
 import math
-from typing import Any, Protocol
+from typing import Any, NamedTuple, Protocol
 
 from topicring.model.errors import TopicringError
 from topicring.model.ring import PeerInfo, RingId
 from topicring.runtime.environment import Runtime
 from topicring.transport import frames
 from topicring.transport.calls import IDS_PER_LINK, Call, CallTable, refuse_request
+from topicring.transport.clock import CorrectedClock
 from topicring.transport.dispatch import Body, Dispatcher
 from topicring.transport.frames import (
     ERROR,
@@ -50,8 +51,16 @@ _REPLAY_WINDOW = 256
 _REPLAY_MASK = (1 << _REPLAY_WINDOW) - 1
 
 
+class Pong(NamedTuple):
+    """The remote peer's clock when it answered a ping."""
+
+    monotonic_time: float
+    corrected_time: float
+
+
 class LinkOwner(Protocol):
     runtime: Runtime
+    clock: CorrectedClock
     local: PeerInfo
     call_table: CallTable
     dispatcher: Dispatcher
@@ -82,6 +91,7 @@ class Link:
         self.ring_id: RingId | None = None  # The remote peer's.
         self.pending_count = 0
         self.clock_sent_at = -math.inf  # Of the last request or PONG; each is a clock sample.
+        self.ping_sent_at: float | None = None  # Of the last ping, while it is unanswered.
         self.is_finishing = False
         self.is_closed = False
         self._owner = owner
@@ -91,6 +101,7 @@ class Link:
         self._connection = connection
         self.health = health
         self._get_time = owner.runtime.get_time
+        self._clock = owner.clock
         self._last_call_id = owner.call_table.reserve_call_ids()
         self._highest_request_id = 0
         self._missing_requests = 0  # Bit i: request `_highest_request_id - i` has not arrived.
@@ -101,7 +112,7 @@ class Link:
         self._unanswered_count = 0  # Frames that expect traffic, since the last received frame.
         self._unanswered_since = 0.0
         self._ping_sequence = 0
-        self._ping_sent_at: float | None = None
+        self._pong: asyncio.Future[Pong] | None = None
         self._probe_timer: asyncio.TimerHandle | None = None
         if peer.host == owner.local.host:
             health.clock.next_sample_time = math.inf  # A host is no second clock for itself.
@@ -118,14 +129,17 @@ class Link:
             refuse_request(call, f"the queue for {self.peer.name} is full")
             return
         now = self._used_at = self.clock_sent_at = self._get_time()
+        clock = self._clock
+        if now >= clock.expiry:
+            clock.invalidate_samples(now)
         if call is None:
-            header = HEADER.pack(MESSAGE, method.number, 0, now)
+            header = HEADER.pack(MESSAGE, method.number, 0, now + clock.correction)
         else:
             call_id = self._last_call_id = self._last_call_id + 1
             self.pending_count += 1
             call.owner = self
             self._call_table.add_call(call_id, call)
-            header = HEADER.pack(REQUEST, method.number, call_id, now)
+            header = HEADER.pack(REQUEST, method.number, call_id, now + clock.correction)
         connection.send_frame(header + body)
         self._unanswered_count += 1
         if self._unanswered_count == 1:
@@ -143,7 +157,8 @@ class Link:
         connection = self._connection
         # Requests stop at half of this limit, so they cannot starve replies.
         if not connection.has_backlog or connection.get_queued_bytes() <= 2 * MAX_QUEUED_BYTES:
-            header = HEADER.pack(kind, self._overload.reported_level, call_id, self._get_time())
+            corrected_time = self._get_time() + self._clock.correction
+            header = HEADER.pack(kind, self._overload.reported_level, call_id, corrected_time)
             connection.send_frame(header + body)
 
     def send_control(self, kind: int, argument: int = 0) -> None:
@@ -176,6 +191,9 @@ class Link:
                 if number or self._overload.reports:
                     self._overload.record_report(self.peer.name, number, now)
                 self._handle_reply(kind, argument, frame[HEADER_BYTES:])
+            elif kind == frames.PONG:
+                monotonic_time = frames.decode_monotonic_time(frame[HEADER_BYTES:])
+                self._handle_pong(argument, Pong(monotonic_time, sent_at), now)
             else:
                 self._handle_control(kind, argument, now)
         except ProtocolError as error:
@@ -197,6 +215,12 @@ class Link:
         """Ping until any frame arrives, and close the link if none does."""
         if self._probe_timer is None and not self.is_closed:
             self._continue_probe(0)
+
+    def read_remote_clock(self) -> asyncio.Future[Pong]:
+        """Ping once. The future gets a reading from after this call, or never completes."""
+        self._pong = asyncio.get_running_loop().create_future()
+        self._send_ping()
+        return self._pong
 
     def check_idleness(self, now: float) -> None:
         if not self._is_idle(now):
@@ -260,15 +284,21 @@ class Link:
                 {"message": "reply callback failed", "exception": error}
             )
 
+    def _handle_pong(self, sequence: int, pong: Pong, now: float) -> None:
+        if sequence != self._ping_sequence or self.ping_sent_at is None:
+            return
+        if not self.is_bulk:
+            self.health.record_round_trip(now - self.ping_sent_at)
+        if self._pong is not None and not self._pong.done():
+            self._pong.set_result(pong)
+        self.ping_sent_at = self._pong = None
+
     def _handle_control(self, kind: int, argument: int, now: float) -> None:
         if kind == frames.PING:
             self.clock_sent_at = now
-            self.send_control(frames.PONG, argument)
-        elif kind == frames.PONG:
-            if argument == self._ping_sequence and self._ping_sent_at is not None:
-                if not self.is_bulk:
-                    self.health.record_round_trip(now - self._ping_sent_at)
-                self._ping_sent_at = None
+            if now >= self._clock.expiry:
+                self._clock.invalidate_samples(now)
+            self.send_reply(frames.PONG, argument, frames.MONOTONIC_TIME.pack(now))
         elif kind == frames.RING:
             self.ring_id = argument
             self._owner.check_ring_id(self)
@@ -308,14 +338,17 @@ class Link:
         if ping_count == (BULK_PROBE_COUNT if self.is_bulk else PROBE_COUNT):
             self.fail(f"{ping_count} pings got no reply")
             return
-        self._ping_sent_at = self._get_time()
         if ping_count and not self.is_bulk:
-            self.health.record_failure(self._ping_sent_at)
-        self._ping_sequence += 1
-        self.send_control(frames.PING, self._ping_sequence)
+            self.health.record_failure(self._get_time())
+        self._send_ping()
         self._probe_timer = asyncio.get_running_loop().call_later(
             PROBE_INTERVAL, self._continue_probe, ping_count + 1
         )
+
+    def _send_ping(self) -> None:
+        self.ping_sent_at = self._get_time()
+        self._ping_sequence += 1
+        self.send_control(frames.PING, self._ping_sequence)
 
     def _stop_probe(self) -> None:
         if self._probe_timer is not None:

@@ -12,6 +12,7 @@ from topicring.runtime.tasks import TaskSet
 from topicring.transport.calls import Call, CallTable, refuse_request
 from topicring.transport.channel import Channel
 from topicring.transport.clock import RemoteClock
+from topicring.transport.clock_verifier import ClockVerifier
 from topicring.transport.dispatch import Dispatcher
 from topicring.transport.frames import RING
 from topicring.transport.health import PeerHealth
@@ -74,9 +75,11 @@ class LinkPool:
         self.dispatcher = Dispatcher()
         self.overload = OverloadMonitor(runtime)
         self.negotiator = Negotiator(runtime, network, local, manifest, self._open_link)
+        self.clock = self.negotiator.clock
         self.remotes: dict[str, Remote] = {}
         self.tasks = TaskSet()
         self._sweeper: asyncio.Task[None] | None = None
+        self._clock_verifier: asyncio.Task[None] | None = None
 
     def ensure_remote(self, name: str) -> Remote:
         if self._sweeper is None:
@@ -188,7 +191,14 @@ class LinkPool:
             link.send_control(RING, self.negotiator.ring_id)
         is_dialed_by_lower_name = negotiation.is_dialer == (self.local.name < hello.peer.name)
         remote.channels[link.is_bulk].add_link(link, now, wins_tie=is_dialed_by_lower_name)
+        if self._clock_verifier is None and hello.peer.host != self.local.host:
+            verifier = ClockVerifier(self.runtime, self.clock, self._get_links_to_other_hosts)
+            self._clock_verifier = self.tasks.spawn(verifier.run())
         return link
+
+    def _get_links_to_other_hosts(self) -> list[Link]:
+        links = (remote.channels[False].link for remote in self.remotes.values())
+        return [link for link in links if link and link.peer.host != self.local.host]
 
     async def _sweep_remotes(self) -> None:
         """Retire idle links, and forget the peers about which nothing is worth keeping."""

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import resource
+from unittest import mock
 
 import psutil
 
@@ -12,6 +13,7 @@ from tests.simulation.runtime import SimulatedRuntime
 from tests.simulation.scheduler import Scheduler
 from topicring.model.manifest import Manifest
 from topicring.model.ring import PeerInfo
+from topicring.transport.clock_verifier import ClockVerifier
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.method import Method
 
@@ -23,6 +25,9 @@ SLEEP = Method(2, float, float)
 NOTIFY = Method(3, int, None)
 BULK_ECHO = Method(4, bytes, bytes, is_bulk=True)
 BOUND_AGE = Method(5, float, float | None)
+
+# A decorator for tests of a quiet link: with only two nodes, each is the other's clock reference.
+disable_clock_verifier = mock.patch.object(ClockVerifier, "run", mock.AsyncMock())
 
 
 def register_methods(endpoint):

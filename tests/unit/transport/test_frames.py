@@ -95,6 +95,8 @@ async def test_malformed_frame_closes_the_link(fabric, a, b):
             b"",
             HEADER.pack(99, 0, 0, 0.0),
             HEADER.pack(frames.PING, 0, 0, float("nan")),
+            HEADER.pack(frames.PONG, 0, 0, 0.0),
+            HEADER.pack(frames.PONG, 0, 0, 0.0) + frames.MONOTONIC_TIME.pack(float("inf")),
             header,
             header + b"\x93\xdd\xff\xff\xff\xff",  # An array that claims 2**32 - 1 items.
             header + b"\x93\x90\x81\xa1\xff\x90\xc0",  # Invalid UTF-8.

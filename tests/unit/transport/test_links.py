@@ -4,7 +4,14 @@ from unittest import mock
 import pytest
 
 from tests.simulation.runtime import SimulatedRuntime
-from tests.unit.transport.support import BOUND_AGE, DELAY, SLEEP, simulate, start_node
+from tests.unit.transport.support import (
+    BOUND_AGE,
+    DELAY,
+    SLEEP,
+    disable_clock_verifier,
+    simulate,
+    start_node,
+)
 from topicring.model.manifest import Manifest
 from topicring.transport.channel import MAX_BACKOFF
 from topicring.transport.frames import FINISH, IDLE
@@ -109,6 +116,7 @@ async def test_lagging_peer_warms_links_slowly(fabric, a, b):
     assert len(a.network.connections) == 3
 
 
+@disable_clock_verifier
 @simulate
 async def test_requests_replace_most_pings(fabric, a, b):
     await a.run_function(a.endpoint.warm_link, b.peer)
@@ -118,6 +126,7 @@ async def test_requests_replace_most_pings(fabric, a, b):
     assert fabric.frame_count == 2 + 2 * 20 + 2 * 2  # Hellos, calls and pings.
 
 
+@disable_clock_verifier
 @simulate
 async def test_clock_samples_stay_usable_only_on_a_link_for_reads(fabric, a, b):
     for other, serves_reads in ((b, True), (await start_node(fabric, "c"), False)):
