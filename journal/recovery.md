@@ -56,14 +56,26 @@ before the takeover would have quarantined a voter's copy.
 | The higher fence covers the groups whose generation descends from the void one. | A group that the losing side founded keeps its leader and its keys. |
 | A group that a fence lists as live is exempt from all lower ones. | Learners are fenced if the losing side did not know the group's id, so that its fence is not void. |
 
-In that last case the lower fence still covers a later split of a group that took nothing over. Another
-`recover` would then be needed. The rules use only fields that stored fences already have.
+### Three fences
 
-They do not settle three fences. Let side A recover twice and side B once, with a generation between
-A's two, and let no original group survive. Then no fence is void. `FenceSet.covers` exempts A's first
-new group, which A's second fence lists as live, and nothing covers B's owner of the same keys. Only the
-predicate was run for this case. A fence would have to list the fences that its author knew; that was
-not built, and the case is a documented limit.
+Those rules did not settle three fences. Let side A recover twice and side B once, with a generation
+between A's two, and let no original group survive. Then no fence is void. A's second fence lists A's first
+new group as live, and nothing covers B's owner of the same keys. Of six simulated cases (two layouts, and
+B's generation below, between or above), exactly this one never converged.
+
+| Option | Assessment |
+|---|---|
+| Resolve each key by generation, as the range map does | Reasoned about. Both sides' groups would lose parts of their intervals, which needs a new log entry and can split a range. |
+| A fence lists all fences that its author knew | Reasoned about. Known includes void, so the conflicts would have to be resolved again. |
+| **A fence names its parent** | Each plan assigns the whole key space, so the highest fence alone defines the owners. Its chain of parents is active, and all else is void. |
+
+A missing parent now means a conflict, so an author that had merely missed a fence would void a good
+recovery. Survey replies therefore carry their fences, and the survey repeats until it learns none.
+
+The parent replaces the first rule of the table above, which remains for fences stored without one. The
+second rule now precedes the third. A group that the winner lists as live can still get a void generation,
+for example in a handoff just after the partition ends. It then stops and keeps its copy, and its keys
+have no owner until the next `recover`. Only the predicates are tested for that case.
 
 ## Evidence
 

@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 import os
+from unittest import mock
 
 import pytest
 
@@ -20,7 +21,7 @@ from tests.simulation.recovery_harness import (
 from topicring.curve.interval import KEY_SPACE, KEY_SPACE_START
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.overlay.gossip import Gossip
-from topicring.overlay.recovery import planner
+from topicring.overlay.recovery import planner, procedure
 from topicring.replica.handoff.messages import PROPOSE_STEP, StepRequest
 from topicring.replica.handoff.steps import Handoff, Participant, Reserve, SourcePhase, TargetPhase
 
@@ -187,6 +188,30 @@ def test_a_group_refuses_the_reserve_of_a_fenced_group(harness):
         assert leader.replica.state.incoming is None
 
 
+async def check_highest_recovery_wins(harness, partition, sides):
+    inside, outside = sides
+    winners = max(sides, key=lambda side: side[0].peer.membership.fences.fences[0].generation)
+    await harness.wait_until(lambda: all(node.is_ready for node in winners))
+    expected_ids = {node.stored_identity.group_id for node in winners}
+    expected_keys = sorted({key for node in winners for key in get_keys(node)})
+
+    harness.exchange.fabric.remove_partition(partition)
+    await harness.wait_until(
+        lambda: all(
+            node.is_ready and node.stored_identity.group_id in expected_ids
+            for node in inside + outside
+        )
+    )
+    # A restarted member, and a group that a split forms, have a generation below both fences.
+    for node in inside + outside:
+        node.kill()
+        node.start()
+    harness.add_nodes(5)
+    harness.is_balancing = True
+    await harness.wait_until_settled()
+    assert harness.list_stored_keys() == expected_keys
+
+
 @pytest.mark.parametrize(
     ("inside_counts", "is_record_lost"),
     [((5, 5, 0, 0), False), ((3, 2), False), ((5, 0), True)],
@@ -209,26 +234,63 @@ def test_the_higher_generation_wins_if_both_sides_of_a_partition_recover(
         partition = Partition(frozenset(node.name for node in inside))
         harness.exchange.fabric.add_partition(partition)
         assert all(await asyncio.gather(*(harness.recover_ranges(side[0]) for side in sides)))
-        winners = max(sides, key=lambda side: side[0].peer.membership.fences.fences[0].generation)
-        await harness.wait_until(lambda: all(node.is_ready for node in winners))
-        expected_ids = {node.stored_identity.group_id for node in winners}
-        expected_keys = sorted({key for node in winners for key in get_keys(node)})
+        await check_highest_recovery_wins(harness, partition, sides)
 
-        harness.exchange.fabric.remove_partition(partition)
-        await harness.wait_until(
-            lambda: all(
-                node.is_ready and node.stored_identity.group_id in expected_ids
-                for node in inside + outside
-            )
-        )
-        # A restarted member, and a group that a split forms, have a generation below both fences.
-        for node in inside + outside:
-            node.kill()
-            node.start()
-        harness.add_nodes(5)
+
+@pytest.mark.parametrize("outside_increment", [1_100_000, 1_900_000, 3_900_000])
+@pytest.mark.parametrize("inside_counts", [(2, 2), (5, 0, 2)], ids=["minorities", "whole groups"])
+def test_each_key_has_one_owner_after_three_recoveries(
+    harness, monkeypatch, inside_counts, outside_increment
+):
+    """One side recovers twice. The other's generation is below, between or above those two."""
+    increments = iter([1_500_000, outside_increment, 1_500_000])
+    monkeypatch.setattr(procedure, "_draw_generation_increment", lambda _: next(increments))
+
+    @harness.run_test
+    async def run_steps():
+        inside, outside = sides = [], []
+        groups = await harness.start_groups(len(inside_counts))
+        harness.exchange.monitor.observe_replica = lambda _: None
+        for nodes, inside_count in zip(groups, inside_counts, strict=True):
+            if inside_count == 2:
+                harness.destroy_nodes([nodes.pop()])
+            inside += nodes[:inside_count]
+            outside += nodes[inside_count:]
+        partition = Partition(frozenset(node.name for node in outside))
+        harness.exchange.fabric.add_partition(partition)
+        takeovers = await harness.recover_ranges(inside[0])
+        assert await harness.recover_ranges(outside[0])
+        with mock.patch.object(harness.exchange, "choose_seeds", lambda _: [inside[0].address]):
+            for _ in range(2):  # A live group needs 3 members to commit a takeover.
+                inside += harness.add_nodes(1)
+                await asyncio.sleep(LEADER_LOSS_DELAY)
+        lost_id = harness.exchange.nodes[takeovers[-1].peer].stored_identity.group_id
+        harness.destroy_nodes([n for n in inside if n.stored_identity.group_id == lost_id])
+        inside[:] = [node for node in inside if node.is_running]
+        assert await harness.recover_ranges(inside[0])
+
+        await asyncio.sleep(LEADER_LOSS_DELAY)
+        await check_highest_recovery_wins(harness, partition, sides)
+
+
+def test_a_recovery_continues_an_earlier_one_that_its_peer_missed(harness, monkeypatch):
+    monkeypatch.setattr(Gossip, "share_value", lambda *_: None)
+
+    @harness.run_test
+    async def run_steps():
+        first, second, others = await harness.start_groups(3)
+        uninformed = sort_leader_last(others)[0]
+        uninformed.process.pause()
+        harness.destroy_nodes(first[2:])
+        await harness.recover_ranges(first[0])
+        harness.destroy_nodes(second[2:])
+        uninformed.process.resume()
+        await asyncio.sleep(LEADER_LOSS_DELAY)
+        assert uninformed.peer.membership.fences.fences == []
+        await harness.recover_ranges(uninformed)
+        harness.restore_nodes(first[2:] + second[2:])
         harness.is_balancing = True
-        await harness.wait_until_settled()
-        assert harness.list_stored_keys() == expected_keys
+        await harness.check_nothing_is_lost()
 
 
 def test_a_ring_without_any_copy_restarts_empty(harness):

@@ -206,7 +206,7 @@ class MembershipLifecycle:
             await self._context.disk.delete()
 
     async def _hold_fenced_replica(self, replica: Replica) -> None:
-        if all(map(self.fences.is_finished, self.fences.find_covering(replica))):
+        if self.fences.is_replaced(replica):
             logger.warning("quarantining the replica of fenced group %x", replica.identity.group_id)
             self.fenced_replica = None
             await self._context.disk.quarantine()

@@ -1,4 +1,9 @@
-"""The recoveries that this peer knows of: a grow-only set, which gossip spreads and stores."""
+"""The recoveries that this peer knows of: a grow-only set, which gossip spreads and stores.
+
+Each recovery leaves one owner for every key, so the results of two concurrent ones cannot be
+combined. The highest fence and its ancestors are active. All others are void, and so is each
+group that has taken keys over under a void fence.
+"""
 
 import contextlib
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -55,6 +60,17 @@ class FenceSet:
         )
         return not any(map(recovered.find_gaps, fence.intervals))
 
+    def is_replaced(self, replica: Replica) -> bool:
+        """Whether all keys of a fenced `replica` have other owners, so no recovery needs it."""
+        owned = IntervalSet(
+            route.interval
+            for route in self._gossip.range_map.routes
+            if route.record.group_id != replica.identity.group_id
+        )
+        if replica.state.interval and owned.find_gaps(replica.state.interval):
+            return False
+        return all(map(self.is_finished, self.find_covering(replica)))
+
     def add_fences(self, fences: Iterable[Fence]) -> None:
         if not (added := [fence for fence in fences if fence not in self.fences]):
             return
@@ -107,10 +123,13 @@ class FenceSet:
     ) -> Iterator[Fence]:
         # Handoffs add far less than a recovery, so `generation` identifies the last one before it.
         origin = next((fence for fence in self.fences if fence.generation <= generation), None)
+        if origin and origin not in self._active_fences:
+            yield from (fence for fence in self._active_fences if fence.overrides(origin))
+            return
         for fence in self._active_fences:
             if group_id in fence.live_ids:
                 return  # No lower fence applies, even to a member whose snapshot predates it.
-            if fence.covers(group_id, generation, interval) or (origin and fence.overrides(origin)):
+            if fence.covers(group_id, generation, interval):
                 yield fence
 
     def _handle_exchange(self, fences: list[Fence], _: Sender) -> list[Fence]:

@@ -18,6 +18,8 @@ class Fence(msgspec.Struct, frozen=True, array_like=True):
     dead_ids: tuple[GroupId, ...]
     live_ids: tuple[GroupId, ...]
     peers: tuple[PeerInfo, ...]  # May hold fenced copies, which a repeated recovery must find.
+    # Of the highest fence that the surveyed peers knew, or 0. None up to release 0.2.
+    parent_generation: int | None = None
 
     def covers(self, group_id: GroupId, generation: int, interval: Interval | None) -> bool:
         """The overlap test covers groups that no surveyed peer had heard of."""
@@ -28,7 +30,9 @@ class Fence(msgspec.Struct, frozen=True, array_like=True):
         )
 
     def overrides(self, other: "Fence") -> bool:
-        """Whether `other` is from the other side of a partition, and has the lower generation."""
+        """Whether `other` has the lower generation, and ran without this recovery's knowledge."""
+        if self.parent_generation is not None:
+            return self.parent_generation < other.generation < self.generation
         has_conflict = not set(self.live_ids).isdisjoint(other.dead_ids)
         return has_conflict and self.generation > other.generation
 
@@ -64,6 +68,7 @@ class SurveyReply(msgspec.Struct, array_like=True):
     peer: PeerInfo
     member: MemberReport | None
     known_peers: list[PeerInfo]  # Its group, handoff partner, ring neighbours and links.
+    fences: list[Fence]
     highest_generation: int
     wall_time: float
 

@@ -3,6 +3,7 @@
 import asyncio
 import hashlib
 import logging
+import random
 import statistics
 
 import msgspec
@@ -44,7 +45,7 @@ class RecoveryProcedure:
             *(reply.highest_generation for reply in survey.replies.values()),
             *(group.state.generation for group in survey.groups),
             0,
-        ) + self._context.runtime.rng.randrange(GENERATION_INCREMENT, 2 * GENERATION_INCREMENT)
+        ) + _draw_generation_increment(self._context.runtime.rng)
         # As in phase 1 of Paxos: this survey either sees a concurrent takeover or prevents it.
         survey, plan = await self._verify_plan(plan_id, generation)
         if not plan.assignments:
@@ -79,6 +80,11 @@ class RecoveryProcedure:
         survey = await survey_peers(endpoint, peers, SurveyRequest(fences.fences, generation))
         if endpoint.local.name not in survey.replies:
             raise UnavailableError(f"peer {endpoint.local.name} did not answer its own survey")
+        reported = [fence for reply in survey.replies.values() for fence in reply.fences]
+        if any(fence not in survey.fences for fence in reported):
+            # Some peers have answered without knowing whether their group is fenced.
+            fences.add_fences(dict.fromkeys(reported))
+            return await self._create_plan(generation)
         return survey, plan_recovery(survey, range_map.routes, endpoint.local)
 
     async def _verify_plan(self, plan_id: str, generation: int | None) -> tuple[Survey, Plan]:
@@ -112,6 +118,10 @@ class RecoveryProcedure:
             ) from error
 
 
+def _draw_generation_increment(rng: random.Random) -> int:
+    return rng.randrange(GENERATION_INCREMENT, 2 * GENERATION_INCREMENT)
+
+
 def _compute_plan_id(plan: Plan) -> str:
     return hashlib.blake2b(msgspec.msgpack.encode(plan), digest_size=8).hexdigest()
 
@@ -125,7 +135,17 @@ def _build_fence(survey: Survey, plan: Plan, generation: int) -> Fence:
         if reply.member and reply.member.identity.group_id in plan.dead_ids
     ]
     peers = (*survivors, *survey.unreachable_peers)
-    return Fence(generation, tuple(intervals), tuple(plan.dead_ids), tuple(live_ids), peers)
+    parent_generation = max((fence.generation for fence in survey.fences), default=0)
+    if parent_generation >= generation:
+        raise UnavailableError("another recovery has begun since the survey, so nothing was done")
+    return Fence(
+        generation,
+        tuple(intervals),
+        tuple(plan.dead_ids),
+        tuple(live_ids),
+        peers,
+        parent_generation,
+    )
 
 
 def _build_report(survey: Survey, plan: Plan) -> RecoveryReport:

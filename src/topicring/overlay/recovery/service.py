@@ -59,6 +59,7 @@ class RecoveryService:
             self._context.endpoint.local,
             await self._build_member_report(replica) if replica else None,
             self._list_known_peers(replica) if replica else [],
+            self._fences.fences,
             highest_generation,
             self._context.runtime.get_wall_time(),
         )

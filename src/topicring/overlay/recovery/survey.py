@@ -8,6 +8,7 @@ from topicring.model.ring import GroupId, PeerInfo
 from topicring.overlay.recovery.messages import (
     INSPECT_COPY,
     SURVEY_PEER,
+    Fence,
     MemberReport,
     StateSummary,
     SurveyReply,
@@ -41,6 +42,7 @@ class Survey:
     replies: dict[str, SurveyReply]  # By peer name.
     unreachable_peers: list[PeerInfo]
     groups: list[SurveyedGroup]
+    fences: list[Fence]  # Each peer knew these when it replied.
 
 
 async def survey_peers(endpoint: Endpoint, peers: list[PeerInfo], request: SurveyRequest) -> Survey:
@@ -67,7 +69,8 @@ async def survey_peers(endpoint: Endpoint, peers: list[PeerInfo], request: Surve
         if reply.member:
             members.setdefault(reply.member.identity.group_id, []).append(reply.member)
     groups = [await _inspect_group(endpoint, members[group_id]) for group_id in sorted(members)]
-    return Survey(replies, [peer for peer in results if peer.name not in replies], groups)
+    unreachable_peers = [peer for peer in results if peer.name not in replies]
+    return Survey(replies, unreachable_peers, groups, request.fences)
 
 
 async def _inspect_group(endpoint: Endpoint, members: list[MemberReport]) -> SurveyedGroup:
