@@ -9,6 +9,7 @@ from tests.simulation.network import Partition
 from tests.simulation.scheduler import Scheduler
 from tests.unit.overlay.builders import build_interval
 from tests.unit.overlay.gossip_ring import RING_ID, GossipRing
+from tests.unit.transport.support import disable_clock_verifier
 from topicring.curve.interval import Interval
 from topicring.overlay.dissemination.store import STATE_NAME
 from topicring.overlay.gossip import MEMBER_ROUND_INTERVAL
@@ -18,7 +19,8 @@ RANGE_COUNT = 12
 
 @pytest.fixture
 def ring():
-    return GossipRing(Scheduler(seed=1), RANGE_COUNT, group_size=5)
+    with disable_clock_verifier:
+        yield GossipRing(Scheduler(seed=1), RANGE_COUNT, group_size=5)
 
 
 def run_in_simulator(test):

@@ -26,7 +26,7 @@ NOTIFY = Method(3, int, None)
 BULK_ECHO = Method(4, bytes, bytes, is_bulk=True)
 BOUND_AGE = Method(5, float, float | None)
 
-# A decorator for tests of a quiet link: with only two nodes, each is the other's clock reference.
+# For tests that count the frames of another component, or that need a link without frames.
 disable_clock_verifier = mock.patch.object(ClockVerifier, "run", mock.AsyncMock())
 
 
