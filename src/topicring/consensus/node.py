@@ -207,10 +207,13 @@ class Node:
         if self._has_live_leader(now) or not rules.is_candidate_current(request, local.log):
             return
         local.send_message(candidate_id, build_vote(local, request.campaign_id, now))
-        # Of two concurrent pre-votes the lower one waits, which avoids most split votes.
+        # A split vote outlasts the leases. So a voter postpones its first campaign for an earlier
+        # candidate, and of two concurrent pre-votes the lower one waits.
         candidate_rank = (request.last_term, request.last_index, candidate_id)
-        has_lower_rank = candidate_rank > (*local.log.last_position, local.id)
-        if has_lower_rank and self._campaign is not None and self._campaign.is_pre_vote:
+        if self._campaign is None:
+            timeout = self._election_timeout + local.timing.heartbeat_interval
+            self._election_deadline = max(self._election_deadline, local.leader_heard_at + timeout)
+        elif self._campaign.is_pre_vote and candidate_rank > (*local.log.last_position, local.id):
             self._campaign.defer_requests(now)
 
     def _handle_vote_request(

@@ -1,5 +1,6 @@
 import pytest
 
+from tests.unit.consensus.failover import crash_leader
 from tests.unit.consensus.group import TIMING, Group
 from topicring.consensus.errors import NotLeaderError
 from topicring.consensus.messages import Vote, VoteRequest
@@ -42,6 +43,24 @@ def test_leader_crash_leaves_no_lease_gap_and_stalls_writes_under_four_seconds(
     assert not has_gap()
     group.commit_write()
     assert group.now - crash_time < 4.0
+
+
+@pytest.mark.parametrize(("seed", "write_rate"), [(44, 5), (144, 5), (226, 5), (265, 5), (272, 0)])
+def test_voter_that_granted_a_pre_vote_does_not_split_the_vote(seed, write_rate):
+    failover = crash_leader(seed, write_rate, crashed_voter_count=1)
+    assert failover.term_count == 1
+    assert failover.lease_margin > 0
+
+
+def test_candidate_that_cannot_receive_does_not_block_the_election():
+    group = Group().start()
+    group[1].crash()
+    group.blocked_links = {(member_id, 5) for member_id in range(2, 5)}
+    request = VoteRequest(group[5].local.term + 1, 1, True, *group[5].log.last_position)
+    for _ in range(40):
+        group.deliver_messages((5, member_id, request) for member_id in range(2, 5))
+        group.run_for(0.1)
+    assert group.leader
 
 
 def test_isolated_voter_does_not_depose_the_leader():
