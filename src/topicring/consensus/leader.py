@@ -163,9 +163,12 @@ class Leader:
         """Of the replies to one append, only the last lease holder's lets the entry commit."""
         if has_synced and self._syncs.deadline == math.inf:
             return True  # A majority starts the timers for the members that have not replied.
-        followers, deadline = self.tracker.followers.values(), self._heartbeats.deadline
-        index = rules.limit_commit_by_leases(self._local.log.last_index, followers, deadline)
-        return index > self.durable_index
+        index, deadline = self.durable_index, self._heartbeats.deadline
+        # Replies arrive roughly in the order of the appends, so this loop usually ends at once.
+        for follower in reversed(self.tracker.followers.values()):
+            if follower.appended_index <= index and deadline < follower.lease_expiry:
+                return False
+        return True
 
     def _check_available(self, now: float) -> None:
         if self.successor_id is not None:

@@ -19,6 +19,16 @@ class GrantRequest(msgspec.Struct, frozen=True, gc=False):
 
 
 class Progress:
+    # CPython gives an instance with over 30 attributes a hash table of its own.
+    __slots__ = (
+        "appended_index", "bulk_index", "can_hold_lease", "confirmed_request", "grant", "heard_at",
+        "heartbeat_round", "heartbeat_time", "incarnation", "incarnation_round", "is_closed",
+        "is_elector", "is_recovering", "is_urgent", "lag", "last_request", "lease_expiry", "member",
+        "needs_heartbeat", "next_index", "pending_requests", "read_rate", "recovery_index",
+        "rewind_round", "round", "selected_index", "sent_commit_index", "sequence", "sync_index",
+        "synced_index", "window_index",
+    )  # fmt: skip
+
     def __init__(self, member: Member, next_index: int, lease_expiry: float, now: float) -> None:
         self.member = member
         self.can_hold_lease = False

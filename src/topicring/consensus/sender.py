@@ -4,6 +4,8 @@ Nothing is retransmitted on a timeout. Each heartbeat names the last entry that 
 member that has missed an entry rejects it, and the stream is rewound.
 """
 
+import msgspec
+
 from topicring.consensus import rules
 from topicring.consensus.local import LocalState
 from topicring.consensus.messages import Append, Status
@@ -19,10 +21,22 @@ _GROUP_WINDOW_BYTES = 96 << 20
 _MAX_UNSYNCED_BYTES = 64 << 20  # Bounds the memory of a member whose disk is slow.
 
 
+class _Batch(msgspec.Struct, frozen=True, gc=False):
+    """The part of an append that is the same for all members at one position in the log."""
+
+    previous_index: int = 0
+    previous_term: int = 0
+    entries: tuple[Entry, ...] = ()
+    byte_count: int = 0
+    is_bulk: bool = False
+
+
 class AppendSender:
     def __init__(self, local: LocalState) -> None:
         self._local = local
         self._window_bytes = _MEMBER_WINDOW_BYTES
+        self._batch = _Batch()
+        self._batch_round = -1
         self.round = 0
         self.bulk_queue: dict[MemberId, Progress] = {}
 
@@ -50,15 +64,12 @@ class AppendSender:
         """Send a small batch, which is also a heartbeat, and return True; queue a large one."""
         if not self._can_send_entries(follower):
             return False
-        log = self._local.log
+        batch = self._get_batch(follower.next_index - 1)
         # A small append follows unacknowledged bulk ones on their connection, to stay in order.
-        if (
-            follower.bulk_index > follower.appended_index
-            or log.count_bytes(follower.next_index - 1, log.last_index) >= _MIN_BULK_BYTES
-        ):
+        if batch.is_bulk or follower.bulk_index > follower.appended_index:
             self.bulk_queue[follower.member.id] = follower
             return False
-        self._send_batch(follower, is_bulk=False)
+        self._send_append(follower, batch, follower.next_index != follower.selected_index)
         return True
 
     def send_bulk_entries(self) -> None:
@@ -67,18 +78,23 @@ class AppendSender:
         while self.bulk_queue and byte_count < _MAX_BULK_BYTES_PER_CALL:
             follower = self.bulk_queue.pop(next(iter(self.bulk_queue)))
             if self._can_send_entries(follower):
-                byte_count += self._send_batch(follower, is_bulk=True)
+                batch = self._get_batch(follower.next_index - 1)
+                needs_reply = follower.next_index != follower.selected_index
+                self._send_append(follower, batch, needs_reply, is_bulk=True)
+                byte_count += batch.byte_count
                 follower.bulk_index = follower.next_index - 1
                 self.bulk_queue[follower.member.id] = follower
 
     def send_heartbeat(self, follower: Progress, needs_reply: bool) -> None:
-        previous_index = max(follower.next_index - 1, self._local.log.base_index)
+        log = self._local.log
+        previous_index = max(follower.next_index - 1, log.base_index)
+        batch = _Batch(previous_index, log.get_term(previous_index))
         if follower.bulk_index > follower.appended_index:
             # The heartbeat may overtake bulk appends, so the check for a loss follows them.
             if needs_reply:
-                self._send_append(follower, previous_index, (), needs_reply=False, is_bulk=True)
-            previous_index = 0
-        self._send_append(follower, previous_index, (), needs_reply=needs_reply, is_bulk=False)
+                self._send_append(follower, batch, needs_reply=False, is_bulk=True)
+            batch = _Batch()
+        self._send_append(follower, batch, needs_reply)
 
     def _can_send_entries(self, follower: Progress) -> bool:
         log = self._local.log
@@ -90,25 +106,22 @@ class AppendSender:
         unsynced_bytes = log.count_bytes(follower.synced_index, follower.appended_index)
         return in_flight_bytes < self._window_bytes and unsynced_bytes < _MAX_UNSYNCED_BYTES
 
-    def _send_batch(self, follower: Progress, *, is_bulk: bool) -> int:
-        """Return the size of the batch in bytes."""
-        log, previous_index = self._local.log, follower.next_index - 1
-        entries = log.get_batch(previous_index, _MAX_BATCH_BYTES)
-        needs_reply = follower.next_index != follower.selected_index
-        self._send_append(
-            follower, previous_index, entries, needs_reply=needs_reply, is_bulk=is_bulk
-        )
-        follower.next_index += len(entries)
-        return log.count_bytes(previous_index, entries[-1].index)
+    def _get_batch(self, previous_index: int) -> _Batch:
+        if self._batch_round != self.round or self._batch.previous_index != previous_index:
+            log = self._local.log
+            entries = log.get_batch(previous_index, _MAX_BATCH_BYTES)
+            self._batch_round = self.round
+            self._batch = _Batch(
+                previous_index,
+                log.get_term(previous_index),
+                entries,
+                log.count_bytes(previous_index, entries[-1].index),
+                is_bulk=log.count_bytes(previous_index, log.last_index) >= _MIN_BULK_BYTES,
+            )
+        return self._batch
 
     def _send_append(
-        self,
-        follower: Progress,
-        previous_index: int,
-        entries: tuple[Entry, ...],
-        *,
-        needs_reply: bool,
-        is_bulk: bool,
+        self, follower: Progress, batch: _Batch, needs_reply: bool, is_bulk: bool = False
     ) -> None:
         local, log = self._local, self._local.log
         can_recover = follower.is_recovering and rules.can_finish_recovery(
@@ -117,18 +130,19 @@ class AppendSender:
         append = Append(
             term=local.term,
             round=self.round,
-            previous_index=previous_index,
-            previous_term=log.get_term(previous_index) if previous_index else 0,
-            entries=entries,
+            previous_index=batch.previous_index,
+            previous_term=batch.previous_term,
+            entries=batch.entries,
             commit_index=log.commit_index,
             trim_index=local.trim_index,
             sync_index=follower.sync_index,
             needs_reply=needs_reply,
             is_low_latency=local.is_low_latency,
-            is_log_start=self.needs_snapshot(follower),
+            is_log_start=not batch.entries and self.needs_snapshot(follower),
             incarnation=follower.incarnation,
             grant=follower.grant,
             recovery_index=follower.recovery_index if can_recover else 0,
         )
+        follower.next_index += len(batch.entries)
         follower.sent_commit_index = log.commit_index
         local.outbox.append((follower.member.id, append, is_bulk))
