@@ -18,7 +18,7 @@ class WriteBuffer:
 
     def __init__(self) -> None:
         self.rows: dict[bytes, DescriptorBatch] = {}
-        self.vector_data = b""  # Of `rows`.
+        self.vector_data = b""  # Of `rows`, in any order.
         self.batches: list[DescriptorBatch] = []
         self.is_full = False
         self._batch_bytes = 0
@@ -31,8 +31,11 @@ class WriteBuffer:
         self.is_full = len(self.rows) >= MAX_SINGLE_ROWS
 
     def remove_row(self, key: bytes) -> None:
-        del self.rows[key]
-        self.vector_data = b"".join([row.vector_data for row in self.rows.values()])
+        vector, data = self.rows.pop(key).vector_data, self.vector_data
+        offset = data.index(vector)
+        while offset % len(vector):  # This match spans two vectors.
+            offset = data.index(vector, offset + 1)
+        self.vector_data = data[:offset] + data[offset + len(vector) :]
 
     def add_batch(self, batch: DescriptorBatch) -> None:
         self.batches.append(batch)

@@ -183,7 +183,10 @@ class DescriptorTable:
 
     def count_outside_bounds(self, interval: Interval) -> int:
         """Return the number of rows with a coordinate below or above the manifest's bounds."""
-        self._flush_buffer()
+        low, high = self._bounds
+        coordinates = np.frombuffer(self._buffer.vector_data, np.float32).astype(np.float64)
+        if self._buffer.batches or np.count_nonzero((coordinates < low) | (coordinates > high)):
+            self._flush_buffer()
         return sum(
             int(np.count_nonzero(segment.states[segment.find_span(interval)] == OUTSIDE_BOUNDS))
             for segment in self._segments

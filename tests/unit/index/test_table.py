@@ -21,7 +21,7 @@ from tests.unit.index.reference import (
     list_rows,
 )
 from topicring.curve.interval import KEY_SPACE
-from topicring.index.buffer import MAX_SINGLE_ROWS
+from topicring.index.buffer import MAX_SINGLE_ROWS, WriteBuffer
 from topicring.index.table import (
     CAPTURE_BATCH_BYTES,
     DescriptorTable,
@@ -209,6 +209,22 @@ def test_search_flushes_the_buffer_only_for_a_row_within_its_radius():
     assert len(table._segments) == 1
     table.upsert(tied.slice(0, 1))
     assert table.search(bytes(12), 1, math.inf, KEY_SPACE)[0][1] == tied.get_key(0)
+
+
+def test_count_outside_bounds_flushes_the_buffer_only_for_a_row_outside():
+    table = create_table(build_sorted_batch(MANIFEST, np.array([[-1.0, 0.0, 2.0]])))
+    assert table.count_outside_bounds(KEY_SPACE) == table.segment_count == 0
+    table.upsert(build_sorted_batch(MANIFEST, np.array([[0.0, 0.0, 2.5]])))
+    assert table.count_outside_bounds(KEY_SPACE) == 1
+
+
+def test_buffer_removes_a_vector_whose_bytes_also_span_two_other_vectors():
+    vectors = np.array([[0, 1, 2], [3, 4, 5], [1, 2, 3]], np.float32)
+    rows, buffer = [build_sorted_batch(MANIFEST, vector[None]) for vector in vectors], WriteBuffer()
+    for row in rows:
+        buffer.add_row(row)
+    buffer.remove_row(rows[2].key_data)
+    assert buffer.vector_data == vectors[:2].tobytes()
 
 
 def test_buffered_row_is_deleted_only_by_its_publisher_and_only_once():
