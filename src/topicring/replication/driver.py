@@ -168,11 +168,12 @@ class Driver:
 
     def _finish_write(self) -> None:
         """A follower with no timer to move and little to trim only has to report the write."""
-        node, local, now = self._node, self._local, self._runtime.get_time()
+        node, local, log, now = self._node, self._local, self._log, self._runtime.get_time()
         if (
             local.leader_id in (None, local.id)
             or now > self._timer_deadline - local.heartbeat_interval
-            or self._log.byte_count > _MAX_UNTRIMMED_BYTES
+            or log.count_bytes(0, min(local.trim_index, log.last_index)) > _MAX_UNTRIMMED_BYTES
+            or log.byte_count > _FOLLOWER_RETENTION_BYTES
         ):
             self._flush_effects()
             return
