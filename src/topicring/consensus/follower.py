@@ -29,16 +29,18 @@ class Follower:
     def handle_plain_append(self, append: Append, now: float) -> bool:
         """Process `append` if it is plain, and otherwise change nothing and return False.
 
-        A plain append continues the log of a member that has a lease and no waiting reader, with
-        one command at most. It needs no timer: the caller replies at once if it `needs_reply`.
+        A plain append continues the log of a member that has a lease and no waiting reader, and
+        changes no members. It needs no timer: the caller replies at once if it `needs_reply`.
         """
         local = self._local
         log, lease, entries = local.log, local.lease, append.entries
+        for entry in entries:
+            if entry.members is not None:
+                return False
         is_sync_awaited = self._may_hold_copy and append.sync_index > self._reported_synced_index
         if (
             not append.previous_index == self._match_index == log.last_index
-            or len(entries) > 1
-            or (entries[0].members is not None if entries else append.trim_index > log.base_index)
+            or (not entries and append.trim_index > log.base_index)
             or (is_sync_awaited and (append.needs_reply or not entries))
             or append.is_low_latency is not local.is_low_latency
             or append.incarnation != local.incarnation

@@ -37,6 +37,7 @@ class Leader:
         self._is_successor_notified = False
         # The next `advance` serves all followers, or else only the scheduled ones.
         self._needs_broadcast = True
+        self._broadcast_index = 0  # The last index at the last `advance`.
         self._scheduled: dict[MemberId, Progress] = {}
         self._awaiting_grant: dict[MemberId, Progress] = {}
         self._recovery_index = 0
@@ -185,10 +186,11 @@ class Leader:
         is_routine: bool = False,
     ) -> int:
         log = self._local.log
-        is_only_entry = self.durable_index == log.last_index  # Concurrent ones share their fsyncs.
+        # Concurrent appends share their fsyncs.
+        is_only_append = self.durable_index == self._broadcast_index
         log.append([Entry(log.last_index + 1, self._local.term, command, members)])
         self._notifications.record_entry(log.last_index, is_routine, now)
-        self._syncs.record_entry(log.last_index, is_routine and is_only_entry, now)
+        self._syncs.record_entry(log.last_index, is_routine and is_only_append, now)
         self._needs_broadcast = True
         return log.last_index
 
@@ -278,6 +280,7 @@ class Leader:
             else self._scheduled | self._awaiting_grant
         )
         self._needs_broadcast = False
+        self._broadcast_index = self._local.log.last_index
         self._scheduled, self._awaiting_grant = {}, {}
         due_index = min(self._local.log.commit_index, self._notifications.due_index)
         for member_id, follower in followers.items():

@@ -69,7 +69,7 @@ class AppendSender:
         if batch.is_bulk or follower.bulk_index > follower.appended_index:
             self.bulk_queue[follower.member.id] = follower
             return False
-        self._send_append(follower, batch, follower.next_index != follower.selected_index)
+        self._send_append(follower, batch, batch.entries[-1].index != follower.selected_index)
         return True
 
     def send_bulk_entries(self) -> None:
@@ -79,7 +79,7 @@ class AppendSender:
             follower = self.bulk_queue.pop(next(iter(self.bulk_queue)))
             if self._can_send_entries(follower):
                 batch = self._get_batch(follower.next_index - 1)
-                needs_reply = follower.next_index != follower.selected_index
+                needs_reply = batch.entries[-1].index != follower.selected_index
                 self._send_append(follower, batch, needs_reply, is_bulk=True)
                 byte_count += batch.byte_count
                 follower.bulk_index = follower.next_index - 1

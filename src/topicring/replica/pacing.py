@@ -1,4 +1,4 @@
-"""The delays that a leader adds to the parts of bulk requests. See journal/bulk-load.md."""
+"""The delays that a leader adds to writes. See journal/bulk-load.md and journal/write-cost.md."""
 
 import math
 
@@ -9,6 +9,18 @@ from topicring.runtime.tasks import Signal
 # A limited range accepts this share of its rows each second, and at least this many rows.
 LIMITED_GROWTH_RATE = 0.1
 MIN_LIMITED_ROW_RATE = 4_000
+
+# Each append wakes every member, so a leader that waits for a core sends fewer of them.
+MIN_BATCHING_LAG = 0.004
+BATCHING_PERIOD_PER_LAG = 75
+MAX_BATCHING_PERIOD = 0.25
+
+
+def compute_batching_period(loop_lag: float) -> float:
+    """Return the least seconds between two appends; 0 unless `loop_lag` shows a lack of CPU."""
+    if loop_lag <= MIN_BATCHING_LAG:
+        return 0.0
+    return min(BATCHING_PERIOD_PER_LAG * (loop_lag - MIN_BATCHING_LAG), MAX_BATCHING_PERIOD)
 
 
 class GrowthLimiter:
@@ -31,7 +43,7 @@ class GrowthLimiter:
 
 
 class WriteBatcher:
-    """Lets the parts of concurrent requests share one append and one fsync on every member."""
+    """Lets concurrent writes share one append and one fsync on every member."""
 
     def __init__(self, runtime: Runtime) -> None:
         self._runtime = runtime

@@ -110,9 +110,7 @@ class ReplicaService:
     async def _commit_or_redirect(self, request: WriteRequest) -> WriteReply | Redirect:
         write = validate_write(request.write, self._context.manifest.dimensions)
         replica = self.replica
-        if replica and (
-            reply := await commit_write(self._context.runtime, replica, request, write)
-        ):
+        if replica and (reply := await commit_write(self._context, replica, request, write)):
             return reply
         redirect = self._redirect_to_owners(write.get_span())
         if replica and write.is_within(replica.state.interval):

@@ -16,6 +16,7 @@ from topicring.model.keys import are_keys_ascending
 from topicring.model.request_id import REQUEST_ID_BYTES, get_issue_time
 from topicring.model.ring import PeerInfo
 from topicring.replica.commands import Write, decode_write
+from topicring.replica.context import ReplicaContext
 from topicring.replica.messages import (
     WRITE,
     Deletion,
@@ -24,6 +25,7 @@ from topicring.replica.messages import (
     WriteReply,
     WriteRequest,
 )
+from topicring.replica.pacing import compute_batching_period
 from topicring.replica.replica import Replica
 from topicring.replica.state import WriteRejection
 from topicring.runtime.environment import Runtime
@@ -44,12 +46,16 @@ MAX_BATCHED_ENTRY_ROWS = 512
 
 
 async def commit_write(
-    runtime: Runtime, replica: Replica, request: WriteRequest, write: Write
+    context: ReplicaContext, replica: Replica, request: WriteRequest, write: Write
 ) -> WriteReply | None:
     """Return None, with nothing written, unless this member leads the owner of every key."""
+    runtime, overload = context.runtime, context.endpoint.overload
     deadline = runtime.get_time() + request.timeout
     if request.batching_period:
         await _pace_bulk_write(replica, request, write.row_count)
+    elif period := compute_batching_period(overload.sustained_lag):
+        overload.request_sample()  # Otherwise the batching could outlast the lag.
+        await replica.write_batcher.wait_for_release(min(period, request.timeout / 4))
     while _is_responsible(replica, write):
         if _is_blocked(replica, write):
             await _wait_until_unblocked(replica, write, deadline - runtime.get_time())

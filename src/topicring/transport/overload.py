@@ -50,12 +50,18 @@ class OverloadMonitor:
         self._sample_time = -math.inf
         self._recent_lag = 0.0
         self._persistent_lag = 0.0
+        self._sustained_lag = 0.0
         self._late_duration = 0.0
 
     @property
     def loop_lag(self) -> float:
         """The mean of the last few samples, in seconds; 0 after a second without a sample."""
         return self._recent_lag if self._runtime.get_time() < self._sample_time + 1 else 0.0
+
+    @property
+    def sustained_lag(self) -> float:
+        """Like `loop_lag`, but of about 20 samples, of which none counts above TARGET_LAG."""
+        return self._sustained_lag if self.loop_lag else 0.0
 
     def is_lag_severe(self) -> bool:
         """One stall is not enough, however long it lasts."""
@@ -130,6 +136,7 @@ class OverloadMonitor:
         self._recent_lag += RECENT_WEIGHT * (lag - self._recent_lag)
         capped_lag = min(lag, MAX_SAMPLE_LAG)
         self._persistent_lag += PERSISTENT_WEIGHT * (capped_lag - self._persistent_lag)
+        self._sustained_lag += PERSISTENT_WEIGHT * (min(lag, TARGET_LAG) - self._sustained_lag)
         share = 1.0
         if self._late_duration > ONSET_DURATION:
             share = compute_admitted_share(self._persistent_lag, self._recent_lag)

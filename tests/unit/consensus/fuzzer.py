@@ -183,7 +183,8 @@ class StreamFuzzer(Fuzzer):
         rng = self._rng
         for _ in range(rng.randint(1, 14)):
             for server in self._sample_leaders():
-                server.propose(rng.randbytes(8), is_routine=rng.random() < 0.97)
+                is_routine, entry_count = rng.random() < 0.97, rng.choice((1, 1, 1, 3))
+                server.propose(rng.randbytes(8), is_routine, entry_count)
             self.group.run_for(rng.expovariate(rng.choice((8, 8, 300))))
             self._do_poll()
 

@@ -86,8 +86,9 @@ class Server:
         self.images.append(image)
         self.start(has_watermark=False)
 
-    def propose(self, command=b"command", is_routine=False):
-        index = self.node.leader.propose(command, self.now, is_routine)
+    def propose(self, command=b"command", is_routine=False, entry_count=1):
+        for _ in range(entry_count):
+            index = self.node.leader.propose(command, self.now, is_routine)
         self.advance()
         return index
 

@@ -60,6 +60,17 @@ def test_all_voters_sync_concurrent_entries():
     group.run_until(lambda: group[5].log.synced_index == index, timeout=0.005)
 
 
+def test_batch_of_routine_entries_takes_the_messages_and_syncs_of_one_entry():
+    group = start_selective_group()
+    group.run_for(0.01)
+    group.counters.clear()
+    index = group[1].propose(is_routine=True, entry_count=3)
+    group.run_until(lambda: group[1].node.leader.durable_index == index)
+    assert group.counters == {"plain_appends": 5, "messages": 3 * 5}
+    group.run_for(0.1)
+    assert [server.id for server in group.running if server.log.synced_index == index] == [2, 3, 4]
+
+
 @pytest.mark.parametrize("stalled_ids", [(2,), (2, 3), (1, 3)])
 def test_stalled_selected_disks_delay_one_write_by_the_timeout(stalled_ids):
     group = start_selective_group()

@@ -1,4 +1,4 @@
-"""How long a leader delays the parts of bulk requests."""
+"""How long a leader delays writes."""
 
 import asyncio
 
@@ -6,8 +6,14 @@ import pytest
 
 from tests.simulation.runtime import SimulatedRuntime
 from tests.unit.coordinator.fakes import run_in_virtual_time
+from tests.unit.transport.test_overload import LaggingRuntime
 from topicring.model.errors import OverloadedError
-from topicring.replica.pacing import GrowthLimiter, WriteBatcher
+from topicring.replica.pacing import (
+    MAX_BATCHING_PERIOD,
+    GrowthLimiter,
+    WriteBatcher,
+    compute_batching_period,
+)
 
 
 @run_in_virtual_time
@@ -23,6 +29,25 @@ async def test_batcher_releases_concurrent_writes_together_and_sparse_ones_at_on
     times = await asyncio.gather(*map(measure_release_time, [0.0, 0.1, 0.2, 0.3, 1.0]))
     assert times == pytest.approx([0.0, 0.25, 0.25, 0.5, 1.0], abs=0.02)
     assert times[1] == times[2]
+
+
+@pytest.mark.parametrize(
+    ("lags", "idle_duration", "expected_period"),
+    [
+        pytest.param([0.002] * 100, 0, 0, id="small-lag"),
+        pytest.param([0.0005] * 100 + [0.3] * 3, 0, 0, id="stalls"),
+        pytest.param([0.01] * 40, 0, MAX_BATCHING_PERIOD, id="sustained-lag"),
+        pytest.param([0.01] * 40 + [0.0] * 30, 0, 0, id="lag-has-ended"),
+        pytest.param([0.005] * 100, 1.1, 0, id="no-recent-sample"),
+    ],
+)
+@run_in_virtual_time
+async def test_only_sustained_lag_batches_writes(lags, idle_duration, expected_period):
+    runtime = LaggingRuntime()
+    for lag in lags:
+        await runtime.add_sample(lag)
+    await asyncio.sleep(idle_duration)
+    assert compute_batching_period(runtime.monitor.sustained_lag) == expected_period
 
 
 @run_in_virtual_time
