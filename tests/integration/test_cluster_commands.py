@@ -68,6 +68,10 @@ def query_ids(peer):
         return [hit.id for hit in client.query(VECTOR, allow_partial=False, timeout=30).results]
 
 
+def get_credentials_path(peer):
+    return Path(peer.command[peer.command.index("--credentials") + 1])
+
+
 def count_running(peers):
     return sum(find_process(Path(peer.pid_file)) is not None for peer in peers)
 
@@ -187,7 +191,7 @@ async def test_local_cluster_in_an_event_loop_reloads_certificates_and_cleans_up
         cluster.wait_until_ready()
 
         renewed = Authority.load(cluster.exchange_dir).issue_peer(peer.name)
-        renewed.save(Path(peer.command[peer.command.index("--credentials") + 1]))
+        renewed.save(get_credentials_path(peer))
         os.kill(peer.pid, signal.SIGHUP)
 
         def fetch_certificate():
@@ -202,6 +206,16 @@ async def test_local_cluster_in_an_event_loop_reloads_certificates_and_cleans_up
     assert not any(process.is_running() for process in processes)
     assert not cluster.data_dir.exists()
     assert not watermark_path.exists()
+
+
+def test_peer_refuses_the_data_directory_of_another():
+    with LocalCluster(peers=3) as cluster:
+        peer = cluster.peers[0]
+        cluster.stop_peer(peer.name)
+        renamed = Authority.load(cluster.exchange_dir).issue_peer("renamed")
+        renamed.save(get_credentials_path(peer))
+        with pytest.raises(TopicringError, match=f"belongs to peer {peer.name}"):
+            cluster.start_peer(peer.name)
 
 
 def test_peers_do_not_outlive_a_killed_owner():

@@ -18,6 +18,7 @@ from topicring.server.control import CommandHandler, ControlServer
 from topicring.server.http.server import HttpServer
 from topicring.server.logs import configure_logging
 from topicring.server.memory import release_free_memory
+from topicring.server.ownership import claim_data_directory
 from topicring.server.peer import Peer
 from topicring.server.preparation import prepare_process
 from topicring.server.revocations import RevocationEnforcer
@@ -75,7 +76,7 @@ class _PeerProcess:
 
     async def _start_components(self, cleanup: AsyncExitStack) -> Peer:
         settings = self._settings
-        peer = self._create_peer()
+        peer = await self._create_peer()
         verifier = self._credentials.create_token_verifier()
         RevocationEnforcer(self._credentials, verifier, peer.endpoint, peer.gossip)
         await _start_listener(peer.start, f"the peer on {settings.peer_listen_address}")
@@ -104,7 +105,7 @@ class _PeerProcess:
         )
         return peer
 
-    def _create_peer(self) -> Peer:
+    async def _create_peer(self) -> Peer:
         settings, contexts = self._settings, self._peer_contexts
         data_directory = settings.data_directory
         local = PeerInfo(
@@ -114,6 +115,7 @@ class _PeerProcess:
             settings.peer_listen_address, contexts.server_context, contexts.client_context
         )
         disk = SqliteDisk(data_directory, get_default_watermark_path(data_directory))
+        await claim_data_directory(disk, data_directory, self._credentials)
         manifest = self._credentials.manifest
         return Peer(
             SystemRuntime(),
