@@ -62,8 +62,9 @@ class Credentials(msgspec.Struct, frozen=True, kw_only=True):
             with os.fdopen(os.memfd_create("credentials"), "wb", buffering=0) as file:
                 file.write(pem)
                 context.load_cert_chain(f"/proc/self/fd/{file.fileno()}")
-        else:
-            with tempfile.NamedTemporaryFile(buffering=0) as file:
+        else:  # Also on Linux, in conda's Python.
+            directory = "/dev/shm" if os.access("/dev/shm", os.W_OK) else None
+            with tempfile.NamedTemporaryFile(buffering=0, dir=directory) as file:
                 file.write(pem)
                 context.load_cert_chain(file.name)
 

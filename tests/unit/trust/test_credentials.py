@@ -16,6 +16,16 @@ def test_strict_handshake_names_both_peers(authority):
     assert server.getpeercert()["subject"] == ((("commonName", "b" * 64),),)
 
 
+def test_key_stays_off_the_disk_without_memfd(authority, monkeypatch, tmp_path):
+    credentials = authority.issue_peer("oslo")
+    monkeypatch.delattr("os.memfd_create", raising=False)
+    monkeypatch.setattr("tempfile.tempdir", str(tmp_path / "absent"))
+    server, _ = perform_handshake(
+        credentials.create_server_context(), credentials.create_client_context()
+    )
+    assert server.getpeercert()["subject"] == ((("commonName", "oslo"),),)
+
+
 def test_peer_of_another_exchange_is_refused_in_both_directions(authority, other_authority):
     member, foreign_peer = authority.issue_peer("oslo"), other_authority.issue_peer("bergen")
     server_context = foreign_peer.create_server_context()
