@@ -1,8 +1,13 @@
-"""Slow, stalled and malformed clients."""
+"""Slow, stalled and malformed clients.
+
+These tests also guard an upgrade of aiohttp: one fails if aiohttp stops calling any method that
+server/http overrides, or ignores any option that it passes.
+"""
 
 import asyncio
 import contextlib
 import email.utils
+import gzip
 import http.client
 import json
 import socket
@@ -10,6 +15,7 @@ import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
+from aiohttp import web
 
 from tests.unit.http.test_operations import register_rows
 from topicring.coordinator.admission import MAX_RESULT_ROWS, Admission
@@ -18,6 +24,7 @@ from topicring.model.errors import OverloadedError
 from topicring.server.http import bodies, connections
 
 CONTINUE = b"HTTP/1.1 100 Continue\r\n\r\n"
+LARGE_BODY_BYTES = 16 << 20
 
 
 @pytest.fixture
@@ -233,3 +240,62 @@ def test_connection_limit_closes_the_least_recently_used(open_socket, monkeypatc
     assert is_disconnected(idle)
     active.sendall(request)
     assert read_error(active) == (404, "not_found")
+
+
+def test_closed_connections_do_not_count_against_the_limit(open_socket, monkeypatch):
+    monkeypatch.setattr(connections, "MAX_CONNECTIONS", 3)
+    idle = open_socket()
+    for _ in range(5):
+        client = open_socket(b"GET /absent HTTP/1.0\r\n\r\n")
+        read_error(client)
+        assert is_disconnected(client)
+    idle.sendall(b"GET /absent HTTP/1.0\r\n\r\n")
+    assert read_error(idle) == (404, "not_found")
+
+
+@pytest.mark.parametrize("data", [b"", b"GET /livez HTTP/1.1\r\nHost:"])
+def test_idle_connection_or_incomplete_headers_time_out(open_socket, monkeypatch, data):
+    monkeypatch.setattr(connections, "KEEPALIVE_TIMEOUT", 0.05)
+    assert is_disconnected(open_socket(data))
+
+
+def test_header_count_is_bounded(open_socket):
+    request = b"GET /absent HTTP/1.1\r\nHost: test\r\n" + b"Padding: p\r\n" * 70 + b"\r\n"
+    assert read_error(open_socket(request)) == (400, "invalid_request")
+
+
+def test_compressed_body_is_not_decompressed(server):
+    body, headers = gzip.compress(b'{"vector":[0,0,0]}'), {"Content-Encoding": "gzip"}
+    assert server.send_request("POST", "/v1/query", body, headers=headers).status == 400
+
+
+@contextlib.asynccontextmanager
+async def open_stalled_response():
+    """Yield a manager and the reader of a response that exceeds the socket's buffers."""
+
+    async def send_large_body(request):
+        return web.Response(body=bytes(LARGE_BODY_BYTES))
+
+    manager = connections.ConnectionManager(send_large_body)
+    server_socket, client_socket = socket.socketpair()
+    await asyncio.get_running_loop().connect_accepted_socket(manager, server_socket)
+    reader, writer = await asyncio.open_connection(sock=client_socket)
+    with contextlib.closing(writer):
+        writer.write(b"GET / HTTP/1.1\r\nHost: test\r\n\r\n")
+        await reader.readuntil(b"\r\n\r\n")
+        yield manager, reader
+    await manager.shutdown(0.01)
+
+
+async def test_reading_cancels_the_stall_timer():
+    async with open_stalled_response() as (manager, reader):
+        timer = manager.connections[0]._stall_timer
+        assert not timer.cancelled()
+        await reader.readexactly(LARGE_BODY_BYTES)
+        assert timer.cancelled()
+
+
+async def test_shutdown_discards_a_stalled_response():
+    async with open_stalled_response() as (manager, reader):
+        await manager.shutdown(0.01)
+        assert len(await reader.read()) < LARGE_BODY_BYTES
