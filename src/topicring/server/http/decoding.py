@@ -44,6 +44,8 @@ class BatchDecoder(Generic[T]):
 
     def decode_slices(self, body: bytes | bytearray) -> Iterator[tuple[int, T]]:
         """Yield each slice with the index of its first item."""
+        if re.match(rb"\s{0,99}\[", body):
+            raise InvalidRequestError(f'body must be {{"{self._field}": [...]}}, got an array')
         start = first_index = 0
         field_count = 1
         for separators, field_separator_count in _find_separators(body):
@@ -121,23 +123,26 @@ def _describe_failure(error: Exception, text: bytes | bytearray, first_index: in
                 document = document[name or int(index)]
             field = _format_path(error_path, first_index)
             return f"{field} is invalid ({reason[:200]}): {reprlib.repr(document)}"
-        for path, literal in _find_non_finite(document, ""):
-            return f"{_format_path(path, first_index)} must be finite, got {literal}"
+        for path, problem in _find_invalid_values(document, ""):
+            return f"{_format_path(path, first_index)} {problem}"
     except (ValueError, LookupError, TypeError, RecursionError):
         pass
     position = f" from item {first_index} on" if first_index else ""
     return f"body is not valid JSON{position}: {str(error)[:200]}"
 
 
-def _find_non_finite(value: Any, path: str) -> Iterator[tuple[str, str]]:
+def _find_invalid_values(value: Any, path: str) -> Iterator[tuple[str, str]]:
+    """Yield the path and the problem of each value that `json` accepts and msgspec refuses."""
     if isinstance(value, _NonFiniteLiteral):
-        yield path, value
+        yield path, f"must be finite, got {value}"
+    elif isinstance(value, str) and re.search(r"[\ud800-\udfff]", value):
+        yield path, f"must not contain an unpaired surrogate, got {reprlib.repr(value)}"
     elif isinstance(value, dict):
         for name, child in value.items():
-            yield from _find_non_finite(child, f"{path}.{name[:40]}")
+            yield from _find_invalid_values(child, f"{path}.{name[:40]}")
     elif isinstance(value, list):
         for index, child in enumerate(value[:SLICE_ITEM_COUNT]):
-            yield from _find_non_finite(child, f"{path}[{index}]")
+            yield from _find_invalid_values(child, f"{path}[{index}]")
 
 
 def _format_path(path: str, first_index: int) -> str:
