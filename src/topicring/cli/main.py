@@ -1,7 +1,9 @@
 """The `topicring` command. Each subcommand's module is imported only when it runs."""
 
 import importlib
+import io
 import os
+import sys
 from typing import Any
 
 import click
@@ -46,6 +48,9 @@ class _LazyGroup(click.Group):
         return command
 
     def invoke(self, ctx: click.Context) -> Any:
+        if isinstance(sys.stdout, io.TextIOWrapper):
+            # Publishers' text may not fit the locale's encoding.
+            sys.stdout.reconfigure(errors="backslashreplace")
         try:
             return super().invoke(ctx)
         except BrokenPipeError:

@@ -1,5 +1,7 @@
 """`topicring query`."""
 
+import re
+
 import click
 
 from topicring.cli.options import VECTOR_HELP, add_client_options, parse_vector
@@ -12,7 +14,8 @@ PARTIAL_EXIT_CODE = 3
 MAX_TITLE_LENGTH = 48
 
 
-@click.command("query")
+# Otherwise a negative coordinate would be an unknown option.
+@click.command("query", context_settings={"ignore_unknown_options": True})
 @click.argument("vector_arguments", metavar="[VECTOR]", nargs=-1)
 @click.option("--vector", help=VECTOR_HELP)
 @click.option("--like", metavar="ID", help="Use the vector of the descriptor with this id.")
@@ -30,8 +33,7 @@ def run_query(
 ) -> None:
     """Find the sources nearest to a topic.
 
-    VECTOR is short for --vector, unless it starts with a minus sign. The exit code is 3 if the
-    answer is partial.
+    VECTOR is short for --vector. The exit code is 3 if the answer is partial.
 
     \b
     Examples:
@@ -39,6 +41,9 @@ def run_query(
       topicring query --vector "$(cat vector.json)" --json
       topicring query --like ID
     """
+    for argument in vector_arguments:
+        if re.match(r"-[^\d.]", argument):
+            raise click.NoSuchOption(argument)
     vector_argument = " ".join(vector_arguments)
     if sum(map(bool, (vector_argument, vector, like))) != 1:
         raise click.UsageError("give exactly one of VECTOR, --vector and --like")

@@ -12,6 +12,7 @@ from topicring.client.effects import (
     Reply,
     TransportFailure,
 )
+from topicring.model.errors import InvalidRequestError
 
 
 class AsyncTransport:
@@ -19,13 +20,21 @@ class AsyncTransport:
         self._ssl_context = ssl_context
         # Created on first use, because it needs the running event loop.
         self._session: aiohttp.ClientSession | None = None
+        self._loop: asyncio.AbstractEventLoop | None = None
 
     async def send_request(self, request: HttpRequest) -> Reply:
+        loop = asyncio.get_running_loop()
         if self._session is None:
+            self._loop = loop
             self._session = aiohttp.ClientSession(
                 connector=aiohttp.TCPConnector(ssl=self._ssl_context or True),
                 cookie_jar=aiohttp.DummyCookieJar(),
                 middlewares=(_prevent_resend,),
+            )
+        elif loop is not self._loop:
+            raise InvalidRequestError(
+                "this AsyncClient is open in another event loop; "
+                "use `async with` inside each `asyncio.run`"
             )
         # Below the total, so that a failure to connect is never reported as an unknown outcome.
         connect_timeout = min(CONNECT_TIMEOUT, 0.9 * request.timeout)

@@ -4,7 +4,7 @@ import math
 import random
 import time
 from collections.abc import Callable, Iterable
-from typing import TypeVar
+from typing import SupportsFloat, TypeVar
 
 import msgspec
 
@@ -76,6 +76,8 @@ class Session:
         # Has no state, so forked processes never share idempotency keys.
         self.rng = random.SystemRandom()
         self.has_reached_peer = False
+        if not isinstance(token, str | None):
+            raise InvalidRequestError(f"token must be a string, got {type(token).__name__}")
         self._token = (token or "").strip()
 
     def check_write_access(self) -> None:
@@ -118,8 +120,10 @@ class Call:
         peer_timeout = DEFAULT_WRITE_TIMEOUT if is_write or is_bulk else DEFAULT_READ_TIMEOUT
         if timeout is None:
             timeout = peer_timeout * ATTEMPTS_PER_DEADLINE
-        elif not 0 < timeout < math.inf:
-            raise InvalidRequestError(f"timeout must be positive and finite, got {timeout}")
+        elif not (isinstance(timeout, SupportsFloat) and 0 < timeout < math.inf):
+            raise InvalidRequestError(
+                f"timeout must be positive and finite seconds, got {timeout!r}"
+            )
         self._peer_timeout = min(max(peer_timeout, timeout / ATTEMPTS_PER_DEADLINE), MAX_TIMEOUT)
         self._attempt_timeout = self._peer_timeout + RESPONSE_MARGIN
         if len(self._urls) > 1:  # A silent peer must leave time to ask another.

@@ -1,5 +1,6 @@
 """The blocking client: a shell that performs the I/O of the shared procedures."""
 
+import threading
 import time
 from collections.abc import Iterable, Iterator
 from ssl import SSLContext
@@ -10,6 +11,7 @@ from topicring.client.effects import HttpRequest, Procedure, Reply
 from topicring.client.encoding import Metadata, Vector
 from topicring.client.retry import Session
 from topicring.client.sync_transport import SyncTransport
+from topicring.client.threads import run_concurrently
 from topicring.model import api
 
 T = TypeVar("T")
@@ -152,9 +154,11 @@ class Client:
         """Return the answering peer's state; with `memory`, also its `pss_bytes`."""
         return self._run_procedure(procedures.get_status(self._session, memory, timeout))
 
-    def _run_procedure(self, procedure: Procedure[T]) -> T:
+    def _run_procedure(
+        self, procedure: Procedure[T], cancellation: threading.Event | None = None
+    ) -> T:
         reply: Reply | None = None
-        while True:
+        while not (cancellation and cancellation.is_set()):
             try:
                 effect = procedure.send(reply)
             except StopIteration as stop:
@@ -164,20 +168,9 @@ class Client:
             else:
                 reply = None
                 time.sleep(effect)
+        raise InterruptedError
 
     def _run_batches(self, write: bulk.BulkWrite, concurrency: int) -> list[api.BatchResult]:
-        # Imported here because it loads `logging`, which would slow the start of every command.
-        from concurrent import futures
-
         bulk.check_concurrency(concurrency)
-        with futures.ThreadPoolExecutor(concurrency, "topicring-batch") as executor:
-            running: set[futures.Future[None]] = set()
-            for procedure in write.plan_batches():
-                running.add(executor.submit(self._run_procedure, procedure))
-                if len(running) == concurrency:
-                    finished, running = futures.wait(running, return_when=futures.FIRST_COMPLETED)
-                    for future in finished:
-                        future.result()
-            for future in running:
-                future.result()
+        run_concurrently(self._run_procedure, write.plan_batches(), concurrency)
         return write.collect_results()

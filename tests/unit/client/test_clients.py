@@ -3,10 +3,12 @@
 import asyncio
 import datetime
 import inspect
+import signal
 import socket
 import ssl
 import subprocess
 import sys
+import threading
 from concurrent.futures import ThreadPoolExecutor
 
 import numpy as np
@@ -20,6 +22,8 @@ from cryptography.hazmat.primitives.asymmetric import ec
 import topicring
 from tests.unit.http.fake_peer import FakePeer, create_intervals, serve_peer
 from topicring import AsyncClient, Client
+from topicring.client.effects import TransportFailure
+from topicring.client.sync_transport import SyncTransport
 from topicring.server.http.server import HttpServer
 
 
@@ -79,6 +83,52 @@ def test_bulk_operations_keep_input_order(client):
     assert [listed[key] for key in ids] == [f"s{row}" for row in range(1000)]
     assert client.delete_many([*ids, "0" * 96], batch_size=300) == [True] * 1000 + [False]
     assert client.register_many([], []) == []
+
+
+def test_interrupted_bulk_call_neither_waits_nor_retries(server, monkeypatch):
+    threads, may_reply = [], threading.Event()
+
+    def stall_request(self, request):
+        threads.append(threading.current_thread())
+        if len(threads) == 1:
+            signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+        may_reply.wait(30)
+        return TransportFailure(TimeoutError(), may_have_arrived=True)
+
+    monkeypatch.setattr(SyncTransport, "send_request", stall_request)
+    previous_handler = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    with pytest.raises(KeyboardInterrupt), Client(server.url, server.token) as client:
+        client.register_many([[1, 2, 3]], ["s"])
+    signal.signal(signal.SIGUSR1, previous_handler)
+    assert threads[0].is_alive() and threads[0].daemon
+    may_reply.set()
+    threads[0].join()
+    assert len(threads) == 1
+
+
+def test_error_of_the_input_is_raised_after_the_running_batches(server):
+    sources = (f"s{1 / divisor}" for divisor in (2, 1, 0))
+    with Client(server.url, server.token) as client, pytest.raises(ZeroDivisionError):
+        client.register_many(np.ones((3, 3)), sources, batch_size=1)
+    assert len(server.coordinator.rows) == 2
+
+
+def test_async_client_changes_its_event_loop_only_when_closed(server):
+    client = AsyncClient(server.url)
+    for _ in range(2):
+        with asyncio.Runner() as runner:
+            assert runner.run(client.get_exchange()).dimensions == 3
+            with pytest.raises(topicring.InvalidRequestError, match="another event loop"):
+                asyncio.run(client.get_exchange())
+            runner.run(client.close())
+
+
+def test_settings_of_the_wrong_type_are_named(client_type, client, server):
+    with pytest.raises(topicring.InvalidRequestError, match="token must be a string, got bytes"):
+        client_type(server.url, server.token.encode())
+    for timeout in ("3", datetime.timedelta(seconds=3)):
+        with pytest.raises(topicring.InvalidRequestError, match="timeout"):
+            client.get_ring(timeout=timeout)
 
 
 def test_bad_input_is_refused_before_any_write(client, server):

@@ -28,6 +28,21 @@ def test_query_accepts_unquoted_coordinates(run_command, server):
     assert hit["distance"] == 0
 
 
+@pytest.mark.parametrize("vector", ["-1,2,-3e-1", "-1 2 -.3"])
+def test_query_accepts_negative_coordinates(run_command, server, vector):
+    server.register_descriptor([-1, 2, -0.3])
+    (hit,) = json.loads(run_command("query", "-k1", *vector.split(), "--json").stdout)["results"]
+    assert hit["distance"] == 0
+    result = run_command("query", *vector.split(), "--jsn")
+    assert (result.exit_code, "No such option" in result.stderr) == (2, True)
+
+
+def test_query_escapes_text_that_the_locale_cannot_encode(server):
+    server.register_descriptor([1, 2, 3], title="é海")
+    result = CliRunner("latin-1").invoke(main, ["query", "1,2,3", "--url", server.url])
+    assert "é\\u6d77" in result.stdout
+
+
 def test_axis_that_is_set_twice_is_refused(run_command):
     result = run_command("register", "--source", "s", "--vector", "v1=1,Sea Level=2")
     assert (result.exit_code, "twice" in result.stderr) == (2, True)

@@ -1,5 +1,6 @@
 import csv
 import errno
+import functools
 import itertools
 import json
 import os
@@ -42,6 +43,14 @@ def test_invalid_last_row_prevents_every_write(run_command, command):
     assert result.exit_code == 1
     assert "row 12002, column 'v1'" in result.stderr
     assert export_rows(run_command) == []
+
+
+def test_full_temporary_directory_is_named(run_command, monkeypatch):
+    with monkeypatch.context() as patch:
+        patch.setattr("tempfile.TemporaryFile", functools.partial(open, "/dev/full", "wb"))
+        result = run_command("import", content=create_catalog(1))
+    assert result.exit_code == 1
+    assert "No space left on device; nothing was written. Set TMPDIR" in result.stderr
 
 
 def test_sync_writes_difference_for_one_publisher(run_command, server, authority, monkeypatch):

@@ -3,7 +3,7 @@
 import itertools
 import tempfile
 from collections.abc import Callable, Iterable, Iterator
-from typing import TypeVar
+from typing import IO, TypeVar
 
 import msgspec
 
@@ -36,12 +36,26 @@ def import_file(
     Validated rows wait in a temporary file. The input is thus parsed once, may be a pipe, and
     cannot change between validation and registration.
     """
-    with tempfile.TemporaryFile() as spool:
+    with tempfile.TemporaryFile(buffering=0) as spool:
         batches = reader.read_batches(on_progress)
-        sizes = [spool.write(msgspec.msgpack.encode(batch)) for batch in batches]
+        sizes = [_spool_batch(spool, batch) for batch in batches]
         spool.seek(0)
         rows = (row for size in sizes for row in _BATCH_DECODER.decode(spool.read(size)))
         register_rows(client, rows, reader.row_count, on_progress)
+
+
+def _spool_batch(spool: IO[bytes], batch: list[Row]) -> int:
+    data = msgspec.msgpack.encode(batch)
+    offset = 0
+    try:
+        while offset < len(data):
+            offset += spool.write(data[offset:])
+    except OSError as error:
+        raise TopicringError(
+            f"cannot store the validated rows in {tempfile.gettempdir()}: {error.strerror}; "
+            "nothing was written. Set TMPDIR to another directory"
+        ) from error
+    return offset
 
 
 def register_rows(
