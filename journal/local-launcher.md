@@ -48,7 +48,7 @@ Two attempts failed:
 ## Reasoned, not measured
 
 - The fork server is a separate process, because the owner of a `LocalCluster` may have threads. It kills its
-  children when its request pipe closes, unless it was detached. That one rule covers a failed `cluster up`, an
+  children when its request pipe closes, unless it was detached. That one rule covers a new ring's failed start, an
   interrupted one and a killed owner.
 - A recorded pid is wrong once a peer is restarted by its `command`, and dangerous once the pid is reused. Each
   peer instead locks a pid file outside its data directory, and the kernel names the lock's holder.
@@ -58,3 +58,21 @@ Two attempts failed:
   `shutil.copytree` of that directory fail.
 - glibc's allocator is limited to one arena, with fixed thresholds, so that a bulk load's temporary arrays return
   to the kernel. Its gain under load has not been measured by itself.
+
+## A failed start
+
+A start once had 600 s in total, and any failure killed every peer that the command had started. That ended large
+starts that were still progressing, and a failed `cluster add` could kill the majority of a new range. The timeout
+now restarts whenever one more peer listens or is ready, and peers of an existing ring are detached as soon as
+`cluster.json` lists them. Two options were rejected by reasoning:
+
+- Detaching before the forks: an interrupted command would leave peers that `cluster down` does not know.
+- Keeping a new ring's peers too: they hold no data, and Ctrl-C should end a start that overwhelms the host.
+
+## The systemd unit
+
+The steps of docs/operations.md ran in an emulated Debian 12 machine with systemd 252, beside 4 other peers. The
+package was installed and its kernels were compiled beforehand. `systemd-analyze verify` was silent. The peer joined,
+served HTTPS and metrics, reloaded, stopped in 1.0 s (the limit is 90 s), kept its watermark across a stop, was
+restarted after SIGKILL, and stayed stopped after `leave`. The unit needed no change. A separate first start, with
+compilation, made no system call outside `@system-service` under `strace`.
