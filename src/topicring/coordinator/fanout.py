@@ -14,7 +14,7 @@ from typing import Generic, Protocol
 import msgspec
 
 from topicring.coordinator.context import IMMEDIATE_RETRY_COUNT, CoordinatorContext
-from topicring.coordinator.hedging import HedgePolicy
+from topicring.coordinator.hedging import RESERVED_TOKENS, HedgePolicy
 from topicring.coordinator.shedding import ReadShedding, build_range_error
 from topicring.curve.interval import Interval
 from topicring.model.errors import OverloadedError, TopicringError
@@ -196,13 +196,13 @@ class Fanout(Generic[Request, Reply]):
             # A hedge saves milliseconds, which is not worth a handshake.
             subrequest.retry_time = failover_time
             is_ready = is_healthy and self._context.endpoint.is_connected(peer)
-            return is_ready and self._hedging.acquire_token(now, may_use_reserve=False)
+            return is_ready and self._hedging.acquire_token(now, RESERVED_TOKENS)
         subrequest.retry_time = now + MIN_FAILOVER_DELAY
         for name in subrequest.pending_names:
             self._context.selector.penalize_peer(name, now)
         if not is_healthy or len(subrequest.pending_names) > 1:
             self._context.request_refresh(subrequest.interval)
-        return self._hedging.acquire_token(now, may_use_reserve=is_healthy)
+        return self._hedging.acquire_token(now, 0.0 if is_healthy else RESERVED_TOKENS)
 
     def _send_call(
         self,

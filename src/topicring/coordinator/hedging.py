@@ -1,5 +1,7 @@
 """When a late read is sent to a second replica, and how many such duplicates are allowed."""
 
+from topicring.coordinator.token_bucket import TokenBucket
+
 MAX_HEDGE_DELAY = 0.3
 # These factors balance when 3% of the samples are above the estimate.
 _DELAY_GROWTH = 1.3
@@ -13,7 +15,7 @@ MAX_TOKENS = 140.0
 RESERVED_TOKENS = 80.0
 
 
-class HedgePolicy:
+class HedgePolicy(TokenBucket):
     """A running 97th percentile of the service time, and a token bucket for duplicates.
 
     Each duplicate of an unanswered call costs one token. However slow the replicas are, duplicates
@@ -21,10 +23,9 @@ class HedgePolicy:
     """
 
     def __init__(self, min_delay: float, now: float) -> None:
+        super().__init__(MAX_TOKENS, TOKENS_PER_SECOND, now)
         self.delay = min_delay  # Excludes the network round trip.
         self._min_delay = min_delay
-        self._tokens = MAX_TOKENS
-        self._refill_time = now
 
     def record_reply(self, service_time: float) -> None:
         # The step ignores the size of the sample, so one paused replica cannot inflate the delay.
@@ -33,11 +34,3 @@ class HedgePolicy:
         elif self.delay > self._min_delay:
             self.delay *= _DELAY_DECAY
         self._tokens += TOKENS_PER_REPLY
-
-    def acquire_token(self, now: float, *, may_use_reserve: bool) -> bool:
-        refill = (now - self._refill_time) * TOKENS_PER_SECOND
-        self._tokens, self._refill_time = min(self._tokens + refill, MAX_TOKENS), now
-        if self._tokens - 1 < (0 if may_use_reserve else RESERVED_TOKENS):
-            return False
-        self._tokens -= 1
-        return True
