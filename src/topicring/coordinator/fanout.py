@@ -1,8 +1,8 @@
-"""Runs the calls of one read: routing, hedging, failover and retries until the deadline.
+"""Runs the calls of one read, in rounds, until it is complete or reaches its deadline.
 
 A `ReadPlan` says which intervals it still needs; this module gets one reply for each. It is the hot
 path of a query, so it uses callbacks rather than tasks, and one timer for all of its calls. A read
-whose preferred replicas are idle and answer in time never enters `_start_attempt` or the shedding.
+whose preferred replicas are idle and answer in time never creates its `Failover`.
 """
 
 import asyncio
@@ -13,22 +13,18 @@ from typing import Generic, Protocol
 
 import msgspec
 
-from topicring.coordinator.context import IMMEDIATE_RETRY_COUNT, CoordinatorContext
-from topicring.coordinator.hedging import RESERVED_TOKENS, HedgePolicy
-from topicring.coordinator.shedding import ReadShedding, build_range_error
+from topicring.coordinator.context import CoordinatorContext
+from topicring.coordinator.failover import MIN_FAILOVER_DELAY, Failover, Subrequest
+from topicring.coordinator.hedging import HedgePolicy
 from topicring.curve.interval import Interval
-from topicring.model.errors import OverloadedError, TopicringError
+from topicring.model.errors import TopicringError
 from topicring.model.ring import PeerInfo, RangeRecord
 from topicring.replica.messages import Redirect
 from topicring.transport.method import Method, Reply, Request
 
-MIN_FAILOVER_DELAY = 0.2
 MAX_STALL_DELAY = 0.25
 # A call outlives a shorter deadline, because its expiry makes the endpoint suspect the replica.
 MIN_CALL_TIMEOUT = 1.0
-# A read is urgent, for the dial budget, after a third of its timeout or after this time.
-MAX_URGENCY_DELAY = 1.0
-LAG_RECHECK_INTERVAL = 0.05
 TIMER_RESOLUTION = 0.001
 
 
@@ -47,21 +43,8 @@ class ReadPlan(Protocol[Request, Reply]):
         """Apply the reply to a request for `interval`, or raise ValueError and change nothing."""
 
 
-class _Subrequest(msgspec.Struct, gc=False):
-    """The attempts to get one reply for one interval."""
-
-    interval: Interval
-    stall_time: float  # From this time on, the next round does not wait for this one.
-    tried_names: list[str]
-    pending_names: list[str]
-    retry_time: float = math.inf
-    failover_time: float | None = None  # None after a failure: the next call is not a duplicate.
-    failure_count: int = 0
-    backoff: float = 0.0
-
-
 class _Attempt(msgspec.Struct, gc=False):
-    subrequest: _Subrequest
+    subrequest: Subrequest
     peer: PeerInfo
     earliest_reply_time: float
     round_number: int
@@ -77,21 +60,24 @@ class Fanout(Generic[Request, Reply]):
     ) -> None:
         self.contacted_names: set[str] = set()
         self.round_count = 0  # The longest chain of sequential calls that has completed.
-        self.last_failure = "no reply before the deadline"
         self._context = context
         self._plan = plan
         self._hedging = hedging
         self._start_time = context.runtime.get_time()
         self._deadline = self._start_time + timeout
         self._stall_delay = min(timeout / 8, MAX_STALL_DELAY)
-        self._subrequests: dict[Interval, _Subrequest] = {}
+        self._subrequests: dict[Interval, Subrequest] = {}
         self._result: asyncio.Future[list[Interval]] = context.loop.create_future()
         self._timer: asyncio.TimerHandle | None = None
         self._timer_time = math.inf
 
+    @property
+    def last_failure(self) -> str:
+        return self._failover.last_failure
+
     @cached_property
-    def _shedding(self) -> ReadShedding:
-        return ReadShedding(self._context)
+    def _failover(self) -> Failover:
+        return Failover(self._context, self._hedging, self._start_time, self._deadline)
 
     async def run(self) -> list[Interval]:
         """Return the intervals that the plan still needed at the deadline; normally none."""
@@ -112,7 +98,7 @@ class Fanout(Generic[Request, Reply]):
             unasked = self._update_subrequests(needed, now)
             # A wider search would only add to the lag that makes the replies late.
             is_round_over = self._is_round_over(now) and not (
-                self._subrequests and self._shedding.is_lag_local(now - self._start_time)
+                self._subrequests and self._failover.shedding.is_lag_local(now - self._start_time)
             )
             batch = self._plan.select_batch(unasked, is_round_over)
         else:
@@ -132,10 +118,10 @@ class Fanout(Generic[Request, Reply]):
     def _start_batch(self, batch: Sequence[Interval], now: float) -> None:
         context = self._context
         has_reports = context.admission.monitor.reports
-        excluded_names = self._shedding.admit_batch(batch, now) if has_reports else ()
+        excluded_names = self._failover.shedding.admit_batch(batch, now) if has_reports else ()
         stall_time = now + self._stall_delay
         for interval in batch:
-            subrequest = _Subrequest(interval, stall_time, [*excluded_names], [])
+            subrequest = Subrequest(interval, stall_time, [*excluded_names], [])
             self._subrequests[interval] = subrequest
             route = None if excluded_names else context.range_map.find_route(interval.start)
             if route and (choice := context.selector.find_idle_first_choice(route.record)):
@@ -150,63 +136,15 @@ class Fanout(Generic[Request, Reply]):
                 return False
         return True
 
-    def _start_attempt(self, subrequest: _Subrequest, now: float) -> None:
-        route = self._context.range_map.find_route(subrequest.interval.start)
-        if route is None:
-            self.last_failure = "no owner is known"
-            self._handle_unreachable_range(subrequest, now)
-            return
-        if subrequest.pending_names and self._shedding.is_lag_local(now - subrequest.stall_time):
-            subrequest.retry_time = now + LAG_RECHECK_INTERVAL
-            return
-        is_retry = subrequest.pending_names or subrequest.failure_count
-        if is_retry and not self._shedding.admit_retry(
-            route.record, subrequest.tried_names, subrequest.pending_names, now
-        ):
-            if not subrequest.pending_names:
-                raise build_range_error(subrequest.interval)
-            self._extend_backoff(subrequest, now)
-            return
-        self._call_next_member(subrequest, route.record, now)
-
-    def _call_next_member(self, subrequest: _Subrequest, record: RangeRecord, now: float) -> None:
-        selector, dial_budget = self._context.selector, self._context.dial_budget
-        age = now - self._start_time
-        is_urgent = age >= min((self._deadline - self._start_time) / 3, MAX_URGENCY_DELAY)
-        refused_names = dial_budget.find_refused_names(record, now, is_urgent=is_urgent)
-        peer = selector.choose_peer(record, subrequest.tried_names + refused_names, now)
-        if peer is None:
-            subrequest.tried_names = subrequest.pending_names.copy()
-            if refused_names:
-                self._extend_backoff(subrequest, now)
-            else:
-                self._handle_unreachable_range(subrequest, now)
-        elif subrequest.failover_time is None or self._admit_duplicate(
-            subrequest, peer, subrequest.failover_time, now
-        ):
-            dial_budget.record_call(record, peer, now)
-            self._send_call(subrequest, record, peer, selector.estimate_latency(peer), now)
-
-    def _admit_duplicate(
-        self, subrequest: _Subrequest, peer: PeerInfo, failover_time: float, now: float
-    ) -> bool:
-        """Return whether to repeat an unanswered call at `peer`. If not, set when to reconsider."""
-        is_healthy = self._context.selector.is_healthy(peer, now)
-        if now < failover_time:
-            # A hedge saves milliseconds, which is not worth a handshake.
-            subrequest.retry_time = failover_time
-            is_ready = is_healthy and self._context.endpoint.is_connected(peer)
-            return is_ready and self._hedging.acquire_token(now, RESERVED_TOKENS)
-        subrequest.retry_time = now + MIN_FAILOVER_DELAY
-        for name in subrequest.pending_names:
-            self._context.selector.penalize_peer(name, now)
-        if not is_healthy or len(subrequest.pending_names) > 1:
-            self._context.request_refresh(subrequest.interval)
-        return self._hedging.acquire_token(now, 0.0 if is_healthy else RESERVED_TOKENS)
+    def _start_attempt(self, subrequest: Subrequest, now: float) -> None:
+        if choice := self._failover.choose_replica(subrequest, now):
+            record, peer = choice
+            latency = self._context.selector.estimate_latency(peer)
+            self._send_call(subrequest, record, peer, latency, now)
 
     def _send_call(
         self,
-        subrequest: _Subrequest,
+        subrequest: Subrequest,
         record: RangeRecord,
         peer: PeerInfo,
         latency: float,
@@ -239,62 +177,19 @@ class Fanout(Generic[Request, Reply]):
         if attempt.round_number > self.round_count:
             self.round_count = attempt.round_number
         if isinstance(result, TopicringError):
-            self._handle_error(subrequest, attempt.peer, result, now)
+            self._failover.record_error(subrequest, attempt.peer, result, now)
         elif isinstance(result, Redirect):
-            self._handle_redirect(subrequest, attempt.peer, result, now)
+            self._failover.record_redirect(subrequest, attempt.peer, result, now)
         else:
             try:
                 self._plan.accept_reply(subrequest.interval, result)
             except (TopicringError, ValueError) as error:
-                self._handle_error(subrequest, attempt.peer, error, now)
+                self._failover.record_error(subrequest, attempt.peer, error, now)
             else:
                 del self._subrequests[subrequest.interval]
                 if not self._is_round_over(now):
                     return
         self._advance_or_fail(now)
-
-    def _handle_error(
-        self, subrequest: _Subrequest, peer: PeerInfo, error: Exception, now: float
-    ) -> None:
-        self.last_failure = f"{peer.name}: {error}"
-        is_overloaded = isinstance(error, OverloadedError)
-        # A shed level diverts reads already, and without new handshakes.
-        if peer.name not in self._context.admission.monitor.reports:
-            self._context.selector.penalize_peer(peer.name, now)
-        self._schedule_retry(subrequest, peer, now, is_overloaded=is_overloaded)
-
-    def _handle_redirect(
-        self, subrequest: _Subrequest, peer: PeerInfo, redirect: Redirect, now: float
-    ) -> None:
-        self.last_failure = f"{peer.name} does not hold the range"
-        if not self._context.gossip.merge_records(redirect.records):
-            self._context.selector.penalize_peer(peer.name, now)
-            self._context.request_refresh(subrequest.interval)
-        self._schedule_retry(subrequest, peer, now, is_overloaded=False)
-
-    def _schedule_retry(
-        self, subrequest: _Subrequest, failed_peer: PeerInfo, now: float, *, is_overloaded: bool
-    ) -> None:
-        subrequest.pending_names.remove(failed_peer.name)
-        subrequest.failure_count += 1
-        subrequest.failover_time = None
-        subrequest.retry_time = now
-        if is_overloaded:
-            # Neither a refresh nor a wider search: both would add load.
-            self._extend_backoff(subrequest, now)
-        elif subrequest.failure_count > IMMEDIATE_RETRY_COUNT:
-            self._handle_unreachable_range(subrequest, now)
-
-    def _handle_unreachable_range(self, subrequest: _Subrequest, now: float) -> None:
-        # One backoff is routine during a handoff. From the second on, the range may be down.
-        if subrequest.backoff:
-            subrequest.stall_time = now
-            self._context.request_refresh(subrequest.interval)
-        self._extend_backoff(subrequest, now)
-
-    def _extend_backoff(self, subrequest: _Subrequest, now: float) -> None:
-        subrequest.backoff = self._context.compute_backoff(subrequest.backoff)
-        subrequest.retry_time = now + subrequest.backoff
 
     def _arm_timer(self, now: float) -> None:
         """A timer that is due early stays armed, so a query without delays arms only one."""
