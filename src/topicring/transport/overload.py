@@ -63,6 +63,10 @@ class OverloadMonitor:
         """Like `loop_lag`, but of about 20 samples, of which none counts above TARGET_LAG."""
         return self._sustained_lag if self.loop_lag else 0.0
 
+    def has_spare_capacity(self) -> bool:
+        """Optional work waits for this, so that it stops before any read is shed."""
+        return self.loop_lag <= TARGET_LAG / 2
+
     def is_lag_severe(self) -> bool:
         """One stall is not enough, however long it lasts."""
         return self._late_duration > MAX_SAMPLE_DURATION and self.loop_lag > SEVERE_LAG

@@ -7,7 +7,6 @@ from dataclasses import dataclass
 
 from topicring.model.ring import PeerInfo
 from topicring.transport.link import Link
-from topicring.transport.overload import TARGET_LAG
 from topicring.transport.pool import LinkPool, Remote
 
 WARM_DURATION = 300.0
@@ -19,8 +18,8 @@ MAX_PING_INTERVAL = 100.0
 REDIAL_INTERVAL = 5.0
 DIAL_PAUSE = 0.1
 # Handshakes must not add to an overload, but must not stop during one either.
-DIAL_PAUSE_PER_LAG = 100
-MAX_DIAL_PAUSE = 3.0
+MAX_DIAL_PAUSE = 30.0
+LAG_RECHECK_INTERVAL = 3.0
 # A check visits every warm link, which is too costly to repeat after each dial.
 DIALING_CHECK_INTERVAL = 1.0
 
@@ -108,6 +107,13 @@ class LinkWarmer:
     async def _dial_peer(self, warm: _WarmPeer) -> None:
         warm.next_dial_time = self._runtime.get_time() + REDIAL_INTERVAL
         if self._pool.start_dial(warm.peer, is_bulk=False):
-            await asyncio.sleep(DIAL_PAUSE)  # Meanwhile the dial has the loop lag sampled.
-            if (lag := self._pool.overload.loop_lag) > TARGET_LAG / 2:
-                await asyncio.sleep(min(DIAL_PAUSE_PER_LAG * lag, MAX_DIAL_PAUSE))
+            await self._wait_for_spare_capacity()
+
+    async def _wait_for_spare_capacity(self) -> None:
+        overload, deadline = self._pool.overload, self._runtime.get_time() + MAX_DIAL_PAUSE
+        while self._runtime.get_time() < deadline:
+            overload.request_sample()
+            await asyncio.sleep(DIAL_PAUSE)
+            if overload.has_spare_capacity():
+                return
+            await asyncio.sleep(LAG_RECHECK_INTERVAL)
