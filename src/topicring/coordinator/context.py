@@ -6,6 +6,7 @@ from functools import cached_property
 from topicring.coordinator.admission import Admission
 from topicring.coordinator.coverage import build_partition
 from topicring.coordinator.dials import DialBudget
+from topicring.coordinator.outages import OutageTable
 from topicring.coordinator.prediction import RadiusPredictor
 from topicring.coordinator.relay import RelayPolicy
 from topicring.coordinator.selector import ReplicaSelector
@@ -23,8 +24,6 @@ from topicring.transport.endpoint import Endpoint
 IMMEDIATE_RETRY_COUNT = 3
 MIN_BACKOFF = 0.01
 MAX_BACKOFF = 0.32
-# At a peer that is cut off, every request retries until its deadline.
-ISOLATED_BACKOFF = 1.2
 REFRESH_TIMEOUT = 1.0
 # A refresh compares digests with four peers, and finds nothing while a range is really down.
 REFRESH_BURST = 16
@@ -51,8 +50,7 @@ class CoordinatorContext:
         self.relay_policy = RelayPolicy(endpoint, self.selector)
         self.read_policy = read_policy
         self.radius_predictor = RadiusPredictor()
-        # The revision of the range map when a search reached no range, until a search reaches one.
-        self.isolated_revision: int | None = None
+        self.outages = OutageTable(self.range_map)
         self.tasks = TaskSet()
         self._partition: Geometry | None = None
         self._layout_version = self.range_map.layout_version
@@ -90,6 +88,4 @@ class CoordinatorContext:
     def compute_backoff(self, previous_backoff: float) -> float:
         """Return the next delay of a jittered exponential backoff that starts from 0."""
         ceiling = min(max(3 * previous_backoff, MIN_BACKOFF), MAX_BACKOFF)
-        if self.isolated_revision == self.range_map.revision:
-            ceiling = ISOLATED_BACKOFF
         return ceiling * self.runtime.rng.uniform(0.5, 1.0)

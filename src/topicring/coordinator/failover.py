@@ -1,27 +1,31 @@
 """Decides when a read calls which replica, if the preferred one is busy, late or failing."""
 
 import math
+from collections.abc import Iterable
 
 import msgspec
 
 from topicring.coordinator.context import IMMEDIATE_RETRY_COUNT, CoordinatorContext
 from topicring.coordinator.hedging import RESERVED_TOKENS, HedgePolicy
+from topicring.coordinator.outages import MIN_OUTAGE_DURATION
 from topicring.coordinator.shedding import ReadShedding, build_range_error
 from topicring.curve.interval import Interval
 from topicring.model.errors import OverloadedError
-from topicring.model.ring import PeerInfo, RangeRecord
+from topicring.model.ring import GroupId, PeerInfo, RangeRecord
 from topicring.replica.messages import Redirect
 
 MIN_FAILOVER_DELAY = 0.2
 # A read is urgent, for the dial budget, after a third of its timeout or after this time.
 MAX_URGENCY_DELAY = 1.0
-LAG_RECHECK_INTERVAL = 0.05
+# Each check wakes a peer that already lags.
+LAG_RECHECK_INTERVAL = 0.25
 
 
 class Subrequest(msgspec.Struct, gc=False):
     """The attempts to get one reply for one interval."""
 
     interval: Interval
+    start_time: float
     stall_time: float  # From this time on, the next round does not wait for this one.
     tried_names: list[str]
     pending_names: list[str]
@@ -29,6 +33,7 @@ class Subrequest(msgspec.Struct, gc=False):
     failover_time: float | None = None  # None after a failure: the next call is not a duplicate.
     failure_count: int = 0
     backoff: float = 0.0
+    outage_id: GroupId | None = None  # The group whose outage a reply would end.
 
 
 class Failover:
@@ -51,9 +56,11 @@ class Failover:
             self._handle_unreachable_range(subrequest, now)
             return None
         record = route.record
-        if not self._admit_attempt(subrequest, record, now):
-            return None
-        peer = self._choose_next_member(subrequest, record, now)
+        peer = None
+        if self._context.outages.has_outage(record):
+            peer = self._choose_probed_member(subrequest, record, now)
+        elif self._admit_attempt(subrequest, record, now):
+            peer = self._choose_next_member(subrequest, record, now)
         if peer is None or not self._admit_duplicate(subrequest, peer, now):
             return None
         self._context.dial_budget.record_call(record, peer, now)
@@ -77,6 +84,33 @@ class Failover:
             self._context.selector.penalize_peer(peer.name, now)
             self._context.request_refresh(subrequest.interval)
         self._schedule_retry(subrequest, peer, now, is_overloaded=False)
+
+    def record_deadline(self, unanswered: Iterable[Subrequest], now: float) -> None:
+        for subrequest in unanswered:
+            # A read that has waited for one outage has hardly tried the range since its end.
+            if (
+                subrequest.outage_id is not None
+                or now - subrequest.start_time < MIN_OUTAGE_DURATION
+            ):
+                continue
+            if route := self._context.range_map.find_route(subrequest.interval.start):
+                subrequest.outage_id = route.record.group_id
+                self._context.outages.start_outage(route.record)
+
+    def _choose_probed_member(
+        self, subrequest: Subrequest, record: RangeRecord, now: float
+    ) -> PeerInfo | None:
+        context, peer = self._context, None
+        subrequest.outage_id, subrequest.failover_time = record.group_id, None
+        if context.outages.acquire_probe(record.group_id, now):
+            refused_names = context.dial_budget.find_refused_names(record, now, is_urgent=False)
+            excluded_names = subrequest.pending_names + refused_names
+            peer = context.selector.choose_peer(record, excluded_names, now)
+            if peer is None or context.endpoint.is_suspected(peer):
+                # No member is left that could send a redirect if the record is stale.
+                context.request_refresh(subrequest.interval)
+        subrequest.retry_time = context.outages.get_retry_time(now)
+        return peer
 
     def _admit_attempt(self, subrequest: Subrequest, record: RangeRecord, now: float) -> bool:
         """Return whether load shedding allows a call. If not, set when to reconsider."""

@@ -67,6 +67,7 @@ class Fanout(Generic[Request, Reply]):
         self._deadline = self._start_time + timeout
         self._stall_delay = min(timeout / 8, MAX_STALL_DELAY)
         self._subrequests: dict[Interval, Subrequest] = {}
+        self._has_reply = False
         self._result: asyncio.Future[list[Interval]] = context.loop.create_future()
         self._timer: asyncio.TimerHandle | None = None
         self._timer_time = math.inf
@@ -87,11 +88,15 @@ class Fanout(Generic[Request, Reply]):
         finally:
             if self._timer is not None:
                 self._timer.cancel()
+            if waiters := self._context.outages.waiters:
+                waiters.pop(self._resume_after_outage, None)
 
     def _advance_plan(self, now: float) -> None:
         """Make the subrequests match what the plan needs, and send the calls that are due."""
         needed = self._plan.find_needed()
         if not needed or now >= self._deadline:
+            if needed:
+                self._failover.record_deadline(self._subrequests.values(), now)
             self._result.set_result(needed)
             return
         if self._subrequests:
@@ -103,6 +108,8 @@ class Fanout(Generic[Request, Reply]):
             batch = self._plan.select_batch(unasked, is_round_over)
         else:
             batch = self._plan.select_batch(needed, True)
+        if self._has_reply and self._context.outages.entries:
+            batch = self._failover.shedding.filter_batch(batch, self._subrequests)
         self._start_batch(batch, now)
         self._arm_timer(now)
 
@@ -121,10 +128,14 @@ class Fanout(Generic[Request, Reply]):
         excluded_names = self._failover.shedding.admit_batch(batch, now) if has_reports else ()
         stall_time = now + self._stall_delay
         for interval in batch:
-            subrequest = Subrequest(interval, stall_time, [*excluded_names], [])
+            subrequest = Subrequest(interval, now, stall_time, [*excluded_names], [])
             self._subrequests[interval] = subrequest
             route = None if excluded_names else context.range_map.find_route(interval.start)
-            if route and (choice := context.selector.find_idle_first_choice(route.record)):
+            if (
+                route
+                and route.record.group_id not in context.outages.entries
+                and (choice := context.selector.find_idle_first_choice(route.record))
+            ):
                 peer, latency = choice
                 self._send_call(subrequest, route.record, peer, latency, now)
             else:
@@ -141,6 +152,15 @@ class Fanout(Generic[Request, Reply]):
             record, peer = choice
             latency = self._context.selector.estimate_latency(peer)
             self._send_call(subrequest, record, peer, latency, now)
+        if subrequest.outage_id is not None:
+            self._context.outages.waiters[self._resume_after_outage] = None
+
+    def _resume_after_outage(self) -> None:
+        now = self._context.runtime.get_time()
+        for subrequest in self._subrequests.values():
+            if subrequest.outage_id is not None:
+                subrequest.retry_time = now
+        self._arm_timer(now)
 
     def _send_call(
         self,
@@ -171,6 +191,8 @@ class Fanout(Generic[Request, Reply]):
         if not isinstance(result, TopicringError):
             # Calls that lost to a hedge count too, or the percentile would miss the slow ones.
             self._hedging.record_reply(now - attempt.earliest_reply_time)
+            if subrequest.outage_id is not None and not isinstance(result, Redirect):
+                self._context.outages.end_outage(subrequest.outage_id)
         # Only the first reply to a current subrequest is used, so answers never overlap.
         if self._result.done() or self._subrequests.get(subrequest.interval) is not subrequest:
             return
@@ -187,6 +209,7 @@ class Fanout(Generic[Request, Reply]):
                 self._failover.record_error(subrequest, attempt.peer, error, now)
             else:
                 del self._subrequests[subrequest.interval]
+                self._has_reply = True
                 if not self._is_round_over(now):
                     return
         self._advance_or_fail(now)

@@ -22,9 +22,6 @@ from topicring.replica.messages import SEARCH, SearchReply, SearchRequest
 # Until there are k hits, each round asks this many times as many ranges as the last.
 WIDENING_FACTOR = 4
 MAX_BATCH_SIZE = 1024
-# A search that reaches no range in this time shows that this peer is cut off.
-MIN_ISOLATION_TIMEOUT = 1.0
-ISOLATED_RANGE_COUNT = 2
 
 Hit = tuple[float, bytes, bytes]  # (distance, key, payload)
 
@@ -47,9 +44,7 @@ async def run_search(
         mode == "auto" and hedging.delay < context.selector.local_round_trip
     )
     distribution = context.radius_predictor.get_distribution(k) if is_predicting else None
-    if context.isolated_revision == context.range_map.revision:
-        plan: SearchPlan = IsolatedSearchPlan(context, vector, k)
-    elif distribution is None:
+    if distribution is None:
         plan = SearchPlan(context, vector, k)
     else:
         plan = SpeculativeSearchPlan(context, vector, k, distribution)
@@ -58,12 +53,9 @@ async def run_search(
     if await fanout.run():
         missing = list(IntervalSet(plan.find_uncovered()))
         if not plan.searched:
-            if timeout >= MIN_ISOLATION_TIMEOUT:
-                context.isolated_revision = context.range_map.revision
             raise UnavailableError(f"ranges {missing} are unreachable: {fanout.last_failure}")
     elif is_predicting:
         context.radius_predictor.record_radius(k, plan.radius)
-    context.isolated_revision = None
     peer_count, range_count = len(fanout.contacted_names), len(plan.searched)
     return QueryAnswer(
         plan.hits, missing, peer_count, range_count, fanout.round_count, plan.searched
@@ -132,17 +124,6 @@ class SearchPlan:
             if len(self.hits) >= self._k:
                 del self.hits[self._k :]
                 self.radius = self.hits[-1][0]
-
-
-class IsolatedSearchPlan(SearchPlan):
-    """Asks only the nearest ranges until one answers, so that failing queries cause no overload.
-
-    A peer that is cut off receives no records. Any change of its map ends the use of this plan.
-    """
-
-    def find_needed(self) -> list[Interval]:
-        needed = super().find_needed()
-        return needed if self.searched else needed[:ISOLATED_RANGE_COUNT]
 
 
 class SpeculativeSearchPlan(SearchPlan):

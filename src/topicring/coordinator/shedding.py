@@ -1,6 +1,6 @@
 """Applies the shed levels that replicas have reported, so that a refusal costs them nothing."""
 
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 from topicring.coordinator.context import CoordinatorContext
 from topicring.curve.interval import Interval
@@ -40,9 +40,24 @@ class ReadShedding:
         if len(names) >= MIN_SHEDDING_MEMBERS:
             for interval in batch:
                 route = context.range_map.find_route(interval.start)
-                if route and not self._has_capacity(route.record, names, (), now):
+                if route is None or context.outages.has_outage(route.record):
+                    continue
+                if not self._has_capacity(route.record, names, (), now):
                     raise build_range_error(interval)
         return names
+
+    def filter_batch(
+        self, batch: Sequence[Interval], asked: Iterable[Interval]
+    ) -> Sequence[Interval]:
+        """Under load, a read that waits for an outage defers its other ranges until that ends.
+
+        It will probably be partial, so the capacity goes to the reads that can be complete.
+        """
+        admission = self._context.admission
+        if not (batch and admission.may_shed()) or admission.monitor.has_spare_capacity():
+            return batch
+        unavailable = [interval for interval in batch if self._has_outage(interval)]
+        return unavailable if unavailable or any(map(self._has_outage, asked)) else batch
 
     def is_lag_local(self, stall_duration: float) -> bool:
         """Return whether this peer's own lag explains a late call, so that a failover can wait."""
@@ -62,6 +77,10 @@ class ReadShedding:
         if late_names and admission.monitor.shed_level:
             return False  # This peer's own lag makes every reply late.
         return self._has_capacity(record, names, tried_names, now)
+
+    def _has_outage(self, interval: Interval) -> bool:
+        route = self._context.range_map.find_route(interval.start)
+        return route is not None and self._context.outages.has_outage(route.record)
 
     def _has_capacity(
         self, record: RangeRecord, shedding_names: list[str], tried_names: Sequence[str], now: float

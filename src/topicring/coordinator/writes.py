@@ -42,6 +42,8 @@ ATTEMPT_TIMEOUT_PER_ROW = 0.001
 ATTEMPT_TIMEOUT_GROWTH = 1.5
 # A retry with less time than this would probably only turn a refusal into an unknown outcome.
 MIN_RETRY_TIMEOUT = 0.5
+# For a range that reads have found unavailable.
+OUTAGE_BACKOFF = 1.2
 # The leader times out before the call expires, so that its refusal can still arrive.
 LEADER_TIMEOUT_FRACTION = 0.8
 # A bulk request is divided into a small log entry for every range. Leaders batch those entries for
@@ -158,9 +160,11 @@ class _SpanWrite:
                 retry_count += 1
                 if self._can_retry_immediately(retry_count):
                     continue
-            if self._error_type is not OverloadedError:
-                context.request_refresh(self._get_range())
             backoff = context.compute_backoff(backoff)
+            if route and context.outages.has_outage(route.record):
+                backoff = OUTAGE_BACKOFF * context.runtime.rng.uniform(0.5, 1.0)
+            elif self._error_type is not OverloadedError:
+                context.request_refresh(self._get_range())
             await asyncio.sleep(min(backoff, self._get_remaining_time()))
         self._fail_rows()
 

@@ -220,24 +220,6 @@ async def test_answers_are_exact_outside_missing_ranges_under_random_faults(seed
 
 
 @run_in_virtual_time
-async def test_isolated_peer_asks_few_ranges_until_its_map_changes():
-    exchange = FakeExchange(16)
-    vector, calls = exchange.get_vector(3), exchange.endpoint.calls
-    for group_id in range(16):
-        exchange.fail_group(group_id, REFUSED)
-    for expected_range_count in (16, 2, 2):
-        calls.clear()
-        with pytest.raises(UnavailableError):
-            await exchange.coordinator.query(vector, 20, 2.0)
-        assert len({call.request.interval for call in calls}) == expected_range_count
-    assert len(calls) <= 16
-    exchange.replace_members(12)
-    exchange.gossip.merge_records(exchange.true_map.get_records())
-    answer = await exchange.coordinator.query(vector, 20, 2.0)
-    assert answer.searched == [exchange.get_interval(12)]
-
-
-@run_in_virtual_time
 async def test_first_query_after_an_isolation_is_exact():
     exchange = FakeExchange(16)
     exchange.endpoint.faults = dict.fromkeys(exchange.get_names(*range(16)), REFUSED)

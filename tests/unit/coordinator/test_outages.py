@@ -1,0 +1,150 @@
+"""Requests for ranges that an earlier read has found unavailable."""
+
+import asyncio
+
+import pytest
+
+from tests.unit.coordinator.fakes import (
+    REFUSED,
+    SILENT,
+    FakeExchange,
+    get_elapsed_time,
+    run_in_virtual_time,
+)
+from tests.unit.coordinator.test_admission import run_reads
+from tests.unit.coordinator.test_search import check_query
+from tests.unit.coordinator.test_shedding import report_level
+from topicring.coordinator.outages import MAX_PROBE_INTERVAL
+from topicring.model.errors import UnavailableError
+from topicring.transport.overload import LEVEL_COUNT, TARGET_LAG, OverloadMonitor
+
+RANGE_COUNT = 16
+ALL_GROUP_IDS = range(RANGE_COUNT)
+ROW_COUNT = 160  # As `k`, it makes a query need every range.
+NO_LEADER = UnavailableError("no leader")
+
+
+async def run_queries(exchange, count, interval=0.0, k=ROW_COUNT):
+    """Return the answers and errors of overlapping queries whose home range is that of group 3."""
+    tasks = []
+    for _ in range(count):
+        query = exchange.coordinator.query(exchange.get_vector(3), k, 2.0)
+        tasks.append(asyncio.gather(query, return_exceptions=True))
+        await asyncio.sleep(interval)
+    return [result for [result] in await asyncio.gather(*tasks)]
+
+
+async def start_outages(group_ids, fault=NO_LEADER):
+    exchange = FakeExchange(RANGE_COUNT, ROW_COUNT)
+    for group_id in group_ids:
+        exchange.fail_group(group_id, fault)
+    await run_queries(exchange, 1)
+    exchange.endpoint.calls.clear()
+    return exchange
+
+
+@pytest.mark.parametrize("fault", [NO_LEADER, REFUSED, SILENT])
+@pytest.mark.parametrize("group_ids", [[3], [3, 5, 9, 12], ALL_GROUP_IDS])
+@run_in_virtual_time
+async def test_probe_rate_is_independent_of_the_query_and_outage_counts(group_ids, fault):
+    exchange = await start_outages(group_ids, fault)
+    results = await run_queries(exchange, 100, interval=0.2)
+    failed_names = exchange.get_names(*group_ids)
+    probe_count = sum(call.name in failed_names for call in exchange.endpoint.calls)
+    assert 10 < probe_count <= get_elapsed_time() / MAX_PROBE_INTERVAL + 1
+    missing = [exchange.get_interval(group_id) for group_id in group_ids]
+    hits = exchange.compute_hits(exchange.get_vector(3), ROW_COUNT, missing)
+    if hits:
+        assert all((answer.hits, answer.missing) == (hits, missing) for answer in results)
+    else:
+        assert all(isinstance(result, UnavailableError) for result in results)
+
+
+@pytest.mark.parametrize("fault", [NO_LEADER, REFUSED, SILENT])
+@run_in_virtual_time
+async def test_one_successful_probe_completes_all_waiting_queries(fault):
+    exchange = await start_outages(ALL_GROUP_IDS, fault)
+    await run_queries(exchange, 10, interval=1.0)
+    start_time = get_elapsed_time()
+    asyncio.get_running_loop().call_later(0.5, exchange.endpoint.faults.clear)
+    vector = exchange.get_vector(3)
+    await asyncio.gather(*(check_query(exchange, vector, ROW_COUNT) for _ in range(10)))
+    assert get_elapsed_time() - start_time < 0.55 + MAX_PROBE_INTERVAL
+
+
+@run_in_virtual_time
+async def test_permanent_outages_do_not_starve_the_probes_of_a_recovered_range():
+    exchange = await start_outages([3, 5, 12])
+    exchange.fail_group(12, None)
+    answers = await run_queries(exchange, 20, interval=0.1)
+    assert answers[-1].missing == [exchange.get_interval(3), exchange.get_interval(5)]
+
+
+@run_in_virtual_time
+async def test_outages_that_no_query_needs_do_not_delay_a_probe():
+    exchange = await start_outages(ALL_GROUP_IDS)
+    exchange.fail_group(12, None)
+    await check_query(exchange, exchange.get_vector(12), k=1, timeout=0.01)
+
+
+@pytest.mark.parametrize("is_announced", [True, False])
+@run_in_virtual_time
+async def test_newer_record_ends_an_outage(is_announced):
+    exchange = await start_outages(ALL_GROUP_IDS if is_announced else [12], REFUSED)
+    exchange.replace_members(12)
+    if is_announced:
+        exchange.gossip.merge_records(exchange.true_map.get_records())
+    [answer] = await run_queries(exchange, 1)
+    assert exchange.get_interval(12) in answer.searched
+
+
+@run_in_virtual_time
+async def test_short_timeout_starts_no_outage():
+    exchange = FakeExchange(1, row_count=10)
+    exchange.fail_group(0, NO_LEADER)
+    for _ in range(3):
+        exchange.endpoint.calls.clear()
+        with pytest.raises(UnavailableError):
+            await exchange.coordinator.query(exchange.get_vector(0), 1, 0.1)
+        assert len(exchange.endpoint.calls) >= 5
+
+
+@run_in_virtual_time
+async def test_outage_gives_a_partial_answer_although_its_members_shed():
+    exchange = await start_outages([3])
+    await report_level(exchange, exchange.get_names(3), LEVEL_COUNT - 1)
+    answers = await run_queries(exchange, 5)
+    assert all(answer.missing == [exchange.get_interval(3)] for answer in answers)
+
+
+@run_in_virtual_time
+async def test_lagging_peer_defers_the_other_ranges_until_the_outage_ends(monkeypatch):
+    exchange = await start_outages([12])
+    vector = exchange.get_vector(3)
+    await run_reads(exchange.coordinator.admission)
+    monkeypatch.setattr(OverloadMonitor, "loop_lag", TARGET_LAG)
+    await check_query(exchange, vector, k=1)
+    [answer] = await run_queries(exchange, 1)
+    assert 1 <= answer.ranges_searched < RANGE_COUNT / 2
+    assert answer.hits == exchange.compute_hits(vector, ROW_COUNT, answer.missing)
+    asyncio.get_running_loop().call_later(0.5, exchange.endpoint.faults.clear)
+    await check_query(exchange, vector, ROW_COUNT)
+
+
+@pytest.mark.parametrize("group_id", ALL_GROUP_IDS)
+@run_in_virtual_time
+async def test_lagging_peer_probes_a_recovered_range_in_any_round(group_id, monkeypatch):
+    exchange = await start_outages([group_id])
+    exchange.endpoint.faults.clear()
+    await run_reads(exchange.coordinator.admission)
+    monkeypatch.setattr(OverloadMonitor, "loop_lag", TARGET_LAG)
+    await check_query(exchange, exchange.get_vector(3), ROW_COUNT, timeout=0.05)
+
+
+@run_in_virtual_time
+async def test_write_retries_rarely_during_an_outage():
+    exchange = await start_outages([0])
+    asyncio.get_running_loop().call_later(7.0, exchange.endpoint.faults.clear)
+    await exchange.coordinator.register(exchange.rows.slice(0, 1), bytes(16), 10.0)
+    assert len(exchange.written) == 1
+    assert len(exchange.endpoint.calls) <= 16
