@@ -33,14 +33,20 @@ class _WarmPeer:
     pinged_at: float = -math.inf
     serves_reads_until: float = -math.inf
 
+    @property
+    def has_failed(self) -> bool:
+        """Unlike a suspicion, this lasts until a frame arrives."""
+        return self.remote.health.suspected_until is not None
+
 
 class LinkWarmer:
     def __init__(self, pool: LinkPool) -> None:
         self._pool = pool
         self._runtime = pool.runtime
         self._peers: dict[str, _WarmPeer] = {}
-        self._has_new_peer = asyncio.Event()
+        self._needs_check = asyncio.Event()
         self._task: asyncio.Task[None] | None = None
+        self._redial: asyncio.Task[None] | None = None  # The last dial of a peer that had failed.
 
     def warm_link(self, peer: PeerInfo, serves_reads: bool) -> None:
         if peer.name == self._pool.local.name or self._pool.negotiator.is_closed:
@@ -53,7 +59,7 @@ class LinkWarmer:
             # On this host the round trip counts as 0, and a clock sample would prove nothing.
             ping_time = math.inf if peer.host == self._pool.local.host else now
             self._peers[peer.name] = _WarmPeer(peer, remote, now, ping_time)
-            self._has_new_peer.set()
+            self._needs_check.set()
         if serves_reads:
             self._peers[peer.name].serves_reads_until = remote.warm_until
         if self._task is None:
@@ -61,22 +67,20 @@ class LinkWarmer:
 
     async def _maintain_links(self) -> None:
         while True:
-            self._has_new_peer.clear()
+            self._needs_check.clear()
             now = self._runtime.get_time()
             if unconnected := self._check_links(now):
                 # Peers that have not failed go first, so that a dead region delays no other.
-                unconnected.sort(
-                    key=lambda warm: (warm.remote.health.is_suspected(now), warm.next_dial_time)
-                )
+                unconnected.sort(key=lambda warm: (warm.has_failed, warm.next_dial_time))
                 for warm in unconnected:
                     if self._runtime.get_time() > now + DIALING_CHECK_INTERVAL:
                         break
-                    if warm.remote.channels[False].link is None:
+                    if warm.remote.channels[False].link is None and self._may_dial(warm):
                         await self._dial_peer(warm)
                 continue
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(CHECK_INTERVAL):
-                    await self._has_new_peer.wait()
+                    await self._needs_check.wait()
 
     def _check_links(self, now: float) -> list[_WarmPeer]:
         """Ping the links that are due, and return the peers that are due for a dial."""
@@ -86,7 +90,7 @@ class LinkWarmer:
             if now >= warm.remote.warm_until:
                 del self._peers[warm.peer.name]
             elif link is None:
-                if now >= warm.next_dial_time:
+                if now >= warm.next_dial_time and self._may_dial(warm):
                     unconnected.append(warm)
             elif now >= warm.next_ping_time:
                 self._ping_if_needed(warm, link, now)
@@ -104,9 +108,16 @@ class LinkWarmer:
         warm.pinged_at = now
         link.start_probe()
 
+    def _may_dial(self, warm: _WarmPeer) -> bool:
+        """Dials that hang during a partition would all start their handshakes when it heals."""
+        return not warm.has_failed or self._redial is None or self._redial.done()
+
     async def _dial_peer(self, warm: _WarmPeer) -> None:
         warm.next_dial_time = self._runtime.get_time() + REDIAL_INTERVAL
-        if self._pool.start_dial(warm.peer, is_bulk=False):
+        if dial := self._pool.start_dial(warm.peer, is_bulk=False):
+            if warm.has_failed:
+                self._redial = dial
+                dial.add_done_callback(lambda _: self._needs_check.set())
             await self._wait_for_spare_capacity()
 
     async def _wait_for_spare_capacity(self) -> None:

@@ -3,6 +3,7 @@ from unittest import mock
 
 import pytest
 
+from tests.simulation.network import Partition
 from tests.simulation.runtime import SimulatedRuntime
 from tests.unit.transport.support import (
     BOUND_AGE,
@@ -18,6 +19,7 @@ from topicring.transport.frames import FINISH, IDLE
 from topicring.transport.hello import IncompatiblePeerError
 from topicring.transport.method import NotSentError
 from topicring.transport.overload import OverloadMonitor
+from topicring.transport.pool import CONNECT_TIMEOUT
 from topicring.transport.warmer import DIAL_PAUSE, MAX_DIAL_PAUSE, WARM_DURATION
 
 
@@ -114,6 +116,25 @@ async def test_lagging_peer_warms_links_slowly(fabric, a, b):
             await a.run_function(a.endpoint.warm_link, other.peer)
         await asyncio.sleep(2.5 * MAX_DIAL_PAUSE)
     assert len(a.network.connections) == 3
+
+
+@simulate
+async def test_unreachable_warm_peers_are_redialed_one_at_a_time(fabric, a, b):
+    others = [await start_node(fabric, f"peer-{index}") for index in range(10)]
+    partition = Partition(frozenset({"a"}), frozenset(other.peer.name for other in others))
+    fabric.add_partition(partition)
+    for other in others:
+        await a.run_function(a.endpoint.warm_link, other.peer)
+    await asyncio.sleep(2 * CONNECT_TIMEOUT)
+    with mock.patch.object(a.network, "connect", wraps=a.network.connect) as connect:
+        await asyncio.sleep(12 * CONNECT_TIMEOUT)
+    assert 11 <= connect.call_count <= 13
+    await a.run_function(a.endpoint.warm_link, b.peer)
+    await asyncio.sleep(3 * DIAL_PAUSE)
+    assert a.endpoint.is_connected(b.peer)
+    fabric.remove_partition(partition)
+    await asyncio.sleep(CONNECT_TIMEOUT + 15 * DIAL_PAUSE)
+    assert all(a.endpoint.is_connected(other.peer) for other in others)
 
 
 @disable_clock_verifier
