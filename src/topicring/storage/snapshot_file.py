@@ -14,7 +14,8 @@ from topicring.runtime.files import get_next_numbered_path, write_file
 from topicring.storage.disk import CorruptDataError, Snapshot
 from topicring.storage.records import decode_record, encode_record
 
-COMPRESSION_LEVEL = 1
+# Level 1 adds entropy coding, which doubles the time and saves under a tenth of keys and vectors.
+COMPRESSION_LEVEL = -1
 
 _PREFIX = "snapshot"
 _LENGTH = struct.Struct("<I")
