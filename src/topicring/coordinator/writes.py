@@ -46,10 +46,10 @@ MIN_RETRY_TIMEOUT = 0.5
 OUTAGE_BACKOFF = 1.2
 # The leader times out before the call expires, so that its refusal can still arrive.
 LEADER_TIMEOUT_FRACTION = 0.8
-# A bulk request is divided into a small log entry for every range. Leaders batch those entries for
+# A bulk request is divided into a small log entry on every peer. Leaders batch those entries for
 # a period in proportion to the request's cost, so that small requests and small rings hardly wait.
 BATCHING_PERIOD_PER_ROW = 50e-6
-BATCHING_PERIOD_PER_RANGE = 0.0025
+BATCHING_PERIOD_PER_PEER = 250e-6
 
 _FINAL_REFUSALS = (RequestExpiredError, ClockSkewError)
 _NOTHING_WRITTEN = (NotSentError, UnavailableError, OverloadedError, *_FINAL_REFUSALS)
@@ -106,9 +106,8 @@ class _RoutedWrite:
         self.results: dict[bytes, RowResult] = {}
         self.deadline = context.runtime.get_time() + timeout
         self.last_attempt_time = self.deadline - min(MIN_RETRY_TIMEOUT, timeout / 4)
-        self.batching_period = min(
-            BATCHING_PERIOD_PER_ROW * (len(keys) - 1),
-            BATCHING_PERIOD_PER_RANGE * len(context.range_map.routes),
+        self.batching_period = (
+            _compute_batching_period(context, len(keys)) if len(keys) > 1 else 0.0
         )
 
     async def run(self, cuts: Sequence[int]) -> None:
@@ -258,6 +257,11 @@ class _SpanWrite:
 
     def _get_remaining_time(self) -> float:
         return max(0.0, self._write.deadline - self._context.runtime.get_time())
+
+
+def _compute_batching_period(context: CoordinatorContext, row_count: int) -> float:
+    peer_count = sum(len(route.record.members) for route in context.range_map.routes)
+    return min(BATCHING_PERIOD_PER_ROW * (row_count - 1), BATCHING_PERIOD_PER_PEER * peer_count)
 
 
 def _decode_outcomes(outcomes: bytes, row_count: int) -> list[RowResult]:
