@@ -65,10 +65,6 @@ class DescriptorTable:
         return table
 
     @property
-    def segment_count(self) -> int:
-        return len(self._segments)
-
-    @property
     def row_count(self) -> int:
         """An estimate that flushes nothing: a buffered batch counts even if it replaces rows."""
         buffered_count = len(self._buffer.rows) + sum(map(len, self._buffer.batches))

@@ -213,7 +213,7 @@ def test_search_flushes_the_buffer_only_for_a_row_within_its_radius():
 
 def test_count_outside_bounds_flushes_the_buffer_only_for_a_row_outside():
     table = create_table(build_sorted_batch(MANIFEST, np.array([[-1.0, 0.0, 2.0]])))
-    assert table.count_outside_bounds(KEY_SPACE) == table.segment_count == 0
+    assert table.count_outside_bounds(KEY_SPACE) == len(table._segments) == 0
     table.upsert(build_sorted_batch(MANIFEST, np.array([[0.0, 0.0, 2.5]])))
     assert table.count_outside_bounds(KEY_SPACE) == 1
 
