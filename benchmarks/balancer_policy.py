@@ -16,7 +16,12 @@ from unittest import mock
 from tests.unit.overlay.model_workload import ModelWorkload
 from tests.unit.overlay.ring_model import RingModel
 from topicring.overlay.balancer import Donate, Merge, Shift, Split
-from topicring.overlay.policy.ranges import Spill
+from topicring.overlay.policy.ranges import is_oversized
+
+
+def find_all_splits(view, plan, available, trigger_ratio):
+    return ((math.inf, i) for i in available if is_oversized(view, view.sizes[i], trigger_ratio))
+
 
 ROWS_PER_PEER = 12_500
 ALL_ACTIONS = (Shift, Merge, Split, Donate)
@@ -27,8 +32,7 @@ VARIANTS = {
     "shifts": ((Shift, Donate), {"policy.ranges._find_splits": lambda *_: ()}),
     "split-merge": (
         (Merge, Split, Donate),
-        {"policy.ranges.compute_excess_spill": lambda *_: Spill({-1: 0, 1: 0}, math.inf)}
-        | {"policy.ranges.MAX_PIECE_COUNT": 2, "policy.history.TRIGGER_RATIO": 1.5},
+        {"policy.ranges._find_splits": find_all_splits, "policy.history.TRIGGER_RATIO": 1.5},
     ),
     "relaxed": (ALL_ACTIONS, {"policy.history.LOADING_TRIGGER_RATIO": 2.0}),
     "triple-groups": (ALL_ACTIONS, {"policy.members.MAX_MEMBER_RATIO": 3}),
@@ -43,8 +47,10 @@ def form_ring(model, peer_count):
 
 def measure_settling(model):
     """Return the figures of the ring once it has settled, and reset the counters."""
+    start = model.now
     figures = {
         "settle s": model.run_until_settled(),
+        "last handoff s": max(0.0, model.last_handoff_time - start),
         "ranges": len(model.ranges),
         "max/mean": model.compute_imbalance(),
         "moved/stored": model.copied_row_count / model.count_stored_rows(),

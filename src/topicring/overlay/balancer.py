@@ -46,7 +46,7 @@ REPAIR_MERGE_DELAY = 15.0  # Longer than the restart of a peer.
 PLACEMENT_INTERVAL = 8.0
 IDLE_PLANNING_INTERVAL = 4.0  # While the map has no structural change, and no action is pending.
 # Half the width of a cut's window, in which the shortest key prefix becomes the boundary.
-SHIFT_WINDOW = 0.07  # Of the mean size.
+SHIFT_WINDOW = 0.07  # Of the mean size, and at most half of the rows that are handed over.
 SPLIT_WINDOW = 0.12  # Of the share that is handed over.
 # Sizes, relative to the mean, above which a range splits without delay, and attracts joiners even
 # before a merge has made room for another range.
@@ -273,7 +273,7 @@ def _propose_split(view: RingView, index: int, piece_count: int, is_growing: boo
 def _propose_shift(view: RingView, index: int, target: int, row_count: float) -> Proposals:
     if target not in view.get_neighbours(index) or not view.is_idle(target):
         return
-    size, margin = view.sizes[index], SHIFT_WINDOW * view.mean_size
+    size, margin = view.sizes[index], min(SHIFT_WINDOW * view.mean_size, row_count / 2)
     side: Side = "low" if target < index else "high"
     cut = Cut(side, (row_count - margin) / size, (row_count + margin) / size, "rows")
     yield Shift(view.records[target], cut), SHIFT_DELAY

@@ -48,7 +48,7 @@ class RingModel:
         self.workload = workload
         self.manifest = Manifest(exchange_id="model", group_size=group_size)
         self.enabled_actions = (Shift, Merge, Split, Donate)
-        self.now = self.last_change_time = 0.0
+        self.now = self.last_change_time = self.last_handoff_time = 0.0
         self.action_counts = Counter()
         self.copied_row_count = 0  # Over all members that receive a row.
         self.groups = {}
@@ -234,6 +234,7 @@ class RingModel:
         )
 
     def _finish_handoff(self, source, target, edge):
+        self.last_handoff_time = self.now
         self.copied_row_count += self.workload.count_rows(edge) * len(target.members)
         other = target.interval or edge
         target.interval = Interval(min(edge.start, other.start), max(edge.end, other.end))

@@ -20,10 +20,12 @@ from topicring.overlay.balancer import (
     compute_group_size,
     compute_range_count,
 )
-from topicring.overlay.policy.ranges import TRIGGER_RATIO, plan_shift
+from topicring.overlay.policy.history import RingHistory
+from topicring.overlay.policy.ranges import TRIGGER_RATIO, RangeLimits, plan_ranges
 from topicring.overlay.policy.view import RingView
 
 MANIFEST = Manifest(exchange_id="test")
+SHIFTS_ONLY = RangeLimits(min_count=1, max_count=1000, trigger_ratio=TRIGGER_RATIO)
 
 
 def build_ring(row_counts, member_counts=None):
@@ -94,10 +96,11 @@ def test_balanced_or_tiny_ring_does_nothing(row_counts):
 def test_oversized_range_shifts_toward_free_capacity():
     records = build_ring([10_800, 14_000, 10_800, 4_400])
     actions = collect_actions(records)
-    assert list(actions) == [1]
+    assert list(actions) == [1, 2]
+    assert actions[2][0].target == records[3]
     shift = actions[1][0]
     assert (shift.target, shift.cut.side) == (records[2], "high")
-    assert shift.cut.min_fraction < 3_200 / 14_000 < shift.cut.max_fraction
+    assert shift.cut.min_fraction < 3_000 / 14_000 < shift.cut.max_fraction
 
 
 def test_shifts_terminate_wherever_the_boundaries_fall_in_their_windows():
@@ -107,9 +110,9 @@ def test_shifts_terminate_wherever_the_boundaries_fall_in_their_windows():
         view = RingView(MANIFEST, {record.group_id: record for record in records})
         sizes, shift_count, offset = view.sizes, 0, rng.choice([-1, 0, 1])
         while max(sizes) > TRIGGER_RATIO * view.mean_size:
-            source = sizes.index(max(sizes))
-            target, row_count = plan_shift(view, source, stalled_ids=())
-            row_count += offset * SHIFT_WINDOW * view.mean_size
+            shifts = plan_ranges(view, SHIFTS_ONLY, stalled_ids=()).shifts
+            source, (target, row_count) = rng.choice(list(shifts.items()))
+            row_count += offset * min(SHIFT_WINDOW * view.mean_size, row_count / 2)
             sizes[source] -= row_count
             sizes[target] += row_count
             shift_count += 1
@@ -121,6 +124,28 @@ def test_distant_capacity_is_reached_by_a_merge_and_a_split():
     actions = collect_actions(records)
     assert {index: each[0] for index, each in actions.items()} == {5: Merge(records[6])}
     assert count_choices(records, build_member(1).peer).most_common(1)[0][0] == 1
+
+
+def test_shifts_do_not_cross_a_stalled_group():
+    records = build_ring([10_000, 10_800, 14_000, 10_800, 4_400])
+    view = RingView(MANIFEST, {record.group_id: record for record in records})
+    shifts = plan_ranges(view, SHIFTS_ONLY, {records[3].group_id}).shifts
+    assert {source: target for source, (target, _) in shifts.items()} == {2: 1, 1: 0}
+
+
+def test_merge_is_not_chosen_if_its_members_would_copy_more_rows_than_it_saves():
+    records = build_ring([14_000, *[11_000] * 4, 2_000])
+    view = RingView(MANIFEST, {record.group_id: record for record in records})
+    plan = plan_ranges(view, RangeLimits(6, 6, TRIGGER_RATIO), stalled_ids=())
+    assert not plan.merge_targets
+    assert plan.shifts == {source: (source + 1, pytest.approx(3_000)) for source in range(5)}
+
+
+def test_peer_in_two_records_counts_once():
+    records = build_ring([10_000] * 3)
+    records[0] = replace(records[0], members=records[0].members + records[1].members)
+    view = RingView(MANIFEST, {record.group_id: record for record in records})
+    assert RingHistory().update_limits(view, now=0.0) == RangeLimits(3, 3, TRIGGER_RATIO)
 
 
 def test_only_the_largest_range_splits_when_the_ring_grows():

@@ -5,6 +5,7 @@ from collections.abc import Iterable
 from typing import NamedTuple
 
 from topicring.model.ring import GroupId
+from topicring.overlay.placement import get_live_members
 from topicring.overlay.policy.ranges import TRIGGER_RATIO, RangeLimits, RangePlan
 from topicring.overlay.policy.view import RingView, compute_range_count
 
@@ -42,10 +43,11 @@ class RingHistory:
     def update_limits(self, view: RingView, now: float) -> RangeLimits:
         """Record `view`, and return the limits for its plan."""
         samples = self._samples
-        member_count = view.peer_count + view.unreachable_count
+        live_count = view.peer_count - _count_duplicate_members(view)
+        member_count = live_count + view.unreachable_count
         if all(member_count > sample.member_count for sample in samples):
             self._peak_time = now
-        samples.append(_Sample(now, view.peer_count, member_count, view.row_count))
+        samples.append(_Sample(now, live_count, member_count, view.row_count))
         while samples[0].time < now - SHRINK_WINDOW:
             samples.popleft()
         recent = [sample for sample in samples if sample.time >= now - TRANSIT_WINDOW]
@@ -83,3 +85,9 @@ class RingHistory:
                     self._waiting_times[key] = seconds
             elif is_assigned and view.is_idle(index):
                 self._waiting_times[key] = seconds
+
+
+def _count_duplicate_members(view: RingView) -> int:
+    """A peer that has changed groups is in two records, until the older one is replaced."""
+    names = [member.peer.name for record in view.records for member in get_live_members(record)]
+    return len(names) - len(set(names))

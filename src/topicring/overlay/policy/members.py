@@ -24,7 +24,7 @@ SURGE_QUERY_RATIO = 3.0
 # beyond it. Unlimited, the moves would overload the ring just as its traffic rises.
 SURGE_MOVES_PER_RANGE = 0.12
 LOAD_MOVES_PER_RANGE = 0.03
-MIN_MOVE_LIMIT = 3
+MIN_MOVE_LIMIT = 4
 # A mean of fewer queries a second per peer counts as this many, so that noise moves no learner.
 MIN_MEAN_QUERY_RATE = 4.0
 # Each member adds to its leader's cost of a write, and the leader of a large group is its busiest

@@ -1,4 +1,4 @@
-"""Which ranges should split and which should merge. Every leader computes the same plan.
+"""Which ranges should split, merge or shift. Every leader computes the same plan.
 
 An oversized range can pass its excess along the ring, which moves those rows once for each
 boundary that they cross. Or it can split, while a small range elsewhere merges to keep the range
@@ -7,18 +7,24 @@ count. The plan takes whichever moves fewer rows.
 
 import heapq
 import math
-import statistics
 from collections.abc import Container, Iterator
 from dataclasses import dataclass, field
-from itertools import takewhile
+from itertools import groupby
 
 from topicring.model.ring import GroupId
+from topicring.overlay.policy.flows import compute_flows
 from topicring.overlay.policy.view import MIN_EXCESS_ROWS, RingView
 
 # Sizes relative to the mean. A range acts above TRIGGER_RATIO, and fills others to FILL_RATIO.
 TRIGGER_RATIO = 1.2
-FILL_RATIO = 1.08
-MIN_SHIFT_RATIO = (TRIGGER_RATIO - 1) / 2
+FILL_RATIO = 1.1
+MIN_SHIFT_RATIO = (TRIGGER_RATIO - FILL_RATIO) / 2
+# A range that passes rows on before their replacements arrive keeps itself and its target within
+# these sizes. Beyond them, other leaders would plan merges and splits for a transient imbalance.
+MIN_TRANSIT_RATIO = 0.75
+MAX_TRANSIT_RATIO = 1.5
+# Besides the rows that a merge hands over, each member that it releases copies another range.
+REJOIN_COST_RATIO = 1.0
 # A write rate must exceed its limit by this factor to cause a merge, so that it still exceeds the
 # limit when the members of that merge arrive.
 WRITE_MERGE_MARGIN = 1.25
@@ -38,14 +44,6 @@ class RangeLimits:
 
 
 @dataclass
-class Spill:
-    """How rows would spread from one range into the nearest free capacity."""
-
-    row_counts: dict[int, float]  # By direction: -1 toward lower keys, 1 toward higher keys.
-    cost: float  # Rows times the boundaries that they cross; infinite if they do not fit.
-
-
-@dataclass
 class RangePlan:
     piece_counts: list[int]  # For each range, the number of ranges that it should become.
     merge_targets: dict[int, int] = field(default_factory=dict)  # By the index of the source.
@@ -61,69 +59,29 @@ def is_write_hot(view: RingView, index: int, margin: float = 1.0) -> bool:
     return load.write_rate > margin * view.write_limit and load.descriptor_count > MIN_EXCESS_ROWS
 
 
-def compute_spill(view: RingView, index: int, row_count: float, max_distance: int) -> Spill:
-    spill = Spill({-1: 0.0, 1: 0.0}, cost=0.0)
-    sizes, capacity = view.sizes, FILL_RATIO * view.mean_size
-    for distance in range(1, max_distance + 1):
-        others = [
-            other for other in (index - distance, index + distance) if 0 <= other < len(sizes)
-        ]
-        for other in sorted(others, key=sizes.__getitem__):
-            moved_count = min(row_count, max(0.0, capacity - sizes[other]))
-            spill.row_counts[1 if other > index else -1] += moved_count
-            spill.cost += moved_count * distance
-            row_count -= moved_count
-        if row_count <= 0:
-            return spill
-    spill.cost = math.inf
-    return spill
+def compute_spill_cost(view: RingView, index: int, row_count: float, max_distance: int) -> float:
+    """Return the rows times the boundaries that they cross to reach the nearest free capacity.
 
-
-def compute_excess_spill(view: RingView, index: int, piece_count: int = 1) -> Spill:
-    """Return the spill of the rows of range `index` that do not fit into `piece_count` ranges."""
-    excess = max(0.0, view.sizes[index] - piece_count * FILL_RATIO * view.mean_size)
-    return compute_spill(view, index, excess, len(view.sizes))
-
-
-def plan_shift(
-    view: RingView, index: int, stalled_ids: Container[GroupId]
-) -> tuple[int, float] | None:
-    """Return the neighbour to which the oversized range `index` should shift, and the row count.
-
-    Rows move only into a neighbour's own free capacity, or toward the side of the boundary that
-    holds less than its share. Both run out, so shifts cannot pass rows back and forth. A side ends
-    at a stalled group, which passes no rows on.
+    The cost is infinite if `row_count` rows do not fit within `max_distance` of range `index`.
     """
-    sides = {
-        direction: [
-            view.sizes[other]
-            for other in takewhile(lambda i: view.records[i].group_id not in stalled_ids, others)
-        ]
-        for direction, others in ((-1, range(index)[::-1]), (1, range(index + 1, len(view.sizes))))
-    }
-    share = statistics.fmean([*sides[-1], view.sizes[index], *sides[1]])
-    capacity, min_count = FILL_RATIO * view.mean_size, MIN_SHIFT_RATIO * view.mean_size
-    limits = {
-        direction: limit
-        for direction, side in sides.items()
-        if side and (limit := max(len(side) * share - sum(side), capacity - side[0])) >= min_count
-    }
-    if not limits:
-        return None
-    row_counts = compute_excess_spill(view, index).row_counts
-    direction = max(limits, key=row_counts.__getitem__)
-    row_count = row_counts[direction] if len(limits) == 2 else sum(row_counts.values())
-    return index + direction, max(min_count, min(row_count, limits[direction]))
+    sizes, capacity, cost = view.sizes, FILL_RATIO * view.mean_size, 0.0
+    for distance in range(1, max_distance + 1):
+        for other in (index - distance, index + distance):
+            if 0 <= other < len(sizes):
+                moved_count = max(0.0, min(row_count, capacity - sizes[other]))
+                cost += moved_count * distance
+                row_count -= moved_count
+        if row_count <= 0:
+            return cost
+    return math.inf
 
 
 def plan_ranges(view: RingView, limits: RangeLimits, stalled_ids: Container[GroupId]) -> RangePlan:
-    """Plan the splits and merges that balance the ring, without the groups of `stalled_ids`."""
+    """Plan the handoffs that balance the ring, without the groups of `stalled_ids`."""
     plan = RangePlan([1] * len(view.records))
-    available = [
-        index
-        for index, record in enumerate(view.records)
-        if view.is_idle(index) and record.group_id not in stalled_ids
-    ]
+    is_stalled = [record.group_id in stalled_ids for record in view.records]
+    indices = range(len(view.records))
+    available = [index for index in indices if view.is_idle(index) and not is_stalled[index]]
     _add_pieces(view, plan, stalled_ids, limits.min_count - view.range_count)
     merges = _find_merges(view, plan, available)
     for _ in range(view.range_count - limits.max_count):
@@ -133,17 +91,58 @@ def plan_ranges(view: RingView, limits: RangeLimits, stalled_ids: Container[Grou
     pair_count = max(0, view.range_count - int(MIN_RANGE_SHARE * limits.max_count))
     for saving, index in splits[:pair_count]:
         merge = next(merges, None)
-        if merge is None or merge[0] > saving:
+        if merge is None or merge[0] + REJOIN_COST_RATIO * view.mean_size > saving:
             break
         plan.merge_targets[merge[1]] = merge[2]
         plan.piece_counts[index] += 1
-    for index, size in enumerate(view.sizes):
-        is_shifting = plan.piece_counts[index] == 1 and is_oversized(
-            view, size, limits.trigger_ratio
-        )
-        if is_shifting and view.is_idle(index) and (shift := plan_shift(view, index, stalled_ids)):
-            plan.shifts[index] = shift
+    for is_blocked, run in groupby(indices, is_stalled.__getitem__):
+        if not is_blocked:  # A stalled group passes no rows on.
+            _add_shifts(view, plan, list(run), limits.trigger_ratio)
     return plan
+
+
+def _add_shifts(view: RingView, plan: RangePlan, run: list[int], trigger_ratio: float) -> None:
+    """Add the shifts of the consecutive ranges `run`.
+
+    The ranges downstream of an oversized one make room at the same time. Otherwise its excess
+    would cross one boundary after the other, with a round of gossip and planning for each.
+    """
+    sizes, mean_size = view.sizes, view.mean_size
+    sources = {i for i in run if plan.piece_counts[i] == 1 and i not in plan.merge_targets}
+    oversized = {index for index in sources if is_oversized(view, sizes[index], trigger_ratio)}
+    if not oversized:
+        return
+    flows = compute_flows([_compute_excess(view, plan, index) for index in run])
+    min_count = MIN_SHIFT_RATIO * mean_size
+    shifts = []
+    for direction in (-1, 1):
+        is_downstream = False
+        for source in run[::direction]:
+            target = source + direction
+            flow = direction * flows[max(source, target) - run[0]]
+            is_downstream = flow >= min_count and (is_downstream or source in oversized)
+            if not (is_downstream and source in sources and view.is_idle(source)):
+                continue
+            row_count = min(flow, sizes[source] - MIN_TRANSIT_RATIO * mean_size)
+            has_room = sizes[target] + flow <= MAX_TRANSIT_RATIO * mean_size
+            if row_count >= min_count and (has_room or source in oversized):
+                shifts.append((row_count, source, target))
+    # A range that should shift both ways begins with the larger shift.
+    plan.shifts |= {source: (target, row_count) for row_count, source, target in sorted(shifts)}
+
+
+def _compute_excess(view: RingView, plan: RangePlan, index: int) -> float:
+    """Return the rows that range `index` has beyond its capacity, after the splits and merges."""
+    if index in plan.merge_targets:
+        return 0.0
+    capacity, piece_count = FILL_RATIO * view.mean_size, plan.piece_counts[index]
+    excess = view.sizes[index] - piece_count * capacity
+    if piece_count > 1 or (excess > capacity and not view.is_idle(index)):
+        excess = min(0.0, excess)  # Later splits will take these rows.
+    sources = (
+        source for source in (index - 1, index + 1) if plan.merge_targets.get(source) == index
+    )
+    return excess + sum(view.sizes[source] for source in sources)
 
 
 def _add_pieces(
@@ -173,7 +172,8 @@ def _find_splits(
             yield math.inf, index
         elif is_oversized(view, size, trigger_ratio):
             for piece_count in range(plan.piece_counts[index], MAX_PIECE_COUNT):
-                cost = compute_excess_spill(view, index, piece_count).cost
+                excess = size - piece_count * FILL_RATIO * view.mean_size
+                cost = compute_spill_cost(view, index, excess, len(view.sizes))
                 if (saving := cost - size / (piece_count + 1)) > 0:
                     yield saving, index
 
@@ -184,7 +184,7 @@ def _find_merges(
     """Yield (rows moved, source, target) for merges that can run concurrently, cheapest first."""
     unused = {index for index in available if plan.piece_counts[index] == 1}
     candidates = sorted(
-        (compute_spill(view, index, view.sizes[index], MAX_MERGE_DISTANCE).cost, index)
+        (compute_spill_cost(view, index, view.sizes[index], MAX_MERGE_DISTANCE), index)
         for index in unused
         if view.sizes[index] <= view.mean_size
     )
