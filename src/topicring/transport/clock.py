@@ -39,9 +39,10 @@ class CorrectedClock:
 
     __slots__ = ("correction", "expiry", "verified_at")
 
-    def __init__(self, now: float) -> None:
+    def __init__(self) -> None:
         self.correction = 0.0  # Covers every stop before `verified_at`.
-        self._set_verified_time(now)
+        self.verified_at = -math.inf
+        self.expiry = math.inf  # Until the first link to another host, nobody takes samples.
 
     def record_elapsed(self, now: float, elapsed: float | None) -> None:
         """Account for at most `elapsed` seconds from `verified_at` until `now`; None if unknown."""

@@ -51,7 +51,7 @@ class Negotiator:
         open_link: Callable[["Negotiation", Hello], Receiver],
     ) -> None:
         self.runtime = runtime
-        self.clock = CorrectedClock(runtime.get_time())
+        self.clock = CorrectedClock()
         self.open_link = open_link
         self.ring_id: RingId | None = None
         self.revoked_names: frozenset[str] = frozenset()

@@ -167,6 +167,8 @@ class LinkPool:
 
     def _open_link(self, negotiation: Negotiation, hello: Hello) -> Link:
         now = self.runtime.get_time()
+        if self._clock_verifier is None and hello.peer.host != self.local.host:
+            self._start_clock_verifier(now)
         remote = self.ensure_remote(hello.peer.name)
         health = remote.health
         if remote.incarnation != hello.incarnation:
@@ -191,10 +193,12 @@ class LinkPool:
             link.send_control(RING, self.negotiator.ring_id)
         is_dialed_by_lower_name = negotiation.is_dialer == (self.local.name < hello.peer.name)
         remote.channels[link.is_bulk].add_link(link, now, wins_tie=is_dialed_by_lower_name)
-        if self._clock_verifier is None and hello.peer.host != self.local.host:
-            verifier = ClockVerifier(self.runtime, self.clock, self._get_links_to_other_hosts)
-            self._clock_verifier = self.tasks.spawn(verifier.run())
         return link
+
+    def _start_clock_verifier(self, now: float) -> None:
+        self.clock.invalidate_samples(now)
+        verifier = ClockVerifier(self.runtime, self.clock, self._get_links_to_other_hosts)
+        self._clock_verifier = self.tasks.spawn(verifier.run())
 
     def _get_links_to_other_hosts(self) -> list[Link]:
         links = (remote.channels[False].link for remote in self.remotes.values())

@@ -13,9 +13,9 @@ from tests.simulation.runtime import SimulatedRuntime
 from tests.simulation.scheduler import Scheduler
 from topicring.model.manifest import Manifest
 from topicring.model.ring import PeerInfo
-from topicring.transport.clock_verifier import ClockVerifier
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.method import Method
+from topicring.transport.pool import LinkPool
 
 MANIFEST = Manifest(exchange_id="test")
 DELAY = 0.01
@@ -27,7 +27,7 @@ BULK_ECHO = Method(4, bytes, bytes, is_bulk=True)
 BOUND_AGE = Method(5, float, float | None)
 
 # For tests that count the frames of another component, or that need a link without frames.
-disable_clock_verifier = mock.patch.object(ClockVerifier, "run", mock.AsyncMock())
+disable_clock_verifier = mock.patch.object(LinkPool, "_start_clock_verifier", lambda *_: None)
 
 
 def register_methods(endpoint):
