@@ -77,6 +77,14 @@ second rule now precedes the third. A group that the winner lists as live can st
 for example in a handoff just after the partition ends. It then stops and keeps its copy, and its keys
 have no owner until the next `recover`. Only the predicates are tested for that case.
 
+Further seeds showed that correct fences are not enough: in 6 of 24 runs the sides had not converged 200 s
+after the partition ended. In the two that were inspected, neither side had the other's fence after 100 s.
+Only 1% of a leader's gossip rounds go to a seed or contact, and contacts get replaced. The peers that a
+fence lists, and no range map does, are now called directly.
+
+Keeping every fenced copy until another group owns its keys was wrong. A member of a winning group that a
+void fence had stopped then waited for ever.
+
 ## Evidence
 
 336 simulated runs pass (84 cases, 4 seeds), of which 60 cases kill the source or the target of a shift,

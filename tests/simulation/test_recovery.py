@@ -258,14 +258,14 @@ def test_each_key_has_one_owner_after_three_recoveries(
             outside += nodes[inside_count:]
         partition = Partition(frozenset(node.name for node in outside))
         harness.exchange.fabric.add_partition(partition)
-        takeovers = await harness.recover_ranges(inside[0])
+        assert await harness.recover_ranges(inside[0])
         assert await harness.recover_ranges(outside[0])
         with mock.patch.object(harness.exchange, "choose_seeds", lambda _: [inside[0].address]):
             for _ in range(2):  # A live group needs 3 members to commit a takeover.
                 inside += harness.add_nodes(1)
                 await asyncio.sleep(LEADER_LOSS_DELAY)
-        lost_id = harness.exchange.nodes[takeovers[-1].peer].stored_identity.group_id
-        harness.destroy_nodes([n for n in inside if n.stored_identity.group_id == lost_id])
+        inside_groups = [nodes for nodes in harness.get_groups() if nodes[0] in inside]
+        harness.destroy_nodes(min(inside_groups, key=len))
         inside[:] = [node for node in inside if node.is_running]
         assert await harness.recover_ranges(inside[0])
 

@@ -52,5 +52,7 @@ def test_live_group_that_took_over_under_a_void_fence_stops_and_keeps_its_copy()
     replica = SimpleNamespace(identity=SimpleNamespace(group_id=1), state=state)
     assert fence_set.find_covering(replica) == fences[1:]
     assert not fence_set.is_replaced(replica)
+    fence_set.add_fences([Fence(300, (LOW,), (1,), (20,), (), 200)])
+    assert not fence_set.is_replaced(replica)
     range_map.routes[0] = create_route(30, 300, LOW)
     assert fence_set.is_replaced(replica)

@@ -5,7 +5,9 @@ combined. The highest fence and its ancestors are active. All others are void, a
 group that has taken keys over under a void fence.
 """
 
+import asyncio
 import contextlib
+import random
 from collections.abc import Callable, Iterable, Iterator, Sequence
 
 import msgspec
@@ -25,6 +27,9 @@ VALUE_NAME = "fences-v1"  # The suffix is the format version.
 # The longest delay of a restart. Covers a handshake and a call between distant regions.
 FETCH_TIMEOUT = 1.0
 FETCH_CONTACT_COUNT = 3
+# The mean time between two calls to peers that a recovery could not reach, over the whole ring.
+ABSENT_PEER_CALL_INTERVAL = 10.0
+ABSENT_PEER_TIMEOUT = 5.0
 
 
 class FenceSet:
@@ -34,6 +39,7 @@ class FenceSet:
         self._endpoint = endpoint
         self._gossip = gossip
         self._on_change = on_change
+        self._changed = Signal()
         endpoint.register(EXCHANGE_FENCES, self._handle_exchange)
         gossip.watch_value(VALUE_NAME, self._accept_value)
 
@@ -62,14 +68,11 @@ class FenceSet:
 
     def is_replaced(self, replica: Replica) -> bool:
         """Whether all keys of a fenced `replica` have other owners, so no recovery needs it."""
-        owned = IntervalSet(
-            route.interval
-            for route in self._gossip.range_map.routes
-            if route.record.group_id != replica.identity.group_id
-        )
-        if replica.state.interval and owned.find_gaps(replica.state.interval):
-            return False
-        return all(map(self.is_finished, self.find_covering(replica)))
+        fences = self.find_covering(replica)
+        if any(replica.identity.group_id in fence.live_ids for fence in fences):
+            # That recovery left the keys with this group, so only a later one reassigns them.
+            return self.fences[0] not in fences and self.is_finished(self.fences[0])
+        return all(map(self.is_finished, fences))
 
     def add_fences(self, fences: Iterable[Fence]) -> None:
         if not (added := [fence for fence in fences if fence not in self.fences]):
@@ -85,6 +88,7 @@ class FenceSet:
         # A union has a higher version than each of its parts, so gossip converges on the union.
         version = sum(fence.generation for fence in self.fences)
         self._gossip.share_value(VALUE_NAME, version, msgspec.msgpack.encode(self.fences))
+        self._changed.notify()
         self._on_change()
 
     async def exchange_fences(self, peer: PeerInfo, timeout: float) -> bool:
@@ -117,6 +121,23 @@ class FenceSet:
             await changed.wait_for(lambda: not pending, FETCH_TIMEOUT)
         finally:
             await tasks.close()
+
+    async def notify_absent_peers(self, rng: random.Random) -> None:
+        """Keep calling the peers that recoveries could not reach: they may only be partitioned.
+
+        Gossip rarely finds them, because no range map on this side lists them any more.
+        """
+        await self._changed.wait_until(lambda: self.fences)
+        while True:
+            peer_count = max(len(self._get_member_names()), 1)
+            await asyncio.sleep(rng.uniform(0, 2 * ABSENT_PEER_CALL_INTERVAL * peer_count))
+            names = self._get_member_names()
+            if absent := [p for fence in self.fences for p in fence.peers if p.name not in names]:
+                await self.exchange_fences(rng.choice(absent), ABSENT_PEER_TIMEOUT)
+
+    def _get_member_names(self) -> set[str]:
+        records = self._gossip.range_map.get_records()
+        return {member.peer.name for record in records for member in record.members}
 
     def _match_fences(
         self, group_id: GroupId, generation: int, interval: Interval | None
