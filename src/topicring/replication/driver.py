@@ -71,7 +71,7 @@ class Driver:
         self._messenger = Messenger(router.endpoint, stored.identity, self._log)
         self._applier = Applier(machine, self._log, stored.snapshot.point)
         self._writer = LogWriter(disk, stored, self._node, self._finish_write, self._handle_failure)
-        self._source = SnapshotSource(runtime, self._local, self._applier)
+        self._source = SnapshotSource(runtime, self._node, self._applier)
         self._snapshots = SnapshotManager(
             runtime, self._node, self._applier, self._writer, self._messenger
         )

@@ -7,9 +7,9 @@ from collections.abc import Iterable
 import msgspec
 import xxhash
 
-from topicring.consensus.local import LocalState
+from topicring.consensus.node import Node
 from topicring.model.errors import OverloadedError, UnavailableError
-from topicring.model.ring import MemberId, PeerInfo
+from topicring.model.ring import VOTER_COUNT, MemberId, PeerInfo
 from topicring.replication.applier import Applier
 from topicring.replication.messages import FETCH_CHUNK, Chunk, ChunkRequest
 from topicring.runtime.environment import Runtime
@@ -20,6 +20,11 @@ CHUNK_BYTES = 4 << 20
 MAX_TRANSFERS = 8
 CHUNK_TIMEOUT = 20.0
 _MAX_BYTES_PER_SECOND = 200 << 20  # Over all transfers of one source.
+# A group that answers queries spaces its transfers to this mean rate, which costs the receivers
+# about half a core. See journal/returning-peers.md.
+_PACED_BYTES_PER_SECOND = 16 << 20
+_MIN_PACED_READ_RATE = 10.0
+_MAX_PACED_LOG_BYTES = 32 << 20  # The log is not trimmed while a member waits for its transfer.
 
 
 class _Checksum:
@@ -53,12 +58,14 @@ class _Transfer:
 
 
 class SnapshotSource:
-    def __init__(self, runtime: Runtime, local: LocalState, applier: Applier) -> None:
-        self._local = local
+    def __init__(self, runtime: Runtime, node: Node, applier: Applier) -> None:
+        self._node = node
+        self._local = node.local
         self._runtime = runtime
         self._applier = applier
         self._transfers: dict[MemberId, _Transfer] = {}
         self._throttled_until = -math.inf
+        self._next_paced_start = -math.inf
 
     async def serve_chunk(self, request: ChunkRequest) -> Chunk:
         transfer = self._claim_transfer(request)
@@ -100,15 +107,37 @@ class SnapshotSource:
         self.remove_expired_transfers()
         if len(self._transfers) >= MAX_TRANSFERS:
             raise OverloadedError(f"{MAX_TRANSFERS} snapshot transfers are in progress")
+        now = self._runtime.get_time()
+        if (self._transfers or now < self._next_paced_start) and self._needs_pacing(now):
+            raise OverloadedError("snapshot transfers are paced while the group answers queries")
         if self._applier.applied_index < request.min_index:
             raise UnavailableError(f"min_index {request.min_index} is not applied yet")
+        self._next_paced_start = now
         transfer = _Transfer(
             request.transfer_id, self._local.term, self._applier.capture_snapshot()
         )
         self._transfers[request.sender_id] = transfer
         return transfer
 
+    def _needs_pacing(self, now: float) -> bool:
+        """A group that is short of caught-up members needs the copies more than low latency."""
+        if (leader := self._node.leader) is None:
+            return False
+        followers = leader.tracker.followers.values()
+        readers = [
+            follower
+            for follower in followers
+            if leader.tracker.is_reachable(follower, now)
+            and leader.grants.is_caught_up(follower, now)
+        ]
+        return (
+            1 + len(readers) >= max(VOTER_COUNT, len(followers) / 2)
+            and sum(reader.read_rate for reader in readers) >= _MIN_PACED_READ_RATE
+            and self._local.log.byte_count <= _MAX_PACED_LOG_BYTES
+        )
+
     async def _throttle_transfer(self, byte_count: int) -> None:
+        self._next_paced_start += byte_count / _PACED_BYTES_PER_SECOND
         now = self._runtime.get_time()
         delay = max(self._throttled_until - now, 0.0)
         self._throttled_until = now + delay + byte_count / _MAX_BYTES_PER_SECOND

@@ -1,5 +1,7 @@
 import asyncio
 
+import pytest
+
 from tests.unit.replication.cluster import run_in_simulation
 from topicring.replication.transfer import MAX_TRANSFERS
 
@@ -75,3 +77,22 @@ async def test_removed_members_release_their_transfers(cluster):
     await cluster[1].process.run(cluster[1].log.change_members(voters, b""))
     await cluster.add_learners(1)
     await cluster.wait_until_converged(timeout=2.0)
+
+
+@pytest.mark.parametrize(
+    ("voter_count", "read_rate", "is_paced"), [(5, 100.0, True), (5, 0.0, False), (3, 100.0, False)]
+)
+def test_only_a_complete_group_with_queries_paces_transfers(voter_count, read_rate, is_paced):
+    @run_in_simulation
+    async def add_learners(cluster):
+        await cluster.found_group(voter_count)
+        cluster[2].log.read_rate = read_rate
+        for _ in range(16):
+            await cluster[1].propose(LARGE_COMMAND)
+        learners = await cluster.add_learners(4)
+        await asyncio.sleep(2.0)
+        assert any(learner.log.applied_index for learner in learners)
+        assert all(learner.log.applied_index for learner in learners) is not is_paced
+        await cluster.wait_until_converged(timeout=6.0)
+
+    add_learners()
