@@ -27,8 +27,15 @@ from topicring.coordinator.coverage import build_partition
 from topicring.coordinator.prediction import RadiusPredictor
 from topicring.coordinator.search import SearchPlan, SpeculativeSearchPlan
 from topicring.curve.interval import DIGEST_BYTES, KEY_BYTES
+from topicring.index.landmarks import (
+    LANDMARK_K,
+    choose_landmarks,
+    encode_landmarks,
+    estimate_radius,
+)
 from topicring.model.grid import build_grid, fit_manifest
 from topicring.model.manifest import MAX_SAMPLE_ROWS, Manifest
+from topicring.replica.landmarks import SAMPLE_ROWS_PER_LANDMARK, compute_landmark_count
 
 GROUP_SIZE = 10
 MODEL_KEYS_PER_RANGE = 2000
@@ -86,6 +93,14 @@ def search_ranges(range_indices, vectors, owners, queries, k, threads):
     return answers
 
 
+def build_landmarks(range_count, vectors, owners, range_index):
+    """Like a replica, but with the radii found by brute force."""
+    rows, count = vectors[owners == range_index], compute_landmark_count(range_count)
+    points = choose_landmarks(rows[: SAMPLE_ROWS_PER_LANDMARK * count], count)
+    found = find_nearest_rows([rows], points, LANDMARK_K, thread_count=1)
+    return encode_landmarks(points, [max(each.values()) ** 0.5 for each in found], is_cosine=False)
+
+
 def group_hits(manifest, partition, squares, owners):
     """Return the ascending hits of each range, among the rows of `squares`."""
     get_distance = math.sqrt if manifest.metric == "l2" else lambda square: square / 2
@@ -122,15 +137,20 @@ def measure_ring(manifest, ranges, vectors, queries, nearest, threads):
     k, homes = len(nearest[0]), np.argmin(bounds, axis=1)
     home_answers = search_ranges(homes, vectors, owners, queries, k, threads)
     context, predictor = SimpleNamespace(get_partition=lambda: partition), RadiusPredictor()
+    build_range_landmarks = partial(build_landmarks, len(ranges), vectors, owners)
+    landmarks = list(threads.map(build_range_landmarks, range(len(ranges))))
     results, final_radii = [], []
-    for query, home_answer, expected in zip(queries, home_answers, nearest, strict=True):
+    for query, home, home_answer, expected in zip(
+        queries, homes, home_answers, nearest, strict=True
+    ):
         hits = group_hits(manifest, partition, home_answer | expected, owners)
         plan = SearchPlan(context, query.tobytes(), k)
         result = predicted_result = run_plan(plan, hits, expected.keys())
-        if distribution := predictor.get_distribution(k):
+        estimate = estimate_radius(query.tobytes(), landmarks[home], manifest.metric == "cosine")
+        if distribution := predictor.predict_radius(k, estimate):
             plan = SpeculativeSearchPlan(context, query.tobytes(), k, distribution)
             predicted_result = run_plan(plan, hits, expected.keys())
-        predictor.record_radius(k, plan.radius)
+        predictor.record_radius(k, estimate, plan.radius)
         results.append(result + predicted_result)
         final_radii.append([plan.radius])
     counts, rounds, predicted_counts, predicted_rounds = np.transpose(results)

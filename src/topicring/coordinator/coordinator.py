@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 from topicring.coordinator.context import CoordinatorContext
 from topicring.coordinator.coverage import build_partition
 from topicring.coordinator.hedging import HedgePolicy
+from topicring.coordinator.landmarks import maintain_landmarks
 from topicring.coordinator.links import maintain_links
 from topicring.coordinator.scan import run_scan
 from topicring.coordinator.search import QueryAnswer, run_search
@@ -46,6 +47,7 @@ class Coordinator:
 
     def start(self) -> None:
         self._context.tasks.spawn(maintain_links(self._context))
+        self._context.tasks.spawn(maintain_landmarks(self._context, MIN_SEARCH_HEDGE_DELAY))
 
     async def close(self) -> None:
         await self._context.tasks.close()

@@ -1,36 +1,43 @@
-"""Predicts which ranges a query needs from the radii of recent queries, to save the second round.
+"""Predicts which ranges a query needs, to save the second round.
 
-A prediction only decides which ranges are asked first. The coverage proof decides the answer.
+The landmarks of the home range give an estimate of the radius. Recent queries with the same k show
+how radii are distributed around their estimates. A prediction only decides which ranges are asked
+first; the coverage proof decides the answer. See journal/predicted-radius.md.
 """
 
 import math
-from bisect import bisect_left
 from collections import deque
 from collections.abc import Iterable
 
-# Avoiding a second round is worth this many needless calls, plus a share of the calls that the
-# query probably needs (journal/predicted-radius.md).
-SECOND_ROUND_COST = 4.0
-SECOND_ROUND_COST_PER_RANGE = 0.4
+import msgspec
+import numpy as np
+
+# Avoiding a second round is worth this many needless calls, plus some for each range that the
+# query probably needs.
+SECOND_ROUND_COST = 32.0
+SECOND_ROUND_COST_PER_RANGE = 2.0
+# A speculative request searches this many spreads above the median, the 99.3rd percentile.
+# Without a limit, each range that is not needed would still find and send k hits.
+SPECULATIVE_SPREAD_COUNT = 5.0
+MIN_SPREAD = 0.03
+# A few queries far from all data must not remove that limit.
+MAX_SPREAD = 0.2
 WINDOW_SIZE = 256
 MIN_SAMPLE_COUNT = 4
-MAX_WINDOW_COUNT = 16
-# A speculative request searches RADIUS_MARGIN times this quantile of the radii. Without a limit,
-# each range that is not needed would still find and send k hits.
-QUANTILE = 0.98
-RADIUS_MARGIN = 1.25
-# A few queries far from all data must not remove that limit.
-MAX_MEDIAN_RATIO = 2.5
-# Sorting a full window for each query would cost more than all the rest of the prediction.
-UPDATE_INTERVAL = 16
+MAX_MODEL_COUNT = 16
+# Fitting a full window for each query would cost more than all the rest of the prediction.
+UPDATE_INTERVAL = 32
 
 
-class RadiusDistribution:
-    def __init__(self, radii: Iterable[float]) -> None:
-        self._radii = radii = sorted(radii)
-        quantile, median = radii[int(QUANTILE * len(radii))], radii[len(radii) // 2]
-        self._median = median
-        self.speculative_radius = RADIUS_MARGIN * min(quantile, MAX_MEDIAN_RATIO * median)
+class RadiusDistribution(msgspec.Struct, frozen=True, gc=False):
+    """The logarithm of one query's radius has a logistic distribution with scale `spread`."""
+
+    median: float
+    spread: float
+
+    @property
+    def speculative_radius(self) -> float:
+        return self.median * math.exp(SPECULATIVE_SPREAD_COUNT * self.spread)
 
     def choose_range_count(self, ascending_bounds: Iterable[float]) -> int:
         """Return how many of the nearest ranges to ask at once, for the least expected cost.
@@ -39,17 +46,17 @@ class RadiusDistribution:
         is below its bound, and a second round follows if the first omitted range is needed. So the
         count tends to end before a gap in the bounds.
         """
-        radii, bounds = self._radii, iter(ascending_bounds)
+        bounds = iter(ascending_bounds)
         next(bounds)  # The home range is always asked.
         count = best_count = 1
         needless_count, best_cost = 0.0, math.inf
         second_round_cost = SECOND_ROUND_COST + SECOND_ROUND_COST_PER_RANGE
         for bound in bounds:
-            if bound <= self._median:
+            if bound <= self.median:
                 count += 1
                 second_round_cost += SECOND_ROUND_COST_PER_RANGE
                 continue
-            needless_probability = bisect_left(radii, bound) / len(radii)
+            needless_probability = 1 / (1 + (self.median / bound) ** (1 / self.spread))
             cost = needless_count + second_round_cost * (1 - needless_probability)
             if cost < best_cost:
                 best_count, best_cost = count, cost
@@ -61,32 +68,56 @@ class RadiusDistribution:
 
 
 class RadiusPredictor:
+    """Queries without a usable estimate have models of their own, with a constant estimate."""
+
     def __init__(self) -> None:
-        self._windows: dict[int, _RadiusWindow] = {}  # By k, the least recently used first.
+        # By (k, has_estimate), the least recently used first.
+        self._models: dict[tuple[int, bool], _RadiusModel] = {}
 
-    def get_distribution(self, k: int) -> RadiusDistribution | None:
-        window = self._windows.get(k)
-        return window.distribution if window else None
+    def predict_radius(self, k: int, estimate: float) -> RadiusDistribution | None:
+        has_estimate = 0 < estimate < math.inf
+        model = self._models.get((k, has_estimate))
+        if model is None or model.factor is None:
+            return None
+        scale = estimate**model.exponent if has_estimate else 1.0
+        return RadiusDistribution(model.factor * scale, model.spread)
 
-    def record_radius(self, k: int, radius: float) -> None:
-        if radius == math.inf:
+    def record_radius(self, k: int, estimate: float, radius: float) -> None:
+        if not 0 < radius < math.inf:
             return
-        window = self._windows.pop(k) if k in self._windows else _RadiusWindow()
-        self._windows[k] = window
-        window.add_sample(radius)
-        if len(self._windows) > MAX_WINDOW_COUNT:
-            del self._windows[next(iter(self._windows))]
+        has_estimate = 0 < estimate < math.inf
+        model = self._models.pop((k, has_estimate), None) or _RadiusModel()
+        self._models[k, has_estimate] = model
+        model.add_sample(estimate if has_estimate else 1.0, radius)
+        if len(self._models) > MAX_MODEL_COUNT:
+            del self._models[next(iter(self._models))]
 
 
-class _RadiusWindow:
+class _RadiusModel:
+    """Fits the median radius as `factor * estimate ** exponent` to a window of queries."""
+
     def __init__(self) -> None:
-        self.distribution: RadiusDistribution | None = None
-        self._radii: deque[float] = deque(maxlen=WINDOW_SIZE)
+        self.factor: float | None = None
+        self.exponent = 1.0  # Falls toward 0 for data that the landmarks describe badly.
+        self.spread = MAX_SPREAD
+        self._samples: deque[tuple[float, float]] = deque(maxlen=WINDOW_SIZE)
         self._samples_until_update = MIN_SAMPLE_COUNT
 
-    def add_sample(self, radius: float) -> None:
-        self._radii.append(radius)
+    def add_sample(self, estimate: float, radius: float) -> None:
+        self._samples.append((estimate, radius))
         self._samples_until_update -= 1
         if not self._samples_until_update:
-            self.distribution = RadiusDistribution(self._radii)
-            self._samples_until_update = min(len(self._radii), UPDATE_INTERVAL)
+            self._fit_samples()
+            self._samples_until_update = min(len(self._samples), UPDATE_INTERVAL)
+
+    def _fit_samples(self) -> None:
+        log_estimates, log_radii = np.log(self._samples).T
+        deviations = log_estimates - log_estimates.mean()
+        # Ridge regression toward 1, which a few similar samples cannot refute.
+        slope = (deviations @ log_radii + 1) / (deviations @ deviations + 1)
+        self.exponent = min(max(float(slope), 0.0), 1.0)
+        residuals = np.sort(log_radii - self.exponent * log_estimates).tolist()
+        median, upper_decile = residuals[len(residuals) // 2], residuals[len(residuals) * 9 // 10]
+        self.factor = math.exp(median)
+        # Only underestimates cause a second round, so only the upper half counts.
+        self.spread = min(max((upper_decile - median) / math.log(9), MIN_SPREAD), MAX_SPREAD)

@@ -38,12 +38,10 @@ class QueryAnswer(msgspec.Struct, frozen=True, gc=False):
 async def run_search(
     context: CoordinatorContext, hedging: HedgePolicy, vector: bytes, k: int, timeout: float
 ) -> QueryAnswer:
-    mode = context.read_policy.radius_prediction
     # The hedge delay tracks the service time, queueing included, so load turns prediction off.
-    is_predicting = mode == "always" or (
-        mode == "auto" and hedging.delay < context.selector.local_round_trip
-    )
-    distribution = context.radius_predictor.get_distribution(k) if is_predicting else None
+    is_predicting = context.should_predict(hedging.delay)
+    estimate = context.estimate_radius(vector) if is_predicting else math.inf
+    distribution = context.radius_predictor.predict_radius(k, estimate) if is_predicting else None
     if distribution is None:
         plan = SearchPlan(context, vector, k)
     else:
@@ -55,7 +53,7 @@ async def run_search(
         if not plan.searched:
             raise UnavailableError(f"ranges {missing} are unreachable: {fanout.last_failure}")
     elif is_predicting:
-        context.radius_predictor.record_radius(k, plan.radius)
+        context.radius_predictor.record_radius(k, estimate, plan.radius)
     peer_count, range_count = len(fanout.contacted_names), len(plan.searched)
     return QueryAnswer(
         plan.hits, missing, peer_count, range_count, fanout.round_count, plan.searched

@@ -1,8 +1,8 @@
 """The choice of a replica within a group.
 
 Every consideration is a cost in seconds, and the cheapest member wins. The static part of the cost
-is cached for each group. Ties go by a rendezvous hash, which spreads coordinators evenly over the
-members and changes few choices when the membership changes.
+is cached for each group. Ties go by a rendezvous hash, which spreads coordinators over the members
+and changes few choices when the membership changes.
 """
 
 import math
@@ -21,6 +21,8 @@ COLD_LINK_COST = 0.05
 OTHER_REGION_COST = 0.01
 # Writes and gossip give a leader about twice the CPU load of another member.
 LEADER_COST = 0.005
+# A voter syncs writes, so it gets this share of a learner's coordinators.
+VOTER_WEIGHT = 0.6
 # In a group that spans hosts, a replica on this host must confirm each read with its leader.
 OWN_HOST_COST = 2.0
 LAGGING_COST = 4.0
@@ -110,7 +112,7 @@ class ReplicaSelector:
         if ranking and (ranking.record is record or _has_same_ranking(ranking.record, record)):
             ranking.record = record
             return ranking.candidates
-        members = sorted(record.members, key=self._hash_link)
+        members = sorted(record.members, key=self._compute_tie_breaker)
         candidates = [self._build_candidate(record, member) for member in members]
         candidates.sort(key=lambda candidate: candidate.static_cost)
         self._rankings[record.group_id] = _Ranking(record, candidates)
@@ -153,11 +155,16 @@ class ReplicaSelector:
             cost += LAGGING_COST
         return Candidate(cost, peer, round_trip)
 
-    def _hash_link(self, member: Member) -> int:
-        """The hash is symmetric, so two peers tend to choose each other and share one link."""
+    def _compute_tie_breaker(self, member: Member) -> float:
+        """Return a weighted rendezvous score; the lowest one wins.
+
+        The hash is symmetric, so two peers tend to choose each other and share one link.
+        """
         low, high = sorted((self._endpoint.local.name, member.peer.name))
-        # A call to this peer needs no link at all.
-        return -1 if low == high else xxhash.xxh3_64_intdigest(f"{low}\0{high}".encode())
+        if low == high:
+            return -1.0  # A call to this peer needs no link at all.
+        uniform = (xxhash.xxh3_64_intdigest(f"{low}\0{high}".encode()) + 1) / 2**64
+        return -math.log(uniform) / (VOTER_WEIGHT if member.is_voter else 1.0)
 
 
 def _has_same_ranking(old: RangeRecord, new: RangeRecord) -> bool:

@@ -24,7 +24,7 @@ def decode_query(vector: bytes) -> NDArray[np.float64]:
 
 
 @compile_kernel()
-def _convert_to_distance(square_sum: float, is_cosine: bool) -> float:
+def convert_to_distance(square_sum: float, is_cosine: bool) -> float:
     return square_sum / 2 if is_cosine else math.sqrt(square_sum)
 
 
@@ -41,7 +41,7 @@ def compute_distance(
     for axis in range(len(query)):
         difference = vectors[row, axis] - query[axis]
         square_sum += difference * difference
-    return _convert_to_distance(square_sum, is_cosine)
+    return convert_to_distance(square_sum, is_cosine)
 
 
 @compile_kernel(forceinline=True)
@@ -67,7 +67,7 @@ def compute_box_distances(
             difference = min(max(np.float32(coordinate), low), high) - coordinate
             distances[index] += difference * difference
     for index in range(box_count):
-        distances[index] = _convert_to_distance(distances[index], is_cosine)
+        distances[index] = convert_to_distance(distances[index], is_cosine)
 
 
 @compile_kernel()

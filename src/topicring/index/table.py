@@ -28,6 +28,7 @@ from topicring.model.batch import DescriptorBatch, build_batch
 from topicring.model.descriptor import encode_payload_prefix, encode_source_field
 from topicring.model.keys import are_keys_ascending, count_keys, sort_unique_keys
 from topicring.model.manifest import Manifest
+from topicring.model.vectors import Vectors
 
 CAPTURE_BATCH_BYTES = 1 << 20
 MAX_SEARCH_HITS = 1 << 20  # Bounds the memory of one search.
@@ -170,6 +171,16 @@ class DescriptorTable:
                     break
                 interval = Interval(interval.start, matches.get_key(-1))
         return matches
+
+    def sample_vectors(self, count: int) -> Vectors:
+        """Return about `count` vectors, at equal steps through each segment's keys."""
+        self._flush_buffer()
+        step = max(1, round(self.row_count / count))
+        batches = [
+            segment.read_rows(step * np.flatnonzero(segment.states[::step]))
+            for segment in self._segments
+        ]
+        return DescriptorBatch.concatenate(batches, self._dimensions).vectors.copy()
 
     def count_rows(self, interval: Interval) -> int:
         if self._buffer.batches:

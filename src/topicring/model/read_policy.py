@@ -8,7 +8,7 @@ RadiusPrediction = Literal["auto", "always", "never"]
 
 @dataclass(frozen=True)
 class ReadPolicy:
-    # Prediction saves a peer round trip, and contacts up to a fifth more peers. `auto` leaves it
+    # Prediction saves a peer round trip, and contacts about a sixth more peers. `auto` leaves it
     # off where that round trip is shorter than the replicas' service time: on a local network, and
     # under load. Use `always` if CPU is plentiful, and `never` if it is scarce.
     # See journal/predicted-radius.md.

@@ -9,7 +9,7 @@ import enum
 import msgspec
 
 from topicring.curve.interval import Interval
-from topicring.model.ring import PeerInfo, RangeRecord
+from topicring.model.ring import GroupId, PeerInfo, RangeRecord
 from topicring.transport.method import Method
 
 
@@ -58,6 +58,19 @@ class ScanReply(msgspec.Struct, array_like=True, tag=1, gc=False):
     end: bytes
 
 
+class Landmarks(msgspec.Struct, array_like=True, gc=False):
+    """A range's landmarks, and its state when they were computed."""
+
+    group_id: GroupId
+    generation: int
+    row_count: int
+    data: bytes  # See `index.landmarks`.
+
+    def __post_init__(self) -> None:
+        if len(self.data) % 4:
+            raise ValueError(f"data must hold float32 values, got {len(self.data)} bytes")
+
+
 class Registration(msgspec.Struct, array_like=True, tag=0, gc=False):
     request_id: bytes  # A UUIDv7: its first 6 bytes are the issue time in Unix milliseconds.
     rows: bytes  # An encoded DescriptorBatch with strictly ascending keys.
@@ -99,3 +112,4 @@ SCAN: Method[ScanRequest, ScanReply | Redirect] = Method(21, ScanRequest, ScanRe
 # UnavailableError, OverloadedError, RequestExpiredError and ClockSkewError mean that this attempt
 # wrote nothing. After any other error from the handler, the outcome is unknown.
 WRITE: Method[WriteRequest, WriteReply | Redirect] = Method(22, WriteRequest, WriteReply | Redirect)
+GET_LANDMARKS: Method[GroupId, Landmarks] = Method(24, GroupId, Landmarks)

@@ -3,12 +3,16 @@
 from collections.abc import Awaitable
 
 from topicring.curve.interval import Interval
+from topicring.model.errors import UnavailableError
 from topicring.model.ring import GroupId, PeerInfo
 from topicring.replica.context import ReplicaContext
+from topicring.replica.landmarks import LandmarkBuilder
 from topicring.replica.messages import (
+    GET_LANDMARKS,
     SCAN,
     SEARCH,
     WRITE,
+    Landmarks,
     Redirect,
     ScanReply,
     ScanRequest,
@@ -36,9 +40,11 @@ class ReplicaService:
         self._range_map = context.directory.range_map
         self._overload = context.endpoint.overload
         self._counters = context.counters
+        self._landmark_builder = LandmarkBuilder(context)
         context.endpoint.register(SEARCH, self._handle_search)
         context.endpoint.register(SCAN, self._handle_scan)
         context.endpoint.register(WRITE, self._handle_write)
+        context.endpoint.register(GET_LANDMARKS, self._get_landmarks)
 
     def get_replica(self, group_id: GroupId) -> Replica | None:
         replica = self.replica
@@ -100,6 +106,12 @@ class ReplicaService:
         if interval is None or interval.start != request.interval.start:
             return self._redirect_to_owners(request.interval)
         return scan_table(replica.state, pending, request, interval)
+
+    async def _get_landmarks(self, group_id: GroupId, _: Sender) -> Landmarks:
+        replica = self.get_replica(group_id)
+        if replica is None or (record := replica.build_record()) is None:
+            raise UnavailableError(f"this peer holds no range of group {group_id}")
+        return await self._landmark_builder.load_landmarks(replica.state.table, record)
 
     def _handle_write(self, request: WriteRequest, _: Sender) -> Awaitable[WriteReply | Redirect]:
         replica = self.replica

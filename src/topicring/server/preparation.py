@@ -5,7 +5,7 @@ import gc
 import resource
 
 from topicring.coordinator import coordinator
-from topicring.index import table
+from topicring.index import landmarks, table
 from topicring.model.manifest import Manifest
 from topicring.server.memory import tune_allocator
 from topicring.trust.tokens import warm_up_verification
@@ -17,6 +17,7 @@ def prepare_process(manifest: Manifest) -> None:
     _, hard_limit = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (hard_limit, hard_limit))
     table.warm_up_kernels(manifest)
+    landmarks.warm_up_kernels(manifest.dimensions)
     coordinator.warm_up_kernels(manifest)
     warm_up_verification()
     gc.collect()

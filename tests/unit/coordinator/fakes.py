@@ -21,6 +21,7 @@ from topicring.curve.interval import (
     find_shortest_boundary,
     increment_key,
 )
+from topicring.index.landmarks import LANDMARK_K, choose_landmarks, encode_landmarks
 from topicring.model.batch import DescriptorBatch, build_batch
 from topicring.model.keys import decode_keys, sort_unique_keys
 from topicring.model.manifest import Manifest
@@ -28,10 +29,12 @@ from topicring.model.read_policy import ReadPolicy
 from topicring.model.ring import Member, PeerInfo, RangeLoad, RangeRecord
 from topicring.overlay.range_map import RangeMap
 from topicring.replica.messages import (
+    GET_LANDMARKS,
     SCAN,
     SEARCH,
     WRITE,
     Deletion,
+    Landmarks,
     Redirect,
     RowOutcome,
     ScanReply,
@@ -234,7 +237,12 @@ class FakeExchange:
         return hits
 
     def _handle_call(self, peer, method, request):
-        handler = {SEARCH: self._search_rows, SCAN: self._scan_rows, WRITE: self._write_rows}
+        handler = {
+            SEARCH: self._search_rows,
+            SCAN: self._scan_rows,
+            WRITE: self._write_rows,
+            GET_LANDMARKS: self._get_landmarks,
+        }
         for record in self.true_map.get_records():
             if any(member.peer == peer for member in record.members):
                 reply = handler[method](record, peer, request)
@@ -250,6 +258,12 @@ class FakeExchange:
         records = (record,) if request.generation < record.generation else ()
         hits = [hit for hit in hits if hit[0] <= request.radius]
         return SearchReply(None if interval == request.interval else interval, hits, records)
+
+    def _get_landmarks(self, record, peer, group_id):
+        points = choose_landmarks(self.rows.vectors[self.find_rows(record.interval)], 4)
+        radii = [self.compute_hits(point, LANDMARK_K)[-1][0] for point in points]
+        data = encode_landmarks(points, radii, self.manifest.metric == "cosine")
+        return Landmarks(record.group_id, record.generation, record.load.descriptor_count, data)
 
     def _scan_rows(self, record, peer, request):
         if request.interval.start not in record.interval:

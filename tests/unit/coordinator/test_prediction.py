@@ -11,10 +11,13 @@ from topicring.coordinator import prediction
 from topicring.coordinator.prediction import RadiusDistribution, RadiusPredictor
 from topicring.model.read_policy import ReadPolicy
 
+# The speculative radius is then 1.25 times the median.
+SPREAD = math.log(1.25) / prediction.SPECULATIVE_SPREAD_COUNT
+
 
 def build_exchange(monkeypatch, predicted_radius, **options):
-    distribution = RadiusDistribution([predicted_radius])
-    monkeypatch.setattr(RadiusPredictor, "get_distribution", lambda self, k: distribution)
+    distribution = RadiusDistribution(predicted_radius, SPREAD)
+    monkeypatch.setattr(RadiusPredictor, "predict_radius", lambda *_: distribution)
     exchange = FakeExchange(16, **options)
     exchange.read_policy = ReadPolicy("always")
     return exchange
@@ -36,32 +39,57 @@ async def count_second_rounds(exchange, query_count):
     ],
 )
 def test_range_count_weighs_needless_calls_against_a_second_round(bounds, expected_count):
-    distribution = RadiusDistribution(np.linspace(1, 2, 256).tolist())
+    distribution = RadiusDistribution(1.5, 0.05)
     assert distribution.choose_range_count(bounds) == expected_count
 
 
-def test_speculative_radius_exceeds_a_high_quantile_of_the_recent_radii_for_the_same_k():
+def train_predictor(estimates, radii):
     predictor = RadiusPredictor()
-    for radius in [9.0] * 256 + [math.inf] + np.linspace(1, 2, 256).tolist():
-        predictor.record_radius(20, radius)
-    expected_radius = pytest.approx(prediction.RADIUS_MARGIN * (1 + prediction.QUANTILE), abs=0.01)
-    assert predictor.get_distribution(20).speculative_radius == expected_radius
-    assert predictor.get_distribution(1) is None
+    for estimate, radius in zip(estimates, radii, strict=True):
+        predictor.record_radius(20, estimate, radius)
+    return predictor
 
 
-def test_outliers_add_no_ranges_and_raise_the_radius_only_to_a_multiple_of_the_median():
-    distribution = RadiusDistribution([1.0, 1.0, 1.0, 1e12] * 64)
-    assert distribution.choose_range_count([0.0, 0.5, *range(2, 100)]) == 2
-    assert distribution.speculative_radius == prediction.RADIUS_MARGIN * prediction.MAX_MEDIAN_RATIO
+@pytest.mark.parametrize("exponent", [0.0, 0.5, 1.0])
+def test_prediction_follows_the_estimate_as_far_as_recent_radii_did(exponent):
+    rng = np.random.default_rng(0)
+    estimates = rng.lognormal(0, 1, 1024)
+    radii = 3 * estimates**exponent * np.exp(rng.logistic(0, 0.08, 1024))
+    radii[:512] *= 10
+    predictor = train_predictor(estimates, radii)
+    distribution = predictor.predict_radius(20, 2.0)
+    assert distribution.median == pytest.approx(3 * 2**exponent, rel=0.05)
+    assert distribution.spread == pytest.approx(0.08, rel=0.25)
+    assert predictor.predict_radius(1, 2.0) is None
+
+
+def test_outliers_raise_the_spread_only_to_its_limit():
+    predictor = train_predictor([1.0] * 256, [1.0, 1.0, 1.0, 1e12] * 64)
+    distribution = predictor.predict_radius(20, 1.0)
+    assert distribution == RadiusDistribution(1.0, prediction.MAX_SPREAD)
+    assert distribution.choose_range_count([0.0, 0.5, *range(3, 100)]) == 2
+
+
+@pytest.mark.parametrize("value", [0.0, math.inf, math.nan])
+def test_queries_without_an_estimate_are_predicted_from_each_other(value):
+    assert train_predictor([1.0] * 8, [1.0] * 8).predict_radius(20, value) is None
+    predictor = train_predictor([value, 1.0] * 8, [1.0, 3.0] * 8)
+    assert predictor.predict_radius(20, math.inf).median == 1.0
+    assert predictor.predict_radius(20, 1.0).median == pytest.approx(3.0)
+
+
+@pytest.mark.parametrize("radius", [0.0, math.inf])
+def test_radius_without_a_logarithm_is_not_recorded(radius):
+    assert train_predictor([1.0] * 8, [radius] * 8).predict_radius(20, 1.0) is None
 
 
 def test_least_recently_used_k_is_evicted():
     predictor = RadiusPredictor()
     for k in range(1, 100):
         for recorded_k in [k, 20] * prediction.MIN_SAMPLE_COUNT:
-            predictor.record_radius(recorded_k, 1.0)
-    assert predictor.get_distribution(1) is None
-    assert predictor.get_distribution(20).speculative_radius == prediction.RADIUS_MARGIN
+            predictor.record_radius(recorded_k, 1.0, 1.0)
+    assert predictor.predict_radius(1, 1.0) is None
+    assert predictor.predict_radius(20, 1.0) == RadiusDistribution(1.0, prediction.MIN_SPREAD)
 
 
 @pytest.mark.parametrize("predicted_radius", [0.0, 0.1, 0.2, 0.25, 0.4, 10.0])
@@ -81,6 +109,7 @@ async def test_any_prediction_is_exact_in_any_order_of_replies(monkeypatch, pred
 async def test_ties_at_the_speculative_radius_are_ordered_by_key(monkeypatch, predicted_radius):
     vectors = np.random.default_rng(1).choice([-1, 0, 1, 2], (400, 2)).astype(np.float32)
     exchange = build_exchange(monkeypatch, predicted_radius, vectors=vectors, dimensions=2)
+    assert RadiusDistribution(0.8, SPREAD).speculative_radius == 1.0
     for vector in np.unique(vectors, axis=0):
         for k in (1, 20, 70):
             await check_query(exchange, vector, k)

@@ -3,6 +3,7 @@ import collections
 import itertools
 import random
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -15,7 +16,7 @@ from tests.unit.coordinator.fakes import (
     run_in_virtual_time,
 )
 from topicring.coordinator import links
-from topicring.coordinator.selector import PENALTY_DURATION, ReplicaSelector
+from topicring.coordinator.selector import PENALTY_DURATION, VOTER_WEIGHT, ReplicaSelector
 from topicring.curve.interval import KEY_SPACE
 from topicring.model.ring import RangeLoad
 from topicring.transport.warmer import WARM_DURATION
@@ -34,7 +35,9 @@ def test_coordinators_spread_over_the_followers_and_keep_their_choice_when_one_l
         counts[chosen] += 1
         assert chosen in (PEERS[-1], choose_peer(FakeEndpoint(local=local), PEERS[:-1]))
     assert counts[PEERS[0]] == 0
-    assert all(150 < counts[peer] < 250 for peer in PEERS[1:])
+    weights = np.array([VOTER_WEIGHT] * 4 + [1.0] * 5)
+    expected_counts = 1800 * weights / weights.sum()
+    assert [counts[peer] for peer in PEERS[1:]] == pytest.approx(expected_counts, rel=0.2)
 
 
 def test_own_host_is_preferred_only_in_a_group_on_one_host():
