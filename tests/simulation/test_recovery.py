@@ -1,6 +1,7 @@
 """`topicring recover` on simulated exchanges that have lost the majority of a group."""
 
 import asyncio
+import collections
 import itertools
 import os
 from unittest import mock
@@ -237,6 +238,10 @@ def test_the_higher_generation_wins_if_both_sides_of_a_partition_recover(
         await check_highest_recovery_wins(harness, partition, sides)
 
 
+def count_smallest_group(nodes):
+    return min(collections.Counter(node.stored_identity.group_id for node in nodes).values())
+
+
 @pytest.mark.parametrize("outside_increment", [1_100_000, 1_900_000, 3_900_000])
 @pytest.mark.parametrize("inside_counts", [(2, 2), (5, 0, 2)], ids=["minorities", "whole groups"])
 def test_each_key_has_one_owner_after_three_recoveries(
@@ -261,7 +266,9 @@ def test_each_key_has_one_owner_after_three_recoveries(
         assert await harness.recover_ranges(inside[0])
         assert await harness.recover_ranges(outside[0])
         with mock.patch.object(harness.exchange, "choose_seeds", lambda _: [inside[0].address]):
-            for _ in range(2):  # A live group needs 3 members to commit a takeover.
+            # A live group needs 3 members to commit a takeover, and joiners choose at random.
+            min_node_count = len(inside) + 2
+            while len(inside) < min_node_count or count_smallest_group(inside) < 3:
                 inside += harness.add_nodes(1)
                 await asyncio.sleep(LEADER_LOSS_DELAY)
         inside_groups = [nodes for nodes in harness.get_groups() if nodes[0] in inside]
