@@ -1,6 +1,5 @@
 """`topicring bench`: load an exchange, measure it under open-loop traffic and check its answers."""
 
-import math
 import random
 import time
 from collections.abc import Callable
@@ -19,7 +18,7 @@ from topicring.bench.measurements import Measurements, merge_measurements
 from topicring.bench.report import Report, build_report, build_table
 from topicring.bench.runner import run_benchmark
 from topicring.bench.settings import BenchmarkError, Settings, Target
-from topicring.cli.operator_options import EXISTING_FILE
+from topicring.cli.operator_options import EXISTING_FILE, FiniteRange
 from topicring.cluster.local import LocalCluster
 from topicring.model.api import MAX_BATCH_SIZE, MAX_K
 from topicring.model.manifest import MAX_SAMPLE_ROWS, MIN_SAMPLE_ROWS
@@ -28,14 +27,6 @@ F = TypeVar("F", bound=Callable[..., Any])
 
 DEFAULT_PEER_COUNT = 10
 _SAMPLE_SEED = 1 << 32  # Not that of the descriptors or of the queries.
-
-
-class _NumberRange(click.FloatRange):
-    def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> Any:
-        number = super().convert(value, param, ctx)
-        if not math.isfinite(number):
-            self.fail(f"{value} is not finite.", param, ctx)
-        return number
 
 
 class _PeerEntry(msgspec.Struct):
@@ -47,7 +38,7 @@ class _UrlFile(msgspec.Struct):
     token: str = ""
 
 
-_NUMBER = _NumberRange(min=0)
+_NUMBER = FiniteRange(min=0)
 _COUNT = click.IntRange(min=0)
 
 
@@ -94,7 +85,7 @@ def _parse_rates(context: click.Context, option: click.Parameter, text: str) -> 
     help="Queries per second. Each rate is one stage.",
 )
 @_add_setting("--write-rate", _NUMBER, "Writes per second, half of them deletions.")
-@_add_setting("--hot-share", _NumberRange(0, 1), "The share of queries on --hot-topic.")
+@_add_setting("--hot-share", FiniteRange(0, 1), "The share of queries on --hot-topic.")
 @_add_setting("--hot-topic", click.IntRange(0, workload.COLD_TOPIC_COUNT), "0 is the largest.")
 @_add_setting("-k", click.IntRange(1, MAX_K), "Results per query.")
 @_add_setting("--warmup", _NUMBER, "Untimed seconds before each stage.")

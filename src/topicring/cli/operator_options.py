@@ -1,5 +1,6 @@
 """Options that several of the administrator's and the operator's commands share."""
 
+import math
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar
@@ -10,6 +11,14 @@ from topicring.model.errors import InvalidRequestError
 from topicring.transport.address import parse_address
 
 F = TypeVar("F", bound=Callable[..., Any])
+
+
+class FiniteRange(click.FloatRange):
+    def convert(self, value: Any, param: click.Parameter | None, ctx: click.Context | None) -> Any:
+        number = super().convert(value, param, ctx)
+        if not math.isfinite(number):
+            self.fail(f"{value} is not finite.", param, ctx)
+        return number
 
 
 def _validate_address(text: str) -> str:
@@ -27,7 +36,7 @@ ADDRESS.name = "HOST:PORT"
 DIRECTORY = click.Path(file_okay=False, path_type=Path)
 EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 OUTPUT_FILE = click.Path(dir_okay=False, path_type=Path)
-SECONDS = click.FloatRange(min=0, max=86_400, min_open=True)
+SECONDS = FiniteRange(min=0, max=86_400, min_open=True)
 
 add_exchange_directory_option = click.option(
     "--exchange-dir",

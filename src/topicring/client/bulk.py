@@ -2,7 +2,7 @@
 
 import itertools
 from collections.abc import Callable, Iterable, Iterator, Sized
-from typing import Any
+from typing import Any, SupportsIndex
 
 from topicring.client.effects import Procedure
 from topicring.client.encoding import convert_descriptor, encode_body
@@ -71,9 +71,9 @@ class BulkWrite:
         batch_size: int,
         timeout: float | None,
     ) -> None:
-        if not 1 <= batch_size <= api.MAX_BATCH_SIZE:
+        if not (isinstance(batch_size, SupportsIndex) and 1 <= batch_size <= api.MAX_BATCH_SIZE):
             raise InvalidRequestError(
-                f"batch_size must be in 1..{api.MAX_BATCH_SIZE}, got {batch_size}"
+                f"batch_size must be an integer in 1..{api.MAX_BATCH_SIZE}, got {batch_size!r}"
             )
         session.check_write_access()
         self._session = session

@@ -3,7 +3,7 @@
 import secrets
 from collections.abc import Mapping
 from pathlib import Path
-from typing import Any
+from typing import Any, SupportsIndex
 
 import msgspec
 
@@ -79,8 +79,12 @@ def _parse_options(options: ClusterOptions) -> tuple[Manifest, ClusterSettings]:
 
 def _validate_settings(settings: ClusterSettings, peer_count: int) -> None:
     minimum_count = 1 if settings.seeds else COPY_COUNT
+    if not isinstance(peer_count, SupportsIndex):
+        raise InvalidRequestError(f"peers must be an integer, got {peer_count!r}")
     if peer_count < minimum_count:
         raise InvalidRequestError(f"peers must be at least {minimum_count}, got {peer_count}")
+    if settings.base_port is not None and settings.base_port < 1:
+        raise InvalidRequestError(f"base_port must be positive, got {settings.base_port}")
     validate_peer_name(build_peer_name(settings, peer_count))
     advertised_host = settings.advertise_host or settings.listen_host
     if is_wildcard_host(advertised_host):

@@ -108,6 +108,7 @@ SERVE = "serve --data-dir data --credentials exchange/authority.json"
         ("revoke --publisher unknown", 1, "never issued"),
         ("bootstrap", 2, "at least 3"),
         ("leave --data-dir data", 1, "no peer is running"),
+        ("leave --data-dir data --timeout nan", 2, "nan is not finite"),
         (f"{SERVE} --peer-listen 0.0.0.0:7401", 1, "--advertise"),
         (f"{SERVE} --advertise [::]:7401", 1, "--advertise"),
         (f"{SERVE} --join no-port", 2, "HOST:PORT"),

@@ -11,6 +11,7 @@ from topicring.client.effects import HttpRequest, HttpResponse, TransportFailure
 from topicring.client.errors import BulkWriteError
 from topicring.client.retry import Session
 from topicring.model import errors
+from topicring.model.errors import InvalidRequestError
 
 URLS = ["https://a.test", "https://b.test"]
 REFUSED = TransportFailure(ConnectionRefusedError(), may_have_arrived=False)
@@ -214,3 +215,9 @@ def test_invalid_row_of_a_page_raises_a_topicring_error():
     page = shell.run_procedure(procedures.get_page(shell.session, None, 10, None, None, None))
     with pytest.raises(errors.TopicringError, match="invalid descriptor"):
         list(page.decode_descriptors())
+
+
+@pytest.mark.parametrize("batch_size", [0, 1e3, "10"])
+def test_invalid_batch_size_is_refused(batch_size):
+    with pytest.raises(InvalidRequestError, match="batch_size must be an integer"):
+        ScriptedShell(REFUSED).register_rows(1, batch_size)

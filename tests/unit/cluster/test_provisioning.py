@@ -47,6 +47,8 @@ def test_every_peer_has_several_seeds_that_lead_to_the_first(directory, peer_cou
     ("peer_count", "options", "expected_message"),
     [
         (2, {}, "at least 3, got 2"),
+        ("3", {}, "an integer, got '3'"),
+        (3, {"base_port": -1}, "base_port must be positive"),
         (3, {"metric": "manhattan"}, "manhattan"),
         (3, {"metrics": "l2"}, "unknown cluster options: metrics"),
         (3, {"listen_host": "0.0.0.0"}, "--advertise-host"),
