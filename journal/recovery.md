@@ -80,7 +80,9 @@ have no owner until the next `recover`. Only the predicates are tested for that 
 Further seeds showed that correct fences are not enough: in 6 of 24 runs the sides had not converged 200 s
 after the partition ended. In the two that were inspected, neither side had the other's fence after 100 s.
 Only 1% of a leader's gossip rounds go to a seed or contact, and contacts get replaced. The peers that a
-fence lists, and no range map does, are now called directly.
+fence lists, and no range map does, are now dialed directly. Exchanging only fences with them failed in
+1 of 90 runs: the losing side stopped, but knew no peer from which to learn the new owners. The call is now a
+full gossip round.
 
 Keeping every fenced copy until another group owns its keys was wrong. A member of a winning group that a
 void fence had stopped then waited for ever.
@@ -92,3 +94,5 @@ merge or split in 5 phases, with 0 or 1 survivors. The wait for leases, the refu
 Reserve and each rule of the last table have a test that failed when that rule alone was removed. After
 those rules were added, the 24 cases without a handoff passed with 8 seeds each. No test isolates the
 quarantine after a sweep.
+
+With parents and calls to absent peers, the 9 cases with conflicting recoveries passed with 16 seeds each.

@@ -177,9 +177,9 @@ class Gossip:
         # One of each kind: all seeds may have left, or all contacts may have new addresses.
         for addresses in (self._seeds, contacts):
             if undialed := [each for each in addresses if each not in self._dialing_addresses]:
-                self._tasks.spawn(self._dial_address(rng.choice(undialed)))
+                self._tasks.spawn(self.dial_address(rng.choice(undialed)))
 
-    async def _dial_address(self, address: str) -> None:
+    async def dial_address(self, address: str) -> None:
         """Reconcile with whichever peer listens at `address`, and adopt its ring id if needed."""
         timeout = SEED_TIMEOUT if address in self._seeds else CALL_TIMEOUT
         self._dialing_addresses.add(address)

@@ -29,7 +29,6 @@ FETCH_TIMEOUT = 1.0
 FETCH_CONTACT_COUNT = 3
 # The mean time between two calls to peers that a recovery could not reach, over the whole ring.
 ABSENT_PEER_CALL_INTERVAL = 10.0
-ABSENT_PEER_TIMEOUT = 5.0
 
 
 class FenceSet:
@@ -133,7 +132,7 @@ class FenceSet:
             await asyncio.sleep(rng.uniform(0, 2 * ABSENT_PEER_CALL_INTERVAL * peer_count))
             names = self._get_member_names()
             if absent := [p for fence in self.fences for p in fence.peers if p.name not in names]:
-                await self.exchange_fences(rng.choice(absent), ABSENT_PEER_TIMEOUT)
+                await self._gossip.dial_address(rng.choice(absent).address)
 
     def _get_member_names(self) -> set[str]:
         records = self._gossip.range_map.get_records()
