@@ -102,6 +102,60 @@ three consecutive stages; all peers restarted between the rows.
 | `never` | 82, 81, 81 | 111, 108, 108 | 4.1 | 4.58, 4.34, 4.19 |
 | **`auto`** | 57, 57, 57 | 92, 92, 92 | 4.9 | 5.00, 4.94, 4.78 |
 
+## Landmarks
+
+One distribution for all queries left 12.5% second rounds, so the p99 was that of two rounds. It also cost more
+than its additional calls explained. Running the real plans on real tables (50M `topics` in 50 ranges, 4,000
+queries) showed why: a radius that covers 98% of all queries is 2.4 times the median, and in 16 dimensions
+that is no limit at all. Each speculative range ran a whole search and sent its hits.
+
+| | Calls | Second rounds | Hits sent |
+|---|--:|--:|--:|
+| Two rounds | 4.05 | 83% | 26 |
+| One distribution | 4.88 | 12.5% | 76 |
+| The same, a round at 1 call instead of 4, a 16% smaller radius | 4.67 | 18.4% | 69 |
+| The same, with the 90th percentile as the radius | 5.12 | 16.2% | 59 |
+| Landmarks, a round at 8 calls + 1 per range | 4.40 | 1.4% | 42 |
+| **Landmarks, at 32 + 2** | 4.63 | 0.4% | 42 |
+| The same in a coordinator's 17th to 100th query | | 0.7% | |
+| Landmarks, at 64 + 4, with a wider radius | 4.77 | 0.1% | 49 |
+
+We first tried to tune the constants, as in the third and fourth rows. The radius itself had to be known better:
+its logarithm has a standard deviation of 0.36, most of it between topics. The table of predictors above had
+tried only what a coordinator learns from its own queries. The replicas can tell it far more, at once.
+
+Offline, with 12.5M descriptors and coefficients fitted to each distribution. Cells are the standard deviation of
+the error in the logarithm; then the ratio of peers / second rounds, with a round at 64 calls.
+
+| Estimate | `topics` | `blob` | `nested` |
+|---|---|---|---|
+| A constant | 0.36; 1.87 / 1.3% | 0.50; 1.30 / 0.8% | 0.23; 1.43 / 0.4% |
+| The distance to the nearest of 12,800 sampled rows | 0.22; 1.39 / 0.8% | 0.24; 1.18 / 0.4% | 0.15; 1.33 / 0.6% |
+| 256 random rows of the home range, with their radii | 0.17; 1.35 / 0.9% | 0.17; 1.14 / 0.5% | 0.15; 1.31 / 0.4% |
+| 128 farthest-first centroids, with their radii | 0.20; 1.32 / 0.5% | 0.23; 1.15 / 0.2% | 0.15; 1.31 / 0.5% |
+| **256 of those** | 0.09; 1.20 / 0.1% | 0.11; 1.10 / 0.1% | 0.15; 1.30 / 0.4% |
+| 256 in each of the 4 nearest ranges | 0.08; 1.19 / 0.1% | 0.09; 1.09 / 0.2% | 0.15; 1.30 / 0.4% |
+
+- The count must exceed the number of topics that reach into a range, so 50 ranges get 400 each.
+- The fit was close to the geometric mean of a landmark's radius and its distance. That is 0 at the landmark,
+  so we use `hypot(radius, distance / 2)`, which is about as good on `topics`, `blob`, `sphere` and `embedding`.
+- On `nested`, with 1,000 topics per range, that formula is worse than a constant: 0.37; 2.24 / 0.2%. So each
+  coordinator also fits an exponent for the estimate. It settles at 0.37 there, and at 1 on the other data.
+- A window of 256 has no 99.5th percentile. A logistic distribution through its median and 90th percentile does.
+
+The production code, with the same constants for all data. Cells are calls / second rounds.
+
+| Data | k | Two rounds | Predicted |
+|---|--:|---|---|
+| 50M `topics` | 1 | 3.19 / 75% | 3.79 / 0.2% |
+| | 200 | 4.93 / 87% | 5.66 / 0.2% |
+| 12.5M `sphere` | 20 | 2.63 / 70% | 2.93 / 0.3% |
+| 12.5M `nested` | 20 | 3.73 / 83% | 4.21 / 0.9% |
+
+It is weakest on `embedding` (22.0 calls become 23.9, with 4.8% second rounds and three times the hits, at a round
+cost of 16 + 1) and on `nested` with k = 200 (11% second rounds). Building a range's landmarks takes 50 to 95 ms,
+and an estimate 13 to 36 µs.
+
 ## Decision
 
 `auto` predicts while the hedge delay, which tracks the replicas' service time, is below the round trip
