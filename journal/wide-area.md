@@ -69,7 +69,7 @@ so no difference below belongs to one change.
 - A region was cut off for 40 s, and the other three missed no query meanwhile. But members are removed
   after 30 s, so on their return its peers joined groups anew and copied 1M rows each. That saturated
   their machines for 73 to 108 s. The other regions refused 1.4% of their queries in the first 30 s, and
-  one of them 11% for 5 s. Keeping the data of an absent learner for longer should avoid most of this.
+  one of them 11% for 5 s. This led to [absent members](returning-peers.md), not yet measured at this size.
 - Inside that region the CPUs still saturate, so only 43% of its failures were `unavailable`. Nearly all
   others were `overloaded`, including those after the cut. See [retry-storms.md](retry-storms.md).
 - In the first setup, one of 90,000 answers was partial when two voters died in each of four groups. We
