@@ -1,7 +1,7 @@
 """Which members sync an entry at once. The others append it in memory, and sync in batches.
 
-A commit and its copies need 3 of 5 voters. So a routine entry is synced by 3 that were timely
-when all were last asked, and by the others only if it is late. No safety rule depends on the
+A commit and its copies need 3 of 5 voters. So a routine entry is synced by 3 followers that were
+timely when all were last asked, and by the others only if it is late. No safety rule depends on the
 selection: the leader counts only the syncs that were reported.
 """
 
@@ -67,9 +67,10 @@ class SyncSelector:
         self._selected = []
         if index < self._backoff_index or len(tracker.voters) != VOTER_COUNT:
             return
-        synced = [voter for voter in tracker.voters if voter.synced_index == index]
         # The leader is the busiest member, and its disk thread would wait for the GIL.
-        synced.sort(key=lambda voter: (voter is tracker.own, voter.heard_at))
-        self._selected = synced[:COPY_COUNT]
-        round_trips = [each.lag.round_trip for each in self._selected if each is not tracker.own]
-        self._timeout = max(round_trips, default=0.0) + self._local.timing.selected_sync_timeout
+        followers = (voter for voter in tracker.voters if voter is not tracker.own)
+        synced = [follower for follower in followers if follower.synced_index == index]
+        if len(synced) >= COPY_COUNT:
+            self._selected = sorted(synced, key=lambda voter: voter.heard_at)[:COPY_COUNT]
+            round_trip = max(voter.lag.round_trip for voter in self._selected)
+            self._timeout = round_trip + self._local.timing.selected_sync_timeout

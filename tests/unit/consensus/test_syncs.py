@@ -81,6 +81,14 @@ def test_stalled_selected_disks_delay_one_write_by_the_timeout(stalled_ids):
     assert max(durations[1:]) < TIMING.acknowledgement_delay + 0.003
 
 
+def test_one_slow_sync_on_two_followers_does_not_select_the_leader():
+    group = start_selective_group()
+    group[2].sync_delay = group[3].sync_delay = 0.02
+    group.commit_write()
+    group[2].sync_delay = group[3].sync_delay = 0.001
+    assert count_syncs(group, 20, is_routine=True) == [2, 20, 20, 20, 2, 1]
+
+
 def test_intermittently_slow_disk_delays_under_one_percent_of_writes():
     group = start_selective_group()
     durations = []
