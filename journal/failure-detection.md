@@ -17,6 +17,29 @@ The rank is (last term, last index, member id). A pre-candidate waits once per c
 that can send but not receive cannot block elections. Fixed timeout slots by voter position were
 only reasoned about: each dead or outdated voter ahead in the order wastes a slot.
 
+### Unequal round trips
+
+In the full simulator, 2 of 120 elections in four regions still outlasted the leases. The runs above had
+one delay on every link, and so hid the cause. A voter could grant a pre-vote and then start its own
+campaign. With a nearer majority, it won its pre-vote before the first candidate's vote request arrived,
+and 4 survivors voted 2 to 2. A voter that grants a pre-vote now postpones its first campaign by 0.5 s.
+The postponement counts from the last heartbeat, so repeated requests do not extend it.
+
+Crashes with a lease gap, of 2,000 each, from `python -m tests.unit.consensus.failover 2000`. In each cell,
+as many crashes needed a second election.
+
+| Crashed | Writes a second | Before | After |
+|---|---|---|---|
+| The leader | 0 | 18 | 0 |
+| The leader | 5 | 23 | 1 |
+| The leader and a voter | 0 | 1 | 0 |
+| The leader and a voter | 5 | 0 | 0 |
+
+The longest gap fell from 1.23 to 0.04 s, and the longest write stall stayed at 3.95 s. In the remaining
+case, both campaigns began before either request arrived, and the lower one won its pre-vote first. A quick
+retry by the higher candidate was only reasoned about: it could interrupt an election that waits for a
+slow disk. The 120 runs of the full simulator were not repeated.
+
 ## Stalls
 
 About every second, each of 5 voters pauses with probability 0.5, for an exponentially distributed

@@ -80,7 +80,7 @@ With the leader among the two, there were three causes:
 |---|---|---|
 | The coordinator had no warm link to a survivor. A new link has no clock sample from before the lease, so each member asked the dead leader. | All held leases, with nothing pending. | After 0.25 s, the member compares its log with the voters' logs instead. |
 | The query's answer depended on a write that was in flight at the crash: the remaining case above. | All held leases, with that entry pending. | None; it is now a documented limit. |
-| The election outlasted the leases, in 2 of 120 runs in four regions. | None held a lease. | None |
+| The election outlasted the leases, in 2 of 120 runs in four regions. | None held a lease. | None at first; see [split votes](failure-detection.md#unequal-round-trips). |
 
 | Partial answers of 30,000, in 100 runs in four regions | Before | After |
 |---|---|---|

@@ -182,6 +182,82 @@ A fixed delay was only reasoned about: at 5 writes a second, 0.25 s would keep 2
 and would expose a lone write for all of that time. The delay is therefore 4 mean gaps, and zero for
 sparse writes. None of 4,200 crashes, at round trips of 1 and 24 ms, had a lease gap.
 
+## Third pass: groups of 20
+
+At 1,000 peers a group of 20 gets 10 writes a second. A write took 16 ms, of which the leader had 3.5 ms
+and each learner 0.47 ms. The aims were 2.2 and 0.38 ms. **The leader's aim is missed**: it gained 9%, and a
+learner 5%.
+
+Each variant was one group of 20 peers with 60,000 rows, and all shared 3 cores of a busy 32-core machine.
+One thread wrote to them in turn. With a writer for each variant, their bursts preempted each other, and a
+change of 1% appeared as a loss of 15%. Figures are ms of CPU per write, idle cost included, in three
+consecutive windows of 12 to 40 s. Compare them only within a row.
+
+| Change | Member | Without | With |
+|---|---|---|---|
+| Followers at one log position share a batch; a reply scans no other members; `Progress` has slots (on tmpfs) | Leader | 3.12, 3.16, 3.23 | 2.95, 3.00, 3.13 |
+| Of those, the slots alone (with the noisier method) | Leader | 3.64, 3.40, 3.50 | 3.54, 3.24, 3.37 |
+| A publication does not flush the write buffer; removing a buffered row reads no other row | Leader | 3.58, 3.20, 3.27 | 3.50, 3.48, 3.34 |
+| The same | Learner | 0.414, 0.405, 0.399 | 0.418, 0.385, 0.385 |
+| The leader's disk is never selected | Leader | 3.22, 3.11, 3.33 | 3.12, 3.18, 3.13 |
+| **All together** | Leader | 3.38, 3.71, 3.32 | 3.12, 3.18, 3.13 |
+| | Learner | 0.400, 0.414, 0.405 | 0.383, 0.393, 0.383 |
+| | All 20 | 14.7, 16.0, 15.1 | 14.3, 14.8, 14.6 |
+
+The flush took 0.04 ms per write in a profile, which these runs cannot resolve. The workload deletes recent
+rows, and so favours the change to the buffer. With real disks, the leader's cost jumped between about 3.1
+and 3.6 ms while a voter's fell. Probably two slow fsyncs had put the leader into the selection.
+Our first guess was the backoff, but exempting the leader from it changed nothing. The price of the last
+change: while two followers' disks are slow, all voters sync, and a write waits 5 ms for their replies.
+
+| Rejected | Without | With |
+|---|---|---|
+| The leader sleeps for 2 ms after an append, and so reads more replies per wake-up | 3.29, 3.27, 3.81 | 3.24, 3.24, 3.77 |
+| It encrypts all 19 appends before its first `write` | 3.29, 3.27, 3.81 | 3.42, 3.38, 3.95 |
+| `SCHED_BATCH`, so that no follower preempts it. It [gains nothing for queries](query-cpu.md). | 3.71, 3.38, 3.39 | 3.37, 3.22, 3.28 |
+| Upper bound: no timers for the proposal and the selected syncs | 2.95, 3.00, 3.13 | 2.98, 2.90, 3.05 |
+| Upper bound: also no task, and no loop iteration before the append | 2.95, 3.00, 3.13 | 2.91, 2.90, 3.03 |
+| A short path for evicting a deduplication record; median µs to apply a registration in `member_write.py` | 97, 108, 115 | 96, 103, 111 |
+
+The wrong guess was that 19 replies cause 19 wake-ups. The leader was scheduled 5 to 7 times per write.
+With 8 members it took 2.1 ms, so a follower adds 0.09 ms and 1.5 ms are fixed. In `perf`, the interpreter
+has 50% of the leader's samples, the kernel 29%, OpenSSL 7% and all encoding and decoding 3%. That last
+figure rules out a more compact append, or one encoding for all followers.
+
+Only fewer messages would reach 2.2 ms. Two such designs were only reasoned about:
+
+- **Chains of 3 learners** that forward the append and collect the replies would save the leader 0.9 ms. But
+  a slow learner would make its chain lose their leases, and chains need links of their own.
+- **Learners without leases** in groups with few reads could get entries with the heartbeats. Ten of them
+  would save the leader 0.9 ms and the group up to 4 ms, but they would serve no reads.
+
+### Batching when CPU is short
+
+A batch costs little more than one write, but at 10 writes a second it takes 100 ms or more to collect. That
+is too slow at peak load. On a saturated machine a write waits that long anyway. So the
+[period follows the leader's loop lag](../docs/overload.md#write-batching).
+
+100 peers in groups of 20, with 250,000 descriptors and 50 writes a second, shared 3 cores with the load
+generator. Batching was switched in the running exchange: off, on, on, off, off, on. A stage took 12 s.
+
+| Queries a second | | Off | On |
+|---|---|---|---|
+| 300 | Query p99, ms | 20, 27, 17 | 38, 34, 17 |
+| | Write p99, ms | 46, 50, 35 | 123, 103, 41 |
+| 1,000 | Missed queries | 2.0%, 2.2%, 0.8% | 0%, 0.4%, 0.05% |
+| | Query median, ms | 32, 43, 14 | 10, 17, 16 |
+| | Write median, ms | 135, 166, 52 | 44, 55, 60 |
+| 1,150 | Missed queries | 19%, 13%, 4.4% | 3.3%, 0.02%, 0% |
+| | Query median, ms | 78, 63, 23 | 46, 30, 20 |
+| | Write median, ms | 260, 234, 72 | 231, 143, 70 |
+
+The worse figures at 300 are probably the host's: the lag was logged at each write, and in those two stages it
+stayed under the threshold, except for at most 6 of 800 writes. Another series had 138 ms with batching off.
+
+The first version used the persistent lag of load shedding, which a single stall lifts by 3.6 ms. The second
+capped each sample but started at 2.5 ms, and some leaders reached 3.5 to 4.5 ms on cores that were 45% busy.
+In one of its saturated stages the write p99 was 1.3 s, against 0.7 s without batching.
+
 ## Memory during a bulk load
 
 The log in memory was the suspect for the peak. Sampling every 50 ms while 20 peers loaded 600,000
