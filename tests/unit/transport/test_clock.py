@@ -31,10 +31,8 @@ def test_no_lease_spans_the_stops_of_two_hosts():
     assert add_drift(Timing().lease_duration) < MIN_STOP_GAP
 
 
-@simulate
-async def test_bound_is_safe_and_tight_with_only_keep_warm_pings(fabric, a, b):
+async def check_bounds_with_only_keep_warm_pings(fabric, a, b):
     rng = fabric.scheduler.create_rng("test")
-    await open_quiet_link(fabric, a, b)
     for sender, receiver in [(a, b)] * 20 + [(b, a)] * 20:
         await sender.run_function(sender.endpoint.warm_link, receiver.peer)
         await asyncio.sleep(rng.uniform(1, 100))
@@ -44,13 +42,31 @@ async def test_bound_is_safe_and_tight_with_only_keep_warm_pings(fabric, a, b):
 
 
 @simulate
+async def test_bound_is_safe_and_tight_with_only_keep_warm_pings(fabric, a, b):
+    await open_quiet_link(fabric, a, b)
+    await check_bounds_with_only_keep_warm_pings(fabric, a, b)
+
+
+async def check_bounds_under_heavy_traffic(fabric, a, b, max_excess):
+    local_time, started_at = b.host.get_time(), fabric.scheduler.now
+    while (age := fabric.scheduler.now - started_at) < 6:
+        assert age <= await a.call(b, BOUND_AGE, local_time) < age + max_excess
+
+
+@simulate
 async def test_heavy_traffic_keeps_a_sample_older_than_a_lease(fabric, a, b):
     await a.call(b)
     await asyncio.sleep(WARM_UP_DURATION)
-    local_time, started_at = b.host.get_time(), fabric.scheduler.now
-    while (age := fabric.scheduler.now - started_at) < 6:
-        # Each of at most 3 clock comparisons adds a round trip and the drift: 0.075 s.
-        assert age <= await a.call(b, BOUND_AGE, local_time) < age + 0.1 + 3 * 0.075
+    # Each of at most 3 clock comparisons adds a round trip and the drift: 0.075 s.
+    await check_bounds_under_heavy_traffic(fabric, a, b, max_excess=0.1 + 3 * 0.075)
+
+
+@disable_clock_verifier
+@simulate
+async def test_samples_without_corrections_give_a_tight_bound(fabric, a, b):
+    await a.call(b)
+    await check_bounds_under_heavy_traffic(fabric, a, b, max_excess=0.1)
+    await check_bounds_with_only_keep_warm_pings(fabric, a, b)
 
 
 @simulate
