@@ -1,12 +1,12 @@
 """What all requests of one coordinator share: routing state and the retry policy."""
 
 import asyncio
-import math
 from functools import cached_property
 
 from topicring.coordinator.admission import Admission
 from topicring.coordinator.coverage import build_partition
 from topicring.coordinator.dials import DialBudget
+from topicring.coordinator.landmarks import LandmarkCache
 from topicring.coordinator.outages import OutageTable
 from topicring.coordinator.prediction import RadiusPredictor
 from topicring.coordinator.relay import RelayPolicy
@@ -14,12 +14,9 @@ from topicring.coordinator.selector import ReplicaSelector
 from topicring.coordinator.token_bucket import TokenBucket
 from topicring.curve.geometry import Geometry
 from topicring.curve.interval import Interval
-from topicring.index.landmarks import estimate_radius
 from topicring.model.manifest import Manifest
 from topicring.model.read_policy import ReadPolicy
-from topicring.model.ring import GroupId
 from topicring.overlay.gossip import Gossip
-from topicring.replica.landmarks import CachedLandmarks
 from topicring.runtime.environment import Runtime
 from topicring.runtime.tasks import TaskSet
 from topicring.transport.endpoint import Endpoint
@@ -54,7 +51,7 @@ class CoordinatorContext:
         self.relay_policy = RelayPolicy(endpoint, self.selector)
         self.read_policy = read_policy
         self.radius_predictor = RadiusPredictor()
-        self.landmarks: dict[GroupId, CachedLandmarks] = {}
+        self.landmarks = LandmarkCache(runtime, endpoint, manifest, self.range_map, self.selector)
         self.outages = OutageTable(self.range_map)
         self.tasks = TaskSet()
         self._partition: Geometry | None = None
@@ -79,15 +76,6 @@ class CoordinatorContext:
         """Return whether a saved round trip is worth more calls that each take `service_time`."""
         mode = self.read_policy.radius_prediction
         return service_time < self.selector.local_round_trip if mode == "auto" else mode == "always"
-
-    def estimate_radius(self, vector: bytes) -> float:
-        """Return the estimate of the home range's landmarks; infinite if there are none."""
-        partition = self.get_partition()
-        _, order = partition.rank_intervals(vector)
-        route = self.range_map.find_route(partition.intervals[order[0]].start)
-        if route is None or (cached := self.landmarks.get(route.record.group_id)) is None:
-            return math.inf
-        return estimate_radius(vector, cached.landmarks.data, self.manifest.metric == "cosine")
 
     def start_refresh(self, interval: Interval) -> asyncio.Task[None]:
         """Ask other peers who holds `interval`. Concurrent requests share the returned task."""

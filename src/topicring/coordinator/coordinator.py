@@ -1,6 +1,7 @@
 """The entry point for the requests that a peer serves on behalf of the whole exchange."""
 
 from collections.abc import Sequence
+from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
@@ -8,7 +9,6 @@ from numpy.typing import NDArray
 from topicring.coordinator.context import CoordinatorContext
 from topicring.coordinator.coverage import build_partition
 from topicring.coordinator.hedging import HedgePolicy
-from topicring.coordinator.landmarks import maintain_landmarks
 from topicring.coordinator.links import maintain_links
 from topicring.coordinator.scan import run_scan
 from topicring.coordinator.search import QueryAnswer, run_search
@@ -46,8 +46,10 @@ class Coordinator:
         self._scan_hedging = HedgePolicy(MIN_SCAN_HEDGE_DELAY, runtime.get_time())
 
     def start(self) -> None:
-        self._context.tasks.spawn(maintain_links(self._context))
-        self._context.tasks.spawn(maintain_landmarks(self._context, MIN_SEARCH_HEDGE_DELAY))
+        context = self._context
+        may_predict = partial(context.should_predict, MIN_SEARCH_HEDGE_DELAY)
+        context.tasks.spawn(maintain_links(context))
+        context.tasks.spawn(context.landmarks.maintain_entries(may_predict))
 
     async def close(self) -> None:
         await self._context.tasks.close()

@@ -1,44 +1,75 @@
-"""Keeps the landmarks of every range, while this peer may predict radii."""
+"""A coordinator's copy of the landmarks of every range, from which it estimates radii."""
 
 import asyncio
 import contextlib
+import math
+from collections.abc import Callable
 
-from topicring.coordinator.context import CoordinatorContext
+from topicring.coordinator.selector import ReplicaSelector
+from topicring.curve.geometry import Geometry
+from topicring.index.landmarks import estimate_radius
 from topicring.model.errors import TopicringError
-from topicring.model.ring import RangeRecord
+from topicring.model.manifest import Manifest
+from topicring.model.ring import GroupId, RangeRecord
+from topicring.overlay.range_map import RangeMap
 from topicring.replica.landmarks import CachedLandmarks
 from topicring.replica.messages import GET_LANDMARKS
+from topicring.runtime.environment import Runtime
+from topicring.transport.endpoint import Endpoint
 
 CHECK_INTERVAL = 5.0
 MAX_FETCHES_PER_CHECK = 20
 FETCH_TIMEOUT = 5.0
 
 
-async def maintain_landmarks(context: CoordinatorContext, min_service_time: float) -> None:
-    """Fetch ahead of the queries, so that the first ones of a burst are predicted too."""
-    runtime = context.runtime
-    while True:
-        await asyncio.sleep(CHECK_INTERVAL * runtime.rng.uniform(0.5, 1.5))
-        if not context.should_predict(min_service_time) or context.endpoint.overload.shed_level:
-            continue
-        records = {route.record.group_id: route.record for route in context.range_map.routes}
-        context.landmarks = {key: each for key, each in context.landmarks.items() if key in records}
-        outdated = [record for record in records.values() if _needs_fetch(context, record)]
-        for record in runtime.rng.sample(outdated, min(len(outdated), MAX_FETCHES_PER_CHECK)):
-            await _fetch_landmarks(context, record)
+class LandmarkCache:
+    def __init__(
+        self,
+        runtime: Runtime,
+        endpoint: Endpoint,
+        manifest: Manifest,
+        range_map: RangeMap,
+        selector: ReplicaSelector,
+    ) -> None:
+        self._runtime = runtime
+        self._endpoint = endpoint
+        self._is_cosine = manifest.metric == "cosine"
+        self._range_map = range_map
+        self._selector = selector
+        self._entries: dict[GroupId, CachedLandmarks] = {}
 
+    def estimate_radius(self, vector: bytes, partition: Geometry) -> float:
+        """Return the estimate of the home range's landmarks; infinite if there are none."""
+        _, order = partition.rank_intervals(vector)
+        route = self._range_map.find_route(partition.intervals[order[0]].start)
+        if route is None or (cached := self._entries.get(route.record.group_id)) is None:
+            return math.inf
+        return estimate_radius(vector, cached.landmarks.data, self._is_cosine)
 
-def _needs_fetch(context: CoordinatorContext, record: RangeRecord) -> bool:
-    cached = context.landmarks.get(record.group_id)
-    is_current = cached and cached.is_current(record, context.runtime.get_time())
-    return not (is_current or record.load.handoff)
+    async def maintain_entries(self, may_predict: Callable[[], bool]) -> None:
+        """Fetch ahead of the queries, so that the first ones of a burst are predicted too."""
+        while True:
+            await asyncio.sleep(CHECK_INTERVAL * self._runtime.rng.uniform(0.5, 1.5))
+            if may_predict() and not self._endpoint.overload.shed_level:
+                await self._update_entries()
 
+    async def _update_entries(self) -> None:
+        records = {route.record.group_id: route.record for route in self._range_map.routes}
+        self._entries = {key: entry for key, entry in self._entries.items() if key in records}
+        outdated = list(filter(self._needs_fetch, records.values()))
+        for record in self._runtime.rng.sample(outdated, min(len(outdated), MAX_FETCHES_PER_CHECK)):
+            await self._fetch_landmarks(record)
 
-async def _fetch_landmarks(context: CoordinatorContext, record: RangeRecord) -> None:
-    """A hint is worth no handshake and no retry before the next check."""
-    endpoint, now = context.endpoint, context.runtime.get_time()
-    peer = context.selector.choose_peer(record, (), now)
-    if peer and endpoint.is_connected(peer) and context.selector.is_healthy(peer, now):
-        with contextlib.suppress(TopicringError):
-            reply = await endpoint.call(peer, GET_LANDMARKS, record.group_id, FETCH_TIMEOUT)
-            context.landmarks[record.group_id] = CachedLandmarks(reply, now)
+    def _needs_fetch(self, record: RangeRecord) -> bool:
+        cached = self._entries.get(record.group_id)
+        is_current = cached and cached.is_current(record, self._runtime.get_time())
+        return not (is_current or record.load.handoff)
+
+    async def _fetch_landmarks(self, record: RangeRecord) -> None:
+        """A hint is worth no handshake and no retry before the next check."""
+        endpoint, now = self._endpoint, self._runtime.get_time()
+        peer = self._selector.choose_peer(record, (), now)
+        if peer and endpoint.is_connected(peer) and self._selector.is_healthy(peer, now):
+            with contextlib.suppress(TopicringError):
+                reply = await endpoint.call(peer, GET_LANDMARKS, record.group_id, FETCH_TIMEOUT)
+                self._entries[record.group_id] = CachedLandmarks(reply, now)

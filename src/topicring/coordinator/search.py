@@ -17,17 +17,15 @@ from topicring.curve.interval import Interval
 from topicring.curve.interval_set import IntervalSet
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import RangeRecord
-from topicring.replica.messages import SEARCH, SearchReply, SearchRequest
+from topicring.replica.messages import SEARCH, RawHit, SearchReply, SearchRequest
 
 # Until there are k hits, each round asks this many times as many ranges as the last.
 WIDENING_FACTOR = 4
 MAX_BATCH_SIZE = 1024
 
-Hit = tuple[float, bytes, bytes]  # (distance, key, payload)
-
 
 class QueryAnswer(msgspec.Struct, frozen=True, gc=False):
-    hits: list[Hit]  # Ascending, and exact for the keys outside `missing`.
+    hits: list[RawHit]  # Ascending, and exact for the keys outside `missing`.
     missing: list[Interval]  # In key order; empty unless the answer is partial.
     peers_contacted: int
     ranges_searched: int
@@ -40,8 +38,10 @@ async def run_search(
 ) -> QueryAnswer:
     # The hedge delay tracks the service time, queueing included, so load turns prediction off.
     is_predicting = context.should_predict(hedging.delay)
-    estimate = context.estimate_radius(vector) if is_predicting else math.inf
-    distribution = context.radius_predictor.predict_radius(k, estimate) if is_predicting else None
+    estimate, distribution = math.inf, None
+    if is_predicting:
+        estimate = context.landmarks.estimate_radius(vector, context.get_partition())
+        distribution = context.radius_predictor.predict_radius(k, estimate)
     if distribution is None:
         plan = SearchPlan(context, vector, k)
     else:
@@ -66,7 +66,7 @@ class SearchPlan:
     method = SEARCH
 
     def __init__(self, context: CoordinatorContext, vector: bytes, k: int) -> None:
-        self.hits: list[Hit] = []
+        self.hits: list[RawHit] = []
         self.radius = math.inf
         self._context = context
         self._vector = vector

@@ -12,6 +12,8 @@ from topicring.curve.interval import Interval
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord
 from topicring.transport.method import Method
 
+RawHit = tuple[float, bytes, bytes]  # (distance, key, payload)
+
 
 class Redirect(msgspec.Struct, array_like=True, tag=0, gc=False):
     """This peer cannot serve the request, and wrote nothing."""
@@ -39,7 +41,7 @@ class SearchRequest(msgspec.Struct, array_like=True, gc=False):
 
 class SearchReply(msgspec.Struct, array_like=True, tag=1, gc=False):
     interval: Interval | None  # The requested keys that `hits` is exact for; None means all.
-    hits: list[tuple[float, bytes, bytes]]  # (distance, key, payload), ascending.
+    hits: list[RawHit]  # Ascending.
     records: tuple[RangeRecord, ...] = ()  # Set if the coordinator's record is outdated.
 
 

@@ -14,7 +14,7 @@ from topicring.curve.interval import Interval, increment_key
 from topicring.model.errors import UnavailableError
 from topicring.replica.commands import DecodedCommand, Write
 from topicring.replica.handoff.steps import Release
-from topicring.replica.messages import ScanReply, ScanRequest, SearchRequest
+from topicring.replica.messages import RawHit, ScanReply, ScanRequest, SearchRequest
 from topicring.replica.replica import Replica
 from topicring.replica.state import RangeState, remove_edge
 from topicring.transport.method import Sender
@@ -74,7 +74,7 @@ def find_readable_interval(state: RangeState, pending: Pending) -> Interval | No
 
 def search_table(
     state: RangeState, pending: Pending, request: SearchRequest, interval: Interval
-) -> list[tuple[float, bytes, bytes]] | None:
+) -> list[RawHit] | None:
     hits = state.table.search(request.vector, request.k, request.radius, interval)
     radius = hits[-1][0] if len(hits) == request.k else request.radius
     for command in pending:
@@ -88,7 +88,7 @@ def search_table(
     return hits
 
 
-def _may_delete_hit(deletion: Write, hits: list[tuple[float, bytes, bytes]]) -> bool:
+def _may_delete_hit(deletion: Write, hits: list[RawHit]) -> bool:
     return deletion.row_count > MAX_COMPARED_KEYS or any(key in deletion.keys for _, key, _ in hits)
 
 

@@ -11,6 +11,7 @@ from topicring.curve.interval import KEY_BYTES, Interval
 from topicring.model.api import ErrorDetail, ErrorResponse, QueryStats
 from topicring.model.batch import DescriptorBatch
 from topicring.model.errors import OverloadedError, TopicringError, UnauthenticatedError
+from topicring.replica.messages import RawHit
 from topicring.server.views import describe_interval
 
 RETRY_AFTER_SECONDS = 1
@@ -42,7 +43,7 @@ def describe_error(error: TopicringError) -> ErrorDetail:
 
 
 def encode_query_response(
-    hits: Sequence[tuple[float, bytes, bytes]], missing: Sequence[Interval], stats: QueryStats
+    hits: Sequence[RawHit], missing: Sequence[Interval], stats: QueryStats
 ) -> bytes:
     """Return the JSON of a `QueryResponse`."""
     parts: list[bytes] = []
