@@ -168,7 +168,7 @@ class Client:
             else:
                 reply = None
                 time.sleep(effect)
-        raise InterruptedError
+        raise InterruptedError  # Ends the thread of a batch that Ctrl-C abandoned.
 
     def _run_batches(self, write: bulk.BulkWrite, concurrency: int) -> list[api.BatchResult]:
         bulk.check_concurrency(concurrency)

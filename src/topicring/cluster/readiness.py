@@ -18,7 +18,7 @@ from topicring.model.api import ProbeResponse, Ring, Status
 from topicring.model.errors import TopicringError, UnavailableError
 from topicring.model.manifest import Manifest
 from topicring.model.ring import VOTER_COUNT
-from topicring.overlay.balancer import compute_range_count
+from topicring.overlay.policy.view import compute_range_count
 
 logger = logging.getLogger(__name__)
 

@@ -104,6 +104,9 @@ class Leader:
             follower.needs_heartbeat = True
             self._scheduled[member_id] = follower
 
+    def needs_snapshot(self, follower: Progress) -> bool:
+        return self._sender.needs_snapshot(follower)
+
     def handle_status(self, member_id: MemberId, status: Status, now: float) -> bool:
         """Return whether `advance` has to follow before the deadline."""
         follower = self.tracker.followers.get(member_id)

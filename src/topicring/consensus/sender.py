@@ -107,6 +107,7 @@ class AppendSender:
         return in_flight_bytes < self._window_bytes and unsynced_bytes < _MAX_UNSYNCED_BYTES
 
     def _get_batch(self, previous_index: int) -> _Batch:
+        """Reuse the last batch within a round: the log does not grow between its appends."""
         if self._batch_round != self.round or self._batch.previous_index != previous_index:
             log = self._local.log
             entries = log.get_batch(previous_index, _MAX_BATCH_BYTES)

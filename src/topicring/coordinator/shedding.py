@@ -1,4 +1,7 @@
-"""Applies the shed levels that replicas have reported, so that a refusal costs them nothing."""
+"""Which calls a read omits or defers under load.
+
+The coordinator applies the shed levels that replicas report, so that a refusal costs them nothing.
+"""
 
 from collections.abc import Iterable, Sequence
 

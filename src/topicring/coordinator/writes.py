@@ -107,7 +107,7 @@ class _RoutedWrite:
         self.deadline = context.runtime.get_time() + timeout
         self.last_attempt_time = self.deadline - min(MIN_RETRY_TIMEOUT, timeout / 4)
         self.batching_period = (
-            _compute_batching_period(context, len(keys)) if len(keys) > 1 else 0.0
+            _compute_bulk_batching_period(context, len(keys)) if len(keys) > 1 else 0.0
         )
 
     async def run(self, cuts: Sequence[int]) -> None:
@@ -259,7 +259,7 @@ class _SpanWrite:
         return max(0.0, self._write.deadline - self._context.runtime.get_time())
 
 
-def _compute_batching_period(context: CoordinatorContext, row_count: int) -> float:
+def _compute_bulk_batching_period(context: CoordinatorContext, row_count: int) -> float:
     peer_count = sum(len(route.record.members) for route in context.range_map.routes)
     return min(BATCHING_PERIOD_PER_ROW * (row_count - 1), BATCHING_PERIOD_PER_PEER * peer_count)
 

@@ -1,1 +1,1 @@
-"""The range map, gossip, group membership and balancing."""
+"""The range map, gossip, group membership, balancing and recovery."""

@@ -25,9 +25,7 @@ from topicring.overlay.policy.members import (
     plan_donations,
 )
 from topicring.overlay.policy.ranges import RangeLimits, is_oversized, is_write_hot, plan_ranges
-from topicring.overlay.policy.view import RingView, get_current_records
-from topicring.overlay.policy.view import compute_group_size as compute_group_size
-from topicring.overlay.policy.view import compute_range_count as compute_range_count
+from topicring.overlay.policy.view import RingView, compute_range_count, get_current_records
 from topicring.overlay.range_map import RangeMap
 
 # Seconds for which the plan must contain an action.

@@ -39,6 +39,7 @@ class MemberState:
 
     @property
     def is_expired(self) -> bool:
+        """A member that would need a snapshot anyway gains nothing from staying absent."""
         return self.silence >= (ABSENT_AFTER if self.needs_snapshot else REMOVE_AFTER)
 
 

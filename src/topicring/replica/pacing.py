@@ -16,11 +16,11 @@ BATCHING_PERIOD_PER_LAG = 75
 MAX_BATCHING_PERIOD = 0.25
 
 
-def compute_batching_period(loop_lag: float) -> float:
-    """Return the least seconds between two appends; 0 unless `loop_lag` shows a lack of CPU."""
-    if loop_lag <= MIN_BATCHING_LAG:
+def compute_lag_batching_period(lag: float) -> float:
+    """Return the least seconds between two appends; 0 unless `lag` shows a lack of CPU."""
+    if lag <= MIN_BATCHING_LAG:
         return 0.0
-    return min(BATCHING_PERIOD_PER_LAG * (loop_lag - MIN_BATCHING_LAG), MAX_BATCHING_PERIOD)
+    return min(BATCHING_PERIOD_PER_LAG * (lag - MIN_BATCHING_LAG), MAX_BATCHING_PERIOD)
 
 
 class GrowthLimiter:

@@ -44,7 +44,7 @@ class ReplicaService:
         context.endpoint.register(SEARCH, self._handle_search)
         context.endpoint.register(SCAN, self._handle_scan)
         context.endpoint.register(WRITE, self._handle_write)
-        context.endpoint.register(GET_LANDMARKS, self._get_landmarks)
+        context.endpoint.register(GET_LANDMARKS, self._handle_landmarks)
 
     def get_replica(self, group_id: GroupId) -> Replica | None:
         replica = self.replica
@@ -107,10 +107,10 @@ class ReplicaService:
             return self._redirect_to_owners(request.interval)
         return scan_table(replica.state, pending, request, interval)
 
-    async def _get_landmarks(self, group_id: GroupId, _: Sender) -> Landmarks:
+    async def _handle_landmarks(self, group_id: GroupId, _: Sender) -> Landmarks:
         replica = self.get_replica(group_id)
         if replica is None or (record := replica.build_record()) is None:
-            raise UnavailableError(f"this peer holds no range of group {group_id}")
+            raise UnavailableError(f"this peer holds no range of group {group_id:x}")
         return await self._landmark_builder.load_landmarks(replica.state.table, record)
 
     def _handle_write(self, request: WriteRequest, _: Sender) -> Awaitable[WriteReply | Redirect]:

@@ -25,7 +25,7 @@ from topicring.replica.messages import (
     WriteReply,
     WriteRequest,
 )
-from topicring.replica.pacing import compute_batching_period
+from topicring.replica.pacing import compute_lag_batching_period
 from topicring.replica.replica import Replica
 from topicring.replica.state import WriteRejection
 from topicring.runtime.environment import Runtime
@@ -53,7 +53,7 @@ async def commit_write(
     deadline = runtime.get_time() + request.timeout
     if request.batching_period:
         await _pace_bulk_write(replica, request, write.row_count)
-    elif period := compute_batching_period(overload.sustained_lag):
+    elif period := compute_lag_batching_period(overload.sustained_lag):
         overload.request_sample()  # Otherwise the batching could outlast the lag.
         await replica.write_batcher.wait_for_release(min(period, request.timeout / 4))
     while _is_responsible(replica, write):

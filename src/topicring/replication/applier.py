@@ -11,6 +11,7 @@ from topicring.consensus.state import SnapshotPoint
 from topicring.model.errors import OutcomeUnknownError
 from topicring.replication.machine import StateMachine
 from topicring.storage.disk import Snapshot
+from topicring.transport.calls import fail_future
 
 # The work to apply an entry, in bytes: its command, and this much for being an entry at all.
 _ENTRY_COST = 2048
@@ -80,10 +81,8 @@ class Applier:
         for proposals in (self._uncopied, self._unapplied):
             while proposals and proposals[0].leader is not leader:
                 proposal = proposals.popleft()
-                if not proposal.future.done():
-                    message = f"leadership ended before entry {proposal.index} was acknowledged"
-                    proposal.future.set_exception(OutcomeUnknownError(message))
-                    proposal.future.exception()  # Not an error if its waiter is being cancelled.
+                message = f"leadership ended before entry {proposal.index} was acknowledged"
+                fail_future(proposal.future, OutcomeUnknownError(message))
 
     def capture_snapshot(self) -> Snapshot:
         return Snapshot(self._log.get_point(self.applied_index), self.machine.capture_snapshot())

@@ -118,7 +118,7 @@ class ReplicatedLog(Driver):
             return MemberHealth(math.inf, False, peer, 0.0)
         now = self._runtime.get_time()
         is_caught_up = leader.grants.is_caught_up(follower, now)
-        needs_snapshot = follower.next_index <= self._log.base_index
+        needs_snapshot = leader.needs_snapshot(follower)
         silence = now - follower.heard_at
         return MemberHealth(silence, is_caught_up, peer, follower.read_rate, needs_snapshot)
 

@@ -147,7 +147,7 @@ class Metrics:
             yield GaugeMetricFamily(f"topicring_{name}", description, value)
         for name, description, value in (
             ("searches", "Searches of this peer's range.", status.search_count),
-            ("handoffs", "Handoffs that this peer applied.", status.handoff_count),
+            ("handoffs", "Handoffs that this peer led as their source.", status.handoff_count),
             ("handoff_rows", "Descriptors moved in those handoffs.", status.handoff_row_count),
         ):
             yield CounterMetricFamily(f"topicring_{name}_total", description, value)

@@ -42,7 +42,9 @@ class CorrectedClock:
     def __init__(self) -> None:
         self.correction = 0.0  # Covers every stop before `verified_at`.
         self.verified_at = -math.inf
-        self.expiry = math.inf  # Until the first link to another host, nobody takes samples.
+        # From this time on, `invalidate_samples` must precede any request or PONG. Infinite until
+        # the first link to another host, because no peer takes samples before that.
+        self.expiry = math.inf
 
     def record_elapsed(self, now: float, elapsed: float | None) -> None:
         """Account for at most `elapsed` seconds from `verified_at` until `now`; None if unknown."""

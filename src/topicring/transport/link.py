@@ -1,4 +1,4 @@
-"""An open link: calls in both directions, liveness probes and the orderly close of an idle link.
+"""An open link: calls in both directions, pings and the orderly close of an idle link.
 
 An idle link closes in three steps, so that no call fails. One side sends IDLE. If the other has no
 use for the link either, it stops calling and sends FINISH. The first side then stops calling too,

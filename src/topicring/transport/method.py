@@ -15,7 +15,7 @@ class Method(Generic[Request, Reply]):
     """A remote call, or a one-way message if `reply_type` is None.
 
     `number` identifies it on the wire: transport 0-9, replication 10-19, replica 20-39,
-    gossip 40-49, membership 50-69, server 70-79.
+    gossip 40-49, membership and recovery 50-69, server 70-79.
     """
 
     def __init__(

@@ -40,9 +40,8 @@ class TlsNetwork:
             if context.verify_mode != ssl.CERT_REQUIRED:
                 raise ValueError(f"verify_mode must be CERT_REQUIRED, got {context.verify_mode!r}")
             context.minimum_version = ssl.TLSVersion.TLSv1_3
-        # Read for each new connection, so that assigning them rotates the certificate.
-        self.server_context = server_context
-        self.client_context = client_context
+        self._server_context = server_context
+        self._client_context = client_context
         self._listen_address = listen_address
         self._server: asyncio.Server | None = None
         self._pacer = _HandshakePacer()
@@ -52,7 +51,7 @@ class TlsNetwork:
             return
         host, port = parse_address(self._listen_address)
         self._server = await asyncio.get_running_loop().create_server(
-            lambda: _TlsConnection(self.server_context, self._pacer, create_receiver, None),
+            lambda: _TlsConnection(self._server_context, self._pacer, create_receiver, None),
             host,
             port,
             backlog=MAX_QUEUED_HANDSHAKES,
@@ -63,7 +62,7 @@ class TlsNetwork:
         outcome: asyncio.Future[OSError | None] = loop.create_future()
         try:
             _, connection = await loop.create_connection(
-                lambda: _TlsConnection(self.client_context, self._pacer, create_receiver, outcome),
+                lambda: _TlsConnection(self._client_context, self._pacer, create_receiver, outcome),
                 *parse_address(address),
             )
         except (InvalidRequestError, ValueError) as error:

@@ -17,6 +17,7 @@ from topicring.overlay import balancer, placement
 from topicring.overlay.balancer import Balancer, Donate, Merge, Shift, Split
 from topicring.overlay.changes import is_significant_change, is_structural_change
 from topicring.overlay.leadership.cuts import find_edge
+from topicring.overlay.policy.view import compute_group_size
 from topicring.overlay.range_map import RangeMap
 
 TICK = 0.5
@@ -255,7 +256,7 @@ class RingModel:
             group_id = record and record.group_id
         group = self.groups.get(group_id)
         peer_count = sum(len(each.members) for each in self.ranges)
-        capacity = 4 * balancer.compute_group_size(self.manifest, peer_count) + 10
+        capacity = 4 * compute_group_size(self.manifest, peer_count) + 10
         if group is None or len(group.members) >= capacity or not self._find_leader(group):
             self._schedule_callback(self.rng.uniform(0.5, 2.0), self._join_group, peer)
             return

@@ -17,12 +17,10 @@ from topicring.overlay.balancer import (
     Shift,
     Split,
     choose_group,
-    compute_group_size,
-    compute_range_count,
 )
 from topicring.overlay.policy.history import RingHistory
 from topicring.overlay.policy.ranges import TRIGGER_RATIO, RangeLimits, plan_ranges
-from topicring.overlay.policy.view import RingView
+from topicring.overlay.policy.view import RingView, compute_group_size, compute_range_count
 
 MANIFEST = Manifest(exchange_id="test")
 SHIFTS_ONLY = RangeLimits(min_count=1, max_count=1000, trigger_ratio=TRIGGER_RATIO)

@@ -12,7 +12,7 @@ from topicring.replica.pacing import (
     MAX_BATCHING_PERIOD,
     GrowthLimiter,
     WriteBatcher,
-    compute_batching_period,
+    compute_lag_batching_period,
 )
 
 
@@ -47,7 +47,7 @@ async def test_only_sustained_lag_batches_writes(lags, idle_duration, expected_p
     for lag in lags:
         await runtime.add_sample(lag)
     await asyncio.sleep(idle_duration)
-    assert compute_batching_period(runtime.monitor.sustained_lag) == expected_period
+    assert compute_lag_batching_period(runtime.monitor.sustained_lag) == expected_period
 
 
 @run_in_virtual_time

@@ -36,6 +36,7 @@ def import_file(
     Validated rows wait in a temporary file. The input is thus parsed once, may be a pipe, and
     cannot change between validation and registration.
     """
+    # Unbuffered, so that a full disk fails in `_spool_batch` and not in a later flush.
     with tempfile.TemporaryFile(buffering=0) as spool:
         batches = reader.read_batches(on_progress)
         sizes = [_spool_batch(spool, batch) for batch in batches]

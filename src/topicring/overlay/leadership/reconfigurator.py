@@ -18,7 +18,6 @@ from topicring.model.errors import (
     UnavailableError,
 )
 from topicring.model.ring import COPY_COUNT, GroupId, Member, MemberId, PeerInfo
-from topicring.overlay.balancer import compute_group_size
 from topicring.overlay.membership.messages import (
     NOTIFY_REMOVAL,
     JoinRequest,
@@ -32,6 +31,7 @@ from topicring.overlay.placement import (
     choose_successor,
     plan_members,
 )
+from topicring.overlay.policy.view import compute_group_size
 from topicring.overlay.range_map import RangeMap
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import Replica

@@ -74,7 +74,7 @@ class MembershipLifecycle:
             )
         await self._open_replica(stored)
         self._tasks.spawn(self._run_lifecycle())
-        self._tasks.spawn(self.fences.notify_absent_peers(self._context.runtime.rng))
+        self._tasks.spawn(self.fences.call_missing_peers(self._context.runtime.rng))
 
     async def close(self) -> None:
         if self.current and self.current.leader:

@@ -28,7 +28,7 @@ VALUE_NAME = "fences-v1"  # The suffix is the format version.
 FETCH_TIMEOUT = 1.0
 FETCH_CONTACT_COUNT = 3
 # The mean time between two calls to peers that a recovery could not reach, over the whole ring.
-ABSENT_PEER_CALL_INTERVAL = 10.0
+MISSING_PEER_CALL_INTERVAL = 10.0
 
 
 class FenceSet:
@@ -121,7 +121,7 @@ class FenceSet:
         finally:
             await tasks.close()
 
-    async def notify_absent_peers(self, rng: random.Random) -> None:
+    async def call_missing_peers(self, rng: random.Random) -> None:
         """Keep calling the peers that recoveries could not reach: they may only be partitioned.
 
         Gossip rarely finds them, because no range map on this side lists them any more.
@@ -129,10 +129,10 @@ class FenceSet:
         await self._changed.wait_until(lambda: self.fences)
         while True:
             peer_count = max(len(self._get_member_names()), 1)
-            await asyncio.sleep(rng.uniform(0, 2 * ABSENT_PEER_CALL_INTERVAL * peer_count))
+            await asyncio.sleep(rng.uniform(0, 2 * MISSING_PEER_CALL_INTERVAL * peer_count))
             names = self._get_member_names()
-            if absent := [p for fence in self.fences for p in fence.peers if p.name not in names]:
-                await self._gossip.dial_address(rng.choice(absent).address)
+            if missing := [p for fence in self.fences for p in fence.peers if p.name not in names]:
+                await self._gossip.dial_address(rng.choice(missing).address)
 
     def _get_member_names(self) -> set[str]:
         records = self._gossip.range_map.get_records()

@@ -25,7 +25,7 @@ from topicring.server.http.routing import Call, Operation
 from topicring.server.metrics import Metrics
 from topicring.server.views import describe_interval
 
-# A page ends at this size, even below its `limit`.
+# Of the JSON text, which is larger than the rows that the coordinator limits.
 MAX_PAGE_BYTES = 8 << 20
 
 _QUERY_DECODER = msgspec.json.Decoder(api.QueryRequest)
