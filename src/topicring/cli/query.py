@@ -60,7 +60,7 @@ def run_query(
     if answer.partial:
         missing = ", ".join(format_range(entry.start, entry.end) for entry in answer.missing_ranges)
         print_line(
-            f"PARTIAL ANSWER: these unreachable ranges could hold nearer sources: {missing}",
+            f"PARTIAL ANSWER: these missing ranges could hold nearer sources: {missing}",
             is_error=True,
         )
         raise click.exceptions.Exit(PARTIAL_EXIT_CODE)

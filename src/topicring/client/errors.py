@@ -19,7 +19,7 @@ class PartialResultError(TopicringError):
 
     def __str__(self) -> str:
         return (
-            f"the answer is partial: {len(self.answer.missing_ranges)} unreachable "
+            f"the answer is partial: {len(self.answer.missing_ranges)} missing "
             "range(s) could hold nearer descriptors"
         )
 

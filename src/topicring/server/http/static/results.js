@@ -6,7 +6,7 @@ export function showAnswer({ results, partial, missing_ranges, stats }, millisec
   showAlert("error", "");
   getElement("partial").hidden = !partial;
   getElement("missing").textContent =
-    `Unreachable ranges: ${missing_ranges.map(formatRange).join(", ")}`;
+    `Missing ranges: ${missing_ranges.map(formatRange).join(", ")}`;
   getElement("stats").textContent = [
     `${formatCount(results.length, partial ? "result" : "exact result")} in ${milliseconds} ms`,
     `${formatCount(stats.ranges_searched, "range")} searched`,
