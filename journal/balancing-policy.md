@@ -41,6 +41,8 @@ Cells are the mean (maximum) of 3 seeds. Settling counts from the end of a rando
 Shifts move a row once per boundary, so they fail on long rings. Splits halve and merges double, so
 they cannot reach 1.25. The policy estimates the rows that each would move, and takes the cheaper.
 
+Shifts were later changed to [follow flows](shift-flows.md).
+
 Only reasoned about: moving every boundary to its global quantile. It is exact, but each change of
 the range count would move all boundaries.
 

@@ -99,3 +99,46 @@ heap. A peer now collects garbage after it changes groups, and trims the heap pe
 that remain at 1,000 peers, 17 are what an empty forked peer uses. By arithmetic, 21 are the table, 6
 are deduplication records, and about 6 are 220 links. During the loads, the mean never rose more than
 7 MiB above its final value; the largest single peer grew by 350 MiB.
+
+## Groups of 20
+
+With 20 replicas, 250,000 rows a second on 32 cores allow 6.4 µs per row and replica. Rings of 40 and 100
+peers with the same 250,000 rows per range and 200 rows per entry use 12 to 15, without rebalancing. That
+limits 1,000 peers to about 120,000 rows a second. The rest of the gap to 75,000 was attributed to
+[rebalancing](shift-flows.md).
+
+| Work per row and replica | Times | Share of CPU (`perf`, 40 peers) |
+|---|---|---|
+| Event loop: Python, NumPy, TLS and sockets, entry peers and leaders included | 1 entry | 45% |
+| Indexing when the buffer is flushed | 1 | 7% |
+| Merging and building the kd-tree again | 2.2 during the load, 1 after it | 16%, and 6% in page faults |
+| Compression | 1 for the log, 1 to 2 for checkpoints | 9% |
+| SQLite, file writes and fsync | WAL, database and checkpoints: 540 bytes for a row of 127 | 16% |
+
+Indexing, merging and compression alone take about 5 µs with warm caches. So the goal is out of reach while
+every replica builds its own index; copying finished segments instead was only reasoned about.
+
+| Attempt | Result |
+|---|---|
+| **zstd level -1 instead of 1** | Entries: 0.11 µs a row instead of 0.27, and 132 bytes instead of 127. Snapshots: 0.18 instead of 0.34, and 122 instead of 112. One ring: 234 µs a row against 239. |
+| **Batching for 250 ms at 1,000 peers** | The period was per range, so groups of 20 had halved it. One ring each, side by side: 239 µs a row at 125 ms, 229 at 250 and 231 at 500. Rings with longer periods got less of the shared cores. It is now per peer, which shortens it from 45 to 25 ms at 100 peers. |
+| Fewer reference counts in the merge kernels, and a branch-free pass over the Bloom filter | Up to 40% faster in one merge, but 3.2 µs against 3.1 for a whole load. Reverted. |
+| A faster `build_batch` | Not tried: it runs once per row, and takes about 3% of the CPU. |
+
+All changes together, on 5 cores, with `topics` in random order. The newer commit also has the other work of
+the same period. Nothing was measured on 1,000 processes.
+
+| | `17dadd3` | After |
+|---|---|---|
+| **100 peers in groups of 5, 1.25M rows, alternately** | | |
+| With rebalancing, 1,000 rows/s | 23.9, 18.3, 21.1 | 28.5, 25.4, 30.0 |
+| Until the last acknowledgement, 1,000 rows/s | 39.4, 28.7, 34.9 | 40.1, 36.2, 47.2 |
+| Settling, s | 21, 25, 23 | 13, 15, 15 |
+| Largest range / mean | 1.19, 1.16, 1.18 | 1.19, 1.18, 1.18 |
+| Mean PSS, MiB | 39.1, 40.3, 39.8 | 39.2, 40.1, 39.3 |
+| Highest peak RSS of a peer, MiB | 272, 527, 400 | 301, 546, 295 |
+| **40 peers in groups of 20, 500,000 rows, 200 per entry, side by side** | | |
+| CPU of all peers, µs per row | 257, 232, 220 | 229, 211, 214 |
+| Written to disk, bytes per row and replica | 542, 549, 529 | 555, 565, 561 |
+| Mean PSS, MiB | 74.1, 74.6, 74.4 | 74.4, 74.5, 74.8 |
+| Mean peak RSS, MiB | 211, 213, 212 | 212, 212, 211 |
