@@ -52,7 +52,7 @@ with copies 3 times slower; sorted order at 120,000 and 2 times. Differences und
 | Filling to 1.05, and transit sizes from 0.5 | 14, 0.99 | 44, 3.4 |
 | ... without downstream shifts | 38, 0.94 | 48, 2.6 |
 | ... without limits on transit sizes | 35, 1.03 | 47, 3.8 |
-| ... without the delay before a shift | 52, 1.59 | 37, 3.6 |
+| ... from 0.75, and without the delay before a shift | 52, 1.59 | 37, 3.6 |
 | ... choosing merges and splits by their effect on the flows | 35, 1.65 | 61, 4.1 |
 
 ## Wrong guesses
@@ -70,4 +70,4 @@ On 160 peers, a flash crowd after a load now needed 23 donations instead of 20, 
 because each later peak of the measured rate moves one more learner: the 60 s bound of
 `test_flash_crowd_moves_only_learners` held for 5 of 8 seeds before, and holds for 6 now. With the narrower
 transit sizes it held for 2, not including the test's seed, which decided between the two. Hysteresis on the
-quota (66 s against 63) and ranking donors by size alone (57 s against 57) did not remove the tail.
+quota (66 s against 71) and ranking donors by size alone (57 s against 57) did not remove the tail.
