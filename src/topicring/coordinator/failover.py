@@ -105,7 +105,14 @@ class Failover:
         if context.outages.acquire_probe(record.group_id, now):
             refused_names = context.dial_budget.find_refused_names(record, now, is_urgent=False)
             excluded_names = subrequest.pending_names + refused_names
-            peer = context.selector.choose_peer(record, excluded_names, now)
+            # Probes rotate, because a failed member's penalty may expire before the next one.
+            probed_names = context.outages.entries[record.group_id].probed_names
+            peer = context.selector.choose_peer(record, excluded_names + probed_names, now)
+            if peer is None:
+                probed_names.clear()
+                peer = context.selector.choose_peer(record, excluded_names, now)
+            if peer is not None:
+                probed_names.append(peer.name)
             if peer is None or context.endpoint.is_suspected(peer):
                 # No member is left that could send a redirect if the record is stale.
                 context.request_refresh(subrequest.interval)

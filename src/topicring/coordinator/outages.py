@@ -6,7 +6,7 @@ wrong one can make an answer late or partial, but never wrong.
 
 import math
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from topicring.model.ring import GroupId, RangeRecord
 from topicring.overlay.range_map import RangeMap
@@ -24,6 +24,7 @@ class _Outage:
     record: RangeRecord
     needed_time: float = -math.inf  # When a read last asked for a probe.
     is_probe_due: bool = False  # The next probe is exempt from the probe interval.
+    probed_names: list[str] = field(default_factory=list)  # In the current pass over the members.
 
 
 class OutageTable:

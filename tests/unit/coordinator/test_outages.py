@@ -80,6 +80,16 @@ async def test_permanent_outages_do_not_starve_the_probes_of_a_recovered_range()
     assert answers[-1].missing == [exchange.get_interval(3), exchange.get_interval(5)]
 
 
+@pytest.mark.parametrize("member_index", range(5))
+@run_in_virtual_time
+async def test_probes_reach_the_only_member_that_has_recovered(member_index):
+    exchange = await start_outages([3, 5, 12])
+    await run_queries(exchange, 10, interval=1.0)
+    del exchange.endpoint.faults[sorted(exchange.get_names(12))[member_index]]
+    answers = await run_queries(exchange, 20, interval=1.0)
+    assert answers[-1].missing == [exchange.get_interval(3), exchange.get_interval(5)]
+
+
 @run_in_virtual_time
 async def test_outages_that_no_query_needs_do_not_delay_a_probe():
     exchange = await start_outages(ALL_GROUP_IDS)
