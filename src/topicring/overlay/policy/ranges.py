@@ -10,6 +10,7 @@ import math
 from collections.abc import Container, Iterator
 from dataclasses import dataclass, field
 from itertools import groupby
+from typing import NamedTuple
 
 from topicring.model.ring import GroupId
 from topicring.overlay.policy.flows import compute_flows
@@ -28,6 +29,8 @@ REJOIN_COST_RATIO = 1.0
 # A write rate must exceed its limit by this factor to cause a merge, so that it still exceeds the
 # limit when the members of that merge arrive.
 WRITE_MERGE_MARGIN = 1.25
+# A merged range stays below this share of the write limit, so that it does not split again.
+MERGED_WRITE_SHARE = 0.75
 # The most pieces for which one range requests members and merges at a time.
 MAX_PIECE_COUNT = 4
 # Bounds the search for free capacity around a merge candidate.
@@ -48,6 +51,12 @@ class RangePlan:
     piece_counts: list[int]  # For each range, the number of ranges that it should become.
     merge_targets: dict[int, int] = field(default_factory=dict)  # By the index of the source.
     shifts: dict[int, tuple[int, float]] = field(default_factory=dict)  # (target, row count).
+
+
+class _Merge(NamedTuple):
+    cost: float  # See `compute_spill_cost`.
+    source: int
+    target: int
 
 
 def is_oversized(view: RingView, size: float, trigger_ratio: float) -> bool:
@@ -86,14 +95,14 @@ def plan_ranges(view: RingView, limits: RangeLimits, stalled_ids: Container[Grou
     merges = _find_merges(view, plan, available)
     for _ in range(view.range_count - limits.max_count):
         if merge := next(merges, None):
-            plan.merge_targets[merge[1]] = merge[2]
+            plan.merge_targets[merge.source] = merge.target
     splits = sorted(_find_splits(view, plan, available, limits.trigger_ratio), reverse=True)
     pair_count = max(0, view.range_count - int(MIN_RANGE_SHARE * limits.max_count))
     for saving, index in splits[:pair_count]:
         merge = next(merges, None)
-        if merge is None or merge[0] + REJOIN_COST_RATIO * view.mean_size > saving:
+        if merge is None or merge.cost + REJOIN_COST_RATIO * view.mean_size > saving:
             break
-        plan.merge_targets[merge[1]] = merge[2]
+        plan.merge_targets[merge.source] = merge.target
         plan.piece_counts[index] += 1
     for is_blocked, run in groupby(indices, is_stalled.__getitem__):
         if not is_blocked:  # A stalled group passes no rows on.
@@ -178,10 +187,8 @@ def _find_splits(
                     yield saving, index
 
 
-def _find_merges(
-    view: RingView, plan: RangePlan, available: list[int]
-) -> Iterator[tuple[float, int, int]]:
-    """Yield (rows moved, source, target) for merges that can run concurrently, cheapest first."""
+def _find_merges(view: RingView, plan: RangePlan, available: list[int]) -> Iterator[_Merge]:
+    """Yield merges that can run concurrently, cheapest first."""
     unused = {index for index in available if plan.piece_counts[index] == 1}
     candidates = sorted(
         (compute_spill_cost(view, index, view.sizes[index], MAX_MERGE_DISTANCE), index)
@@ -189,7 +196,9 @@ def _find_merges(
         if view.sizes[index] <= view.mean_size
     )
     for cost, source in candidates:
-        write_headroom = view.write_limit * 0.75 - view.records[source].load.write_rate
+        write_headroom = (
+            view.write_limit * MERGED_WRITE_SHARE - view.records[source].load.write_rate
+        )
         targets = [
             index
             for index in view.get_neighbours(source)
@@ -199,4 +208,4 @@ def _find_merges(
             target = min(targets, key=view.sizes.__getitem__)
             # The cost counts on the capacity of both neighbours.
             unused -= {source - 1, source, source + 1}
-            yield cost, source, target
+            yield _Merge(cost, source, target)
