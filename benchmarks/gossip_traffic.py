@@ -11,6 +11,7 @@ from msgspec.structs import replace
 
 from tests.simulation.scheduler import Scheduler
 from tests.unit.overlay.gossip_ring import GossipRing
+from tests.unit.transport.support import disable_clock_verifier
 from topicring.model.ring import generate_id
 
 # A peer that is replaced causes an admission, a promotion and a removal at most.
@@ -60,4 +61,5 @@ async def run_benchmark(ring):
 
 if __name__ == "__main__":
     scheduler = Scheduler(seed=1)
-    scheduler.run(run_benchmark(GossipRing(scheduler, *map(int, sys.argv[1:]))))
+    with disable_clock_verifier:  # Its pings are not gossip.
+        scheduler.run(run_benchmark(GossipRing(scheduler, *map(int, sys.argv[1:]))))
