@@ -45,12 +45,52 @@ Except in the last row, tests ran on up to 6 cores. Each change's own gain is in
 | `dd6ca9b` | [Groups of 20](group-size.md) | 10.8; 9.4 | 6% refused; p99 of 58, 53 ms |
 | `199241f` | No learner moves beyond 20 members; a quiet machine | | p99 of 27, 35, 10 ms |
 
-**These gains are not confirmed by alternating runs at this size.** Such a comparison of `95fafd4` and `fcfc395`
+### Alternating runs
+
+`benchmarks/one_machine.sh` ran on `95fafd4` (old) and `17dadd3` (new) in turn, three times each, on a 32-core
+AMD EPYC virtual machine that ran nothing else. **At peak load, the old commit missed 35% or more of the queries in
+all three runs. The new one missed none in its two, with a p99 of 8 ms. It loads about 40% slower.**
+
+Our timeouts cut three runs short (empty cells): 1 and 2 at 450 s, and 6 during its load, when the 40 minutes for
+all runs ended. So the new commit has two samples at peak load and one of the later stages, not three.
+
+| Run | 1: old | 2: new | 3: old | 4: new | 5: old | 6: new |
+|---|--:|--:|--:|--:|--:|--:|
+| Wait of all vCPUs for the host, s | 3,583 | 98 | 3 | 5 | 4 | 2 |
+| Start, s | 68 | 58 | 22 | 32 | 22 | 21 |
+| Load with rebalancing, 1,000 rows/s | 48 | 56 | 114 | 63 | 99 | |
+| PSS after the load, mean / max, MiB | 56 / 126 | 74 / 95 | 58 / 79 | 72 / 89 | 58 / 122 | |
+| Idle cores | 1.39 | 0.95 | 1.36 | 0.98 | 1.20 | |
+| **Peak load:** queries missed | 94% | 0 | 37% | 0 | 35% | |
+| Query p50 / p99, ms | miss | 4.2 / 8.2 | 311 / miss | 4.1 / 7.8 | 66 / miss | |
+| Write p99, ms | 17,170 | 17 | 4,981 | 14 | 4,948 | |
+| Cores | 21.9 | 16.1 | 26.3 | 15.7 | 25.6 | |
+| Busiest peer's CPU / mean | 2.8 | 3.0 | 3.6 | 3.1 | 3.8 | |
+| **Queries only:** p50 / p99, ms; none missed | | | 4.5 / 14.3 | 3.6 / 6.5 | 4.7 / 13.8 | |
+| Cores | | | 14.4 | 8.8 | 15.4 | |
+| CPU per query above idle, ms | | | 4.4 | 2.6 | 4.7 | |
+| Peers contacted, mean / p99 | | | 6.3 / 30 | 4.6 / 18 | 6.3 / 29 | |
+| Busiest peer's CPU / mean | | | 3.9 | 1.7 | 3.3 | |
+| **Peak load, 30% on one topic:** queries missed | | | 49% | 0 | 41% | |
+| Query p50 / p99, ms | | | 1,827 / miss | 4.7 / 9.1 | 840 / miss | |
+| Write p99, ms | | | 8,454 | 22 | 6,390 | |
+| Cores | | | 26.3 | 17.8 | 26.4 | |
+| Busiest peer's CPU / mean | | | 5.2 | 3.4 | 5.2 | |
+| Answers checked; all were right | 49 | 500 | 1,097 | 1,500 | 1,140 | |
+
+- The slower load and the 15 MiB are probably the cost of [groups of 20](group-size.md), which store each row twice as often.
+- Peak load is the first traffic after the load, when the old balancer moves its learners. That is the old
+  commit's worst case, and pending moves may also inflate its CPU per query.
+- We had planned for 350 s a run, and run 4 took 423. A stage of 20 s takes about 45 with its check, not the 30
+  that we had guessed, and the load took 200 s, not 170.
+
+**An earlier attempt failed.** A comparison of `95fafd4` and `fcfc395`
 ended after three of six runs, when its virtual machine failed. The one run of `fcfc395` had timed out under
-heavy contention on the host, before it could stop its peers. The two runs of `95fafd4` show how much the host
+heavy contention on the host, before it could stop its peers; the script now stops them in a trap.
+The two runs of `95fafd4` show how much the host
 matters: one refused 33 to 49% of its queries in every stage. The other, without contention, refused 13% in the
 first stage, then had a p99 of 20 and 9 ms on 22 and 18 cores, and needed only 3.3 ms per query.
-[At 100 peers](baseline.md) the comparison succeeded.
+There is also a comparison [at 100 peers](baseline.md).
 
 ### The balancer was the largest amplifier
 
