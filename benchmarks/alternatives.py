@@ -1,6 +1,7 @@
 """Measure the CPU time per top-20 query of single-machine alternatives, on the benchmark's data.
 
     pip install -e '.[alternatives]'
+    export OPENBLAS_NUM_THREADS=1  # The brute force has its own threads.
     python benchmarks/alternatives.py ckdtree faiss qdrant [--descriptors 12500000] [--profile blob]
 
 Every system runs in this process and gets one query per call. Each pass has fresh queries, and
@@ -105,7 +106,7 @@ BUILDERS = {
     "ckdtree": build_ckdtree,
     "faiss": build_faiss,
     "qdrant": build_qdrant,
-    # For sizes at which building the HNSW graph exceeds the memory.
+    # For sizes at which building the HNSW graph exceeds the memory: 50M needs over 47 GiB.
     "qdrant-exact": partial(build_qdrant, has_graph=False),
 }
 

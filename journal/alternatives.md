@@ -42,6 +42,30 @@ refused to start: it needed 17.9 GiB of free disk, and had 14.4. Memory would pr
 since building the graph of 2M vectors added about 1 GiB of heap. The exact search therefore ran on the
 segment as it was loaded, which may overstate its cost by the factor of 1.5 to 2 seen below.
 
+### With more disk and memory
+
+On 5 cores of a busy 32-core machine, with limits of 48 GiB and about an hour, HNSW was again not measured.
+Heap is anonymous memory, without 11 to 13 GiB of mapped files.
+
+| Graphs | Load | `optimize` |
+|---|---|---|
+| One of 50M | 15 minutes | Stopped after 8 minutes, at 47 GiB of heap that grew by 1 GiB a second |
+| Two shards of 25M, a process each | 6.5 minutes | The first was stopped after 3 minutes, at about 42 GiB in all, growing fast |
+| Four shards of 12.5M | 3 minutes | 23 GiB in all. The first was unfinished after 4.5 minutes, too slow for the time left. |
+
+We had extrapolated 25 GiB of additional heap from 2M vectors. The heap stays under that for minutes, and then
+a later phase of the build exceeds it within seconds. Its peak is unknown.
+
+One run on those cores compared the exact searches, with 200 queries a pass for `cKDTree`. Qdrant had four
+unoptimized shards, loaded in parallel, reopened and searched in turn. The script has no option for shards.
+No answer was wrong.
+
+| System | CPU ms per query, one thread | Beside the load of two shards |
+|---|---|---|
+| Qdrant Edge, exact | 1,342, 1,602, 2,046 | |
+| faiss flat | 210, 182, 423 | 408, 408, 425 |
+| `cKDTree`, presorted | 3.44, 4.17, 3.69 | 4.16, 4.53, 4.50 |
+
 ## A first run was unfair to Qdrant
 
 With its default segment and thread settings, HNSW cost 1.64 to 1.75 ms, four times as much as with one

@@ -78,7 +78,7 @@ all runs ended. So the new commit has two samples at peak load and one of the la
 | Busiest peer's CPU / mean | | | 5.2 | 3.4 | 5.2 | |
 | Answers checked; all were right | 49 | 500 | 1,097 | 1,500 | 1,140 | |
 
-- The slower load and the 15 MiB are probably the cost of [groups of 20](group-size.md), which store each row twice as often.
+- The slower load and the 15 MiB are probably the cost of [groups of 20](group-size.md), which store twice as many copies.
 - Peak load is the first traffic after the load, when the old balancer moves its learners. That is the old
   commit's worst case, and pending moves may also inflate its CPU per query.
 - We had planned for 350 s a run, and run 4 took 423. A stage of 20 s takes about 45 with its check, not the 30
