@@ -40,6 +40,12 @@ output_option = click.option(
     "--output-dir", "output_directory", type=DIRECTORY, required=True, help="For history files."
 )
 processes_option = click.option("--processes", "process_count", type=click.IntRange(1), default=1)
+clock_error_option = click.option(
+    "--clock-error",
+    type=click.FloatRange(0),
+    default=1.0,
+    help="The largest difference between the recording hosts' wall clocks, in seconds.",
+)
 
 
 class UrlFile:
@@ -81,11 +87,24 @@ async def open_recorder(url_file, output_directory, timeout_ms, token=None):
             yield Recorder(session, url_file.get_urls, token, record_call, timeout_ms), manifest
 
 
-def record_history(seed, *, topics_path, load, duration, **recorder_options):
+def create_topic_workload(topics_path, recorder, manifest, seed):
+    topics = np.load(topics_path, "r") if topics_path else create_topics(manifest)
+    return Workload(recorder, topics, seed)
+
+
+def run_recorders(process_count, total_load, **options):
+    load = [total / process_count for total in total_load]
+    record = functools.partial(record_history, load=load, **options)
+    signal.signal(signal.SIGINT, signal.SIG_IGN)
+    with ProcessPoolExecutor(process_count) as pool:
+        skipped_count = sum(pool.map(record, np.random.SeedSequence().spawn(process_count)))
+    click.echo(f"Skipped {skipped_count} operations because too many were in flight.")
+
+
+def record_history(seed, *, create_workload, load, duration, **recorder_options):
     async def run_workload():
         async with open_recorder(**recorder_options) as (recorder, manifest):
-            topics = np.load(topics_path, "r") if topics_path else create_topics(manifest)
-            workload = Workload(recorder, topics, seed)
+            workload = create_workload(recorder, manifest, seed)
             loop = asyncio.get_running_loop()
             loop.call_later(duration, workload.stop_load)
             # A cancelled write would be absent from the history, although it may take effect.
@@ -125,7 +144,7 @@ def main():
 @processes_option
 @click.option("--timeout-ms", type=click.IntRange(1, 300_000), default=2000, help="Per attempt.")
 def record_histories(
-    url_file, token, query_rate, write_rate, drift_row_count, process_count, **options
+    url_file, token, topics_path, query_rate, write_rate, drift_row_count, process_count, **options
 ):
     """Send load, and write one history per process. A query and a lookup follow each write.
 
@@ -135,12 +154,9 @@ def record_histories(
     token = token or url_file.token
     if (write_rate or drift_row_count) and not token:
         raise click.UsageError("--write-rate and --drift-rows need --token unless they are 0")
-    load = [total / process_count for total in (query_rate, write_rate, drift_row_count)]
-    record = functools.partial(record_history, url_file=url_file, token=token, load=load, **options)
-    signal.signal(signal.SIGINT, signal.SIG_IGN)
-    with ProcessPoolExecutor(process_count) as pool:
-        skipped_count = sum(pool.map(record, np.random.SeedSequence().spawn(process_count)))
-    click.echo(f"Skipped {skipped_count} operations because too many were in flight.")
+    load = query_rate, write_rate, drift_row_count
+    options["create_workload"] = functools.partial(create_topic_workload, topics_path)
+    run_recorders(process_count, load, url_file=url_file, token=token, **options)
 
 
 @main.command("list")
@@ -179,18 +195,16 @@ def record_listing(url_file, output_directory, vectors_path):
     help="A history from `list`, taken before the recording. Default: the exchange was empty.",
 )
 @processes_option
-@click.option(
-    "--clock-error",
-    type=click.FloatRange(0),
-    default=1.0,
-    help="The largest difference between the recording hosts' wall clocks, in seconds.",
-)
+@clock_error_option
 def check_histories(paths, baseline_path, process_count, clock_error):
     """Check the histories of all recorders together. Exit with 1 on a violation."""
     gc.disable()  # Collections would traverse millions of acyclic objects repeatedly.
     histories = [load_valid_history(path, Write) for path in paths]
     checker = Checker(histories, load_baseline(baseline_path) if baseline_path else (), clock_error)
-    reports = check_files(checker, paths, process_count)
+    exit_with_reports(check_files(checker, paths, process_count))
+
+
+def exit_with_reports(reports):
     for report in reports:
         for message in report.messages:
             click.echo(message, err=True)

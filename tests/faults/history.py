@@ -54,12 +54,23 @@ class Write(Call):
         return (row.error_code or self.error_code) not in (None, "outcome_unknown")
 
 
+class Digest(msgspec.Struct, omit_defaults=True):
+    """Replaces the bulk-loaded rows of a response, in the histories of `full_size`."""
+
+    row_count: int
+    checksum: int
+    is_ordered: bool = True  # Of all rows of the response.
+    radius: float | None = None  # The last distance of an answer.
+    indexes: list[int] = []  # Only in a partial answer, whose rows cannot be predicted.
+
+
 class Query(Call):
     vector: list[float]
     k: int
     rows: list[Row] = []
     partial: bool = False
     missing_ranges: list[dict] = []
+    digest: Digest | None = None
 
     @property
     def is_complete(self):
@@ -75,6 +86,7 @@ class Listing(Call):
     """All pages of one listing."""
 
     rows: list[Row] = []
+    digest: Digest | None = None
 
 
 class History(msgspec.Struct):

@@ -123,7 +123,8 @@ class Recorder:
     async def _send_request(self, call, path, body=None, headers=None, url=None, **parameters):
         """Store the times and the status in `call`, and return the body of a 2xx response."""
         parameters.setdefault("timeout_ms", self.timeout_ms)
-        timeout = parameters["timeout_ms"] / 1000 + RESPONSE_GRACE_PERIOD
+        default_timeout = parameters["timeout_ms"] / 1000 + RESPONSE_GRACE_PERIOD
+        timeout = parameters.pop("response_timeout", default_timeout)
         call.start = call.start or time.monotonic()
         call.status = None
         for call.url in [url] if url else self._choose_urls():

@@ -4,7 +4,7 @@ import multiprocessing
 from collections import Counter
 from concurrent.futures import ProcessPoolExecutor
 from dataclasses import dataclass, field
-from itertools import islice
+from itertools import islice, repeat
 
 import numpy as np
 
@@ -35,17 +35,17 @@ class FileReport:
                 self.listing_sizes.append(len(call.rows))
 
 
-def check_files(checker, paths, process_count):
+def check_files(checker, paths, process_count, calls_per_block=CALLS_PER_BLOCK):
     # Forked workers inherit `checker`, which is too large to pickle.
     context = multiprocessing.get_context("fork")
     _worker_state["checker"] = checker
     with ProcessPoolExecutor(process_count, context) as pool:
-        return list(pool.map(check_file, paths))
+        return list(pool.map(check_file, paths, repeat(calls_per_block)))
 
 
-def check_file(path):
+def check_file(path, calls_per_block):
     report, header, all_calls = FileReport(), read_header(path), read_calls(path)
-    while calls := list(islice(all_calls, CALLS_PER_BLOCK)):
+    while calls := list(islice(all_calls, calls_per_block)):
         report.add_calls(calls, _worker_state["checker"].find_violations(History(header, calls)))
     return report
 

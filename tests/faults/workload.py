@@ -13,7 +13,6 @@ from msgspec.structs import replace
 
 from tests.faults.history import Row
 
-MAX_OPERATIONS_IN_FLIGHT = 256
 WRITE_ATTEMPTS = 5
 RETRY_DELAY = 0.2
 # The share of acknowledged writes that are never overwritten, so that their loss stays observable.
@@ -31,6 +30,9 @@ def create_topics(manifest):
 
 
 class Workload:
+    max_operations_in_flight = 256
+    write_row_counts = (1, 1, 1, 4)
+
     def __init__(self, recorder, topics, seed):
         self.recorder = recorder
         self.topics = topics
@@ -70,8 +72,8 @@ class Workload:
         next_time = time.monotonic()
         async with asyncio.TaskGroup() as tasks:
             while rate and not self._is_stopped.is_set():
-                if len(in_flight) < max(MAX_OPERATIONS_IN_FLIGHT, rate):
-                    task = tasks.create_task(run_operation())
+                if len(in_flight) < max(self.max_operations_in_flight, rate):
+                    task = tasks.create_task(run_operation(next_time))
                     in_flight.add(task)
                     task.add_done_callback(in_flight.remove)
                 else:
@@ -98,10 +100,10 @@ class Workload:
                 await self._write_with_retries(rows)
             await asyncio.sleep(DRIFT_BATCH_INTERVAL)
 
-    async def _run_query(self):
+    async def _run_query(self, scheduled_time):
         await self.recorder.send_query(self.create_vector(), self._choose_item([1, 20, 20, 100]))
 
-    async def _run_write(self):
+    async def _run_write(self, scheduled_time):
         if self._acknowledged_writes and self._random.random() < 0.1:
             original = self._choose_item(self._acknowledged_writes)
             write = await self.recorder.send_write(original.rows, original.idempotency_key)
@@ -116,7 +118,7 @@ class Workload:
                 tasks.create_task(self.recorder.send_lookup(row))
 
     def _choose_rows(self):
-        row_count = self._choose_item([1, 1, 1, 4])
+        row_count = self._choose_item(self.write_row_counts)
         if len(self.idle_rows) < 20 or self._random.random() < 0.4:
             return [self.create_row() for _ in range(row_count)]
         version = None if self._random.random() < 0.6 else next(self._sequence)
@@ -131,7 +133,10 @@ class Workload:
             await asyncio.sleep(RETRY_DELAY)
             write = await self.recorder.send_write(rows, write.idempotency_key)
         if write.status == 200:
-            if self._random.random() >= FINAL_WRITE_SHARE:
-                self.idle_rows += write.rows
-            self._acknowledged_writes.append(write)
+            self._remember_write(write)
         return write
+
+    def _remember_write(self, write):
+        if self._random.random() >= FINAL_WRITE_SHARE:
+            self.idle_rows += write.rows
+        self._acknowledged_writes.append(write)
