@@ -22,7 +22,7 @@ OTHER_REGION_COST = 0.01
 # Writes and gossip give a leader about twice the CPU load of another member.
 LEADER_COST = 0.005
 # A voter syncs writes, so it gets this share of a learner's coordinators.
-VOTER_WEIGHT = 0.6
+VOTER_WEIGHT = 0.7
 # In a group that spans hosts, a replica on this host must confirm each read with its leader.
 OWN_HOST_COST = 2.0
 LAGGING_COST = 4.0
