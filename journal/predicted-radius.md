@@ -156,6 +156,18 @@ It is weakest on `embedding` (22.0 calls become 23.9, with 4.8% second rounds an
 cost of 16 + 1) and on `nested` with k = 200 (11% second rounds). Building a range's landmarks takes 50 to 95 ms,
 and an estimate 13 to 36 µs.
 
+On real processes, `ff2f3eb` against `dc40550` alternately: 200 peers in 36 ranges on 32 cores, 3M descriptors,
+1,500 queries a second, `--radius-prediction always`. No checked answer was wrong.
+
+| | One distribution | Landmarks |
+|---|---|---|
+| More than one round | 14.9%, 13.7%, 13.0% | 0.8%, 0.4%, 0.3% |
+| Peers contacted | 5.35, 5.25, 5.18 | 4.98, 5.03, 5.03 |
+| CPU per query, ms | 4.84, 3.24, 2.55 | 2.77, 2.49, 2.44 |
+
+The host was heavily contended in the first run, and the old code's CPU varies more than the gain. The last pair,
+4% apart, is the most credible.
+
 ## Decision
 
 `auto` predicts while the hedge delay, which tracks the replicas' service time, is below the round trip
