@@ -16,6 +16,7 @@ from topicring.model.keys import decode_keys
 from topicring.replica.commands import decode_write
 from topicring.replica.messages import Registration, RowOutcome
 from topicring.runtime.environment import SystemRuntime
+from topicring.server.ownership import claim_data_directory
 from topicring.server.peer import Peer
 from topicring.server.revocations import RevocationEnforcer
 from topicring.storage.sqlite_disk import SqliteDisk
@@ -43,6 +44,7 @@ async def start_peer(sample):
     network = mock.AsyncMock(Network)
     network.connect.side_effect = ConnectionRefusedError
     disk = SqliteDisk(sample / "data", sample / "watermark")
+    await claim_data_directory(disk, sample / "data", credentials)
     peer = Peer(SystemRuntime(), network, disk, credentials.manifest, write_sample.MEMBER.peer, ())
     verifier = credentials.create_token_verifier()
     RevocationEnforcer(credentials, verifier, peer.endpoint, peer.gossip)

@@ -28,6 +28,7 @@ from topicring.replica.messages import Deletion, Registration
 from topicring.replica.state import RangeState
 from topicring.replication.watermark import build_watermark, write_watermark
 from topicring.runtime.environment import SystemRuntime
+from topicring.server.ownership import claim_data_directory
 from topicring.storage.disk import Identity, Snapshot
 from topicring.storage.sqlite_disk import SqliteDisk
 from topicring.trust import certificates
@@ -40,6 +41,7 @@ OTHER_GROUP_ID, DEAD_GROUP_ID = 4, 5
 # The only voter, so that it commits the stored log without any other peer.
 MEMBER = Member(IDENTITY.member_id, PeerInfo("oslo", "oslo.invalid:7401", "a", "north"), True)
 CONTACT = PeerInfo("bergen", "bergen.invalid:7401", "b", "north")
+ABSENT_MEMBER = Member(7, PeerInfo("alta", "alta.invalid:7401", "c", "north"), False, True)
 REQUEST_FLOOR = (100).to_bytes(6)
 EVICTED_SPAN = (200, 300)
 FIRST_ISSUE_TIME_MS = 1_700_000_000_000
@@ -143,7 +145,7 @@ async def write_replica(disk):
     builder.release_interval(handoff)
     await builder.adopt_interval(edge, source_state)
     handoff = builder.build_handoff(edge, is_outgoing=True)
-    builder.append_command(steps.Begin(handoff.id, handoff), members=(MEMBER,))
+    builder.append_command(steps.Begin(handoff.id, handoff), members=(MEMBER, ABSENT_MEMBER))
     builder.append_command(steps.Abort(handoff.id))
     generation = builder.state.generation
     builder.append_command(Takeover(generation, 9, KEY_SPACE, (DEAD_GROUP_ID,), REQUEST_FLOOR))
@@ -175,7 +177,6 @@ async def write_sample(output_directory):
     disk = SqliteDisk(output_directory / "data", output_directory / "watermark")
     builder = await write_replica(disk)
     await write_gossip_state(disk, certificates.encode_private_key(key))
-    await disk.close()
     credentials = Credentials(
         name=MEMBER.peer.name,
         expires_at=0,
@@ -185,6 +186,8 @@ async def write_sample(output_directory):
         ca_certificate="",
         verification_key=certificates.encode_public_key(key),
     )
+    await claim_data_directory(disk, output_directory / "data", credentials)
+    await disk.close()
     credentials.save(output_directory / "credentials.json")
     expected = {"descriptors": builder.descriptors, "registrations": builder.registrations}
     (output_directory / "expected.json").write_bytes(msgspec.json.encode(expected) + b"\n")
