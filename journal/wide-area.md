@@ -64,13 +64,76 @@ so no difference below belongs to one change.
   of each range instead of two. Clients tried another peer after 250 ms.
 - **The 134 ms** came from one region, whose p99 was 193 ms in that stage. We did not find why.
 
-## Open findings
+### Findings
 
 - A region was cut off for 40 s, and the other three missed no query meanwhile. But members are removed
   after 30 s, so on their return its peers joined groups anew and copied 1M rows each. That saturated
   their machines for 73 to 108 s. The other regions refused 1.4% of their queries in the first 30 s, and
-  one of them 11% for 5 s. This led to [absent members](returning-peers.md), not yet measured at this size.
+  one of them 11% for 5 s. This led to [absent members](returning-peers.md).
 - Inside that region the CPUs still saturate, so only 43% of its failures were `unavailable`. Nearly all
   others were `overloaded`, including those after the cut. See [retry-storms.md](retry-storms.md).
 - In the first setup, one of 90,000 answers was partial when two voters died in each of four groups. We
   did not find why. The second had none.
+
+## Third setup: landmarks, absent members and range outages
+
+Commit `66b2b24`, with the layout of the second setup on new machines. Every machine had 31 or 32 peers, and
+the clients had 6 cores instead of 8. This is one run, not an alternating comparison, so no difference belongs
+to one change. The hypervisor took 0.6 to 2.1 of the 4 cores of one machine in region A.
+
+| | Second | Third |
+|---|---|---|
+| Load, with rebalancing | 150,000/s | 125,000/s |
+| Idle CPU | 3.5 to 4.3 cores | 5.7, 5.8 cores |
+| Query p50 at peak load | 58 ms | 54 to 55 ms |
+| Query p99 at peak load | 98, 134, 93 ms | 97, 116, 92 ms, after a warm-up stage with 90 |
+| Peers contacted, mean / p99 | 4.9 / 17 | 4.6 / 18 |
+| Write p99 | 397, 416, 387 ms | 399, 406, 395 ms |
+| CPU per query, without writes | 4.8 to 5.2 ms | 4.67, 4.57, 4.61 ms |
+| Presorted `cKDTree`, median on each client machine | 4.3, 4.6, 5.3, 5.5 ms | 4.9, 6.6, 7.1 ms |
+| Refused at 12,000 and 14,000/s | 0.04%, 0.8% | 1.3%, 4.1% |
+| Answered within 300 ms at 16,000 and 42,000/s | 15,184, 12,458/s | 14,304, 13,373/s |
+| Worst 10 s p99, with churn and a silent machine | 98 ms | 313 ms |
+| Longest write stall: power loss, region cut off | 3.8, 6.6 s | 6.6, 10.8 s |
+| Back to 5 voters | 6.5 to 8.7 s | 7.0 to 9.7 s |
+| A region returns: its machines are saturated for | 73 to 108 s | 10 to 15 s |
+| The other regions refuse, in those first 30 s | 1.4% | 2.1% |
+
+| Region | p99 at peak load, ms | Queries with a second round, % | Disturbance |
+|---|---|---|---|
+| A | 98, 146, 77 | 5.0, 16.3, 0.5 | The slow machine |
+| B | 89, 96, 98 | 0.6, 0.5, 0.9 | The generator's lag had a p99 of 8 to 11 ms, against 2 elsewhere. |
+| C | 84, 79, 80 | 1.5, 0.7, 0.8 | |
+| D | 156, 133, 114 | 0.9, 0.4, 0.6 | `cKDTree` (the 6.6 ms) was still running on the client. Later, without it and without writes: 76, 76, 77 ms. |
+
+- **Landmarks leave under 1% of second rounds where nothing is slow**, and the p99 is then 76 to 80 ms. But
+  region A lost prediction for up to 31% of its queries in one stage. We suspect that one slow machine raises
+  the hedge delay of its whole region, which turns `auto` prediction off. We did not trace it.
+- **The run did not show 10,000 queries a second.** We began at 12,000, expecting it to pass. Region A had 79%
+  of its refusals; regions C and D had a p99 of 230 and 193 ms. We could try 10,000/s only after all faults,
+  on 954 peers and 31 machines, without checking answers. It refused 1.2%, and 79% of those were in the region
+  that had lost a machine.
+- **The fault rows had a harder load than before.** They come from the [recorded audit](../docs/promises.md),
+  which adds 500 lookups and 1,500 new rows a second, and handoffs. A sixth of its queries directly follow a
+  write. The machines used 65 cores instead of the 49 at peak load, and the 10 s p99 was already 155 to 203 ms
+  before the power loss. During it, the regions had 330, 169, 117 and 348 ms; the last one lost the machine.
+  So the slow machine alone does not explain the miss. Whether the code became slower is not known.
+- **The load nearly stopped for two minutes.** After 140 s it had 3M rows, and then ran at about 210,000 a
+  second. Meanwhile one range held 7 to 15 times the mean, which throttles batches, and often a single handoff
+  was in progress. Snapshot fetches were refused about 2,000 times because others were running. The cause is open.
+- **Absent members avoid most copies, but not the refusals.** 33 snapshots went to the returning region's
+  earlier peers in 95 s. We had expected the refusals in the other regions to vanish with the copies. They
+  peaked 5 s after the return instead; reopened links and replayed logs are the untested suspects.
+- **Range outages turn refusals into partial answers.** With 12 of 50 ranges unavailable, the larger side
+  completed 43% of its queries and refused 9%. With 13 of 51 at `fcfc395`, on a local network with 1M rows, it
+  completed 24% and refused 48%. A region that is cut off entirely still saturates.
+
+### Checking every answer at 50M rows
+
+The earlier audit used 1M rows, because the checker keeps an object for each. Full histories at peak load
+would also take about 10 GB, and brute force for 1.6M answers 8 × 10¹³ distances (both by calculation).
+
+Loaded rows never change, so the recorder keeps only their checksum and the last distance. The histories took
+1.5 GB, or 214 MB compressed. The checker sorts the rows by id, so that a missing range is an interval of
+rows, and sends all queries of a file down one tree of bounding boxes. The whole check took 26 CPU-minutes.
+Sampling was the alternative, but a sample of a few thousand would miss a rare stale read.
