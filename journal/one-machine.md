@@ -106,7 +106,47 @@ forwards announcements and plans once a second, and every peer ranks all its lin
 | Changes of rate sent to leaders only, every 1.5 s, and no new plan for them | Kept, and measured with the row above: a leader's excess over a member fell from 21 to 8 ms a second |
 | At most 3 moves per plan and 100 ranges, and 12 more for a surge | Kept. The ring model still spreads a flash crowd in 22 s. |
 | Enlarging hot groups of 20 to 33 | Rejected: their leaders used 5.1 times the mean CPU, and the 45 moves raised the p99 to 235 ms |
-| **No more than 20 members below 250 searches a second each** | The busiest peer, a voter of the hot group, uses 3.3 times the mean, or 6% of a core. The p99 stays under 17 ms. |
+| No more than 20 members below 250 searches a second each | The busiest peer, a voter of the hot group, uses 3.3 times the mean, or 6% of a core. The p99 stays under 17 ms. |
+
+### A hot topic
+
+With 30% of the queries on one topic, its home range gets about 1,250 searches a second. The mean peer uses
+17.5 ms of CPU a second, so the target allows 52. Each row is from sequential runs, after the learners had moved.
+
+| | Busiest / mean | The busiest peer |
+|---|---|---|
+| Equal shares of the coordinators | 3.4, 3.3 | A voter of the hot group |
+| A voter gets 0.6 of a learner's share | 3.2, 3.2 | A learner of that group. Its voters used 40 ms a second, its leader 41, and its learners 38 to 57. |
+| **0.7, and a surge enlarges a group to 25** | 2.8, 3.03; 2.8, 2.9, 2.7 | In the one stage that we inspected, the leader of an ordinary group |
+
+We had expected the weight to suffice. But 1,000 coordinators hashed over 19 members leave the busiest learner about
+30% more searches than the mean one. An even matching of two groups' members would remove that, and was only reasoned
+about: each change of membership would move many links.
+
+The price is a longer transient. Learners move for about 40 s instead of 20, and a moving learner uses 5 to 6 times
+the mean CPU over a stage. What remains is the leader's fan-out: a third of its samples are in writes to sockets.
+
+### 0.2.0 against 0.3.0
+
+`17dadd3` and `66b2b24` in turn, by the [same method](#alternating-runs). No query was missed, and 500 answers
+were checked in each run. **On one machine, this shows no gain at peak load.** The newer commit's changes are
+mostly for separate machines, faults and saturation.
+
+| | `17dadd3` | `66b2b24` |
+|---|---|---|
+| Start, s | 38, 31, 34 | 19, 20, 36 |
+| Load with rebalancing, 1,000 rows/s | 55, 56, 53 | 60, 60, 52 |
+| Idle cores | 0.82, 0.80, 0.81 | **0.86, 0.98, 1.00** |
+| Peak load: cores | 14.7, 15.3, 14.9 | **15.1, 15.9, 17.7** |
+| Query p99, ms | 7.4, 7.7, 7.4 | 7.3, 8.0, **11.0** |
+| Write p99, ms | 17, 17, 14 | **28**, 15, **47** |
+| Queries only: CPU per query, ms | 2.49, 2.64, 2.42 | 2.43, 2.55, 2.76 |
+| Hot topic, from its 30th to its 45th second: busiest / mean | 3.5, 5.0, 3.1 | **4.7**, 4.4, **5.2** |
+| Query p99, ms | 8.8, 9.1, 7.5 | 8.6, 10.4, **38** |
+| Largest PSS afterwards, MiB | 83, 82, 84 | **89, 121, 150** |
+
+Worse figures are bold. We had assumed that learners stop moving within 30 s; the last three rows probably show them
+still moving. We did not find why idle and peak CPU are higher.
 
 ### Why a cold function is slow
 
