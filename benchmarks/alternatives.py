@@ -13,7 +13,7 @@ import os
 import tempfile
 import time
 from collections.abc import Callable
-from concurrent.futures import ThreadPoolExecutor
+from concurrent.futures import ProcessPoolExecutor, ThreadPoolExecutor
 from functools import partial
 from typing import NamedTuple
 
@@ -27,6 +27,8 @@ PASS_COUNT = 3
 QUERIES_PER_PASS = 2000
 SCAN_QUERIES_PER_PASS = 50
 UPSERT_ROWS = 10_000
+# Building one HNSW graph of 50M vectors needs over 47 GiB.
+MAX_SHARD_ROWS = 12_500_000
 CORE_COUNT = len(os.sched_getaffinity(0))
 
 
@@ -64,6 +66,29 @@ def build_faiss(vectors):
     yield Searcher("faiss flat", find_rows, SCAN_QUERIES_PER_PASS)
 
 
+def write_qdrant_shard(has_graph, directory, vectors, first_id):
+    import qdrant_edge as qdrant
+
+    # The defaults spend CPU to lower the latency: several segments, searched in parallel.
+    config = qdrant.EdgeConfig(
+        qdrant.EdgeVectorParams(DIMENSIONS, qdrant.Distance.Euclid),
+        optimizers=qdrant.EdgeOptimizersConfig(
+            default_segment_number=1,
+            max_segment_size=10**8,
+            indexing_threshold=None if has_graph else 0,
+        ),
+        max_search_threads=1,
+        wal_enabled=False,  # Affects only the load, which needs less time and disk without it.
+    )
+    shard_directory = tempfile.mkdtemp(dir=directory)
+    shard = qdrant.EdgeShard.create(shard_directory, config)
+    for start in range(0, len(vectors), UPSERT_ROWS):
+        rows = enumerate(vectors[start : start + UPSERT_ROWS].tolist(), first_id + start)
+        shard.update(qdrant.UpdateOperation.upsert_points([qdrant.Point(*row) for row in rows]))
+    shard.close()
+    return shard_directory
+
+
 def build_qdrant(vectors, has_graph=True):
     import qdrant_edge as qdrant
 
@@ -73,40 +98,32 @@ def build_qdrant(vectors, has_graph=True):
             request = qdrant.QueryRequest(
                 K, query=nearest, params=qdrant.SearchParams(**parameters)
             )
-            return [point.id for point in shard.query(request)]
+            hits = [(point.score, point.id) for shard in shards for point in shard.query(request)]
+            return [row for _, row in sorted(hits)[:K]]
 
         return find_rows
 
+    starts = range(0, len(vectors), MAX_SHARD_ROWS)
+    parts = [vectors[start : start + MAX_SHARD_ROWS] for start in starts]
     with tempfile.TemporaryDirectory() as directory:
-        # The defaults spend CPU to lower the latency: several segments, searched in parallel.
-        config = qdrant.EdgeConfig(
-            qdrant.EdgeVectorParams(DIMENSIONS, qdrant.Distance.Euclid),
-            optimizers=qdrant.EdgeOptimizersConfig(
-                default_segment_number=1,
-                max_segment_size=10**8,
-                indexing_threshold=None if has_graph else 0,
-            ),
-            max_search_threads=1,
-            wal_enabled=False,  # Affects only the load, which needs less time and disk without it.
-        )
-        shard = qdrant.EdgeShard.create(directory, config)
-        for start in range(0, len(vectors), UPSERT_ROWS):
-            rows = enumerate(vectors[start : start + UPSERT_ROWS].tolist(), start)
-            shard.update(qdrant.UpdateOperation.upsert_points([qdrant.Point(*row) for row in rows]))
-        shard.optimize()
-        print(f"<!-- {shard.info().indexed_vectors_count} vectors are in HNSW graphs -->")
+        with ProcessPoolExecutor(len(parts)) as processes:
+            paths = processes.map(partial(write_qdrant_shard, has_graph, directory), parts, starts)
+        shards = [qdrant.EdgeShard.load(path) for path in paths]
+        for shard in shards:
+            shard.optimize()
+            print(f"<!-- {shard.info().indexed_vectors_count} vectors are in an HNSW graph -->")
         yield Searcher("Qdrant Edge, exact", create_search(exact=True), SCAN_QUERIES_PER_PASS)
         if has_graph:
             yield Searcher("Qdrant Edge, HNSW", create_search())
             yield Searcher("Qdrant Edge, HNSW, ef 512", create_search(hnsw_ef=512))
-        shard.close()
+        for shard in shards:
+            shard.close()
 
 
 BUILDERS = {
     "ckdtree": build_ckdtree,
     "faiss": build_faiss,
     "qdrant": build_qdrant,
-    # For sizes at which building the HNSW graph exceeds the memory: 50M needs over 47 GiB.
     "qdrant-exact": partial(build_qdrant, has_graph=False),
 }
 
