@@ -146,7 +146,8 @@ mostly for separate machines, faults and saturation.
 | Largest PSS afterwards, MiB | 83, 82, 84 | **89, 121, 150** |
 
 Worse figures are bold. We had assumed that learners stop moving within 30 s; the last three rows probably show them
-still moving. We did not find why idle and peak CPU are higher.
+still moving. We did not trace why idle and peak CPU are higher. One suspect for idle is the landmark cache, whose
+timer wakes every peer each 5 s even where prediction is off.
 
 ### Why a cold function is slow
 
