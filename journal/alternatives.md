@@ -57,7 +57,7 @@ We had extrapolated 25 GiB of additional heap from 2M vectors. The heap stays un
 a later phase of the build exceeds it within seconds. Its peak is unknown.
 
 One run on those cores compared the exact searches, with 200 queries a pass for `cKDTree`. Qdrant had four
-unoptimized shards, loaded in parallel, reopened and searched in turn. The script has no option for shards.
+unoptimized shards, loaded in parallel, reopened and searched in turn.
 No answer was wrong.
 
 | System | CPU ms per query, one thread | Beside the load of two shards |
@@ -65,6 +65,20 @@ No answer was wrong.
 | Qdrant Edge, exact | 1,342, 1,602, 2,046 | |
 | faiss flat | 210, 182, 423 | 408, 408, 425 |
 | `cKDTree`, presorted | 3.44, 4.17, 3.69 | 4.16, 4.53, 4.50 |
+
+### Four graphs on 30 cores
+
+The script now divides Qdrant's rows into shards of 12.5M. Loading four and building their graphs took 20 minutes.
+A query searches all four, so one graph would probably cost less. One run, beside one other busy core:
+
+| System | CPU ms per query | Wrong answers, % |
+|---|---|---|
+| Qdrant Edge, exact | 1,616, 1,733, 1,733 | 0 |
+| Qdrant Edge, HNSW | 2.93, 2.82, 2.83 | 17.0, 17.4, 17.0 |
+| Qdrant Edge, HNSW, ef 512 | 10.8, 11.0, 10.9 | 8.9, 9.7, 8.3 |
+| `cKDTree`, presorted | 3.55, 3.70, 4.56 | 0 |
+| The same on 30 threads | 5.06, 5.08, 5.01 | 0 |
+| faiss flat | 510, 401, 511 | 0 |
 
 ## A first run was unfair to Qdrant
 
