@@ -13,10 +13,10 @@ from concurrent.futures import ProcessPoolExecutor
 from functools import partial
 from unittest import mock
 
-from tests.unit.overlay.model_workload import ModelWorkload
-from tests.unit.overlay.ring_model import RingModel
-from topicring.overlay.balancer import Donate, Merge, Shift, Split
-from topicring.overlay.policy.ranges import is_oversized
+from tests.unit.balancing.model_workload import ModelWorkload
+from tests.unit.balancing.ring_model import RingModel
+from topicring.balancing.balancer import Donate, Merge, Shift, Split
+from topicring.balancing.ranges import is_oversized
 
 
 def find_all_splits(view, plan, available, trigger_ratio):
@@ -25,18 +25,18 @@ def find_all_splits(view, plan, available, trigger_ratio):
 
 ROWS_PER_PEER = 12_500
 ALL_ACTIONS = (Shift, Merge, Split, Donate)
-# Each variant: the actions that remain once the ring has formed, and overrides in the overlay.
+# Each variant: the actions that remain once the ring has formed, and overrides of constants.
 VARIANTS = {
     "default": (ALL_ACTIONS, {}),
     "fixed": ((), {}),
-    "shifts": ((Shift, Donate), {"policy.ranges._find_splits": lambda *_: ()}),
+    "shifts": ((Shift, Donate), {"ranges._find_splits": lambda *_: ()}),
     "split-merge": (
         (Merge, Split, Donate),
-        {"policy.ranges._find_splits": find_all_splits, "policy.history.TRIGGER_RATIO": 1.5},
+        {"ranges._find_splits": find_all_splits, "history.TRIGGER_RATIO": 1.5},
     ),
-    "relaxed": (ALL_ACTIONS, {"policy.history.LOADING_TRIGGER_RATIO": 2.0}),
-    "triple-groups": (ALL_ACTIONS, {"policy.members.MAX_MEMBER_RATIO": 3}),
-    "deferred": (ALL_ACTIONS, {"policy.history.LOADING_TRIGGER_RATIO": 1e9}),
+    "relaxed": (ALL_ACTIONS, {"history.LOADING_TRIGGER_RATIO": 2.0}),
+    "triple-groups": (ALL_ACTIONS, {"members.MAX_MEMBER_RATIO": 3}),
+    "deferred": (ALL_ACTIONS, {"history.LOADING_TRIGGER_RATIO": 1e9}),
 }
 
 
@@ -152,7 +152,7 @@ def run_case(options, case):
     workload = ModelWorkload(options.profile, 100 * options.peers, seed)
     with contextlib.ExitStack() as stack:
         for name, value in overrides.items():
-            stack.enter_context(mock.patch(f"topicring.overlay.{name}", value))
+            stack.enter_context(mock.patch(f"topicring.balancing.{name}", value))
         return SCENARIOS[scenario](RingModel(workload, seed, options.slowdown), options, actions)
 
 

@@ -19,16 +19,16 @@ from topicring.coordinator.coordinator import Coordinator
 from topicring.coordinator.coverage import build_partition
 from topicring.curve.grid import Grid
 from topicring.curve.interval import KEY_SPACE, Interval, find_shortest_boundary
+from topicring.gossip.range_map import RangeMap
 from topicring.index.table import DescriptorTable
 from topicring.model.batch import build_batch
 from topicring.model.keys import search_keys, sort_unique_keys
 from topicring.model.manifest import Manifest
 from topicring.model.ring import Member, PeerInfo, RangeLoad, RangeRecord
-from topicring.overlay.range_map import RangeMap
 from topicring.replica.messages import SearchReply
 from topicring.runtime.environment import SystemRuntime
+from topicring.runtime.overload import OverloadMonitor
 from topicring.transport.health import PeerHealth
-from topicring.transport.overload import OverloadMonitor
 
 QUERY_COUNT = 2000
 GROUP_SIZE = 10

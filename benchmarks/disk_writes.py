@@ -8,12 +8,12 @@ from pathlib import Path
 import uvloop
 
 from topicring.bench.workload import format_source, generate_vectors
-from topicring.consensus.state import Configuration, Entry, HardState, SnapshotPoint
 from topicring.model.batch import build_batch
 from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
-from topicring.storage.disk import Identity, Snapshot
-from topicring.storage.sqlite_disk import SqliteDisk
+from topicring.raft.core.state import Configuration, Entry, HardState, SnapshotPoint
+from topicring.raft.storage.disk import Identity, Snapshot
+from topicring.raft.storage.sqlite_disk import SqliteDisk
 
 ROW_COUNT = 125_000
 

@@ -20,8 +20,8 @@ import numpy as np
 
 from benchmarks.distributions import DISTRIBUTIONS
 from tests.batches import encode_vectors
-from tests.unit.overlay import model_workload
-from tests.unit.overlay.ring_model import RingModel
+from tests.unit.balancing import model_workload
+from tests.unit.balancing.ring_model import RingModel
 from topicring.bench.brute_force import find_nearest_rows
 from topicring.coordinator.coverage import build_partition
 from topicring.coordinator.prediction import RadiusPredictor

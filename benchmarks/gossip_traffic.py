@@ -10,7 +10,7 @@ import sys
 from msgspec.structs import replace
 
 from tests.simulation.scheduler import Scheduler
-from tests.unit.overlay.gossip_ring import GossipRing
+from tests.unit.gossip.gossip_ring import GossipRing
 from tests.unit.transport.support import disable_clock_verifier
 from topicring.model.ring import generate_id
 

@@ -16,13 +16,13 @@ from collections import defaultdict
 
 import numpy as np
 
-from topicring.consensus.state import Entry
 from topicring.curve.interval import KEY_SPACE
 from topicring.index.table import warm_up_kernels
 from topicring.model.batch import build_batch
 from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
 from topicring.model.request_id import generate_request_id
+from topicring.raft.core.state import Entry
 from topicring.replica.commands import encode_command
 from topicring.replica.history import SOFT_REQUEST_LIMIT
 from topicring.replica.machine import RangeMachine

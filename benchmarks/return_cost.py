@@ -22,7 +22,7 @@ from topicring.bench.settings import Settings, Target
 from topicring.cluster.local import LocalCluster
 from topicring.model.api import Ring
 from topicring.model.ring import COPY_COUNT
-from topicring.storage.sqlite_disk import get_default_watermark_path
+from topicring.raft.storage.sqlite_disk import get_default_watermark_path
 
 PREPARATION_TIME = 6.0
 WARMUP = 10.0  # Excludes the failover.

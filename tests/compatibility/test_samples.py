@@ -13,13 +13,13 @@ from tests.compatibility import write_sample
 from topicring.curve.interval import KEY_SPACE, KEY_SPACE_START
 from topicring.model.batch import build_batch
 from topicring.model.keys import decode_keys
+from topicring.raft.storage.sqlite_disk import SqliteDisk
 from topicring.replica.commands import decode_write
 from topicring.replica.messages import Registration, RowOutcome
 from topicring.runtime.environment import SystemRuntime
 from topicring.server.ownership import claim_data_directory
 from topicring.server.peer import Peer
 from topicring.server.revocations import RevocationEnforcer
-from topicring.storage.sqlite_disk import SqliteDisk
 from topicring.transport.network import Network
 from topicring.trust.credentials import Credentials
 

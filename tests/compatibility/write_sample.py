@@ -10,27 +10,27 @@ from pathlib import Path
 import msgspec
 import numpy as np
 
-from topicring.consensus.state import Configuration, Entry, HardState, SnapshotPoint
 from topicring.curve.interval import KEY_SPACE, KEY_SPACE_END, Interval
+from topicring.gossip.messages import SharedValue
+from topicring.gossip.store import GossipStore
+from topicring.membership import fences
+from topicring.membership.fences import Fence
 from topicring.model.batch import build_batch
 from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
 from topicring.model.ring import Member, PeerInfo, RangeLoad, RangeRecord
-from topicring.overlay.dissemination.messages import SharedValue
-from topicring.overlay.dissemination.store import GossipStore
-from topicring.overlay.recovery import fences
-from topicring.overlay.recovery.messages import Fence
+from topicring.raft.core.state import Configuration, Entry, HardState, SnapshotPoint
+from topicring.raft.driver.watermark import build_watermark, write_watermark
+from topicring.raft.storage.disk import Identity, Snapshot
+from topicring.raft.storage.sqlite_disk import SqliteDisk
 from topicring.replica.commands import Takeover, decode_command, encode_command
 from topicring.replica.handoff import steps
 from topicring.replica.handoff.copier import Copier
 from topicring.replica.machine import apply_command
 from topicring.replica.messages import Deletion, Registration
 from topicring.replica.state import RangeState
-from topicring.replication.watermark import build_watermark, write_watermark
 from topicring.runtime.environment import SystemRuntime
 from topicring.server.ownership import claim_data_directory
-from topicring.storage.disk import Identity, Snapshot
-from topicring.storage.sqlite_disk import SqliteDisk
 from topicring.trust import certificates
 from topicring.trust.credentials import Credentials
 from topicring.trust.revocation import RevocationList, sign_revocations

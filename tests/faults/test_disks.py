@@ -11,7 +11,7 @@ import psutil
 import pytest
 
 from tests.faults.exchange import get_followers, wait_until
-from topicring.storage.sqlite_disk import get_default_watermark_path
+from topicring.raft.storage.sqlite_disk import get_default_watermark_path
 
 
 def delete_watermark(exchange, name):

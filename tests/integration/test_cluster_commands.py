@@ -18,8 +18,8 @@ from topicring import Client, LocalCluster
 from topicring.cluster.launcher import stop_peers
 from topicring.cluster.state import ClusterDirectory
 from topicring.model.errors import TopicringError, UnauthenticatedError
+from topicring.raft.storage.sqlite_disk import get_default_watermark_path
 from topicring.server.pid_file import find_process, wait_for_exit
-from topicring.storage.sqlite_disk import get_default_watermark_path
 from topicring.transport.address import parse_address
 from topicring.trust.authority import Authority
 

@@ -7,7 +7,7 @@ from dataclasses import dataclass, field, replace
 
 import msgspec
 
-from topicring.storage.disk import CorruptDataError, DiskFailedError, Snapshot, StoredReplica
+from topicring.raft.storage.disk import CorruptDataError, DiskFailedError, Snapshot, StoredReplica
 
 _READ_OPERATIONS = ("load", "read_value", "close")
 _CONCURRENT_WITH_SNAPSHOT = ("append", "read_value", "write_value")

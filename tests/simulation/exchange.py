@@ -14,13 +14,13 @@ from tests.simulation.network import Fabric, SimulatedNetwork
 from tests.simulation.node import Node
 from tests.simulation.runtime import SimulatedRuntime
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE_END, KEY_SPACE_START, Interval
+from topicring.membership.founding import found_ring
 from topicring.model.manifest import Manifest
 from topicring.model.read_policy import ReadPolicy
 from topicring.model.ring import MAX_CLOCK_DRIFT, VOTER_COUNT, Member, PeerInfo, generate_id
-from topicring.overlay.founding import found_ring
+from topicring.raft.driver.startup import create_founder
+from topicring.raft.storage.disk import Identity
 from topicring.replica.state import RangeState
-from topicring.replication.startup import create_founder
-from topicring.storage.disk import Identity
 from topicring.transport.endpoint import Endpoint
 
 logger = logging.getLogger(__name__)

@@ -10,8 +10,8 @@ from tests.simulation.runtime import SimulatedRuntime
 from topicring.model.errors import UnavailableError
 from topicring.model.read_policy import ReadPolicy
 from topicring.model.ring import PeerInfo
+from topicring.raft.storage.disk import DiskFailedError
 from topicring.server.peer import Peer
-from topicring.storage.disk import DiskFailedError
 
 logger = logging.getLogger(__name__)
 

@@ -2,8 +2,8 @@
 
 from unittest import mock
 
+from topicring.balancing.balancer import Balancer, Cut, Donate, Merge, Shift, Split
 from topicring.model.ring import VOTER_COUNT
-from topicring.overlay.balancer import Balancer, Cut, Donate, Merge, Shift, Split
 
 _ACTION_PROBABILITY = 0.4
 

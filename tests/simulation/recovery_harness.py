@@ -12,7 +12,7 @@ from tests.simulation.scenario import generate_scenario
 from tests.simulation.scheduler import Scheduler
 from tests.simulation.workload import Workload
 from topicring.curve.interval import KEY_SPACE, Interval
-from topicring.overlay.leadership.rebalancer import Rebalancer
+from topicring.membership.leadership.rebalancer import Rebalancer
 
 # Longer than the time after which no member of a dead group names a leader.
 LEADER_LOSS_DELAY = 10.0

@@ -14,8 +14,8 @@ from tests.simulation.logs import capture_logs
 from tests.simulation.random_balancer import patch_balancer
 from tests.simulation.scheduler import Scheduler
 from tests.simulation.workload import Workload
+from topicring.balancing.view import compute_range_count
 from topicring.model.ring import COPY_COUNT
-from topicring.overlay.policy.view import compute_range_count
 
 logger = logging.getLogger(__name__)
 

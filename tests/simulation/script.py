@@ -8,11 +8,11 @@ from unittest import mock
 from tests.simulation.network import Partition
 from tests.simulation.run import apply_load, run_scenario
 from tests.simulation.scenario import build_plain_scenario
+from topicring.balancing.balancer import Balancer, Cut, Merge, Shift, Split
 from topicring.curve.interval import Interval, increment_key
 from topicring.model.batch import DescriptorBatch
 from topicring.model.errors import TopicringError
 from topicring.model.ring import VOTER_COUNT
-from topicring.overlay.balancer import Balancer, Cut, Merge, Shift, Split
 from topicring.replica.handoff.steps import Begin, Finish
 from topicring.replica.machine import RangeMachine
 from topicring.replica.messages import SCAN, ScanReply, ScanRequest

@@ -8,10 +8,10 @@ import pytest
 from tests.simulation.run import apply_load, run_scenario, start_ring
 from tests.simulation.scenario import build_plain_scenario
 from tests.simulation.script import define_script_test, run_script
+from topicring.balancing import placement
+from topicring.membership.leadership.reconfigurator import Reconfigurator
 from topicring.model.errors import OverloadedError
 from topicring.model.ring import COPY_COUNT
-from topicring.overlay import placement
-from topicring.overlay.leadership.reconfigurator import Reconfigurator
 from topicring.replica.handoff import steps
 
 

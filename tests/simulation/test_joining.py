@@ -10,7 +10,7 @@ from tests.simulation.network import SimulatedNetwork
 from tests.simulation.run import run_scenario
 from tests.simulation.scenario import build_plain_scenario
 from tests.simulation.script import define_script_test, run_script
-from topicring.overlay.balancer import Cut, Split
+from topicring.balancing.balancer import Cut, Split
 from topicring.transport.method import NotSentError
 
 

@@ -34,13 +34,13 @@ def bind_rollback_scenario(has_watermark):
 # The attribute, its replacement, a scenario that passes unmutated, and the expected violation.
 MUTATIONS = {
     "lease_wait": (
-        "topicring.consensus.rules.limit_commit_by_leases",
+        "topicring.raft.core.rules.limit_commit_by_leases",
         lambda index, *_: index,
         scenarios.test_write_waits_for_the_lease_of_an_isolated_reader,
         STALE_READ,
     ),
     "second_clock": (
-        "topicring.consensus.rules.is_lease_valid_on_second_clock",
+        "topicring.raft.core.rules.is_lease_valid_on_second_clock",
         lambda *_: True,
         scenarios.test_reader_whose_clock_stopped_refuses,
         STALE_READ,
@@ -56,13 +56,13 @@ MUTATIONS = {
         STALE_READ,
     ),
     "log_comparison": (
-        "topicring.consensus.rules.has_committed_entries",
+        "topicring.raft.core.rules.has_committed_entries",
         lambda _, positions: len(positions) >= 3,
         leaderless_reads.test_logs_of_the_voters_reveal_that_a_lease_has_expired,
         STALE_READ,
     ),
     "third_disk": (
-        "topicring.consensus.rules.get_copied_index",
+        "topicring.raft.core.rules.get_copied_index",
         lambda members: max(progress.synced_index for progress in members),
         scenarios.test_acknowledgement_waits_for_a_slow_third_disk,
         "2 durable copies",
@@ -104,13 +104,13 @@ MUTATIONS = {
         "is missing",
     ),
     "watermark": (
-        "topicring.replication.watermark.is_rolled_back",
+        "topicring.raft.driver.watermark.is_rolled_back",
         lambda *_: False,
         bind_rollback_scenario(has_watermark=True),
         STALE_READ,
     ),
     "recovery": (
-        "topicring.replication.startup.needs_recovery",
+        "topicring.raft.driver.startup.needs_recovery",
         lambda _: False,
         bind_rollback_scenario(has_watermark=False),
         STALE_READ,

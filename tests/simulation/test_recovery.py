@@ -20,9 +20,9 @@ from tests.simulation.recovery_harness import (
     sort_leader_last,
 )
 from topicring.curve.interval import KEY_SPACE, KEY_SPACE_START
+from topicring.gossip.gossip import Gossip
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
-from topicring.overlay.gossip import Gossip
-from topicring.overlay.recovery import planner, procedure
+from topicring.recovery import planner, procedure
 from topicring.replica.handoff.messages import PROPOSE_STEP, StepRequest
 from topicring.replica.handoff.steps import Handoff, Participant, Reserve, SourcePhase, TargetPhase
 

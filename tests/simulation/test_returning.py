@@ -5,10 +5,10 @@ import contextlib
 from unittest import mock
 
 from tests.simulation.script import define_script_test
-from topicring.consensus import tracker
-from topicring.overlay import placement
-from topicring.overlay.placement import ABSENT_AFTER
-from topicring.replication import snapshots
+from topicring.balancing import placement
+from topicring.balancing.placement import ABSENT_AFTER
+from topicring.raft.core import tracker
+from topicring.raft.driver import snapshots
 
 _ABSENCE = ABSENT_AFTER + 10.0
 

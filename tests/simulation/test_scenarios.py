@@ -277,5 +277,7 @@ def test_split_takes_no_learner_that_holds_the_third_copy(monkeypatch):
         monkeypatch.undo()
 
     # No learner is promoted, as if none had caught up yet.
-    monkeypatch.setattr("topicring.overlay.leadership.reconfigurator.plan_members", lambda *_: None)
+    monkeypatch.setattr(
+        "topicring.membership.leadership.reconfigurator.plan_members", lambda *_: None
+    )
     run_script(split_with_two_live_voters, [3])

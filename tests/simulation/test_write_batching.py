@@ -4,7 +4,7 @@ from unittest import mock
 from tests.simulation.script import define_script_test
 from tests.simulation.test_relayed_writes import delete_absent_key
 from topicring.replica.messages import RowOutcome, WriteReply
-from topicring.transport.overload import TARGET_LAG, OverloadMonitor
+from topicring.runtime.overload import TARGET_LAG, OverloadMonitor
 
 
 @define_script_test(5, 5)

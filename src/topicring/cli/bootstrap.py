@@ -44,7 +44,7 @@ def bootstrap_ring(addresses: tuple[str, ...], exchange_directory: Path, timeout
 
 
 async def _found_ring(credentials: Credentials, addresses: Sequence[str], timeout: float) -> RingId:
-    from topicring.overlay.founding import found_ring  # Loads numba; `--help` should not.
+    from topicring.membership.founding import found_ring  # Loads numba; `--help` should not.
 
     async with open_endpoint(credentials, timeout) as endpoint:
         for address in addresses:

@@ -26,7 +26,7 @@ from topicring.model.read_policy import RadiusPrediction
 from topicring.trust.authority import Authority
 
 _DEFAULT_PEER_COUNT = 10
-_PRELOADED_MODULES = ("cli.serve", "cli.bootstrap", "overlay.founding", "server.process")
+_PRELOADED_MODULES = ("cli.serve", "cli.bootstrap", "membership.founding", "server.process")
 # `ssl` and `socket` import these on first use, which would copy 1.5 MiB of pages into each peer.
 _LAZY_STANDARD_MODULES = ("_strptime", "encodings.idna")
 

@@ -12,13 +12,13 @@ from typing import TypeVar
 import msgspec
 import psutil
 
+from topicring.balancing.view import compute_range_count
 from topicring.cluster.fork_server import describe_log
 from topicring.cluster.state import ClusterPeer
 from topicring.model.api import ProbeResponse, Ring, Status
 from topicring.model.errors import TopicringError, UnavailableError
 from topicring.model.manifest import Manifest
 from topicring.model.ring import VOTER_COUNT
-from topicring.overlay.policy.view import compute_range_count
 
 logger = logging.getLogger(__name__)
 

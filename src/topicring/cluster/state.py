@@ -12,8 +12,8 @@ import msgspec
 
 from topicring.model.errors import InvalidRequestError, TopicringError
 from topicring.model.read_policy import RadiusPrediction
+from topicring.raft.storage.sqlite_disk import get_default_watermark_path
 from topicring.runtime.files import write_private_file
-from topicring.storage.sqlite_disk import get_default_watermark_path
 
 
 class ClusterSettings(msgspec.Struct, frozen=True, kw_only=True):

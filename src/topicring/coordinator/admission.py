@@ -8,7 +8,7 @@ import math
 
 from topicring.model.errors import OverloadedError
 from topicring.runtime.environment import Runtime
-from topicring.transport.overload import LEVEL_COUNT, OverloadMonitor
+from topicring.runtime.overload import LEVEL_COUNT, OverloadMonitor
 
 MAX_REQUESTS = 1024
 MAX_BYTES = 64 << 20

@@ -5,18 +5,18 @@ from functools import cached_property
 
 from topicring.coordinator.admission import Admission
 from topicring.coordinator.coverage import build_partition
-from topicring.coordinator.dials import DialBudget
 from topicring.coordinator.landmarks import LandmarkCache
-from topicring.coordinator.outages import OutageTable
 from topicring.coordinator.prediction import RadiusPredictor
-from topicring.coordinator.relay import RelayPolicy
-from topicring.coordinator.selector import ReplicaSelector
-from topicring.coordinator.token_bucket import TokenBucket
 from topicring.curve.geometry import Geometry
 from topicring.curve.interval import Interval
+from topicring.gossip.gossip import Gossip
 from topicring.model.manifest import Manifest
 from topicring.model.read_policy import ReadPolicy
-from topicring.overlay.gossip import Gossip
+from topicring.routing.dials import DialBudget
+from topicring.routing.outages import OutageTable
+from topicring.routing.relay import RelayPolicy
+from topicring.routing.selector import ReplicaSelector
+from topicring.routing.token_bucket import TokenBucket
 from topicring.runtime.environment import Runtime
 from topicring.runtime.tasks import TaskSet
 from topicring.transport.endpoint import Endpoint

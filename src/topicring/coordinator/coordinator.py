@@ -8,17 +8,17 @@ from numpy.typing import NDArray
 
 from topicring.coordinator.context import CoordinatorContext
 from topicring.coordinator.coverage import build_partition
-from topicring.coordinator.hedging import HedgePolicy
 from topicring.coordinator.links import maintain_links
 from topicring.coordinator.scan import run_scan
 from topicring.coordinator.search import QueryAnswer, run_search
 from topicring.coordinator.writes import RowResult, delete_keys, register_rows
 from topicring.curve.interval import KEY_SPACE_END, Interval, increment_key
+from topicring.gossip.gossip import Gossip
 from topicring.model.batch import DescriptorBatch
 from topicring.model.manifest import Manifest
 from topicring.model.read_policy import DEFAULT_READ_POLICY, ReadPolicy
-from topicring.overlay.gossip import Gossip
 from topicring.replica.messages import ScanRequest
+from topicring.routing.hedging import HedgePolicy
 from topicring.runtime.environment import Runtime
 from topicring.transport.endpoint import Endpoint
 

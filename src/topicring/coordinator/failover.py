@@ -6,13 +6,13 @@ from collections.abc import Iterable
 import msgspec
 
 from topicring.coordinator.context import IMMEDIATE_RETRY_COUNT, CoordinatorContext
-from topicring.coordinator.hedging import RESERVED_TOKENS, HedgePolicy
-from topicring.coordinator.outages import MIN_OUTAGE_DURATION
 from topicring.coordinator.shedding import ReadShedding, build_range_error
 from topicring.curve.interval import Interval
 from topicring.model.errors import OverloadedError
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord
 from topicring.replica.messages import Redirect
+from topicring.routing.hedging import RESERVED_TOKENS, HedgePolicy
+from topicring.routing.outages import MIN_OUTAGE_DURATION
 
 MIN_FAILOVER_DELAY = 0.2
 # A read is urgent, for the dial budget, after a third of its timeout or after this time.

@@ -15,11 +15,11 @@ import msgspec
 
 from topicring.coordinator.context import CoordinatorContext
 from topicring.coordinator.failover import MIN_FAILOVER_DELAY, Failover, Subrequest
-from topicring.coordinator.hedging import HedgePolicy
 from topicring.curve.interval import Interval
 from topicring.model.errors import TopicringError
 from topicring.model.ring import PeerInfo, RangeRecord
 from topicring.replica.messages import Redirect
+from topicring.routing.hedging import HedgePolicy
 from topicring.transport.method import Method, Reply, Request
 
 MAX_STALL_DELAY = 0.25

@@ -5,15 +5,15 @@ import contextlib
 import math
 from collections.abc import Callable
 
-from topicring.coordinator.selector import ReplicaSelector
 from topicring.curve.geometry import Geometry
+from topicring.gossip.range_map import RangeMap
 from topicring.index.landmarks import estimate_radius
 from topicring.model.errors import TopicringError
 from topicring.model.manifest import Manifest
 from topicring.model.ring import GroupId, RangeRecord
-from topicring.overlay.range_map import RangeMap
 from topicring.replica.landmarks import CachedLandmarks
 from topicring.replica.messages import GET_LANDMARKS
+from topicring.routing.selector import ReplicaSelector
 from topicring.runtime.environment import Runtime
 from topicring.transport.endpoint import Endpoint
 

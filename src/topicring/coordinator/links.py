@@ -7,8 +7,8 @@ from collections import defaultdict
 from collections.abc import Sequence
 
 from topicring.coordinator.context import CoordinatorContext
-from topicring.coordinator.selector import Candidate
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord
+from topicring.routing.selector import Candidate
 
 # A write over a new link takes two more round trips. Below this time, they are not worth a link.
 MIN_LEADER_ROUND_TRIP = 0.05

@@ -6,12 +6,12 @@ import msgspec
 
 from topicring.coordinator.context import CoordinatorContext
 from topicring.coordinator.fanout import Fanout
-from topicring.coordinator.hedging import HedgePolicy
 from topicring.curve.interval import KEY_SPACE_END, Interval
 from topicring.model.batch import DescriptorBatch
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import RangeRecord
 from topicring.replica.messages import SCAN, ScanReply, ScanRequest
+from topicring.routing.hedging import HedgePolicy
 
 MAX_PAGE_BYTES = 8 << 20
 

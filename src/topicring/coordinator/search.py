@@ -11,13 +11,13 @@ import msgspec
 from topicring.coordinator.context import CoordinatorContext
 from topicring.coordinator.coverage import Coverage
 from topicring.coordinator.fanout import Fanout
-from topicring.coordinator.hedging import HedgePolicy
 from topicring.coordinator.prediction import RadiusDistribution
 from topicring.curve.interval import Interval
 from topicring.curve.interval_set import IntervalSet
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import RangeRecord
 from topicring.replica.messages import SEARCH, RawHit, SearchReply, SearchRequest
+from topicring.routing.hedging import HedgePolicy
 
 # Until there are k hits, each round asks this many times as many ranges as the last.
 WIDENING_FACTOR = 4

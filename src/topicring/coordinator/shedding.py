@@ -9,7 +9,7 @@ from topicring.coordinator.context import CoordinatorContext
 from topicring.curve.interval import Interval
 from topicring.model.errors import OverloadedError
 from topicring.model.ring import RangeRecord
-from topicring.transport.overload import TARGET_LAG
+from topicring.runtime.overload import TARGET_LAG
 
 # One shedding member may be a slow machine, which is worth a handshake with another member.
 MIN_SHEDDING_MEMBERS = 2

@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterator, Sequence
 from topicring.coordinator.context import IMMEDIATE_RETRY_COUNT, CoordinatorContext
 from topicring.coordinator.leader_locator import LeaderLocator
 from topicring.curve.interval import KEY_BYTES, Interval, increment_key
+from topicring.gossip.range_map import Route
 from topicring.model.batch import DescriptorBatch
 from topicring.model.errors import (
     ClockSkewError,
@@ -22,7 +23,6 @@ from topicring.model.errors import (
 )
 from topicring.model.keys import split_keys
 from topicring.model.ring import PeerInfo
-from topicring.overlay.range_map import Route
 from topicring.replica.messages import (
     MAX_WRITE_BYTES,
     WRITE,

@@ -1,6 +1,7 @@
 """Peers, group members and the range records that describe who holds which keys."""
 
 import random
+from collections.abc import Sequence
 from typing import Literal
 
 import msgspec
@@ -81,3 +82,10 @@ class RangeRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
             if member.id == self.leader_id:
                 return member.peer
         return None
+
+
+def get_live_members(record: RangeRecord) -> Sequence[Member]:
+    """Return the members that are neither unreachable nor leaving, as the leader published."""
+    if not record.load.unreachable_ids:
+        return record.members
+    return [member for member in record.members if member.id not in record.load.unreachable_ids]

@@ -2,13 +2,13 @@
 
 from dataclasses import dataclass
 
-from topicring.consensus.timing import Timing
 from topicring.model.manifest import Manifest
 from topicring.model.read_policy import ReadPolicy
+from topicring.raft.core.timing import Timing
+from topicring.raft.driver.router import LogRouter
+from topicring.raft.storage.disk import Disk
 from topicring.replica.directory import Directory
-from topicring.replication.router import LogRouter
 from topicring.runtime.environment import Runtime
-from topicring.storage.disk import Disk
 from topicring.transport.endpoint import Endpoint
 
 

@@ -2,8 +2,8 @@
 
 from collections.abc import Callable, Iterable, Iterator, Sequence
 
-from topicring.consensus.state import Entry
 from topicring.model.manifest import Manifest
+from topicring.raft.core.state import Entry
 from topicring.replica.commands import DecodedCommand, Takeover, Write, decode_command
 from topicring.replica.directory import Directory
 from topicring.replica.handoff.steps import Release, SourceStep

@@ -7,6 +7,8 @@ from collections.abc import Callable
 
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.model.ring import HandoffSummary, RangeLoad, RangeRecord
+from topicring.raft.driver.log import ReplicatedLog
+from topicring.raft.storage.disk import StoredReplica
 from topicring.replica.commands import Command, DecodedCommand, Write, encode_command
 from topicring.replica.compactor import Compactor
 from topicring.replica.context import ReplicaContext
@@ -15,9 +17,7 @@ from topicring.replica.messages import Deletion, Registration
 from topicring.replica.meter import RateMeter
 from topicring.replica.pacing import GrowthLimiter, WriteBatcher
 from topicring.replica.state import RangeState
-from topicring.replication.log import ReplicatedLog
 from topicring.runtime.tasks import Signal, TaskSet
-from topicring.storage.disk import StoredReplica
 from topicring.transport.calls import fail_future
 
 MAINTENANCE_PERIOD = 4.0

@@ -12,9 +12,9 @@ from prometheus_client import (
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
 from topicring.model.api import QueryStats
+from topicring.runtime.overload import LEVEL_COUNT
 from topicring.server.peer import Peer
 from topicring.server.views import describe_ring
-from topicring.transport.overload import LEVEL_COUNT
 
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 

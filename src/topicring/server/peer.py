@@ -4,25 +4,25 @@ from collections.abc import Sequence
 
 import msgspec
 
-from topicring.consensus.timing import Timing
 from topicring.coordinator.coordinator import Coordinator
+from topicring.gossip.gossip import Gossip
+from topicring.membership.lifecycle import MembershipLifecycle
+from topicring.membership.liveness import find_leaderless_ids
+from topicring.membership.service import MembershipService
 from topicring.model.errors import TopicringError
 from topicring.model.manifest import Manifest
 from topicring.model.read_policy import DEFAULT_READ_POLICY, ReadPolicy
 from topicring.model.ring import GroupId, PeerInfo
 from topicring.model.status import PeerStatus, Role
-from topicring.overlay.gossip import Gossip
-from topicring.overlay.liveness import find_leaderless_ids
-from topicring.overlay.membership.lifecycle import MembershipLifecycle
-from topicring.overlay.membership.service import MembershipService
-from topicring.overlay.recovery.procedure import RecoveryProcedure
-from topicring.overlay.recovery.service import RecoveryService
+from topicring.raft.core.timing import Timing
+from topicring.raft.driver.router import LogRouter
+from topicring.raft.storage.disk import Disk
+from topicring.recovery.procedure import RecoveryProcedure
+from topicring.recovery.service import RecoveryService
 from topicring.replica.context import Counters, ReplicaContext
 from topicring.replica.handoff.service import HandoffService
 from topicring.replica.service import ReplicaService
-from topicring.replication.router import LogRouter
 from topicring.runtime.environment import Runtime
-from topicring.storage.disk import Disk
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.network import Network
 

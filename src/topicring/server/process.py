@@ -12,6 +12,7 @@ import uvloop
 
 from topicring.model.errors import TopicringError
 from topicring.model.ring import PeerInfo
+from topicring.raft.storage.sqlite_disk import SqliteDisk, get_default_watermark_path
 from topicring.runtime.environment import SystemRuntime
 from topicring.runtime.tasks import TaskSet
 from topicring.server.control import CommandHandler, ControlServer
@@ -24,7 +25,6 @@ from topicring.server.preparation import prepare_process
 from topicring.server.revocations import RevocationEnforcer
 from topicring.server.settings import ProcessSettings
 from topicring.server.tls_contexts import HttpsContext, PeerContexts
-from topicring.storage.sqlite_disk import SqliteDisk, get_default_watermark_path
 from topicring.transport.tls import TlsNetwork
 from topicring.trust.credentials import Credentials
 

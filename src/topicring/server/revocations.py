@@ -2,8 +2,8 @@
 
 import logging
 
+from topicring.gossip.gossip import Gossip
 from topicring.model.errors import UnauthenticatedError
-from topicring.overlay.gossip import Gossip
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.method import Method, Sender
 from topicring.trust.credentials import Credentials

@@ -13,6 +13,7 @@ from typing import Any, NamedTuple, Protocol
 from topicring.model.errors import TopicringError
 from topicring.model.ring import PeerInfo, RingId
 from topicring.runtime.environment import Runtime
+from topicring.runtime.overload import OverloadMonitor
 from topicring.transport import frames
 from topicring.transport.calls import IDS_PER_LINK, Call, CallTable, refuse_request
 from topicring.transport.clock import CorrectedClock
@@ -32,7 +33,6 @@ from topicring.transport.frames import (
 from topicring.transport.health import PeerHealth
 from topicring.transport.method import Method, NoReplyError
 from topicring.transport.network import Connection
-from topicring.transport.overload import OverloadMonitor
 
 logger = logging.getLogger(__name__)
 

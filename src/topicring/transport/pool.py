@@ -8,6 +8,7 @@ from typing import Any
 from topicring.model.manifest import Manifest
 from topicring.model.ring import PeerInfo
 from topicring.runtime.environment import Runtime
+from topicring.runtime.overload import OverloadMonitor
 from topicring.runtime.tasks import TaskSet
 from topicring.transport.calls import Call, CallTable, refuse_request
 from topicring.transport.channel import Channel
@@ -20,7 +21,6 @@ from topicring.transport.hello import Hello, IncompatiblePeerError, Negotiation,
 from topicring.transport.link import Link
 from topicring.transport.method import Method, NotSentError
 from topicring.transport.network import Network, Receiver
-from topicring.transport.overload import OverloadMonitor
 
 logger = logging.getLogger(__name__)
 

@@ -4,8 +4,8 @@ import pytest
 
 from tests.simulation.disk import Drive, SimulatedDisk
 from tests.simulation.selftest.harness import run_in_simulator, start_process
-from topicring.consensus.state import Configuration, Entry, HardState, SnapshotPoint
-from topicring.storage.disk import CorruptDataError, DiskFailedError, Identity, Snapshot
+from topicring.raft.core.state import Configuration, Entry, HardState, SnapshotPoint
+from topicring.raft.storage.disk import CorruptDataError, DiskFailedError, Identity, Snapshot
 
 
 def build_snapshot(index):

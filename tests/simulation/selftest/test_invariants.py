@@ -7,10 +7,10 @@ from tests.simulation.disk import DiskImage
 from tests.simulation.fault_model import FaultModel
 from tests.simulation.history import ViolationError, Write
 from tests.simulation.invariants import OwnershipMonitor, check_durability
-from topicring.consensus.state import Configuration
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE, Interval
 from topicring.model.ring import Member, PeerInfo
-from topicring.storage.disk import Identity
+from topicring.raft.core.state import Configuration
+from topicring.raft.storage.disk import Identity
 
 MIDDLE = b"\x80" * KEY_BYTES
 LOW, HIGH = Interval(KEY_SPACE.start, MIDDLE), Interval(MIDDLE, KEY_SPACE.end)

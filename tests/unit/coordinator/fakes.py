@@ -21,13 +21,13 @@ from topicring.curve.interval import (
     find_shortest_boundary,
     increment_key,
 )
+from topicring.gossip.range_map import RangeMap
 from topicring.index.landmarks import LANDMARK_K, choose_landmarks, encode_landmarks
 from topicring.model.batch import DescriptorBatch, build_batch
 from topicring.model.keys import decode_keys, sort_unique_keys
 from topicring.model.manifest import Manifest
 from topicring.model.read_policy import ReadPolicy
 from topicring.model.ring import Member, PeerInfo, RangeLoad, RangeRecord
-from topicring.overlay.range_map import RangeMap
 from topicring.replica.messages import (
     GET_LANDMARKS,
     SCAN,
@@ -41,9 +41,9 @@ from topicring.replica.messages import (
     SearchReply,
     WriteReply,
 )
+from topicring.runtime.overload import OverloadMonitor
 from topicring.transport.health import PeerHealth
 from topicring.transport.method import NoReplyError, NotSentError
-from topicring.transport.overload import OverloadMonitor
 
 LOCAL = PeerInfo("local", "local:1", "local-host", "west")
 REFUSED = NotSentError("connection refused")

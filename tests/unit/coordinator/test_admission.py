@@ -4,7 +4,7 @@ import contextlib
 import pytest
 
 from tests.unit.coordinator.fakes import FakeExchange, run_in_virtual_time
-from tests.unit.transport.test_overload import LaggingRuntime
+from tests.unit.runtime.test_overload import LaggingRuntime
 from topicring.coordinator.admission import (
     MAX_BYTES,
     MAX_REQUESTS,

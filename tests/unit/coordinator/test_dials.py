@@ -12,10 +12,10 @@ from tests.unit.coordinator.fakes import (
     get_elapsed_time,
     run_in_virtual_time,
 )
-from topicring.coordinator import dials
 from topicring.model.errors import UnavailableError
 from topicring.replica.messages import Redirect
-from topicring.transport.overload import OverloadMonitor
+from topicring.routing import dials
+from topicring.runtime.overload import OverloadMonitor
 
 RANGE_COUNT = 20
 

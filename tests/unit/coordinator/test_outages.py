@@ -14,9 +14,9 @@ from tests.unit.coordinator.fakes import (
 from tests.unit.coordinator.test_admission import run_reads
 from tests.unit.coordinator.test_search import check_query
 from tests.unit.coordinator.test_shedding import report_level
-from topicring.coordinator.outages import MAX_PROBE_INTERVAL
 from topicring.model.errors import UnavailableError
-from topicring.transport.overload import LEVEL_COUNT, TARGET_LAG, OverloadMonitor
+from topicring.routing.outages import MAX_PROBE_INTERVAL
+from topicring.runtime.overload import LEVEL_COUNT, TARGET_LAG, OverloadMonitor
 
 RANGE_COUNT = 16
 ALL_GROUP_IDS = range(RANGE_COUNT)

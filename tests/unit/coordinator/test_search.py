@@ -12,12 +12,12 @@ from tests.unit.coordinator.fakes import (
     get_elapsed_time,
     run_in_virtual_time,
 )
-from topicring.coordinator import hedging
 from topicring.coordinator.context import REFRESH_BURST, REFRESHES_PER_SECOND
 from topicring.curve.interval import KEY_SPACE
 from topicring.model.errors import OverloadedError, UnavailableError
 from topicring.model.vectors import canonicalize_vector
 from topicring.replica.messages import Redirect, SearchReply
+from topicring.routing import hedging
 
 FAULTS = [REFUSED, SILENT, UnavailableError("no lease"), OverloadedError("busy"), Redirect(())]
 

@@ -16,9 +16,9 @@ from tests.unit.coordinator.fakes import (
     run_in_virtual_time,
 )
 from topicring.coordinator import links
-from topicring.coordinator.selector import PENALTY_DURATION, VOTER_WEIGHT, ReplicaSelector
 from topicring.curve.interval import KEY_SPACE
 from topicring.model.ring import RangeLoad
+from topicring.routing.selector import PENALTY_DURATION, VOTER_WEIGHT, ReplicaSelector
 from topicring.transport.warmer import WARM_DURATION
 
 PEERS = build_peers("member", 10)

@@ -15,7 +15,7 @@ from tests.unit.coordinator.fakes import (
 from tests.unit.coordinator.test_admission import hold_request, run_reads
 from topicring.curve.interval import KEY_SPACE
 from topicring.model.errors import OverloadedError, UnavailableError
-from topicring.transport.overload import LEVEL_COUNT, REPORT_DOUBLING_TIME, OverloadMonitor
+from topicring.runtime.overload import LEVEL_COUNT, REPORT_DOUBLING_TIME, OverloadMonitor
 
 QUERY_COUNT = 200
 

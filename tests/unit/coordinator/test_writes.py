@@ -10,7 +10,6 @@ from tests.unit.coordinator.fakes import (
     get_elapsed_time,
     run_in_virtual_time,
 )
-from topicring.coordinator.relay import MAX_RELAYED_ROWS, MAX_RELAYS_PER_WINDOW, RELAY_WINDOW
 from topicring.model.batch import build_batch
 from topicring.model.errors import (
     ClockSkewError,
@@ -21,6 +20,7 @@ from topicring.model.errors import (
     UnavailableError,
 )
 from topicring.replica.messages import MAX_WRITE_BYTES, RowOutcome, WriteReply
+from topicring.routing.relay import MAX_RELAYED_ROWS, MAX_RELAYS_PER_WINDOW, RELAY_WINDOW
 
 REQUEST_ID = bytes(range(16))
 APPLIED, ABSENT = RowOutcome.APPLIED, RowOutcome.ABSENT

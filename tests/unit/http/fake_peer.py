@@ -14,14 +14,14 @@ from tests.batches import get_payload
 from topicring.coordinator.admission import Admission
 from topicring.coordinator.search import QueryAnswer
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE, KEY_SPACE_END, Interval
+from topicring.gossip.range_map import RangeMap
 from topicring.model.batch import DescriptorBatch, build_batch
 from topicring.model.ring import Member, PeerInfo, RangeLoad, RangeRecord
 from topicring.model.status import PeerStatus
-from topicring.overlay.range_map import RangeMap
 from topicring.replica.messages import RowOutcome
 from topicring.runtime.environment import SystemRuntime
+from topicring.runtime.overload import OverloadMonitor
 from topicring.server.http.server import HttpServer
-from topicring.transport.overload import OverloadMonitor
 
 
 class FakeCoordinator:

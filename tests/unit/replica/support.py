@@ -2,11 +2,11 @@ import itertools
 
 import numpy as np
 
-from topicring.consensus.state import Entry
 from topicring.curve.interval import KEY_SPACE
 from topicring.model.batch import build_batch
 from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
+from topicring.raft.core.state import Entry
 from topicring.replica.commands import encode_command
 from topicring.replica.machine import RangeMachine
 from topicring.replica.messages import Deletion, Registration

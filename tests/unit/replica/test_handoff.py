@@ -11,9 +11,9 @@ from tests.unit.replica.support import (
     generate_rows,
     list_keys,
 )
-from topicring.consensus.state import Entry
 from topicring.curve.interval import KEY_SPACE, KEY_SPACE_END, KEY_SPACE_START, Interval
 from topicring.model.ring import RangeLoad, RangeRecord
+from topicring.raft.core.state import Entry
 from topicring.replica.handoff import copier, steps
 from topicring.replica.handoff.messages import HandoffRefusedError
 from topicring.replica.messages import SearchRequest

@@ -6,7 +6,7 @@ import pytest
 
 from tests.simulation.runtime import SimulatedRuntime
 from tests.unit.coordinator.fakes import run_in_virtual_time
-from tests.unit.transport.test_overload import LaggingRuntime
+from tests.unit.runtime.test_overload import LaggingRuntime
 from topicring.model.errors import OverloadedError
 from topicring.replica.pacing import (
     MAX_BATCHING_PERIOD,

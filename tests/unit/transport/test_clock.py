@@ -5,8 +5,8 @@ import pytest
 
 from tests.simulation.network import Partition
 from tests.unit.transport.support import BOUND_AGE, disable_clock_verifier, simulate, start_node
-from topicring.consensus.rules import add_drift
-from topicring.consensus.timing import Timing
+from topicring.raft.core.rules import add_drift
+from topicring.raft.core.timing import Timing
 from topicring.transport.clock import MAX_SAMPLE_AGE, MIN_STOP_GAP
 
 # A process invalidates its first samples, which precede any comparison of its clock.

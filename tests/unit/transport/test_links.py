@@ -14,11 +14,11 @@ from tests.unit.transport.support import (
     start_node,
 )
 from topicring.model.manifest import Manifest
+from topicring.runtime.overload import OverloadMonitor
 from topicring.transport.channel import MAX_BACKOFF
 from topicring.transport.frames import FINISH, IDLE
 from topicring.transport.hello import IncompatiblePeerError
 from topicring.transport.method import NotSentError
-from topicring.transport.overload import OverloadMonitor
 from topicring.transport.pool import CONNECT_TIMEOUT
 from topicring.transport.warmer import DIAL_PAUSE, MAX_DIAL_PAUSE, WARM_DURATION
 

@@ -1,0 +1,1 @@
+"""Which ranges split, merge or shift, and which members vote or move. Pure."""

@@ -1,0 +1,277 @@
+"""The balancing policy. Pure: a range map goes in, and an action for one group comes out.
+
+Each leader derives a plan for the whole ring from its own map, and performs only its group's part.
+Maps are seconds stale, so an action is taken only after the plan has contained it for some time.
+"""
+
+import math
+import random
+from collections import Counter
+from collections.abc import Container, Iterator
+from dataclasses import dataclass
+from typing import Literal
+
+from msgspec.structs import replace
+
+from topicring.balancing.history import RingHistory
+from topicring.balancing.members import (
+    PREFERENCE_PROBABILITY,
+    MemberQuotas,
+    choose_range,
+    find_placement_recipients,
+    plan_donations,
+)
+from topicring.balancing.placement import find_spreading_learner
+from topicring.balancing.ranges import RangeLimits, is_oversized, is_write_hot, plan_ranges
+from topicring.balancing.view import RingView, compute_range_count, get_current_records
+from topicring.gossip.range_map import RangeMap
+from topicring.model.manifest import Manifest
+from topicring.model.ring import VOTER_COUNT, GroupId, PeerInfo, RangeRecord, get_live_members
+
+# Seconds for which the plan must contain an action.
+SHIFT_DELAY = 1.0
+SPLIT_DELAY = 1.0
+GROWTH_DELAY_PER_RANGE = 0.15
+MAX_GROWTH_DELAY = 3.0
+STABLE_GROWTH_DELAY = 0.4  # Once peers have stopped joining, all leaders derive the same plan.
+MERGE_DELAY = 2.5
+URGENT_MERGE_DELAY = 0.4
+REPAIR_DELAY = 1.5
+DONATION_DELAY = 4.0
+WRITE_SPLIT_DELAY = 6.0  # The measured rate needs this long to reflect the previous split.
+REPAIR_MERGE_DELAY = 15.0  # Longer than the restart of a peer.
+
+PLACEMENT_INTERVAL = 8.0
+IDLE_PLANNING_INTERVAL = 4.0  # While the map has no structural change, and no action is pending.
+# Half the width of a cut's window, in which the shortest key prefix becomes the boundary.
+SHIFT_WINDOW = 0.07  # Of the mean size, and at most half of the rows that are handed over.
+SPLIT_WINDOW = 0.12  # Of the share that is handed over.
+# Sizes, relative to the mean, above which a range splits without delay, and attracts joiners even
+# before a merge has made room for another range.
+URGENT_SPLIT_RATIO = 1.5
+JOIN_TRIGGER_RATIO = 2.0
+# No stale map explains a range of this size, so the merges that supply its splits are urgent.
+URGENT_MERGE_RATIO = 2.0
+INTERMEDIATE_SPLIT_RATIO = 3.0  # Both halves of such a range will split again.
+FULL_GROUP_RATIO = 3  # An empty group of this many times the group size splits without delay.
+
+Side = Literal["low", "high"]
+
+
+@dataclass(frozen=True)
+class Cut:
+    """The share of a range to hand over, measured from one of its edges."""
+
+    side: Side
+    min_fraction: float
+    max_fraction: float
+    basis: Literal["rows", "writes"]
+
+
+@dataclass(frozen=True)
+class Shift:
+    target: RangeRecord
+    cut: Cut
+
+
+@dataclass(frozen=True)
+class Merge:
+    target: RangeRecord
+
+
+@dataclass(frozen=True)
+class Split:
+    cut: Cut
+    member_count: int  # Learners that form the new group.
+    # The parts will split again. So only voters found the group, and its learners join afterwards.
+    is_intermediate: bool = False
+
+
+@dataclass(frozen=True)
+class Donate:
+    target: RangeRecord
+    member_count: int  # Learners to move to `target`.
+
+
+Action = Shift | Merge | Split | Donate
+# Actions in order of priority, each with the seconds for which it must persist.
+Proposals = Iterator[tuple[Action, float]]
+
+
+def choose_group(
+    manifest: Manifest,
+    range_map: RangeMap,
+    peer: PeerInfo,
+    rng: random.Random,
+    avoided_ids: Container[GroupId] = (),
+) -> RangeRecord | None:
+    """Return the group that `peer` should ask for admission; None if the map is empty.
+
+    `avoided_ids` are groups that recently failed to admit it. They are a last resort.
+    """
+    records = get_current_records(range_map)
+    if not records:
+        return None
+    view = RingView(manifest, records)
+    if rng.random() < PREFERENCE_PROBABILITY:
+        for record in view.records:
+            is_listed = any(member.peer.name == peer.name for member in record.members)
+            if is_listed and record.group_id not in avoided_ids:
+                return record
+    # If a merge released this peer, then the rest of its group is missing from the map too.
+    range_count = compute_range_count(manifest, view.peer_count + view.group_size)
+    limits = RangeLimits(range_count, view.range_count, JOIN_TRIGGER_RATIO)
+    plan = plan_ranges(view, limits, avoided_ids)
+    return view.records[choose_range(view, plan, peer, rng, avoided_ids)]
+
+
+class Balancer:
+    def __init__(self, manifest: Manifest, rng: random.Random) -> None:
+        self.is_assigned = False  # Whether the last plan had a part for this group.
+        # If that part is to split, the range's size relative to the mean; otherwise 0.
+        self.split_ratio = 0.0
+        self._manifest = manifest
+        self._rng = rng
+        self._map_revision: int | None = None
+        self._planned_at = -math.inf
+        self._history = RingHistory()
+        self._proposed_since: dict[type, float] = {}
+        self._delay_factor = rng.uniform(1.0, 1.5)
+        self._last_recipient: tuple[GroupId, tuple[int, ...]] | None = None
+        self._next_placement_check: float | None = None
+
+    def plan_action(
+        self, own: RangeRecord, range_map: RangeMap, now: float, leaving_count: int
+    ) -> Action | None:
+        """Return what the group of `own` should do now.
+
+        Call it about once a second, and more often while `is_assigned`.
+        """
+        if not range_map.is_complete or own.load.handoff is not None:
+            self.is_assigned, self.split_ratio = False, 0.0
+            return None
+        revision = range_map.structure_revision
+        is_unchanged = revision == self._map_revision and not self._proposed_since
+        if is_unchanged and now < self._planned_at + IDLE_PLANNING_INTERVAL:
+            return None
+        self._map_revision, self._planned_at = revision, now
+        if gossiped := range_map.get_record(own.group_id):
+            # A fresher rate differs only by noise, and would give a plan that no other leader has.
+            own = replace(own, load=replace(own.load, query_rate=gossiped.load.query_rate))
+        view = RingView(self._manifest, get_current_records(range_map) | {own.group_id: own})
+        previous, self._proposed_since = self._proposed_since, {}
+        for action, delay in self._propose_actions(view, own, now, leaving_count):
+            self.is_assigned = True
+            key = type(action)
+            since = self._proposed_since[key] = previous.get(key, now)
+            if now - since >= delay * self._delay_factor:
+                # Actions of lower priority were not evaluated, and keep their start times.
+                self._proposed_since = previous | self._proposed_since
+                del self._proposed_since[key]
+                # Jitter separates two groups that refuse each other's concurrent handoffs.
+                self._delay_factor = self._rng.uniform(0.75, 1.5)
+                if isinstance(action, Donate):
+                    self._last_recipient = action.target.group_id, action.target.version
+                return action
+        return None
+
+    def _propose_actions(
+        self, view: RingView, own: RangeRecord, now: float, leaving_count: int
+    ) -> Proposals:
+        index = view.records.index(own)
+        limits = self._history.update_limits(view, now)
+        stalled_ids = self._history.get_stalled_ids()
+        plan = plan_ranges(view, limits, stalled_ids)
+        quotas = MemberQuotas(view, plan)
+        donations = plan_donations(view, plan, quotas, stalled_ids)
+        self._history.track_assignments(view, plan, {donor for donor, _ in donations}, now)
+        self.is_assigned = plan.piece_counts[index] > 1
+        splits_rows = self.is_assigned and is_oversized(view, view.sizes[index], 1.0)
+        self.split_ratio = view.sizes[index] / view.mean_size if splits_rows else 0.0
+
+        yield from _propose_repair_merge(view, index, donations, leaving_count)
+        for (donor, recipient), count in donations.items():
+            if donor == index and self._can_donate_to(view.records[recipient]):
+                is_repair = view.live_counts[recipient] < VOTER_COUNT
+                delay = DONATION_DELAY if view.has_data and not is_repair else REPAIR_DELAY
+                yield Donate(view.records[recipient], count), delay
+                if is_repair:
+                    return
+        if index in plan.merge_targets:
+            is_urgent = is_oversized(view, max(view.sizes), URGENT_MERGE_RATIO)
+            target = view.records[plan.merge_targets[index]]
+            yield Merge(target), URGENT_MERGE_DELAY if is_urgent else MERGE_DELAY
+        elif plan.piece_counts[index] > 1:
+            is_growing = self._history.is_peer_count_rising(now)
+            yield from _propose_split(view, index, plan.piece_counts[index], is_growing)
+        elif index in plan.shifts:
+            yield from _propose_shift(view, index, *plan.shifts[index])
+        elif view.live_counts[index] > quotas.for_load[index]:
+            yield from self._propose_placement(view, index, now)
+
+    def _can_donate_to(self, target: RangeRecord) -> bool:
+        """Return False until `target` has published again since the last donation to it."""
+        return self._last_recipient != (target.group_id, target.version)
+
+    def _propose_placement(self, view: RingView, index: int, now: float) -> Proposals:
+        if self._next_placement_check is None:
+            self._next_placement_check = now + DONATION_DELAY
+        if now < self._next_placement_check:
+            return
+        self._next_placement_check = now + PLACEMENT_INTERVAL * self._rng.uniform(0.5, 1.5)
+        recipients = find_placement_recipients(view, index)
+        # Every group with a learner sees the same recipients; about one should respond to each.
+        donor_count = sum(count > VOTER_COUNT for count in view.live_counts)
+        if self._rng.random() * donor_count < 2 * len(recipients):
+            target = view.records[self._rng.choice(recipients)]
+            if self._can_donate_to(target):
+                yield Donate(target, 1), 0.0
+
+
+def _propose_repair_merge(
+    view: RingView, index: int, donations: Counter[tuple[int, int]], leaving_count: int
+) -> Proposals:
+    """Dissolve a group for which the ring has too few learners."""
+    donated_count = sum(count for (_, recipient), count in donations.items() if recipient == index)
+    targets = list(filter(view.is_idle, view.get_neighbours(index)))
+    if view.live_counts[index] + donated_count < VOTER_COUNT and targets:
+        target = view.records[min(targets, key=view.sizes.__getitem__)]
+        yield Merge(target), MERGE_DELAY if leaving_count else REPAIR_MERGE_DELAY
+
+
+def _propose_split(view: RingView, index: int, piece_count: int, is_growing: bool) -> Proposals:
+    record = view.records[index]
+    members = get_live_members(record)
+    learner_count = sum(not member.is_voter for member in members)
+    spare_count = min(learner_count, len(members) - VOTER_COUNT)
+    if spare_count < VOTER_COUNT:
+        return
+    share = piece_count // 2 / piece_count
+    member_count = min(spare_count, max(VOTER_COUNT, round(share * len(members))))
+    window = share * (1 - SPLIT_WINDOW), share * (1 + SPLIT_WINDOW)
+    if is_write_hot(view, index):
+        yield Split(Cut("high", *window, "writes"), member_count), WRITE_SPLIT_DELAY
+        return
+    if view.has_data:
+        # Until the split, new learners copy rows that they will discard.
+        is_urgent = is_oversized(view, view.sizes[index], URGENT_SPLIT_RATIO)
+        delay = 0.0 if is_urgent else SPLIT_DELAY
+    elif len(members) >= FULL_GROUP_RATIO * view.group_size:
+        delay = 0.0
+    else:
+        # Member counts change quickly, and the more groups compete, the more would split in excess.
+        max_delay = MAX_GROWTH_DELAY if is_growing else STABLE_GROWTH_DELAY
+        delay = min(max_delay, GROWTH_DELAY_PER_RANGE * (view.range_count - 1))
+    if find_spreading_learner(members, record.leader_id):
+        delay = DONATION_DELAY  # Only learners leave, so the voters should be spread first.
+    is_intermediate = is_oversized(view, view.sizes[index], INTERMEDIATE_SPLIT_RATIO)
+    yield Split(Cut("high", *window, "rows"), member_count, is_intermediate), delay
+
+
+def _propose_shift(view: RingView, index: int, target: int, row_count: float) -> Proposals:
+    if target not in view.get_neighbours(index) or not view.is_idle(target):
+        return
+    size, margin = view.sizes[index], min(SHIFT_WINDOW * view.mean_size, row_count / 2)
+    side: Side = "low" if target < index else "high"
+    cut = Cut(side, (row_count - margin) / size, (row_count + margin) / size, "rows")
+    yield Shift(view.records[target], cut), SHIFT_DELAY

@@ -1,0 +1,185 @@
+"""How many members each group needs, and which groups supply them."""
+
+import heapq
+import math
+import random
+from collections import Counter
+from collections.abc import Container, Sequence
+
+from topicring.balancing.placement import Spread, exclude_member
+from topicring.balancing.ranges import MAX_PIECE_COUNT, RangePlan
+from topicring.balancing.view import RingView
+from topicring.model.manifest import MAX_GROUP_SIZE
+from topicring.model.ring import VOTER_COUNT, GroupId, PeerInfo, get_live_members
+
+# A range is hot above this many times the queries of the mean range.
+HOT_RANGE_RATIO = 2.0
+# Queries per member, relative to the mean of the ring, above which a group requests learners. A
+# move costs a snapshot and a handshake with each reader, so moderate skew must cause none.
+HOT_QUERY_RATIO = 1.5
+ORDINARY_QUERY_RATIO = 2.25
+DONOR_QUERY_RATIO = 1.2  # A group donates only while it stays below this.
+SURGE_QUERY_RATIO = 3.0
+# Learners that one plan moves for queries, per range of the ring: toward SURGE_QUERY_RATIO, and
+# beyond it. Unlimited, the moves would overload the ring just as its traffic rises.
+SURGE_MOVES_PER_RANGE = 0.12
+LOAD_MOVES_PER_RANGE = 0.03
+MIN_MOVE_LIMIT = 4
+# A mean of fewer queries a second per peer counts as this many, so that noise moves no learner.
+MIN_MEAN_QUERY_RATE = 4.0
+# Each member adds to its leader's cost of a write, and the leader of a large group is its busiest
+# peer. So queries enlarge a group beyond MAX_GROUP_SIZE only above this rate per member.
+MAX_MEMBER_QUERY_RATE = 250.0
+# In a surge, learners are busier than their leader up to about this size.
+MAX_SURGE_GROUP_SIZE = 25
+# Member counts, relative to the mean group.
+MIN_MEMBER_RATIO = 0.8
+MAX_MEMBER_RATIO = 2
+MAX_EMPTY_MEMBER_RATIO = 1.35  # Evening out costs nothing while there is no data to copy.
+MAX_LARGE_MEMBER_RATIO = 1.1  # For groups beyond MAX_GROUP_SIZE.
+# A joining peer follows a preference at most this often: the preferred group may be dead.
+PREFERENCE_PROBABILITY = 0.85
+
+
+class MemberQuotas:
+    """For each range, the member counts at which it requests and donates learners."""
+
+    def __init__(self, view: RingView, plan: RangePlan) -> None:
+        range_count = view.range_count + sum(plan.piece_counts) - len(plan.piece_counts)
+        mean_count = view.peer_count / (range_count - len(plan.merge_targets))
+        lowest = max(VOTER_COUNT, round(MIN_MEMBER_RATIO * min(mean_count, view.group_size)))
+        highest = round(MAX_MEMBER_RATIO * max(mean_count, view.group_size))
+        rates = [record.load.query_rate for record in view.records]
+        mean_rate = max(MIN_MEAN_QUERY_RATE, sum(rates) / max(1, view.peer_count))
+        pieces = plan.piece_counts
+
+        self.for_repair = [VOTER_COUNT] * len(pieces)
+        self.for_split = [VOTER_COUNT * min(count, 2) for count in pieces]
+        self.for_pieces = [VOTER_COUNT * min(count, MAX_PIECE_COUNT) for count in pieces]
+        self.for_size = [max(lowest, quota) for quota in self.for_pieces]
+
+        def compute_quota(
+            rate: float, ratio: float, size_quota: int, max_size: int = MAX_SURGE_GROUP_SIZE
+        ) -> int:
+            limit = min(highest, max(max_size, rate / MAX_MEMBER_QUERY_RATE))
+            return max(size_quota, math.ceil(min(limit, rate / (ratio * mean_rate))))
+
+        self.for_surge: list[int] = []
+        self.for_load: list[int] = []
+        self.retained: list[int] = []
+        for rate, size_quota in zip(rates, self.for_size, strict=True):
+            deviation = math.sqrt(rate)  # The uncertainty of a measured rate.
+            is_hot = rate - deviation > HOT_RANGE_RATIO * mean_rate * mean_count
+            ratio = HOT_QUERY_RATIO if is_hot else ORDINARY_QUERY_RATIO
+            self.for_surge.append(compute_quota(rate - deviation, SURGE_QUERY_RATIO, size_quota))
+            self.for_load.append(compute_quota(rate - deviation, ratio, size_quota, MAX_GROUP_SIZE))
+            self.retained.append(compute_quota(rate + deviation, DONOR_QUERY_RATIO, size_quota))
+        self.even = [math.ceil(mean_count * count) for count in pieces]
+        limit = highest if view.has_data else math.ceil(MAX_EMPTY_MEMBER_RATIO * mean_count)
+        limit = min(limit, round(MAX_LARGE_MEMBER_RATIO * max(MAX_GROUP_SIZE, mean_count)))
+        self.limits = [
+            max(limit * count, retained)
+            for count, retained in zip(pieces, self.retained, strict=True)
+        ]
+
+
+def plan_donations(
+    view: RingView, plan: RangePlan, quotas: MemberQuotas, stalled_ids: Container[GroupId]
+) -> Counter[tuple[int, int]]:
+    """Return the number of learners to move for each (donor, recipient), most urgent first."""
+    donations: Counter[tuple[int, int]] = Counter()
+    counts = list(view.live_counts)
+    donors = [i for i, record in enumerate(view.records) if record.group_id not in stalled_ids]
+
+    def fill_quotas(
+        required: Sequence[int], floors: Sequence[int], move_limit: int | None = None
+    ) -> None:
+        heap = [(quotas.retained[i] - counts[i], i) for i in donors if counts[i] > floors[i]]
+        heapq.heapify(heap)
+        # If learners are scarce, the groups that are furthest below their quota get them.
+        deficits = sorted(
+            (count / quota, index)
+            for index, quota in enumerate(required)
+            for count in range(counts[index], VOTER_COUNT if index in plan.merge_targets else quota)
+        )
+        for _, recipient in deficits[:move_limit]:
+            if not heap:
+                break
+            priority, donor = heapq.heappop(heap)
+            donations[donor, recipient] += 1
+            counts[recipient] += 1
+            counts[donor] -= 1
+            if counts[donor] > floors[donor]:
+                heapq.heappush(heap, (priority + 1, donor))
+
+    fill_quotas(quotas.for_repair, floors=quotas.for_repair)
+    fill_quotas(quotas.for_split, floors=quotas.for_split)
+    fill_quotas(quotas.for_size, floors=quotas.retained)
+    for required, moves_per_range in (
+        (quotas.for_surge, SURGE_MOVES_PER_RANGE),
+        (quotas.for_load, LOAD_MOVES_PER_RANGE),
+    ):
+        move_limit = max(MIN_MOVE_LIMIT, round(moves_per_range * view.range_count))
+        fill_quotas(required, floors=quotas.retained, move_limit=move_limit)
+    fill_quotas(quotas.even, floors=list(map(max, quotas.limits, quotas.even)))
+    return donations
+
+
+def find_placement_recipients(view: RingView, donor: int) -> list[int]:
+    """Return the ranges whose spread gains more from a learner than that of `donor` loses."""
+    members = get_live_members(view.records[donor])
+    learners = {
+        (member.peer.region, member.peer.host): member for member in members if not member.is_voter
+    }
+    losses = [
+        (learner.peer, Spread(exclude_member(members, learner)).compute_gain(learner.peer))
+        for learner in learners.values()
+    ]
+    spreads = (Spread(get_live_members(record)) for record in view.records)
+    return [
+        index
+        for index, spread in enumerate(spreads)
+        if any(spread.compute_gain(peer) > loss for peer, loss in losses)
+    ]
+
+
+def choose_range(
+    view: RingView,
+    plan: RangePlan,
+    peer: PeerInfo,
+    rng: random.Random,
+    avoided_ids: Container[GroupId],
+) -> int:
+    """Return the index of the range that `peer` should join, at random so that joiners disperse."""
+    indices = [
+        index
+        for index, record in enumerate(view.records)
+        if index not in plan.merge_targets and record.group_id not in avoided_ids
+    ]
+    weights = _compute_join_weights(
+        view, MemberQuotas(view, plan), indices or range(len(view.records)), rng
+    )
+    for index in weights:
+        spread = Spread(get_live_members(view.records[index]))
+        weights[index] *= 3 ** spread.compute_gain(peer) / (1 + sum(spread.count_colocated(peer)))
+    return rng.choices(list(weights), list(weights.values()))[0]
+
+
+def _compute_join_weights(
+    view: RingView, quotas: MemberQuotas, indices: Sequence[int], rng: random.Random
+) -> dict[int, float]:
+    """Return weights for those of `indices` that miss the most urgent quota, or the rest."""
+    counts = view.live_counts
+    weights = {index: 2.0 ** min(3, quotas.even[index] - counts[index]) for index in indices}
+    # A merge releases a whole group at once, of which only the missing number should respond.
+    for required, joiner_count in (
+        (quotas.for_repair, 1),
+        (quotas.for_pieces, view.group_size),
+        (quotas.for_load, view.group_size),
+    ):
+        deficits = {i: float(required[i] - counts[i]) for i in weights if counts[i] < required[i]}
+        probability = min(PREFERENCE_PROBABILITY, sum(deficits.values()) / joiner_count)
+        weights = {index: weight for index, weight in weights.items() if index not in deficits}
+        if not weights or rng.random() < probability:
+            return deficits
+    return weights

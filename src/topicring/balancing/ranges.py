@@ -1,0 +1,211 @@
+"""Which ranges should split, merge or shift. Every leader computes the same plan.
+
+An oversized range can pass its excess along the ring, which moves those rows once for each
+boundary that they cross. Or it can split, while a small range elsewhere merges to keep the range
+count. The plan takes whichever moves fewer rows.
+"""
+
+import heapq
+import math
+from collections.abc import Container, Iterator
+from dataclasses import dataclass, field
+from itertools import groupby
+from typing import NamedTuple
+
+from topicring.balancing.flows import compute_flows
+from topicring.balancing.view import MIN_EXCESS_ROWS, RingView
+from topicring.model.ring import GroupId
+
+# Sizes relative to the mean. A range acts above TRIGGER_RATIO, and fills others to FILL_RATIO.
+TRIGGER_RATIO = 1.2
+FILL_RATIO = 1.1
+MIN_SHIFT_RATIO = (TRIGGER_RATIO - FILL_RATIO) / 2
+# A range that passes rows on before their replacements arrive keeps itself and its target within
+# these sizes. Beyond them, other leaders would plan merges and splits for a transient imbalance.
+MIN_TRANSIT_RATIO = 0.75
+MAX_TRANSIT_RATIO = 1.5
+# Besides the rows that a merge hands over, each member that it releases copies another range.
+REJOIN_COST_RATIO = 1.0
+# A write rate must exceed its limit by this factor to cause a merge, so that it still exceeds the
+# limit when the members of that merge arrive.
+WRITE_MERGE_MARGIN = 1.25
+# A merged range stays below this share of the write limit, so that it does not split again.
+MERGED_WRITE_SHARE = 0.75
+# The most pieces for which one range requests members and merges at a time.
+MAX_PIECE_COUNT = 4
+# Bounds the search for free capacity around a merge candidate.
+MAX_MERGE_DISTANCE = 8
+# Merges stop at this share of the range count, in case the splits that they supply do not follow.
+MIN_RANGE_SHARE = 0.8
+
+
+@dataclass(frozen=True)
+class RangeLimits:
+    min_count: int
+    max_count: int
+    trigger_ratio: float
+
+
+@dataclass
+class RangePlan:
+    piece_counts: list[int]  # For each range, the number of ranges that it should become.
+    merge_targets: dict[int, int] = field(default_factory=dict)  # By the index of the source.
+    shifts: dict[int, tuple[int, float]] = field(default_factory=dict)  # (target, row count).
+
+
+class _Merge(NamedTuple):
+    cost: float  # See `compute_spill_cost`.
+    source: int
+    target: int
+
+
+def is_oversized(view: RingView, size: float, trigger_ratio: float) -> bool:
+    return size > max(trigger_ratio * view.mean_size, view.mean_size + MIN_EXCESS_ROWS)
+
+
+def is_write_hot(view: RingView, index: int, margin: float = 1.0) -> bool:
+    load = view.records[index].load
+    return load.write_rate > margin * view.write_limit and load.descriptor_count > MIN_EXCESS_ROWS
+
+
+def compute_spill_cost(view: RingView, index: int, row_count: float, max_distance: int) -> float:
+    """Return the rows times the boundaries that they cross to reach the nearest free capacity.
+
+    The cost is infinite if `row_count` rows do not fit within `max_distance` of range `index`.
+    """
+    sizes, capacity, cost = view.sizes, FILL_RATIO * view.mean_size, 0.0
+    for distance in range(1, max_distance + 1):
+        for other in (index - distance, index + distance):
+            if 0 <= other < len(sizes):
+                moved_count = max(0.0, min(row_count, capacity - sizes[other]))
+                cost += moved_count * distance
+                row_count -= moved_count
+        if row_count <= 0:
+            return cost
+    return math.inf
+
+
+def plan_ranges(view: RingView, limits: RangeLimits, stalled_ids: Container[GroupId]) -> RangePlan:
+    """Plan the handoffs that balance the ring, without the groups of `stalled_ids`."""
+    plan = RangePlan([1] * len(view.records))
+    is_stalled = [record.group_id in stalled_ids for record in view.records]
+    indices = range(len(view.records))
+    available = [index for index in indices if view.is_idle(index) and not is_stalled[index]]
+    _add_pieces(view, plan, stalled_ids, limits.min_count - view.range_count)
+    merges = _find_merges(view, plan, available)
+    for _ in range(view.range_count - limits.max_count):
+        if merge := next(merges, None):
+            plan.merge_targets[merge.source] = merge.target
+    splits = sorted(_find_splits(view, plan, available, limits.trigger_ratio), reverse=True)
+    pair_count = max(0, view.range_count - int(MIN_RANGE_SHARE * limits.max_count))
+    for saving, index in splits[:pair_count]:
+        merge = next(merges, None)
+        if merge is None or merge.cost + REJOIN_COST_RATIO * view.mean_size > saving:
+            break
+        plan.merge_targets[merge.source] = merge.target
+        plan.piece_counts[index] += 1
+    for is_blocked, run in groupby(indices, is_stalled.__getitem__):
+        if not is_blocked:  # A stalled group passes no rows on.
+            _add_shifts(view, plan, list(run), limits.trigger_ratio)
+    return plan
+
+
+def _add_shifts(view: RingView, plan: RangePlan, run: list[int], trigger_ratio: float) -> None:
+    """Add the shifts of the consecutive ranges `run`.
+
+    The ranges downstream of an oversized one make room at the same time. Otherwise its excess
+    would cross one boundary after the other, with a round of gossip and planning for each.
+    """
+    sizes, mean_size = view.sizes, view.mean_size
+    sources = {i for i in run if plan.piece_counts[i] == 1 and i not in plan.merge_targets}
+    oversized = {index for index in sources if is_oversized(view, sizes[index], trigger_ratio)}
+    if not oversized:
+        return
+    flows = compute_flows([_compute_excess(view, plan, index) for index in run])
+    min_count = MIN_SHIFT_RATIO * mean_size
+    shifts = []
+    for direction in (-1, 1):
+        is_downstream = False
+        for source in run[::direction]:
+            target = source + direction
+            flow = direction * flows[max(source, target) - run[0]]
+            is_downstream = flow >= min_count and (is_downstream or source in oversized)
+            if not (is_downstream and source in sources and view.is_idle(source)):
+                continue
+            row_count = min(flow, sizes[source] - MIN_TRANSIT_RATIO * mean_size)
+            has_room = sizes[target] + flow <= MAX_TRANSIT_RATIO * mean_size
+            if row_count >= min_count and (has_room or source in oversized):
+                shifts.append((row_count, source, target))
+    # A range that should shift both ways begins with the larger shift.
+    plan.shifts |= {source: (target, row_count) for row_count, source, target in sorted(shifts)}
+
+
+def _compute_excess(view: RingView, plan: RangePlan, index: int) -> float:
+    """Return the rows that range `index` has beyond its capacity, after the splits and merges."""
+    if index in plan.merge_targets:
+        return 0.0
+    capacity, piece_count = FILL_RATIO * view.mean_size, plan.piece_counts[index]
+    excess = view.sizes[index] - piece_count * capacity
+    if piece_count > 1 or (excess > capacity and not view.is_idle(index)):
+        excess = min(0.0, excess)  # Later splits will take these rows.
+    sources = (
+        source for source in (index - 1, index + 1) if plan.merge_targets.get(source) == index
+    )
+    return excess + sum(view.sizes[source] for source in sources)
+
+
+def _add_pieces(
+    view: RingView, plan: RangePlan, stalled_ids: Container[GroupId], count: int
+) -> None:
+    """Assign `count` new ranges, each to the range whose pieces are then the largest."""
+    weights = view.sizes if view.has_data else view.live_counts
+    heap = [
+        (-math.inf if is_write_hot(view, index) else -weights[index], index)
+        for index, record in enumerate(view.records)
+        if count > 0 and record.group_id not in stalled_ids
+    ]
+    heapq.heapify(heap)
+    for _ in range(count if heap else 0):
+        index = heap[0][1]
+        plan.piece_counts[index] += 1
+        heapq.heapreplace(heap, (-weights[index] / plan.piece_counts[index], index))
+
+
+def _find_splits(
+    view: RingView, plan: RangePlan, available: list[int], trigger_ratio: float
+) -> Iterator[tuple[float, int]]:
+    """Yield (rows saved over shifting, index) for each further piece that a range could use."""
+    for index in available:
+        size = view.sizes[index]
+        if is_write_hot(view, index, WRITE_MERGE_MARGIN) and plan.piece_counts[index] == 1:
+            yield math.inf, index
+        elif is_oversized(view, size, trigger_ratio):
+            for piece_count in range(plan.piece_counts[index], MAX_PIECE_COUNT):
+                excess = size - piece_count * FILL_RATIO * view.mean_size
+                cost = compute_spill_cost(view, index, excess, len(view.sizes))
+                if (saving := cost - size / (piece_count + 1)) > 0:
+                    yield saving, index
+
+
+def _find_merges(view: RingView, plan: RangePlan, available: list[int]) -> Iterator[_Merge]:
+    """Yield merges that can run concurrently, cheapest first."""
+    unused = {index for index in available if plan.piece_counts[index] == 1}
+    candidates = sorted(
+        (compute_spill_cost(view, index, view.sizes[index], MAX_MERGE_DISTANCE), index)
+        for index in unused
+        if view.sizes[index] <= view.mean_size
+    )
+    for cost, source in candidates:
+        write_headroom = (
+            view.write_limit * MERGED_WRITE_SHARE - view.records[source].load.write_rate
+        )
+        targets = [
+            index
+            for index in view.get_neighbours(source)
+            if index in unused and view.records[index].load.write_rate < write_headroom
+        ]
+        if source in unused and targets:
+            target = min(targets, key=view.sizes.__getitem__)
+            # The cost counts on the capacity of both neighbours.
+            unused -= {source - 1, source, source + 1}
+            yield _Merge(cost, source, target)

@@ -1,0 +1,122 @@
+"""The ring as the balancer sees it: sizes and member counts once current handoffs have ended."""
+
+from collections.abc import Sequence
+
+from topicring.gossip.range_map import RangeMap
+from topicring.model.manifest import MAX_GROUP_SIZE, MIN_GROUP_SIZE, Manifest
+from topicring.model.ring import VOTER_COUNT, GroupId, RangeRecord, get_live_members
+
+# With `auto`, the ring stays at this many ranges while its groups grow from the smallest size to
+# the largest. A further range would cost queries more than a further learner costs writes; see
+# journal/group-size.md.
+AUTO_RANGE_COUNT = 50
+# Beyond the first peers, this share stays learners even in groups of 5, for repair and hot ranges.
+SPARE_SHARE = 0.1
+PEERS_WITHOUT_SPARES = 40
+# A range is split for its writes if it has HOT_WRITE_RATIO times the mean, and HOT_WRITE_SHARE of
+# the ring's requests a second, clamped to these two rates. Each such split takes a group from the
+# rest of the ring, whose ranges then grow.
+HOT_WRITE_RATIO = 4.0
+HOT_WRITE_SHARE = 0.33
+MIN_HOT_WRITE_RATE = 100.0
+MAX_HOT_WRITE_RATE = 1000.0
+# A difference of fewer rows is never worth a handoff.
+MIN_EXCESS_ROWS = 250
+
+
+def compute_group_size(manifest: Manifest, peer_count: int) -> int:
+    if manifest.group_size != "auto":
+        return manifest.group_size
+    return min(MAX_GROUP_SIZE, max(MIN_GROUP_SIZE, round(peer_count / AUTO_RANGE_COUNT)))
+
+
+def compute_range_count(manifest: Manifest, peer_count: int) -> int:
+    """Return the number of ranges that `peer_count` live peers split into."""
+    if manifest.group_size == "auto":
+        range_count = max(AUTO_RANGE_COUNT, peer_count // MAX_GROUP_SIZE)
+    else:
+        range_count = peer_count // manifest.group_size
+    spare_count = int(SPARE_SHARE * max(0, peer_count - PEERS_WITHOUT_SPARES))
+    return max(1, min(range_count, (peer_count - spare_count) // VOTER_COUNT))
+
+
+def get_current_records(range_map: RangeMap) -> dict[GroupId, RangeRecord]:
+    """Return the newest record of each group that has a route."""
+    return {
+        route.record.group_id: route.record
+        for route in range_map.routes
+        if route.record is range_map.get_record(route.record.group_id)
+    }
+
+
+class RingView:
+    """Parallel lists with one item for each range, in key order."""
+
+    def __init__(self, manifest: Manifest, records: dict[GroupId, RangeRecord]) -> None:
+        self.manifest = manifest
+        self.peer_count = sum(len(get_live_members(record)) for record in records.values())
+        self.group_size = compute_group_size(manifest, self.peer_count)
+        self.row_count = sum(record.load.descriptor_count for record in records.values())
+        row_counts, split_count = _project_handoffs(records)
+        self.peer_count += split_count * VOTER_COUNT  # A new group has no record before it adopts.
+        self.unreachable_count = sum(len(each.load.unreachable_ids) for each in records.values())
+        self.range_count = len(row_counts) + split_count
+        self.is_merging = len(row_counts) < len(records)
+        self.records: Sequence[RangeRecord] = sorted(
+            (records[group_id] for group_id in row_counts), key=lambda record: record.interval.start
+        )
+        self.live_counts = [len(get_live_members(record)) for record in self.records]
+
+        write_rates = [record.load.write_rate for record in self.records]
+        self.write_limit = max(
+            MIN_HOT_WRITE_RATE,
+            min(MAX_HOT_WRITE_RATE, HOT_WRITE_SHARE * sum(write_rates)),
+            HOT_WRITE_RATIO * sum(write_rates) / self.range_count,
+        )
+        mean_row_count = self.row_count / self.range_count
+        self.sizes = [
+            max(row_counts[record.group_id], mean_row_count * self._compute_write_size(rate))
+            for record, rate in zip(self.records, write_rates, strict=True)
+        ]
+        padding = sum(self.sizes) - sum(row_counts.values())
+        self.mean_size = mean_row_count + padding / self.range_count
+
+    @property
+    def has_data(self) -> bool:
+        return max(self.sizes) > MIN_EXCESS_ROWS
+
+    def is_idle(self, index: int) -> bool:
+        return self.records[index].load.handoff is None
+
+    def get_neighbours(self, index: int) -> list[int]:
+        """Return the indices of the ranges that share a boundary with range `index`."""
+        records, interval = self.records, self.records[index].interval
+        neighbours = []
+        if index > 0 and records[index - 1].interval.end == interval.start:
+            neighbours.append(index - 1)
+        if index + 1 < len(records) and records[index + 1].interval.start == interval.end:
+            neighbours.append(index + 1)
+        return neighbours
+
+    def _compute_write_size(self, write_rate: float) -> float:
+        """Return the share of the mean size that a range counts as, however few rows it has.
+
+        It rises from 0 at a third of `write_limit` to 1 at half, or merges would undo write splits.
+        """
+        return min(1.0, max(0.0, 6 * write_rate / self.write_limit - 2))
+
+
+def _project_handoffs(records: dict[GroupId, RangeRecord]) -> tuple[dict[GroupId, float], int]:
+    """Return the row counts after the merges and splits in progress, and the number of splits."""
+    row_counts = {key: float(record.load.descriptor_count) for key, record in records.items()}
+    split_count = 0
+    for group_id, record in records.items():
+        handoff = record.load.handoff
+        if handoff is None or handoff.role != "source":
+            continue
+        if handoff.partner_id not in records:
+            split_count += 1
+            row_counts[group_id] /= 2
+        elif handoff.interval == record.interval and handoff.partner_id in row_counts:
+            row_counts[handoff.partner_id] += row_counts.pop(group_id)
+    return row_counts, split_count

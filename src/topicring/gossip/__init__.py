@@ -1,0 +1,1 @@
+"""The range map, and the gossip that keeps it current."""

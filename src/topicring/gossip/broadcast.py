@@ -1,0 +1,59 @@
+"""The batching of announcements."""
+
+import asyncio
+from collections.abc import Callable
+
+from topicring.gossip.messages import (
+    ANNOUNCE,
+    Announcement,
+    SharedValue,
+    encode_update,
+)
+from topicring.model.ring import GroupId, PeerInfo, RangeRecord
+from topicring.runtime.tasks import Signal
+from topicring.transport.endpoint import Endpoint
+
+
+class Outbox:
+    """Announces changes to a set of peers: at once if idle, then once every `interval` seconds.
+
+    It holds one entry for each group and value name, so its size is bounded.
+    """
+
+    def __init__(
+        self,
+        endpoint: Endpoint,
+        get_recipients: Callable[[], list[PeerInfo]],
+        interval: float,
+        *,
+        is_urgent: bool,
+    ) -> None:
+        self._endpoint = endpoint
+        self._get_recipients = get_recipients
+        self._interval = interval
+        self._is_urgent = is_urgent
+        self._records: dict[GroupId, tuple[RangeRecord, RangeRecord | None]] = {}
+        self._values: dict[str, SharedValue] = {}
+        self._changed = Signal()
+
+    def add_record(self, record: RangeRecord, base: RangeRecord | None) -> None:
+        """Queue `record` as a delta against `base`, or against the base of a queued record."""
+        if queued := self._records.get(record.group_id):
+            base = queued[1]
+        self._records[record.group_id] = (record, base)
+        self._changed.notify()
+
+    def add_value(self, value: SharedValue) -> None:
+        self._values[value.name] = value
+        self._changed.notify()
+
+    async def send_batches(self) -> None:
+        while True:
+            await self._changed.wait_until(lambda: self._records or self._values)
+            updates = [encode_update(record, base) for record, base in self._records.values()]
+            announcement = Announcement(updates, list(self._values.values()), self._is_urgent)
+            self._records.clear()
+            self._values.clear()
+            for peer in self._get_recipients():
+                self._endpoint.send(peer, ANNOUNCE, announcement)
+            await asyncio.sleep(self._interval)

@@ -1,0 +1,231 @@
+"""Keeps this peer's range map current: finds the ring, and decides when to gossip."""
+
+import asyncio
+import logging
+import math
+from collections.abc import Iterable, Sequence
+
+from topicring.curve.interval import Interval
+from topicring.gossip.changes import is_significant_change, is_structural_change
+from topicring.gossip.messages import SharedValue
+from topicring.gossip.partners import CONTACT_COUNT, Partners
+from topicring.gossip.protocol import CALL_TIMEOUT, GossipProtocol
+from topicring.gossip.range_map import RangeMap
+from topicring.gossip.store import GossipStore, ValueWatcher
+from topicring.model.errors import TopicringError
+from topicring.model.ring import GroupId, Member, PeerInfo, RangeLoad, RangeRecord
+from topicring.raft.storage.disk import Disk
+from topicring.runtime.environment import Runtime
+from topicring.runtime.tasks import Signal, TaskSet
+from topicring.transport.endpoint import Endpoint
+
+logger = logging.getLogger(__name__)
+
+# Seconds between comparisons of digests. The interval doubles from the minimum up to its limit.
+MIN_ROUND_INTERVAL = 0.25
+JOINING_ROUND_INTERVAL = 2.0
+LEADER_ROUND_INTERVAL = 3.0
+MEMBER_ROUND_INTERVAL = 12.0
+# A seed may have the handshakes of 1,000 joining peers queued.
+SEED_TIMEOUT = 15.0
+# A leader's rounds that go to a seed or contact. They reunite maps that list no common live peer.
+SEED_PROBABILITY = 0.01
+REFRESH_INTERVAL = 0.25
+REFRESH_ROUND_TIMEOUT = 1.0
+MAX_REFRESH_INTERVALS = 4
+CONTACT_CHECK_INTERVAL = 60.0
+# Insignificant load changes that enter the map each second, over the whole ring.
+MINOR_UPDATE_RATE = 3.0
+# Up to this many ranges, announcing every change costs little and keeps `status` exact.
+SMALL_RING_RANGE_COUNT = 8
+
+
+class Gossip:
+    def __init__(
+        self, runtime: Runtime, endpoint: Endpoint, disk: Disk, seeds: Sequence[str]
+    ) -> None:
+        self.range_map = RangeMap()
+        self._runtime = runtime
+        self._endpoint = endpoint
+        self._seeds = [seed for seed in seeds if seed != endpoint.local.address]
+        self._store = GossipStore(disk)
+        self._partners = Partners(runtime, endpoint, self.range_map)
+        self._protocol = GossipProtocol(endpoint, self.range_map, self._store, self._partners)
+        self._tasks = TaskSet()
+        self._changed = Signal()
+        self._round_interval = MIN_ROUND_INTERVAL
+        self._dialing_addresses: set[str] = set()
+        self._seed_errors: dict[str, str] = {}
+        self._next_contact_check = -math.inf
+        self._refresh_intervals: dict[Interval, None] = {}
+        self._started_refresh_count = 0
+        self._finished_refresh_count = 0
+        self._published_at = -math.inf
+        self._previous_count = 0
+        self._is_final_count_due = False
+
+    @property
+    def contacts(self) -> Sequence[PeerInfo]:
+        """A sample of the ring's peers that survives a restart."""
+        return self._store.contacts
+
+    async def start(self) -> None:
+        await self._store.load_state()
+        if self._endpoint.ring_id is None and self._store.ring_id is not None:
+            self._endpoint.set_ring_id(self._store.ring_id)
+        self._protocol.start()
+        self._tasks.spawn(self._store.save_changes())
+        self._tasks.spawn(self._run_rounds())
+        self._tasks.spawn(self._run_refreshes())
+
+    async def close(self) -> None:
+        await self._tasks.close()
+        await self._protocol.close()
+
+    def set_local_group(self, group_id: GroupId | None, members: Sequence[Member]) -> None:
+        if group_id != self._partners.group_id:
+            # No leader announced to this peer while it was between groups.
+            self._restart_rounds()
+        self._partners.group_id, self._partners.members = group_id, members
+
+    def publish_record(self, record: RangeRecord) -> None:
+        """Offer the local group's newest `record`. A minor change of load may be left out."""
+        self.set_local_group(record.group_id, record.members)
+        now, range_count = self._runtime.get_time(), len(self.range_map.routes)
+        known = self.range_map.get_record(record.group_id)
+        is_urgent = is_structural_change(known, record)
+        is_urgent |= self._track_count(record.load.descriptor_count, is_urgent)
+        if known is not None and not is_urgent:
+            is_urgent = range_count <= SMALL_RING_RANGE_COUNT
+            is_due = is_urgent or now - self._published_at >= range_count / MINOR_UPDATE_RATE
+            is_due |= is_significant_change(known, record)
+            if not is_due or _round_load(known.load) == _round_load(record.load):
+                return
+        self._published_at = now
+        self._protocol.merge_record(record, is_urgent=is_urgent)
+
+    def merge_records(self, records: Iterable[RangeRecord]) -> bool:
+        """Merge records that a reply carried. Return whether any changed the map."""
+        revision = self.range_map.revision
+        for record in records:
+            # A minor version that its leader left out would make every digest differ.
+            if is_significant_change(self.range_map.get_record(record.group_id), record):
+                self._protocol.merge_record(record, is_urgent=False)
+        return self.range_map.revision != revision
+
+    async def refresh_routes(self, interval: Interval, timeout: float) -> None:
+        """Ask the ring neighbours of `interval`, and others, who holds it. Never raises."""
+        if len(self._refresh_intervals) < MAX_REFRESH_INTERVALS:
+            self._refresh_intervals[interval] = None
+        if len(self._refresh_intervals) == 1:
+            self._changed.notify()
+        started_count = self._started_refresh_count
+        await self._changed.wait_for(lambda: self._finished_refresh_count > started_count, timeout)
+
+    def share_value(self, name: str, version: int, value: bytes) -> None:
+        """Save and spread a `value` that the caller has verified, unless `version` is outdated."""
+        shared = SharedValue(name, version, value)
+        if self._store.set_value(shared):
+            self._protocol.announce_value(shared)
+
+    def watch_value(self, name: str, accept: ValueWatcher) -> None:
+        """Call `accept` with the saved value, and with each received one of a higher version."""
+        self._store.watch_value(name, accept)
+
+    def _track_count(self, count: int, is_announced: bool) -> bool:
+        """Return True once when `count` stops changing after a burst, to make the totals exact."""
+        is_stable, self._previous_count = count == self._previous_count, count
+        is_final = is_stable and self._is_final_count_due
+        self._is_final_count_due = not is_stable and (is_announced or self._is_final_count_due)
+        return is_final
+
+    def _restart_rounds(self) -> None:
+        self._round_interval = MIN_ROUND_INTERVAL
+        self._changed.notify()
+
+    async def _run_rounds(self) -> None:
+        while True:
+            self._round_interval = min(2 * self._round_interval, self._get_max_round_interval())
+            self._update_contacts()
+            await self._run_round()
+            delay = self._round_interval * self._runtime.rng.uniform(0.75, 1.25)
+            await self._changed.wait_for(lambda: self._round_interval == MIN_ROUND_INTERVAL, delay)
+
+    def _get_max_round_interval(self) -> float:
+        if self._may_be_isolated() or self.range_map.get_record(self._partners.group_id) is None:
+            return JOINING_ROUND_INTERVAL
+        return LEADER_ROUND_INTERVAL if self._partners.is_leader else MEMBER_ROUND_INTERVAL
+
+    def _may_be_isolated(self) -> bool:
+        """Peers that reach only each other have successful rounds, and learn nothing in them."""
+        return bool(self.range_map.gaps) or self._partners.is_leader_missing()
+
+    async def _run_round(self) -> None:
+        rng = self._runtime.rng
+        partner = self._partners.choose_partner()
+        if partner is not None and await self._protocol.reconcile_with(partner):
+            if self._may_be_isolated():
+                # About one member of each group dials in each round, and tells the others.
+                probability = 1 / max(1, len(self._partners.members))
+            else:
+                probability = SEED_PROBABILITY if self._partners.is_leader else 0.0
+            if rng.random() >= probability:
+                return
+        contacts = [contact.address for contact in self._store.contacts]
+        if not (self._seeds or contacts) and self._protocol.last_announcer is not None:
+            contacts = [self._protocol.last_announcer.address]  # A founder that lost its disk.
+        # One of each kind: all seeds may have left, or all contacts may have new addresses.
+        for addresses in (self._seeds, contacts):
+            if undialed := [each for each in addresses if each not in self._dialing_addresses]:
+                self._tasks.spawn(self.dial_address(rng.choice(undialed)))
+
+    async def dial_address(self, address: str) -> None:
+        """Reconcile with whichever peer listens at `address`, and adopt its ring id if needed."""
+        timeout = SEED_TIMEOUT if address in self._seeds else CALL_TIMEOUT
+        self._dialing_addresses.add(address)
+        try:
+            hello = await self._endpoint.identify(address, timeout)
+            if hello.ring_id is None or hello.peer.name == self._endpoint.local.name:
+                return
+            if self._endpoint.ring_id is None:
+                self._endpoint.set_ring_id(hello.ring_id)
+            await self._protocol.reconcile_with(hello.peer, timeout)
+        except TopicringError as error:
+            if not self.range_map.routes and self._seed_errors.get(address) != str(error):
+                self._seed_errors[address] = str(error)
+                logger.warning("cannot reach the ring through %s, retrying: %s", address, error)
+        finally:
+            self._dialing_addresses.discard(address)
+
+    def _update_contacts(self) -> None:
+        """Replace the saved contacts once a quarter of them are missing. Each save is an fsync."""
+        now, ring_id = self._runtime.get_time(), self._endpoint.ring_id
+        is_small_ring = len(self.range_map.routes) <= SMALL_RING_RANGE_COUNT
+        is_due = is_small_ring or now >= self._next_contact_check
+        if ring_id is None or self.range_map.gaps or not is_due:
+            return
+        self._next_contact_check = now + CONTACT_CHECK_INTERVAL
+        peers = set(self._partners.get_known_peers())
+        if len(peers.intersection(self._store.contacts)) < 0.75 * min(CONTACT_COUNT, len(peers)):
+            self._store.set_contacts(ring_id, self._partners.choose_contacts())
+
+    async def _run_refreshes(self) -> None:
+        while True:
+            await self._changed.wait_until(lambda: self._refresh_intervals)
+            intervals, self._refresh_intervals = self._refresh_intervals, {}
+            self._started_refresh_count += 1
+            peers = dict.fromkeys(
+                peer
+                for interval in intervals
+                for peer in self._partners.choose_refresh_peers(interval)
+            )
+            if tasks := [self._tasks.spawn(self._protocol.reconcile_with(peer)) for peer in peers]:
+                await asyncio.wait(tasks, timeout=REFRESH_ROUND_TIMEOUT)
+            self._finished_refresh_count += 1
+            self._changed.notify()
+            await asyncio.sleep(REFRESH_INTERVAL)
+
+
+def _round_load(load: RangeLoad) -> tuple[int, ...]:
+    rates = round(load.query_rate), round(load.write_rate)
+    return load.descriptor_count, load.outside_bounds_count, *rates

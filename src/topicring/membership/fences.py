@@ -1,0 +1,193 @@
+"""The recoveries that this peer knows of: a grow-only set, which gossip spreads and stores.
+
+Each recovery leaves one owner for every key, so the results of two concurrent ones cannot be
+combined. The highest fence and its ancestors are active. All others are void, and so is each
+group that has taken keys over under a void fence.
+"""
+
+import asyncio
+import contextlib
+import random
+from collections.abc import Callable, Iterable, Iterator, Sequence
+
+import msgspec
+
+from topicring.curve.interval import Interval
+from topicring.curve.interval_set import IntervalSet
+from topicring.gossip.gossip import Gossip
+from topicring.model.errors import TopicringError
+from topicring.model.ring import GroupId, Member, PeerInfo
+from topicring.replica.replica import Replica
+from topicring.runtime.tasks import Signal, TaskSet
+from topicring.transport.endpoint import Endpoint
+from topicring.transport.method import Method, Sender
+
+VALUE_NAME = "fences-v1"  # The suffix is the format version.
+# The longest delay of a restart. Covers a handshake and a call between distant regions.
+FETCH_TIMEOUT = 1.0
+FETCH_CONTACT_COUNT = 3
+# The mean time between two calls to peers that a recovery could not reach, over the whole ring.
+MISSING_PEER_CALL_INTERVAL = 10.0
+
+
+class Fence(msgspec.Struct, frozen=True, array_like=True):
+    """The permanent record of one recovery."""
+
+    generation: int  # Of the new owners of `intervals`. Identifies the recovery.
+    intervals: tuple[Interval, ...]  # The keys that no live group owned.
+    dead_ids: tuple[GroupId, ...]
+    live_ids: tuple[GroupId, ...]
+    peers: tuple[PeerInfo, ...]  # May hold fenced copies, which a repeated recovery must find.
+    # Of the highest fence that the surveyed peers knew, or 0. None up to release 0.2.
+    parent_generation: int | None = None
+
+    def covers(self, group_id: GroupId, generation: int, interval: Interval | None) -> bool:
+        """The overlap test covers groups that no surveyed peer had heard of."""
+        if generation >= self.generation or group_id in self.live_ids:
+            return False
+        return group_id in self.dead_ids or (
+            interval is not None and any(map(interval.overlaps, self.intervals))
+        )
+
+    def overrides(self, other: "Fence") -> bool:
+        """Whether `other` has the lower generation, and ran without this recovery's knowledge."""
+        if self.parent_generation is not None:
+            return self.parent_generation < other.generation < self.generation
+        has_conflict = not set(self.live_ids).isdisjoint(other.dead_ids)
+        return has_conflict and self.generation > other.generation
+
+
+EXCHANGE_FENCES: Method[list[Fence], list[Fence]] = Method(60, list[Fence], list[Fence])
+
+
+class FenceSet:
+    def __init__(self, endpoint: Endpoint, gossip: Gossip, on_change: Callable[[], None]) -> None:
+        self.fences: list[Fence] = []  # By descending generation.
+        self._active_fences: list[Fence] = []  # Those that no active fence overrides.
+        self._endpoint = endpoint
+        self._gossip = gossip
+        self._on_change = on_change
+        self._changed = Signal()
+        endpoint.register(EXCHANGE_FENCES, self._handle_exchange)
+        gossip.watch_value(VALUE_NAME, self._accept_value)
+
+    def covers(self, group_id: GroupId, generation: int, interval: Interval | None) -> bool:
+        return any(self._match_fences(group_id, generation, interval))
+
+    def find_covering(self, replica: Replica) -> list[Fence]:
+        if not self.fences:
+            return []
+        group_id, state = replica.identity.group_id, replica.state
+        generation, interval = state.generation, state.interval
+        if interval is None and state.incoming:
+            # The first snapshot of a group that a split formed: its Adopt may be unapplied.
+            handoff = state.incoming.handoff
+            generation, interval = handoff.source.generation, handoff.interval
+        return list(self._match_fences(group_id, generation, interval))
+
+    def is_finished(self, fence: Fence) -> bool:
+        """Whether the range map shows a new owner for every interval of `fence`."""
+        recovered = IntervalSet(
+            route.interval
+            for route in self._gossip.range_map.routes
+            if route.record.generation >= fence.generation
+        )
+        return not any(map(recovered.find_gaps, fence.intervals))
+
+    def is_replaced(self, replica: Replica) -> bool:
+        """Whether all keys of a fenced `replica` have other owners, so no recovery needs it."""
+        fences = self.find_covering(replica)
+        if any(replica.identity.group_id in fence.live_ids for fence in fences):
+            # That recovery left the keys with this group, so only a later one reassigns them.
+            return self.fences[0] not in fences and self.is_finished(self.fences[0])
+        return all(map(self.is_finished, fences))
+
+    def add_fences(self, fences: Iterable[Fence]) -> None:
+        if not (added := [fence for fence in fences if fence not in self.fences]):
+            return
+        self.fences = sorted(self.fences + added, key=lambda fence: -fence.generation)
+        self._active_fences = []
+        for fence in self.fences:
+            if not any(active.overrides(fence) for active in self._active_fences):
+                self._active_fences.append(fence)
+        self._gossip.range_map.exclude_records(
+            lambda record: self.covers(record.group_id, record.generation, record.interval)
+        )
+        # A union has a higher version than each of its parts, so gossip converges on the union.
+        version = sum(fence.generation for fence in self.fences)
+        self._gossip.share_value(VALUE_NAME, version, msgspec.msgpack.encode(self.fences))
+        self._changed.notify()
+        self._on_change()
+
+    async def exchange_fences(self, peer: PeerInfo, timeout: float) -> bool:
+        """Return whether `peer` answered."""
+        with contextlib.suppress(TopicringError):
+            self.add_fences(await self._endpoint.call(peer, EXCHANGE_FENCES, self.fences, timeout))
+            return True
+        return False
+
+    async def fetch_fences(self, members: Sequence[Member]) -> None:
+        """Learn of the recoveries that ran while this peer, one of `members`, was down."""
+        member_names = {member.peer.name for member in members}
+        contacts = [peer for peer in self._gossip.contacts if peer.name not in member_names]
+        pending = [m.peer for m in members if m.peer.name != self._endpoint.local.name]
+        pending += contacts[:FETCH_CONTACT_COUNT]
+        tasks, changed = TaskSet(), Signal()
+
+        async def ask_peer(peer: PeerInfo) -> None:
+            has_answered = await self.exchange_fences(peer, FETCH_TIMEOUT)
+            # Another member may have missed the recovery too, so only a contact ends the wait.
+            if has_answered and peer in contacts:
+                pending.clear()
+            elif peer in pending:
+                pending.remove(peer)
+            changed.notify()
+
+        for peer in pending:
+            tasks.spawn(ask_peer(peer))
+        try:
+            await changed.wait_for(lambda: not pending, FETCH_TIMEOUT)
+        finally:
+            await tasks.close()
+
+    async def call_missing_peers(self, rng: random.Random) -> None:
+        """Keep calling the peers that recoveries could not reach: they may only be partitioned.
+
+        Gossip rarely finds them, because no range map on this side lists them any more.
+        """
+        await self._changed.wait_until(lambda: self.fences)
+        while True:
+            peer_count = max(len(self._get_member_names()), 1)
+            await asyncio.sleep(rng.uniform(0, 2 * MISSING_PEER_CALL_INTERVAL * peer_count))
+            names = self._get_member_names()
+            if missing := [p for fence in self.fences for p in fence.peers if p.name not in names]:
+                await self._gossip.dial_address(rng.choice(missing).address)
+
+    def _get_member_names(self) -> set[str]:
+        records = self._gossip.range_map.get_records()
+        return {member.peer.name for record in records for member in record.members}
+
+    def _match_fences(
+        self, group_id: GroupId, generation: int, interval: Interval | None
+    ) -> Iterator[Fence]:
+        # Handoffs add far less than a recovery, so `generation` identifies the last one before it.
+        origin = next((fence for fence in self.fences if fence.generation <= generation), None)
+        if origin and origin not in self._active_fences:
+            yield from (fence for fence in self._active_fences if fence.overrides(origin))
+            return
+        for fence in self._active_fences:
+            if group_id in fence.live_ids:
+                return  # No lower fence applies, even to a member whose snapshot predates it.
+            if fence.covers(group_id, generation, interval):
+                yield fence
+
+    def _handle_exchange(self, fences: list[Fence], _: Sender) -> list[Fence]:
+        self.add_fences(fences)
+        return self.fences
+
+    def _accept_value(self, version: int, value: bytes) -> bool:
+        try:
+            self.add_fences(msgspec.msgpack.decode(value, type=list[Fence]))
+        except msgspec.DecodeError:
+            return False
+        return True

@@ -1,0 +1,114 @@
+"""Forms a group from running peers: the first group of a ring, or the new group of a split.
+
+Each peer first issues a member id that it holds only in memory and accepts once. So a repeated
+or delayed request can never recreate a voter that has lost its votes.
+"""
+
+import asyncio
+import logging
+from collections.abc import Awaitable, Callable, Sequence
+from typing import TypeVar
+
+from topicring.membership.messages import (
+    FOUND_GROUP,
+    OFFER_MEMBERSHIP,
+    FoundRequest,
+    OfferRequest,
+)
+from topicring.model.errors import InvalidRequestError
+from topicring.model.ring import (
+    COPY_COUNT,
+    VOTER_COUNT,
+    Member,
+    MemberId,
+    PeerInfo,
+    RingId,
+    generate_id,
+)
+from topicring.runtime.environment import Runtime
+from topicring.runtime.tasks import gather_results
+from topicring.transport.endpoint import Endpoint
+from topicring.transport.hello import HELLO_TIMEOUT, Hello
+from topicring.transport.method import CallError
+
+logger = logging.getLogger(__name__)
+
+T = TypeVar("T")
+
+CALL_TIMEOUT = 4.0
+FOUND_ATTEMPT_COUNT = 3
+RETRY_DELAY = 0.5
+
+
+async def found_ring(runtime: Runtime, endpoint: Endpoint, addresses: Sequence[str]) -> RingId:
+    """Found a new ring on the peers at `addresses`, none of which may belong to a ring.
+
+    Waits for slow peers indefinitely, so the caller needs a timeout.
+    """
+
+    def identify_peer(address: str) -> Awaitable[Hello]:
+        return _retry_after_timeouts(runtime, lambda: endpoint.identify(address, HELLO_TIMEOUT))
+
+    hellos = await asyncio.gather(*map(identify_peer, addresses))
+    for hello in hellos:
+        if hello.ring_id is not None:
+            raise InvalidRequestError(
+                f"peer {hello.peer.name} already belongs to ring {hello.ring_id:x}; "
+                "a ring is founded once, and further peers join it with --join"
+            )
+    peers = list({hello.peer.name: hello.peer for hello in hellos}.values())
+    if len(peers) < COPY_COUNT:
+        raise InvalidRequestError(f"a ring needs {COPY_COUNT} distinct peers, got {len(peers)}")
+
+    def request_offers() -> Awaitable[list[Member]]:
+        """Offers expire, so a retry renews all of them."""
+        return asyncio.gather(
+            *(
+                request_offer(endpoint, peer, None, is_voter=index < VOTER_COUNT)
+                for index, peer in enumerate(peers)
+            )
+        )
+
+    members = await _retry_after_timeouts(runtime, request_offers)
+    ring_id, group_id = generate_id(runtime.rng), generate_id(runtime.rng)
+    request = FoundRequest(ring_id, group_id, tuple(members), None)
+    await _retry_after_timeouts(runtime, lambda: found_group(endpoint, request))
+    return ring_id
+
+
+async def _retry_after_timeouts(runtime: Runtime, attempt: Callable[[], Awaitable[T]]) -> T:
+    """Raise only an immediate first failure, as from a wrong address or certificate."""
+    started_at = runtime.get_time()
+    while True:
+        try:
+            return await attempt()
+        except CallError as error:
+            if runtime.get_time() - started_at < CALL_TIMEOUT / 2:
+                raise
+            logger.warning("retrying: %s", error)
+        await asyncio.sleep(RETRY_DELAY)
+
+
+async def request_offer(
+    endpoint: Endpoint, peer: PeerInfo, current_member_id: MemberId | None, *, is_voter: bool
+) -> Member:
+    """Return the membership that `peer` will accept in a group founded soon."""
+    request = OfferRequest(current_member_id)
+    return Member(
+        await endpoint.call(peer, OFFER_MEMBERSHIP, request, CALL_TIMEOUT), peer, is_voter
+    )
+
+
+async def found_group(endpoint: Endpoint, request: FoundRequest) -> None:
+    """Return once every member has stored the new group."""
+
+    async def deliver_request(peer: PeerInfo) -> None:
+        for attempts_left in reversed(range(FOUND_ATTEMPT_COUNT)):
+            try:
+                await endpoint.call(peer, FOUND_GROUP, request, CALL_TIMEOUT)
+                return
+            except CallError:
+                if not attempts_left:
+                    raise
+
+    await gather_results(*(deliver_request(member.peer) for member in request.members))

@@ -1,0 +1,96 @@
+"""Gets a peer without a group admitted to one."""
+
+import asyncio
+import logging
+from collections import deque
+from collections.abc import Callable, Iterable
+
+from topicring.balancing.balancer import choose_group
+from topicring.gossip.range_map import RangeMap
+from topicring.membership.leadership.reconfigurator import ADDRESS_CHECK_TIMEOUT
+from topicring.membership.messages import JOIN_GROUP, JoinRequest
+from topicring.model.errors import InvalidRequestError, TopicringError
+from topicring.model.ring import GroupId, Member, RangeRecord, generate_id
+from topicring.raft.driver.startup import create_learner
+from topicring.raft.storage.disk import Identity, StoredReplica
+from topicring.replica.context import ReplicaContext
+from topicring.replica.group_caller import GroupCaller
+
+logger = logging.getLogger(__name__)
+
+JOIN_TIMEOUT = 12.0
+MAX_AVOIDED_GROUPS = 4
+RECORD_POLL_COUNT = 15
+RECORD_POLL_INTERVAL = 0.1
+# One leader that cannot connect back may be at fault itself.
+MAX_ADDRESS_FAILURES = 3
+# A check times out behind a firewall, but also on an overloaded host. Only the firewall makes
+# every attempt end that way, for the two minutes that this many take.
+MAX_CONSECUTIVE_ADDRESS_TIMEOUTS = 20
+
+
+class Joiner:
+    def __init__(
+        self,
+        context: ReplicaContext,
+        range_map: RangeMap,
+        on_unreachable_address: Callable[[TopicringError], None],
+    ) -> None:
+        self.next_group_id: GroupId | None = None  # Tried once, before `choose_group`.
+        self.is_address_verified = False
+        # The map may still list a group that has dissolved, is full or does not answer.
+        self._avoided_ids: deque[GroupId] = deque(maxlen=MAX_AVOIDED_GROUPS)
+        self._context = context
+        self._range_map = range_map
+        self._on_unreachable_address = on_unreachable_address
+        self._address_failure_count = 0
+        self._address_timeout_count = 0
+
+    async def join_group(self, dissolved_ids: Iterable[GroupId]) -> StoredReplica | None:
+        """Make one attempt. Return the new, empty replica if it succeeds."""
+        context, endpoint = self._context, self._context.endpoint
+        group_id, self.next_group_id = self.next_group_id, None
+        record = await self._wait_for_record(group_id) if group_id else None
+        avoided_ids = {*dissolved_ids, *self._avoided_ids}
+        record = record or choose_group(
+            context.manifest, self._range_map, endpoint.local, context.runtime.rng, avoided_ids
+        )
+        if record is None or endpoint.ring_id is None:
+            return None
+        member = Member(generate_id(context.runtime.rng), endpoint.local, is_voter=False)
+        request = JoinRequest(record.group_id, member, not self.is_address_verified)
+        group = GroupCaller(context, record.group_id, record.members)
+        started_at = context.runtime.get_time()
+        try:
+            reply = await group.call(JOIN_GROUP, request, JOIN_TIMEOUT)
+        except InvalidRequestError as error:
+            logger.warning("could not join group %x: %s", record.group_id, error)
+            self._record_address_failure(error, context.runtime.get_time() - started_at)
+            return None
+        except TopicringError as error:
+            logger.info("could not join group %x: %s", record.group_id, error)
+            self._address_timeout_count = 0
+            self._avoided_ids.append(record.group_id)
+            return None
+        self._avoided_ids.clear()
+        identity = Identity(endpoint.ring_id, record.group_id, member.id)
+        return await create_learner(context.disk, identity, reply.configuration)
+
+    async def _wait_for_record(self, group_id: GroupId) -> RangeRecord | None:
+        """The new group of a split may not be in this peer's map yet."""
+        for _ in range(RECORD_POLL_COUNT):
+            if record := self._range_map.get_record(group_id):
+                return record
+            await asyncio.sleep(RECORD_POLL_INTERVAL)
+        return None
+
+    def _record_address_failure(self, error: InvalidRequestError, duration: float) -> None:
+        if duration < ADDRESS_CHECK_TIMEOUT / 2:
+            self._address_failure_count += 1
+        else:
+            self._address_timeout_count += 1
+        if (
+            self._address_failure_count >= MAX_ADDRESS_FAILURES
+            or self._address_timeout_count >= MAX_CONSECUTIVE_ADDRESS_TIMEOUTS
+        ):
+            self._on_unreachable_address(error)

@@ -1,0 +1,67 @@
+"""Publishes the group's range record, with its measured load."""
+
+import asyncio
+
+import msgspec
+
+from topicring.gossip.gossip import Gossip
+from topicring.membership.leadership.reconfigurator import Reconfigurator
+from topicring.membership.liveness import LivenessMonitor
+from topicring.model.ring import RangeRecord
+from topicring.replica.replica import Replica
+
+PUBLICATION_PERIOD = 2.0
+# Coordinators avoid a lagging member until a record says that it has caught up.
+LAGGING_PUBLICATION_PERIOD = 0.5
+
+
+class RecordPublisher:
+    def __init__(
+        self,
+        gossip: Gossip,
+        replica: Replica,
+        reconfigurator: Reconfigurator,
+        liveness: LivenessMonitor,
+    ) -> None:
+        self.record: RangeRecord | None = None  # The last one published.
+        self._gossip = gossip
+        self._replica = replica
+        self._reconfigurator = reconfigurator
+        self._liveness = liveness
+        self._sequence = 0
+
+    async def run(self) -> None:
+        while True:
+            is_lagging = self.record is not None and self.record.load.lagging_ids
+            await asyncio.sleep(LAGGING_PUBLICATION_PERIOD if is_lagging else PUBLICATION_PERIOD)
+            self.publish_record()
+
+    def publish_record(self) -> None:
+        self.record = self._measure_group() if self._replica.log.is_leader else None
+        if self.record is not None:
+            self._gossip.publish_record(self.record)
+
+    def _measure_group(self) -> RangeRecord | None:
+        replica = self._replica
+        if (record := replica.build_record()) is None:
+            return None
+        unreachable_ids, lagging_ids = [], []
+        for state in self._reconfigurator.get_states():
+            if state.member.is_absent:
+                continue
+            # A leaving member counts as gone, so that other groups see the need to replace it.
+            if state.is_leaving or not state.is_reachable:
+                unreachable_ids.append(state.member.id)
+            elif not state.is_caught_up:
+                lagging_ids.append(state.member.id)
+        load = msgspec.structs.replace(
+            record.load,
+            outside_bounds_count=replica.state.table.count_outside_bounds(record.interval),
+            query_rate=sum(replica.log.get_member_health(m.id).read_rate for m in record.members),
+            write_rate=replica.write_meter.rate,
+            unreachable_ids=tuple(unreachable_ids),
+            lagging_ids=tuple(lagging_ids),
+            leaderless_groups=self._liveness.leaderless_groups,
+        )
+        self._sequence += 1
+        return msgspec.structs.replace(record, sequence=self._sequence, load=load)

@@ -1,0 +1,246 @@
+"""Keeps a group's configuration: admits, promotes, replaces and removes members."""
+
+import asyncio
+import contextlib
+import logging
+import math
+from collections.abc import Sequence
+
+import msgspec
+
+from topicring.balancing.placement import (
+    UNREACHABLE_AFTER,
+    MemberState,
+    choose_successor,
+    plan_members,
+)
+from topicring.balancing.view import compute_group_size
+from topicring.curve.interval import KEY_SPACE
+from topicring.gossip.range_map import RangeMap
+from topicring.membership.messages import (
+    NOTIFY_REMOVAL,
+    JoinRequest,
+    MemberStatus,
+    MemberStatusRequest,
+    RemovalNotice,
+)
+from topicring.model.errors import (
+    InvalidRequestError,
+    OutcomeUnknownError,
+    OverloadedError,
+    TopicringError,
+    UnavailableError,
+)
+from topicring.model.ring import COPY_COUNT, GroupId, Member, MemberId, PeerInfo
+from topicring.raft.core.state import Configuration
+from topicring.replica.context import ReplicaContext
+from topicring.replica.replica import Replica
+from topicring.runtime.tasks import Signal
+from topicring.transport.method import CallError
+
+logger = logging.getLogger(__name__)
+
+CHECK_PERIOD = 1.0
+# After an admission, a learner is soon caught up and may be promoted.
+FIRST_CHECK_DELAY = 0.1
+CHANGE_TIMEOUT = 7.0
+ADDRESS_CHECK_TIMEOUT = 4.0
+# A member repeats its leave request, which therefore expires if its operator cancels.
+LEAVE_REQUEST_LIFETIME = 8.0
+
+
+class Reconfigurator:
+    def __init__(self, context: ReplicaContext, range_map: RangeMap, replica: Replica) -> None:
+        self._context = context
+        self._range_map = range_map
+        self._replica = replica
+        self._log = replica.log
+        self._joiners: dict[MemberId, Member] = {}
+        self._leave_expiries: dict[MemberId, float] = {}
+        self._leave_started_at = -math.inf  # Of the latest member that asked to leave.
+        self._has_requests = Signal()
+        # Held from reading the configuration until its successor is applied.
+        self._change_lock = asyncio.Lock()
+
+    async def run(self) -> None:
+        delay = FIRST_CHECK_DELAY
+        while True:
+            try:
+                if await self._reconcile_configuration():
+                    delay = FIRST_CHECK_DELAY
+                    continue
+            except TopicringError as error:
+                logger.info("could not change the members: %s", error)
+                await asyncio.sleep(FIRST_CHECK_DELAY)
+                await self._has_requests.wait_for(lambda: self._joiners, delay)
+            else:
+                await self._wait_for_next_check(delay)
+            delay = min(2 * delay, CHECK_PERIOD)
+
+    def get_states(self) -> list[MemberState]:
+        now = self._context.runtime.get_time()
+        self._leave_expiries = {
+            member_id: expiry for member_id, expiry in self._leave_expiries.items() if expiry > now
+        }
+        states = []
+        for member in self._log.configuration.members:
+            health = self._log.get_member_health(member.id)
+            is_leaving = member.id in self._leave_expiries
+            states.append(
+                MemberState(
+                    member, health.silence, health.is_caught_up, is_leaving, health.needs_snapshot
+                )
+            )
+        return states
+
+    async def admit_member(self, request: JoinRequest) -> Configuration:
+        member = request.member
+        if self._log.configuration.get_member(member.id) is None:
+            if request.verify_address:
+                self._check_capacity()
+                await self._verify_address(member.peer)
+            self._check_capacity()
+            self._joiners[member.id] = member
+            self._has_requests.notify()
+        is_admitted = await self._replica.changed.wait_for(
+            lambda: self._log.configuration.get_member(member.id), CHANGE_TIMEOUT
+        )
+        self._joiners.pop(member.id, None)
+        if not is_admitted:
+            raise OutcomeUnknownError(f"the admission was not committed in {CHANGE_TIMEOUT} s")
+        return self._log.configuration
+
+    async def check_member_status(self, request: MemberStatusRequest) -> MemberStatus:
+        member_id = request.member_id
+        if self._log.configuration.get_member(member_id) is None:
+            has_copies = await self._confirm_leadership()
+            if self._log.configuration.get_member(member_id) is None:
+                return MemberStatus.REMOVED if has_copies else MemberStatus.REMOVED_WITH_FEW_COPIES
+        if not request.is_leaving:
+            return MemberStatus.MEMBER
+        now = self._context.runtime.get_time()
+        if member_id not in self._leave_expiries:
+            self._leave_started_at = now
+        self._leave_expiries[member_id] = now + LEAVE_REQUEST_LIFETIME
+        self._has_requests.notify()
+        live_count = sum(state.is_reachable for state in self.get_states())
+        is_irreplaceable = self._is_only_group() and live_count <= COPY_COUNT
+        return MemberStatus.IRREPLACEABLE if is_irreplaceable else MemberStatus.MEMBER
+
+    async def remove_learners(self, learners: Sequence[Member], command: bytes = b"") -> None:
+        """Commit the removal of `learners`, and `command` in the same entry."""
+        removed_ids = {learner.id for learner in learners}
+        async with self._change_lock:
+            members = self._log.configuration.members
+            if any(member.is_voter and member.id in removed_ids for member in members):
+                raise UnavailableError("a learner was promoted before its removal")
+            await self._change_members([m for m in members if m.id not in removed_ids], command)
+
+    def send_removal_notices(
+        self, removed: Sequence[Member], next_group_id: GroupId | None = None
+    ) -> None:
+        """Tell `removed` members to delete their copies."""
+        for member in removed:
+            notice = RemovalNotice(self._replica.identity.group_id, member.id, next_group_id)
+            self._context.endpoint.send(member.peer, NOTIFY_REMOVAL, notice)
+
+    async def transfer_leadership(self) -> None:
+        """Avoid an election timeout, if another voter is caught up."""
+        if successor_id := choose_successor(self.get_states(), self._replica.identity.member_id):
+            await self._log.transfer_leadership(successor_id)
+
+    async def _wait_for_next_check(self, delay: float) -> None:
+        """A healthy group needs no check until a request, or until a member may be unreachable."""
+        states = self.get_states()
+        is_healthy = all(state.is_caught_up for state in states) and not self._leave_expiries
+        if is_healthy and delay == CHECK_PERIOD:
+            delay = max(delay, UNREACHABLE_AFTER - max(state.silence for state in states))
+        await self._has_requests.wait_for(
+            lambda: self._joiners or (is_healthy and self._leave_expiries), delay
+        )
+
+    async def _confirm_leadership(self) -> bool:
+        """Raise unless this leader is current. Return whether all its data is on 3 disks."""
+        with contextlib.suppress(UnavailableError):
+            await self._replica.propose(None, CHANGE_TIMEOUT)
+            return True
+        # A read confirmation needs only a voter majority.
+        await self._log.confirm_read()
+        if not self._log.is_leader:
+            raise UnavailableError("leadership ended during its confirmation")
+        return False
+
+    async def _reconcile_configuration(self) -> bool:
+        """Take one step toward a healthy configuration. Return whether there was one to take."""
+        own_id = self._replica.identity.member_id
+        async with self._change_lock:
+            if own_id in self._leave_expiries:
+                await self.transfer_leadership()
+            members, states = self._log.configuration.members, self.get_states()
+            planned = plan_members(states, own_id, self._can_shrink(states)) or members
+            planned = self._add_requested_changes(planned)
+            if planned == members:
+                return False
+            await self._change_members(planned)
+        if removed := [m for m in members if self._log.configuration.get_member(m.id) is None]:
+            self.send_removal_notices(removed)
+        return True
+
+    def _add_requested_changes(self, members: tuple[Member, ...]) -> tuple[Member, ...]:
+        joiners, self._joiners = self._joiners, {}
+        configuration = self._log.configuration
+        return (
+            *map(self._update_address, members),
+            *(m for m in joiners.values() if configuration.get_member(m.id) is None),
+        )
+
+    def _update_address(self, member: Member) -> Member:
+        peer = self._log.get_member_health(member.id).peer
+        return msgspec.structs.replace(member, peer=peer or member.peer)
+
+    async def _change_members(self, members: Sequence[Member], command: bytes = b"") -> None:
+        """Return once `members` is applied, and any removed member's copy is redundant."""
+        removed_ids = {m.id for m in self._log.configuration.members} - {m.id for m in members}
+        await self._log.change_members(tuple(members), command)
+        voters = [member.peer.name for member in members if member.is_voter]
+        logger.info("voters are %s, with %d learners", ",".join(voters), len(members) - len(voters))
+        if removed_ids:
+            # With fewer than 5 voters, a learner may have held the third copy of a write.
+            await self._replica.propose(None, CHANGE_TIMEOUT)
+
+    def _can_shrink(self, states: Sequence[MemberState]) -> bool:
+        """Require that each voter has answered since the leave request, or counts as dead.
+
+        A configuration takes effect when it is appended. With undetected failures, a smaller one
+        may have no live majority, and could then never be undone.
+        """
+        leave_age = self._context.runtime.get_time() - self._leave_started_at
+        return self._is_only_group() and not any(
+            state.member.is_voter and state.is_reachable and state.silence > leave_age
+            for state in states
+        )
+
+    def _is_only_group(self) -> bool:
+        state = self._replica.state
+        return state.interval == KEY_SPACE and state.handoff is None
+
+    def _check_capacity(self) -> None:
+        """Refuse more members than a leader can replicate to; the group splits, and they retry."""
+        peer_count = sum(len(record.members) for record in self._range_map.get_records())
+        capacity = 4 * compute_group_size(self._context.manifest, peer_count) + 10
+        member_count = sum(not member.is_absent for member in self._log.configuration.members)
+        if member_count + len(self._joiners) >= capacity:
+            raise OverloadedError(f"the group has its limit of {capacity} members")
+
+    async def _verify_address(self, peer: PeerInfo) -> None:
+        endpoint = self._context.endpoint
+        try:
+            name = (await endpoint.identify(peer.address, ADDRESS_CHECK_TIMEOUT)).peer.name
+            problem = None if name == peer.name else f"peer {name} answers there"
+        except CallError as error:
+            problem = str(error)
+        if problem:
+            raise InvalidRequestError(
+                f"peer {endpoint.local.name} cannot reach the advertised address {peer.address}: "
+                f"{problem}; check --advertise, --peer-listen and the firewall"
+            )

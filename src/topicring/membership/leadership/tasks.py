@@ -1,0 +1,30 @@
+"""The background tasks of one leadership term."""
+
+from topicring.gossip.gossip import Gossip
+from topicring.membership.leadership.publisher import RecordPublisher
+from topicring.membership.leadership.rebalancer import Rebalancer
+from topicring.membership.leadership.reconfigurator import Reconfigurator
+from topicring.membership.liveness import LivenessMonitor
+from topicring.replica.context import ReplicaContext
+from topicring.replica.replica import Replica
+from topicring.runtime.tasks import TaskSet
+
+
+class LeaderTasks:
+    """Starts the tasks. None keeps state that the next leader needs: that is all in the log."""
+
+    def __init__(
+        self, context: ReplicaContext, gossip: Gossip, replica: Replica, liveness: LivenessMonitor
+    ) -> None:
+        self.term = replica.log.term
+        self.reconfigurator = Reconfigurator(context, gossip.range_map, replica)
+        self.publisher = RecordPublisher(gossip, replica, self.reconfigurator, liveness)
+        rebalancer = Rebalancer(
+            context, gossip.range_map, replica, self.reconfigurator, self.publisher
+        )
+        self._tasks = TaskSet()
+        for component in (self.reconfigurator, self.publisher, rebalancer):
+            self._tasks.spawn(component.run())
+
+    async def close(self) -> None:
+        await self._tasks.close()

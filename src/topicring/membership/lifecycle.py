@@ -1,0 +1,290 @@
+"""A peer's main loop: hold one membership after another, until the peer leaves or stops."""
+
+import asyncio
+import logging
+from collections import deque
+
+from topicring.curve.interval import KEY_SPACE
+from topicring.gossip.gossip import Gossip
+from topicring.membership.fences import FenceSet
+from topicring.membership.joiner import Joiner
+from topicring.membership.locator import MemberLocator
+from topicring.membership.membership import Membership
+from topicring.membership.messages import FoundRequest, MemberStatus, RemovalNotice
+from topicring.model.errors import TopicringError, UnavailableError
+from topicring.model.ring import COPY_COUNT, GroupId, Member, MemberId, generate_id
+from topicring.raft.driver.startup import create_founder, load_replica, replace_with_founder
+from topicring.raft.storage.disk import DiskFailedError, Identity, StoredReplica
+from topicring.replica.context import ReplicaContext
+from topicring.replica.replica import Replica
+from topicring.replica.service import ReplicaService
+from topicring.replica.state import RangeState
+from topicring.runtime.tasks import Signal, TaskSet
+
+logger = logging.getLogger(__name__)
+
+OFFER_LIFETIME = 20.0
+FIRST_JOIN_DELAY = 0.1
+MAX_JOIN_DELAY = 2.0
+DISK_RETRY_DELAY = 20.0
+RECOVERY_CHECK_PERIOD = 0.5
+# A disk that cannot take this much more would fail again at the next write.
+DISK_PROBE_BYTES = 2 << 20
+
+
+class MembershipLifecycle:
+    def __init__(self, context: ReplicaContext, gossip: Gossip, service: ReplicaService) -> None:
+        self.current: Membership | None = None
+        self.fences = FenceSet(context.endpoint, gossip, self._handle_new_fence)
+        # Closed, but still on disk: a recovery may need it until its keys have a new owner.
+        self.fenced_replica: Replica | None = None
+        self.disk_error: DiskFailedError | None = None
+        # Lets a member that missed the end of its group learn of it from any other.
+        self.dissolved_group_ids: deque[GroupId] = deque(maxlen=16)
+        self._context = context
+        self._gossip = gossip
+        self._service = service
+        self._joiner = Joiner(context, gossip.range_map, self._report_fatal_error)
+        self._locator = MemberLocator(context, gossip.range_map)
+        self._fatal_error: asyncio.Future[TopicringError] = asyncio.Future()
+        self._tasks = TaskSet()
+        self._changed = Signal()
+        self._offered_id: MemberId | None = None
+        self._offer_expiry = 0.0
+        self._founding: tuple[FoundRequest, MemberId] | None = None
+        self._recovered_state: RangeState | None = None
+        self._is_leaving = False
+        self._has_left = False
+
+    @property
+    def replica(self) -> Replica | None:
+        return self._service.replica
+
+    async def load_stored_replica(self) -> StoredReplica | None:
+        if stored := await load_replica(self._context.disk):
+            self._context.endpoint.set_ring_id(stored.identity.ring_id)
+        return stored
+
+    async def start(self, stored: StoredReplica | None) -> None:
+        """Call after gossip has loaded its contacts and fences."""
+        if stored:
+            changes = (entry.members for entry in reversed(stored.entries) if entry.members)
+            await self.fences.fetch_fences(
+                next(changes, stored.snapshot.point.configuration.members)
+            )
+        await self._open_replica(stored)
+        self._tasks.spawn(self._run_lifecycle())
+        self._tasks.spawn(self.fences.call_missing_peers(self._context.runtime.rng))
+
+    async def close(self) -> None:
+        if self.current and self.current.leader:
+            await self.current.leader.reconfigurator.transfer_leadership()
+        await self._tasks.close()
+        await self._close_replica()
+
+    async def leave(self) -> None:
+        """Return once this peer is removed from its group and its replica is deleted."""
+        self._is_leaving = True
+        self._changed.notify()
+        try:
+            while not self._has_left:
+                if self.disk_error:
+                    raise UnavailableError("the disk failed: stop the peer, and it is replaced")
+                if self.current and not await self.current.request_removal():
+                    raise UnavailableError(f"the exchange would have fewer than {COPY_COUNT} peers")
+                await asyncio.sleep(FIRST_JOIN_DELAY)
+        finally:
+            self._is_leaving = False
+
+    async def wait_for_fatal_error(self) -> TopicringError:
+        """Return an error that only the operator, or a restart, can resolve."""
+        return await asyncio.shield(self._fatal_error)
+
+    def offer_member_id(self, current_member_id: MemberId | None) -> MemberId:
+        if current_member_id is None:
+            is_eligible = self._context.endpoint.ring_id is None
+        else:
+            is_eligible = bool(
+                self.replica and self.replica.identity.member_id == current_member_id
+            )
+        if not is_eligible or self._is_leaving or self._founding:
+            raise UnavailableError(f"peer {self._context.endpoint.local.name} cannot found a group")
+        runtime = self._context.runtime
+        self._offered_id = self._offered_id or generate_id(runtime.rng)
+        self._offer_expiry = runtime.get_time() + OFFER_LIFETIME
+        return self._offered_id
+
+    async def found_group(self, request: FoundRequest) -> None:
+        """Become a founder. The sender has committed this peer's removal from its last group."""
+        member_ids = [member.id for member in request.members]
+        if self._offered_id is not None and self._offered_id in member_ids:
+            self._founding, self._offered_id = (request, self._offered_id), None
+            self._changed.notify()
+            if self.current:
+                identity = self.current.replica.identity
+                self.current.handle_removal_notice(
+                    RemovalNotice(identity.group_id, identity.member_id)
+                )
+        await self._changed.wait_until(lambda: self._founding is None)
+        if self._service.get_replica(request.group_id) is None:
+            raise UnavailableError(f"peer {self._context.endpoint.local.name} withdrew its offer")
+
+    async def found_recovered_group(self, state: RangeState, replaced: Replica | None) -> None:
+        """Become the only member of a new group with `state`, in place of a fenced replica."""
+        await self._changed.wait_until(lambda: replaced is None or self.replica is not replaced)
+        if self.fenced_replica is replaced and not (self.current or self.disk_error):
+            self._recovered_state = state
+            self._changed.notify()
+            try:
+                await self._changed.wait_until(
+                    lambda: self._recovered_state is None or self.current or self.disk_error
+                )
+            finally:
+                self._recovered_state = None
+        if self.replica is None or self.replica.state.generation != state.generation:
+            raise UnavailableError(f"peer {self._context.endpoint.local.name} cannot found a group")
+
+    def _is_unassigned(self) -> bool:
+        return not (
+            self.current
+            or self.fenced_replica
+            or self.disk_error
+            or self._founding
+            or self._recovered_state
+        )
+
+    async def _run_lifecycle(self) -> None:
+        while not (self._is_leaving and self._is_unassigned()):
+            self._changed.notify()
+            try:
+                if self.disk_error:
+                    await self._reopen_disk()
+                elif self.current:
+                    await self._hold_membership(self.current)
+                elif self._recovered_state:
+                    await self._create_recovered_group(self._recovered_state)
+                elif self.fenced_replica:
+                    await self._hold_fenced_replica(self.fenced_replica)
+                elif self._founding:
+                    await self._create_group(*self._founding)
+                else:
+                    await self._find_group()
+            except DiskFailedError as error:
+                logger.error("the disk failed, so this peer holds no replica for now: %s", error)
+                self.disk_error = error
+            except Exception as error:
+                self._report_fatal_error(TopicringError(f"the replica failed: {error!r}"))
+                raise
+        self._has_left = True
+
+    def _report_fatal_error(self, error: TopicringError) -> None:
+        if not self._fatal_error.done():
+            self._fatal_error.set_result(error)
+
+    def _handle_new_fence(self) -> None:
+        if self.current:
+            self.current.replica.log.control_changed.notify()
+
+    async def _hold_membership(self, membership: Membership) -> None:
+        try:
+            notice = await membership.run()
+            if membership.is_fenced:
+                self.fenced_replica = membership.replica
+        finally:
+            await self._close_replica()
+        if self.fenced_replica:
+            return
+        logger.info("left group %x", notice.group_id)
+        if notice.member_id is None:
+            self.dissolved_group_ids.append(notice.group_id)
+        self._joiner.next_group_id = notice.next_group_id
+        if membership.final_status is MemberStatus.REMOVED_WITH_FEW_COPIES or (
+            # After a recovery, other owners of all keys do not prove that this copy is redundant.
+            membership.final_status is MemberStatus.GROUP_DISSOLVED and self.fences.fences
+        ):
+            await self._context.disk.quarantine()
+        else:
+            await self._context.disk.delete()
+
+    async def _hold_fenced_replica(self, replica: Replica) -> None:
+        if self.fences.is_replaced(replica):
+            logger.warning("quarantining the replica of fenced group %x", replica.identity.group_id)
+            self.fenced_replica = None
+            await self._context.disk.quarantine()
+            owners = self._gossip.range_map.get_records(replica.state.interval or KEY_SPACE)
+            smallest = min(owners, key=lambda record: len(record.members), default=None)
+            self._joiner.next_group_id = smallest.group_id if smallest else None
+        else:
+            await self._changed.wait_for(lambda: self._recovered_state, RECOVERY_CHECK_PERIOD)
+
+    async def _find_group(self) -> None:
+        runtime = self._context.runtime
+        delay = FIRST_JOIN_DELAY
+
+        def is_finished() -> bool:
+            return self._is_leaving or not self._is_unassigned()
+
+        while not is_finished():
+            if self._offered_id is None or runtime.get_time() > self._offer_expiry:
+                # An offer must not outlive the membership that it would end.
+                self._offered_id = None
+                await self._open_replica(await self._joiner.join_group(self.dissolved_group_ids))
+            await self._changed.wait_for(is_finished, delay * runtime.rng.uniform(0.5, 1.5))
+            delay = min(2 * delay, MAX_JOIN_DELAY)
+
+    async def _create_group(self, request: FoundRequest, member_id: MemberId) -> None:
+        state = RangeState(self._context.manifest)
+        if request.incoming is None:
+            state.interval, state.generation = KEY_SPACE, 1
+        state.incoming = request.incoming
+        identity = Identity(request.ring_id, request.group_id, member_id)
+        segments = list(state.capture_snapshot())
+        try:
+            await self._open_replica(
+                await create_founder(self._context.disk, identity, request.members, segments)
+            )
+        finally:
+            self._founding = None
+            self._changed.notify()
+
+    async def _create_recovered_group(self, state: RangeState) -> None:
+        endpoint, rng = self._context.endpoint, self._context.runtime.rng
+        if endpoint.ring_id is not None:
+            founder = Member(generate_id(rng), endpoint.local, is_voter=True)
+            identity = Identity(endpoint.ring_id, generate_id(rng), founder.id)
+            self.fenced_replica = None
+            await self._open_replica(
+                await replace_with_founder(
+                    self._context.disk, identity, founder, state.capture_snapshot()
+                )
+            )
+        self._recovered_state = None
+
+    async def _reopen_disk(self) -> None:
+        """Continue from what the disk holds, as a restart would."""
+        await asyncio.sleep(DISK_RETRY_DELAY)
+        disk = self._context.disk
+        stored = await load_replica(disk)
+        await disk.write_value("probe", bytes(DISK_PROBE_BYTES))
+        await disk.write_value("probe", b"")
+        await self._open_replica(stored)
+        self.disk_error = None
+
+    async def _open_replica(self, stored: StoredReplica | None) -> None:
+        if stored is None:
+            return
+        self._context.endpoint.set_ring_id(stored.identity.ring_id)
+        membership = Membership(self._context, self._gossip, self._locator, self.fences, stored)
+        await membership.replica.start()
+        if membership.is_fenced:
+            self.fenced_replica = membership.replica
+            await membership.replica.close()  # Stops the log before it has sent a message.
+            return
+        self.current, self._service.replica = membership, membership.replica
+        self._joiner.is_address_verified = True
+        logger.info("member %x of group %x", stored.identity.member_id, stored.identity.group_id)
+
+    async def _close_replica(self) -> None:
+        membership, self.current, self._service.replica = self.current, None, None
+        if membership:
+            await membership.close()

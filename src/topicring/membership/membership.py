@@ -1,0 +1,157 @@
+"""One membership, from opening its replica until the member is removed or the replica fails."""
+
+import asyncio
+
+from topicring.gossip.gossip import Gossip
+from topicring.membership.fences import FenceSet
+from topicring.membership.leadership.tasks import LeaderTasks
+from topicring.membership.liveness import LivenessMonitor
+from topicring.membership.locator import MemberLocator
+from topicring.membership.messages import NOTIFY_REMOVAL, MemberStatus, RemovalNotice
+from topicring.membership.status import fetch_member_status
+from topicring.model.ring import GroupId
+from topicring.raft.storage.disk import StoredReplica
+from topicring.replica.context import ReplicaContext
+from topicring.replica.replica import Replica
+from topicring.runtime.tasks import TaskSet
+
+SILENCE_CHECK_PERIOD = 3.0
+LEAVE_REQUEST_PERIOD = 0.5
+# The members of a group that has just merged away need a moment to join the remaining one.
+MAX_LEAVE_REFUSALS = 10
+
+
+class Membership:
+    def __init__(
+        self,
+        context: ReplicaContext,
+        gossip: Gossip,
+        locator: MemberLocator,
+        fences: FenceSet,
+        stored: StoredReplica,
+    ) -> None:
+        self.replica = Replica(context, stored, self._end_membership)
+        self.liveness = LivenessMonitor(context, gossip.range_map, self.replica)
+        self.leader: LeaderTasks | None = None  # Set while this member leads.
+        self.final_status: MemberStatus | None = None  # Set if it ended the membership.
+        self._context = context
+        self._fences = fences
+        self._gossip = gossip
+        self._locator = locator
+        self._tasks = TaskSet()
+        self._outcome: RemovalNotice | Exception | None = None
+
+    @property
+    def is_fenced(self) -> bool:
+        return bool(self._fences.find_covering(self.replica))
+
+    async def run(self) -> RemovalNotice:
+        """Follow the started replica until the membership ends. Raises if the replica fails."""
+        self._tasks.spawn(self._watch_leader_silence())
+        self._tasks.spawn(self.liveness.run())
+        while self._outcome is None:
+            await self._follow_replica()
+        if isinstance(self._outcome, Exception):
+            raise self._outcome
+        return self._outcome
+
+    async def close(self) -> None:
+        await self._stop_leading()
+        await self._tasks.close()
+        await self.replica.close()
+        self._gossip.set_local_group(None, ())
+
+    def handle_removal_notice(self, notice: RemovalNotice) -> None:
+        identity = self.replica.identity
+        if notice.group_id == identity.group_id and notice.member_id in (
+            None,
+            identity.member_id,
+        ):
+            self._end_membership(notice)
+
+    async def request_removal(self) -> bool:
+        """Ask to be replaced until the membership ends. Return False if no peer can replace it."""
+        refusal_count = 0
+        while self._outcome is None and refusal_count < MAX_LEAVE_REFUSALS:
+            status = await self._check_member_status(is_leaving=True)
+            refusal_count = refusal_count + 1 if status is MemberStatus.IRREPLACEABLE else 0
+            await asyncio.sleep(LEAVE_REQUEST_PERIOD)
+        return self._outcome is not None
+
+    def _end_membership(self, outcome: RemovalNotice | Exception) -> None:
+        if self._outcome is None:
+            self._outcome = outcome
+            self.replica.log.control_changed.notify()
+
+    async def _follow_replica(self) -> None:
+        """Act on the replica's state, then wait until it changes."""
+        replica, log = self.replica, self.replica.log
+        if self.is_fenced:
+            self._end_membership(
+                RemovalNotice(replica.identity.group_id, replica.identity.member_id)
+            )
+            return
+        observed = self._observe_replica()
+        self._gossip.set_local_group(replica.identity.group_id, log.configuration.members)
+        if replica.is_dissolved:
+            self._dissolve_group(replica.identity.group_id)
+            return
+        if self.leader and not (log.is_leader and log.term == self.leader.term):
+            await self._stop_leading()
+        if log.is_leader:
+            self.leader = self.leader or LeaderTasks(
+                self._context, self._gossip, replica, self.liveness
+            )
+            self.leader.publisher.publish_record()
+        elif record := replica.build_record():
+            self._gossip.merge_records([record])
+        await log.control_changed.wait_until(lambda: self._observe_replica() != observed)
+
+    def _observe_replica(self) -> tuple[object, ...]:
+        state, log = self.replica.state, self.replica.log
+        return (
+            self._outcome,
+            self.is_fenced,
+            log.term,
+            log.is_leader,
+            log.configuration.index,
+            self.replica.is_dissolved,
+            state.generation,
+            state.handoff,
+        )
+
+    async def _stop_leading(self) -> None:
+        leader, self.leader = self.leader, None
+        if leader:
+            await leader.close()
+
+    def _dissolve_group(self, group_id: GroupId) -> None:
+        notice = RemovalNotice(group_id, None)
+        if self.replica.log.is_leader:
+            for member in self.replica.log.configuration.members:
+                self._context.endpoint.send(member.peer, NOTIFY_REMOVAL, notice)
+        self._end_membership(notice)
+
+    async def _watch_leader_silence(self) -> None:
+        while True:
+            await self.replica.log.wait_while_following()
+            await asyncio.sleep(SILENCE_CHECK_PERIOD * self._context.runtime.rng.uniform(1, 1.5))
+            if self.replica.log.get_leader_silence() >= SILENCE_CHECK_PERIOD:
+                await self._locator.connect_members(self.replica)
+                await self._check_member_status(is_leaving=False)
+
+    async def _check_member_status(self, is_leaving: bool) -> MemberStatus | None:
+        replica = self.replica
+        status = await fetch_member_status(
+            self._context, self._gossip.range_map, replica, is_leaving
+        )
+        if status in (
+            MemberStatus.REMOVED,
+            MemberStatus.REMOVED_WITH_FEW_COPIES,
+            MemberStatus.GROUP_DISSOLVED,
+        ):
+            self.final_status = status
+            self._end_membership(
+                RemovalNotice(replica.identity.group_id, replica.identity.member_id)
+            )
+        return status

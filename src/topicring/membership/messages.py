@@ -1,0 +1,86 @@
+"""The calls that put a peer into a group, and take it out again."""
+
+import enum
+
+import msgspec
+
+from topicring.model.ring import GroupId, Member, MemberId, PeerInfo, RangeRecord, RingId
+from topicring.raft.core.state import Configuration
+from topicring.replica.handoff.steps import Incoming
+from topicring.replica.messages import Redirect
+from topicring.transport.method import Method
+
+
+class OfferRequest(msgspec.Struct, array_like=True):
+    """Asks a peer for a member id that it will accept one `FoundRequest` for."""
+
+    current_member_id: MemberId | None  # The membership that it would end; None in a new ring.
+
+
+class FoundRequest(msgspec.Struct, array_like=True):
+    ring_id: RingId
+    group_id: GroupId
+    members: tuple[Member, ...]
+    incoming: Incoming | None  # The split that fills the group; None if it owns all keys.
+
+
+class JoinRequest(msgspec.Struct, array_like=True):
+    group_id: GroupId
+    member: Member
+    verify_address: bool
+
+
+class JoinReply(msgspec.Struct, array_like=True, tag=1):
+    configuration: Configuration  # Committed, and includes the new member.
+
+
+class MemberStatusRequest(msgspec.Struct, array_like=True):
+    group_id: GroupId
+    member_id: MemberId
+    is_leaving: bool
+
+
+class MemberStatus(enum.IntEnum):
+    MEMBER = 0
+    IRREPLACEABLE = 1  # A member without which the exchange would have fewer than 3 peers.
+    REMOVED = 2  # The member's data is committed elsewhere.
+    GROUP_DISSOLVED = 3  # The result of a sweep: other groups own every key.
+    # Removed from a group that now lacks a third disk, which this peer can supply by joining anew.
+    REMOVED_WITH_FEW_COPIES = 4
+
+
+class MemberStatusReply(msgspec.Struct, array_like=True, tag=1):
+    status: MemberStatus
+
+
+class RemovalNotice(msgspec.Struct, array_like=True):
+    """Tells a member that its data is committed elsewhere."""
+
+    group_id: GroupId
+    member_id: MemberId | None  # None if the whole group has dissolved.
+    next_group_id: GroupId | None = None
+
+
+class RecordReply(msgspec.Struct, array_like=True, tag=1):
+    record: RangeRecord | None  # As of a moment after the request was sent.
+
+
+class LocateReply(msgspec.Struct, array_like=True):
+    peers: list[PeerInfo]  # The requested peers to which the replier has a link.
+    referrals: list[PeerInfo]  # Other peers to ask, so that members with different seeds meet.
+
+
+OFFER_MEMBERSHIP: Method[OfferRequest, MemberId] = Method(50, OfferRequest, MemberId)
+FOUND_GROUP: Method[FoundRequest, bool] = Method(51, FoundRequest, bool)
+JOIN_GROUP: Method[JoinRequest, JoinReply | Redirect] = Method(
+    52, JoinRequest, JoinReply | Redirect
+)
+GET_MEMBER_STATUS: Method[MemberStatusRequest, MemberStatusReply | Redirect] = Method(
+    53, MemberStatusRequest, MemberStatusReply | Redirect
+)
+NOTIFY_REMOVAL: Method[RemovalNotice, None] = Method(54, RemovalNotice, None)
+GET_FRESH_RECORD: Method[GroupId, RecordReply | Redirect] = Method(
+    55, GroupId, RecordReply | Redirect
+)
+HAS_LEASE: Method[GroupId, bool] = Method(68, GroupId, bool)
+LOCATE_PEERS: Method[list[str], LocateReply] = Method(69, list[str], LocateReply)

@@ -1,0 +1,76 @@
+"""Routes membership calls to the lifecycle, to the current membership or to its leader."""
+
+from topicring.membership import messages
+from topicring.membership.leadership.tasks import LeaderTasks
+from topicring.membership.lifecycle import MembershipLifecycle
+from topicring.membership.messages import (
+    JoinReply,
+    MemberStatus,
+    MemberStatusReply,
+    RecordReply,
+)
+from topicring.membership.status import CALL_TIMEOUT
+from topicring.model.ring import GroupId, MemberId
+from topicring.replica.messages import Redirect
+from topicring.replica.service import ReplicaService
+from topicring.transport.endpoint import Endpoint
+from topicring.transport.method import Sender
+
+
+class MembershipService:
+    def __init__(
+        self, endpoint: Endpoint, membership: MembershipLifecycle, replicas: ReplicaService
+    ) -> None:
+        self._membership = membership
+        self._replicas = replicas
+        endpoint.register(messages.OFFER_MEMBERSHIP, self._handle_offer)
+        endpoint.register(messages.FOUND_GROUP, self._handle_founding)
+        endpoint.register(messages.JOIN_GROUP, self._handle_join)
+        endpoint.register(messages.GET_MEMBER_STATUS, self._handle_member_status)
+        endpoint.register(messages.NOTIFY_REMOVAL, self._handle_removal_notice)
+        endpoint.register(messages.GET_FRESH_RECORD, self._handle_record)
+        endpoint.register(messages.HAS_LEASE, self._handle_lease_probe)
+
+    def _get_leader(self, group_id: GroupId) -> LeaderTasks | None:
+        membership = self._membership.current
+        return (
+            membership.leader
+            if membership and membership.replica.identity.group_id == group_id
+            else None
+        )
+
+    def _handle_offer(self, request: messages.OfferRequest, _: Sender) -> MemberId:
+        return self._membership.offer_member_id(request.current_member_id)
+
+    async def _handle_founding(self, request: messages.FoundRequest, _: Sender) -> bool:
+        await self._membership.found_group(request)
+        return True
+
+    async def _handle_join(self, request: messages.JoinRequest, _: Sender) -> JoinReply | Redirect:
+        if (leader := self._get_leader(request.group_id)) is None:
+            return self._replicas.redirect_to_leader(request.group_id)
+        return JoinReply(await leader.reconfigurator.admit_member(request))
+
+    async def _handle_member_status(
+        self, request: messages.MemberStatusRequest, _: Sender
+    ) -> MemberStatusReply | Redirect:
+        if request.group_id in self._membership.dissolved_group_ids:
+            return MemberStatusReply(MemberStatus.REMOVED)
+        if (leader := self._get_leader(request.group_id)) is None:
+            return self._replicas.redirect_to_leader(request.group_id)
+        return MemberStatusReply(await leader.reconfigurator.check_member_status(request))
+
+    def _handle_removal_notice(self, notice: messages.RemovalNotice, _: Sender) -> None:
+        if self._membership.current:
+            self._membership.current.handle_removal_notice(notice)
+
+    def _handle_lease_probe(self, group_id: GroupId, _: Sender) -> bool:
+        replica = self._replicas.get_replica(group_id)
+        return replica is not None and replica.log.has_lease()
+
+    async def _handle_record(self, group_id: GroupId, _: Sender) -> RecordReply | Redirect:
+        replica = self._replicas.get_replica(group_id)
+        if replica is None or not replica.log.is_leader:
+            return self._replicas.redirect_to_leader(group_id)
+        await replica.propose(None, CALL_TIMEOUT)
+        return RecordReply(replica.build_record())

@@ -1,0 +1,69 @@
+"""How a member that hears from no leader finds out whether it still belongs to its group."""
+
+import asyncio
+
+from topicring.curve.interval import KEY_SPACE
+from topicring.curve.interval_set import IntervalSet
+from topicring.gossip.range_map import RangeMap
+from topicring.membership.messages import (
+    GET_FRESH_RECORD,
+    GET_MEMBER_STATUS,
+    MemberStatus,
+    MemberStatusRequest,
+)
+from topicring.model.errors import TopicringError
+from topicring.model.ring import GroupId, RangeRecord
+from topicring.replica.context import ReplicaContext
+from topicring.replica.group_caller import GroupCaller
+from topicring.replica.replica import Replica
+
+CALL_TIMEOUT = 3.0
+# Far above the duration of a sweep, as `_is_group_dissolved` requires.
+MIN_SILENCE_BEFORE_SWEEP = 10.0
+
+
+async def fetch_member_status(
+    context: ReplicaContext, range_map: RangeMap, replica: Replica, is_leaving: bool
+) -> MemberStatus | None:
+    """Return None if neither the group nor a sweep of the ring determines the status."""
+    group_id, member_id = replica.identity.group_id, replica.identity.member_id
+    request = MemberStatusRequest(group_id, member_id, is_leaving)
+    group = GroupCaller(context, group_id, replica.log.configuration.members)
+    try:
+        return (await group.call(GET_MEMBER_STATUS, request, CALL_TIMEOUT)).status
+    except TopicringError:
+        pass
+
+    def is_leader_silent() -> bool:
+        return replica.log.get_leader_silence() > MIN_SILENCE_BEFORE_SWEEP
+
+    is_on_map = range_map.get_record(group_id) is not None
+    if is_leader_silent() and range_map.is_complete and not is_on_map:
+        is_dissolved = await _is_group_dissolved(context, range_map, group_id)
+        return MemberStatus.GROUP_DISSOLVED if is_dissolved and is_leader_silent() else None
+    return None
+
+
+async def _is_group_dissolved(
+    context: ReplicaContext, range_map: RangeMap, group_id: GroupId
+) -> bool:
+    """Sweep the ring: do other groups own every key, with none in a handoff with `group_id`?
+
+    The sweep is not atomic. But a group that evades it has committed a handoff on 3 disks
+    meanwhile, without this member, whose copy is then just as redundant.
+    """
+
+    async def fetch_record(hint: RangeRecord) -> RangeRecord | None:
+        group = GroupCaller(context, hint.group_id, hint.members)
+        try:
+            return (await group.call(GET_FRESH_RECORD, hint.group_id, CALL_TIMEOUT)).record
+        except TopicringError:
+            return None
+
+    replies = await asyncio.gather(*map(fetch_record, range_map.get_records()))
+    owned = IntervalSet()
+    for record in filter(None, replies):
+        if record.load.handoff and record.load.handoff.partner_id == group_id:
+            return False
+        owned.add(record.interval)
+    return not owned.find_gaps(KEY_SPACE)

@@ -1,1 +1,0 @@
-"""The range map, gossip, group membership, balancing and recovery."""

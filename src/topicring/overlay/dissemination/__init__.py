@@ -1,1 +1,0 @@
-"""The parts of gossip: messages, announcements, anti-entropy, partners and saved state."""

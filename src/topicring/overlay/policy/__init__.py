@@ -1,1 +1,0 @@
-"""The ring-wide plan behind the balancer: splits, merges and member quotas. Pure."""

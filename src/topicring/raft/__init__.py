@@ -1,0 +1,1 @@
+"""A group's replicated log, in three layers: `core`, `storage` and `driver`."""

@@ -1,0 +1,190 @@
+"""Following the leader of one term, as a voter or as a learner."""
+
+import math
+
+from topicring.model.ring import VOTER_COUNT, MemberId
+from topicring.raft.core import rules
+from topicring.raft.core.local import LocalState
+from topicring.raft.core.messages import Append, Rejection, Status
+from topicring.raft.core.state import Entry
+
+
+class Follower:
+    def __init__(self, local: LocalState) -> None:
+        self._local = local
+        self.needs_snapshot = False
+        self.reply_deadline = math.inf
+        self.sync_index = 0  # The leader waits for this member's disk up to this index.
+        self._leader_id: MemberId | None = None  # Unlike local.leader_id, survives a timeout.
+        self._match_index = local.log.commit_index
+        self._leader_commit_index = 0
+        self._round = 0
+        self._sequence = 0
+        self._rejection: Rejection | None = None
+        self._recovery_index = 0
+        self._reported_synced_index = 0
+        self._awaited_index = 0
+        self._read_configuration()
+
+    def handle_plain_append(self, append: Append, now: float) -> bool:
+        """Process `append` if it is plain, and otherwise change nothing and return False.
+
+        A plain append continues the log of a member that has a lease and no waiting reader, and
+        changes no members. It needs no timer: the caller replies at once if it `needs_reply`.
+        """
+        local = self._local
+        log, lease, entries = local.log, local.lease, append.entries
+        for entry in entries:
+            if entry.members is not None:
+                return False
+        is_sync_awaited = self._may_hold_copy and append.sync_index > self._reported_synced_index
+        if (
+            not append.previous_index == self._match_index == log.last_index
+            or (not entries and append.trim_index > log.base_index)
+            or (is_sync_awaited and (append.needs_reply or not entries))
+            or append.is_low_latency is not local.is_low_latency
+            or append.incarnation != local.incarnation
+            or append.round < self._round
+            or not log.configuration.index <= log.commit_index <= append.commit_index
+            or append.commit_index > log.last_index
+            or self.needs_snapshot
+            or lease.is_urgent(now)
+        ):
+            return False
+        if now - local.leader_heard_at > local.timing.heartbeat_interval:
+            local.record_delay(now - local.leader_heard_at - local.heartbeat_interval, now)
+        local.leader_heard_at = now
+        local.trim_index = append.trim_index
+        log.commit_index = append.commit_index
+        self._round = append.round
+        if entries:
+            log.append(entries)
+            self._match_index = log.last_index
+        if is_sync_awaited:
+            self.sync_index = append.sync_index
+        if append.grant is not None and append.grant != lease.active_grant:
+            lease.add_grant(append.grant, self._match_index)
+        return True
+
+    def handle_heartbeat(self, leader_id: MemberId, append: Append, now: float) -> None:
+        """Process the part of `append` that does not touch the log."""
+        local = self._local
+        if self._leader_id is not None:
+            local.record_delay(now - local.leader_heard_at - local.heartbeat_interval, now)
+        local.leader_id = self._leader_id = leader_id
+        local.leader_heard_at = now
+        local.set_low_latency(append.is_low_latency)
+        self._round = max(self._round, append.round)
+        if append.needs_reply:
+            awaits_sync = (
+                append.entries and self._may_hold_copy and append.sync_index > append.previous_index
+            )
+            delay = local.timing.acknowledgement_delay if awaits_sync else 0.0
+            self.reply_deadline = min(self.reply_deadline, now + delay)
+
+    def handle_entries(self, append: Append, now: float) -> None:
+        local, log = self._local, self._local.log
+        if log.has_entry(append.previous_index, append.previous_term):
+            self._append_entries(append.entries)
+            self._match_index = max(self._match_index, append.previous_index + len(append.entries))
+            if append.previous_index:
+                self.needs_snapshot = False
+        elif append.is_log_start:
+            self.needs_snapshot = True
+        else:
+            self._reject_append(append, now)
+        self._leader_commit_index = max(self._leader_commit_index, append.commit_index)
+        log.commit_index = max(log.commit_index, min(self._leader_commit_index, self._match_index))
+        local.trim_index = append.trim_index
+        if self._may_hold_copy and append.sync_index > self.sync_index:
+            self.sync_index = append.sync_index
+        if append.incarnation == local.incarnation:
+            self._recovery_index = self._recovery_index or append.recovery_index
+            if append.grant is not None and append.grant != local.lease.active_grant:
+                local.lease.add_grant(append.grant, self._match_index)
+        local.lease.activate_grants(self._match_index)
+
+    def handle_snapshot(self, now: float) -> None:
+        self._match_index = self._local.log.commit_index
+        self.needs_snapshot = False
+        self.reply_deadline = now
+        self._read_configuration()
+
+    def request_commit_index(self, now: float) -> None:
+        """Ask the leader not to defer the commit notifications of the entries in the log."""
+        if self._local.is_low_latency and self._awaited_index < self._match_index:
+            self._awaited_index = self._match_index
+            self.reply_deadline = now
+
+    def advance(self, now: float) -> None:
+        local = self._local
+        synced_index = min(self._match_index, local.log.synced_index)
+        if local.is_recovering and 0 < self._recovery_index <= synced_index:
+            local.is_recovering = False
+            local.vote = local.vote or self._leader_id  # It may have lost a vote in this term.
+            self.reply_deadline = now
+        if (
+            now >= self.reply_deadline
+            or self._reported_synced_index < min(synced_index, self.sync_index)
+            or (local.lease.is_read_request_due() and self.can_request_grant())
+        ):
+            self.send_status(now)
+
+    def send_status(self, now: float, is_closing: bool = False) -> None:
+        self.reply_deadline = math.inf
+        if self._leader_id is not None:
+            self._local.send_message(self._leader_id, self.build_status(now, is_closing))
+
+    def build_status(self, now: float, is_closing: bool = False) -> Status:
+        local, lease = self._local, self._local.lease
+        is_requesting = self.can_request_grant() and not is_closing
+        self._sequence += 1
+        self._reported_synced_index = min(self._match_index, local.log.synced_index)
+        status = Status(
+            term=local.term,
+            incarnation=local.incarnation,
+            sequence=self._sequence,
+            round=self._round,
+            appended_index=self._match_index,
+            synced_index=self._reported_synced_index,
+            awaited_index=self._awaited_index,
+            rejection=self._rejection,
+            is_recovering=local.is_recovering,
+            request=lease.refresh_request(now) if is_requesting else 0,
+            is_urgent=is_requesting and lease.is_urgent(now),
+            lease_remaining=lease.get_remaining(now),
+            is_closing=is_closing,
+            read_rate=local.read_rate,
+        )
+        self._rejection = None
+        return status
+
+    def can_request_grant(self) -> bool:
+        return self._is_member and not (self._local.is_recovering or self.needs_snapshot)
+
+    def _append_entries(self, entries: tuple[Entry, ...]) -> None:
+        log = self._local.log
+        configuration = log.configuration
+        for offset, entry in enumerate(entries):
+            if not log.has_entry(entry.index, entry.term):
+                log.append(entries[offset:])
+                break
+        if log.configuration is not configuration:
+            self._read_configuration()
+
+    def _read_configuration(self) -> None:
+        local = self._local
+        voter_ids = local.get_voter_ids()
+        # With too few voters, a learner's disk may be one of the copies that a write waits for.
+        self._may_hold_copy = local.id in voter_ids or len(voter_ids) < VOTER_COUNT
+        self._is_member = local.log.configuration.get_member(local.id) is not None
+        if local.id not in rules.get_lease_holder_ids(local.log):
+            # Its acknowledgement lets the removal commit; no later commit waits for it.
+            local.lease.release()
+
+    def _reject_append(self, append: Append, now: float) -> None:
+        log = self._local.log
+        index = log.find_possible_match(append.previous_index - 1, append.previous_term)
+        index = max(index, log.commit_index)
+        self._rejection = Rejection(append.round, index, log.get_term(index))
+        self.reply_deadline = now

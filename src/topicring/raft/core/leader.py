@@ -1,0 +1,313 @@
+"""Leading one term: proposals, the commit rule, recovery and leadership transfer."""
+
+import math
+from collections.abc import Iterable
+
+from topicring.model.errors import UnavailableError
+from topicring.model.ring import COPY_COUNT, Member, MemberId
+from topicring.raft.core import rules
+from topicring.raft.core.campaign import Campaign
+from topicring.raft.core.errors import InvariantError, NotLeaderError
+from topicring.raft.core.grants import GrantIssuer
+from topicring.raft.core.heartbeats import HeartbeatSchedule
+from topicring.raft.core.local import LocalState
+from topicring.raft.core.membership import validate_change
+from topicring.raft.core.messages import Status, TimeoutNow
+from topicring.raft.core.notifications import NotificationSchedule
+from topicring.raft.core.progress import Progress
+from topicring.raft.core.sender import AppendSender
+from topicring.raft.core.state import Entry
+from topicring.raft.core.syncs import SyncSelector
+from topicring.raft.core.tracker import GroupTracker
+
+# The followers can commit without the leader's disk, but its unsynced entries stay in memory.
+_MAX_SYNC_LAG_BYTES = 256 << 20
+_MAX_ROUTINE_BYTES = 4096
+
+
+class Leader:
+    def __init__(self, local: LocalState, campaign: Campaign, now: float) -> None:
+        self._local = local
+        self._sender = AppendSender(local)
+        self._electors = campaign.votes if campaign.is_unanimous() else {}
+        self._commit_deadline = math.inf  # When a lease that blocks the commit expires.
+        self._confirmed_round = 0
+        self._voter_round = 0  # The last round that was sent for urgent requests.
+        self._transfer_deadline = math.inf
+        self._is_successor_notified = False
+        # The next `advance` serves all followers, or else only the scheduled ones.
+        self._needs_broadcast = True
+        self._broadcast_index = 0  # The last index at the last `advance`.
+        self._scheduled: dict[MemberId, Progress] = {}
+        self._awaiting_grant: dict[MemberId, Progress] = {}
+        self._recovery_index = 0
+
+        self.tracker = GroupTracker(local, now)
+        self._heartbeats = HeartbeatSchedule(local, self.tracker, now)
+        self._notifications = NotificationSchedule()
+        self._syncs = SyncSelector(local, self.tracker)
+        self.successor_id: MemberId | None = None
+        self.must_step_down = False
+        self.durable_index = 0  # Committed, and on COPY_COUNT disks.
+        self.first_index = self._append_entry(b"", now)
+        self.grants = GrantIssuer(local, self._sender, self.tracker.own, self.first_index)
+        self._update_members(rules.get_inherited_lease_expiry(campaign.lease_horizons), now)
+
+    def get_deadline(self) -> float:
+        if self._sender.bulk_queue:
+            return -math.inf
+        return min(
+            self._heartbeats.deadline,
+            self._notifications.deadline,
+            self._syncs.deadline,
+            self._commit_deadline,
+            self._transfer_deadline,
+        )
+
+    def propose(self, command: bytes, now: float, is_routine: bool = False) -> int:
+        """`is_routine` states that only a reader needs a follower to apply `command` promptly."""
+        self._check_available(now)
+        if not self.tracker.has_reachable_copies(now):
+            raise UnavailableError(f"fewer than {COPY_COUNT} members of the group are reachable")
+        is_routine &= self._local.is_low_latency and len(command) <= _MAX_ROUTINE_BYTES
+        return self._append_entry(command, now, is_routine=is_routine)
+
+    def change_members(self, members: tuple[Member, ...], command: bytes, now: float) -> int:
+        self._check_available(now)
+        log = self._local.log
+        if not rules.can_change_members(log, self.first_index):
+            raise UnavailableError("an earlier membership change or election has not committed")
+        validate_change(log.configuration.members, members, self._local.id)
+        index = self._append_entry(command, now, members)
+        self._update_members(-math.inf, now)
+        return index
+
+    def begin_transfer(self, successor_id: MemberId, now: float) -> None:
+        """Refuse proposals until `successor_id` has taken over, or an election timeout passes."""
+        successor = self.tracker.followers.get(successor_id)
+        if (
+            self.successor_id is None
+            and successor is not None
+            and successor.member.is_voter
+            and not successor.is_recovering
+            and self.tracker.is_reachable(successor, now)
+        ):
+            self.successor_id = successor_id
+            self._is_successor_notified = False
+            self._transfer_deadline = now + self._local.timing.election_timeout
+            self._expedite_notifications()
+            self._syncs.request_all_syncs()
+            self._schedule_heartbeats(self.tracker.voters)
+
+    def schedule_heartbeat(self, member_id: MemberId) -> None:
+        if (follower := self.tracker.followers.get(member_id)) is not None:
+            follower.needs_heartbeat = True
+            self._scheduled[member_id] = follower
+
+    def needs_snapshot(self, follower: Progress) -> bool:
+        return self._sender.needs_snapshot(follower)
+
+    def handle_status(self, member_id: MemberId, status: Status, now: float) -> bool:
+        """Return whether `advance` has to follow before the deadline."""
+        follower = self.tracker.followers.get(member_id)
+        if follower is None or not rules.is_status_current(status, follower):
+            return False
+        last_index = self._local.log.last_index
+        if status.appended_index > last_index:
+            raise InvariantError(f"member {member_id} matches unsent index {status.appended_index}")
+        if status.incarnation != follower.incarnation:
+            self._adopt_incarnation(follower, status, now)
+        has_synced = status.synced_index > follower.synced_index
+        follower.record_status(status, now, self._sender.round + 1)
+        self._sender.handle_status(follower, status)
+        if status.awaited_index > self._notifications.due_index:
+            self._expedite_notifications()
+        if status.appended_index < last_index or status.is_urgent or follower.needs_heartbeat:
+            self.tracker.monitor_lag(follower, now)
+            self._scheduled[member_id] = follower
+        if status.is_urgent:
+            self.grants.expedite_requests(follower)
+        return (
+            bool(self._scheduled)
+            or self.grants.urgent_round > self._confirmed_round
+            or self.successor_id is not None
+            or (self.durable_index < last_index and self._may_affect_commit(has_synced))
+        )
+
+    def advance(self, now: float) -> None:
+        """Act on all events since the last call, with one message per member where possible."""
+        local, own = self._local, self.tracker.own
+        own.round = self._sender.round = self._sender.round + 1
+        own.synced_index = local.log.synced_index
+        if self._recovery_index > local.log.last_index:
+            self._append_entry(b"", now)
+        self._advance_commit(now)
+        if now >= self._notifications.deadline:
+            self._expedite_notifications()
+        if now >= self._syncs.deadline:
+            self._schedule_heartbeats(self._syncs.handle_timeout())
+        if self._needs_broadcast:
+            self._heartbeats.record_broadcast(now)
+        if now >= self._heartbeats.interval_end:
+            self._begin_interval(now)
+        elif now >= self._heartbeats.deadline:
+            self._schedule_periodic_heartbeats(self._heartbeats.take_second_part(), now)
+        self._confirmed_round = self.tracker.get_confirmed_round()
+        self.grants.renew_own_lease(self._confirmed_round, now)
+        if self.grants.urgent_round > self._voter_round:
+            self._voter_round = self._sender.round
+            self._schedule_heartbeats(self.tracker.voters)
+        self._serve_followers(now)
+        if self._sender.bulk_queue:
+            self._sender.send_bulk_entries()
+        if self.successor_id is not None:
+            self._advance_transfer(self.successor_id, now)
+
+    def _may_affect_commit(self, has_synced: bool) -> bool:
+        """Of the replies to one append, only the last lease holder's lets the entry commit."""
+        if has_synced and self._syncs.deadline == math.inf:
+            return True  # A majority starts the timers for the members that have not replied.
+        index, deadline = self.durable_index, self._heartbeats.deadline
+        # Replies arrive roughly in the order of the appends, so this loop usually ends at once.
+        for follower in reversed(self.tracker.followers.values()):
+            if follower.appended_index <= index and deadline < follower.lease_expiry:
+                return False
+        return True
+
+    def _check_available(self, now: float) -> None:
+        if self.successor_id is not None:
+            raise NotLeaderError(f"leadership is being transferred to member {self.successor_id}")
+        if not self.tracker.has_reachable_majority(now):
+            raise UnavailableError("no majority of the group's voters is reachable")
+
+    def _append_entry(
+        self,
+        command: bytes,
+        now: float,
+        members: tuple[Member, ...] | None = None,
+        *,
+        is_routine: bool = False,
+    ) -> int:
+        log = self._local.log
+        # Concurrent appends share their fsyncs.
+        is_only_append = self.durable_index == self._broadcast_index
+        log.append([Entry(log.last_index + 1, self._local.term, command, members)])
+        self._notifications.record_entry(log.last_index, is_routine, now)
+        self._syncs.record_entry(log.last_index, is_routine and is_only_append, now)
+        self._needs_broadcast = True
+        return log.last_index
+
+    def _update_members(self, lease_expiry: float, now: float) -> None:
+        for removed in self.tracker.update_members(lease_expiry, now):
+            self._sender.send_heartbeat(removed, needs_reply=False)  # Its removal has committed.
+            self._scheduled.pop(removed.member.id, None)
+            self._awaiting_grant.pop(removed.member.id, None)
+        self._sender.set_member_count(len(self.tracker.followers) + 1)
+
+    def _adopt_incarnation(self, follower: Progress, status: Status, now: float) -> None:
+        log = self._local.log
+        follower.reset_incarnation(status.incarnation, self._sender.round, log.commit_index)
+        follower.lease_expiry = now + rules.add_drift(status.lease_remaining)
+        self._scheduled[follower.member.id] = follower
+        if not status.is_recovering:
+            return
+        vote = self._electors.get(follower.member.id)
+        follower.is_elector = vote is not None and vote.incarnation == status.incarnation
+        if follower.is_elector:
+            follower.recovery_index = self.first_index
+            follower.needs_heartbeat = True
+        else:
+            follower.recovery_index = self._recovery_index = log.last_index + 1
+
+    def _advance_commit(self, now: float) -> None:
+        local, log = self._local, self._local.log
+        self._commit_deadline = math.inf
+        # Repeats because a committed removal ends the wait for the removed member.
+        while log.commit_index < log.last_index:
+            index = self._compute_commit_index(now)
+            if index <= log.commit_index or not rules.can_commit(index, self.first_index):
+                break
+            commits_configuration = log.commit_index < log.configuration.index <= index
+            if log.commit_index < self._notifications.due_index:
+                self._scheduled |= self.tracker.followers
+            log.commit_index = index
+            if not commits_configuration:
+                break
+            self._update_members(-math.inf, now)
+            self.must_step_down |= local.id not in local.get_voter_ids()
+        if self.durable_index < log.commit_index:
+            self.durable_index = min(log.commit_index, self.tracker.get_copied_index())
+            if self.durable_index == log.last_index:
+                self._syncs.record_durable_log()
+
+    def _compute_commit_index(self, now: float) -> int:
+        followers = self.tracker.followers.values()
+        majority_index = self.tracker.get_majority_index()
+        if majority_index <= self._local.log.commit_index:
+            return majority_index
+        self.tracker.record_majority(majority_index, now)
+        index = rules.limit_commit_by_leases(majority_index, followers, now)
+        if index < majority_index:
+            self._commit_deadline = max(
+                follower.lease_expiry for follower in followers if follower.appended_index == index
+            )
+        return index
+
+    def _schedule_heartbeats(self, members: Iterable[Progress]) -> None:
+        for progress in members:
+            self.schedule_heartbeat(progress.member.id)
+
+    def _schedule_periodic_heartbeats(self, followers: Iterable[Progress], now: float) -> None:
+        for follower in followers:
+            follower.heartbeat_round, follower.heartbeat_time = self._sender.round, now
+            self.schedule_heartbeat(follower.member.id)
+
+    def _begin_interval(self, now: float) -> None:
+        followers = self._heartbeats.begin_interval(self._needs_broadcast, now)
+        self._schedule_periodic_heartbeats(followers, now)
+        self._local.trim_index = self.tracker.compute_trim_index(now)
+        self.must_step_down |= not self.tracker.has_reachable_majority(now)
+        log = self._local.log
+        self.must_step_down |= (
+            log.count_bytes(log.synced_index, log.commit_index) > _MAX_SYNC_LAG_BYTES
+        )
+
+    def _expedite_notifications(self) -> None:
+        self._notifications.stop_deferring(self._local.log.last_index)
+        self._scheduled |= self.tracker.followers
+
+    def _serve_followers(self, now: float) -> None:
+        followers = (
+            self.tracker.followers
+            if self._needs_broadcast
+            else self._scheduled | self._awaiting_grant
+        )
+        self._needs_broadcast = False
+        self._broadcast_index = self._local.log.last_index
+        self._scheduled, self._awaiting_grant = {}, {}
+        due_index = min(self._local.log.commit_index, self._notifications.due_index)
+        for member_id, follower in followers.items():
+            grant = self.grants.update_grant(follower, self._confirmed_round, now)
+            is_reachable = self.tracker.is_reachable(follower, now)
+            has_update = follower.sent_commit_index < due_index or (
+                grant is not None and follower.is_urgent
+            )
+            has_sent = is_reachable and self._sender.send_entries(follower)
+            if not has_sent and (follower.needs_heartbeat or (has_update and is_reachable)):
+                self._sender.send_heartbeat(follower, follower.needs_heartbeat)
+            follower.needs_heartbeat = False
+            if follower.is_urgent and follower.pending_requests:
+                self._awaiting_grant[member_id] = follower
+
+    def _advance_transfer(self, successor_id: MemberId, now: float) -> None:
+        local = self._local
+        successor = self.tracker.followers.get(successor_id)
+        if successor is None or now >= self._transfer_deadline:
+            self.successor_id = None
+            self._transfer_deadline = math.inf
+        elif not self._is_successor_notified and (
+            # Waiting for the commit gives pending proposals a known outcome.
+            successor.synced_index == local.log.commit_index == local.log.last_index
+        ):
+            self._is_successor_notified = True
+            local.send_message(successor_id, TimeoutNow(local.term))

@@ -1,0 +1,90 @@
+"""The holder's side of read leases and of clock-free read confirmation.
+
+Both use one exchange: a numbered request, and a grant that names a log index.
+"""
+
+import math
+
+from topicring.raft.core import rules
+from topicring.raft.core.messages import Grant
+from topicring.raft.core.timing import Timing
+
+_MAX_OUTSTANDING = 32
+
+
+class LeaseHolder:
+    def __init__(self, timing: Timing) -> None:
+        self._timing = timing
+        self.started_at = -math.inf  # When the request for the current lease was made.
+        self.expiry = -math.inf
+        self.confirmed_request = 0  # The log has all entries committed before this request.
+        self.confirmed_index = 0  # None of those entries is above this index.
+        self.active_grant: Grant | None = None  # Each append repeats it until the next grant.
+        self._last_request = 0
+        self._read_request = 0  # Readers wait for this request, which may not be made yet.
+        self._last_read_request = 0  # The last request that was made for readers.
+        self._request_times: dict[int, float] = {}
+        self._unmatched_grants: dict[int, Grant] = {}
+
+    def get_remaining(self, now: float) -> float:
+        return max(self.expiry - now, 0.0)
+
+    def is_urgent(self, now: float) -> bool:
+        return (
+            self._read_request > self.confirmed_request
+            or self.expiry - now < self._timing.lease_duration / 2
+        )
+
+    def request_read(self) -> int:
+        """Return the value of `confirmed_request` at which a read that starts now may proceed."""
+        self._read_request = self._last_request + 1
+        return self._read_request
+
+    def is_read_request_due(self) -> bool:
+        """Readers that arrive while a confirmation is in flight share the next one."""
+        return (
+            self._read_request > self._last_request
+            and self.confirmed_request >= self._last_read_request
+        )
+
+    def refresh_request(self, now: float) -> int:
+        """Return the request to send: a new one if it is due, else the last one again."""
+        age = now - self._request_times.get(self._last_request, -math.inf)
+        if age >= self._timing.heartbeat_interval / 2 or self.is_read_request_due():
+            self._last_request += 1
+            self._request_times[self._last_request] = now
+            self._request_times.pop(self._last_request - _MAX_OUTSTANDING, None)
+            if self._read_request == self._last_request:
+                self._last_read_request = self._last_request
+        return self._last_request
+
+    def add_grant(self, grant: Grant, match_index: int) -> None:
+        """Use `grant` once the log matches its index. A later truncation does not revoke it."""
+        if not rules.is_grant_usable(grant.index, match_index):
+            if len(self._unmatched_grants) < _MAX_OUTSTANDING:
+                self._unmatched_grants[grant.request] = grant
+            return
+        self.active_grant = grant
+        if grant.request > self.confirmed_request:
+            self.confirmed_request = grant.request
+        if grant.index > self.confirmed_index:
+            self.confirmed_index = grant.index
+        requested_at = self._request_times.get(grant.request, -math.inf)
+        if grant.is_lease and requested_at > self.started_at:
+            self.started_at = requested_at
+            self.expiry = requested_at + self._timing.lease_duration
+
+    def activate_grants(self, match_index: int) -> None:
+        if self._unmatched_grants:
+            grants, self._unmatched_grants = self._unmatched_grants, {}
+            for grant in grants.values():
+                self.add_grant(grant, match_index)
+
+    def cancel_requests(self) -> None:
+        """Ensure that no grant in flight extends the lease beyond `get_remaining`."""
+        self._request_times.clear()
+        self._unmatched_grants.clear()
+
+    def release(self) -> None:
+        self.cancel_requests()
+        self.started_at = self.expiry = -math.inf

@@ -1,0 +1,107 @@
+"""The state that a member has in every role."""
+
+import random
+
+from topicring.model.ring import Member, MemberId, generate_id
+from topicring.raft.core import rules
+from topicring.raft.core.decay import DecayingValue
+from topicring.raft.core.lease import LeaseHolder
+from topicring.raft.core.log import EntryLog
+from topicring.raft.core.messages import Message
+from topicring.raft.core.state import HardState
+from topicring.raft.core.timing import Timing
+
+_ALLOWANCE_HALF_LIFE = 5.0
+_MAX_ALLOWANCE = 2.0
+_MIN_DELAY = 0.005
+
+# The receiver, the message, and whether it takes the bulk connection, to delay no heartbeat.
+OutgoingMessage = tuple[MemberId, Message, bool]
+
+
+class LocalState:
+    def __init__(
+        self,
+        member_id: MemberId,
+        hard_state: HardState,
+        log: EntryLog,
+        timing: Timing,
+        rng: random.Random,
+        now: float,
+    ) -> None:
+        self.id = member_id
+        self.incarnation = generate_id(rng)
+        self.timing = timing
+        self.rng = rng
+        self.log = log
+        self.lease = LeaseHolder(timing)
+        self.outbox: list[OutgoingMessage] = []
+
+        self.term = hard_state.term
+        self.vote = hard_state.vote
+        self.is_recovering = hard_state.is_recovering
+        self.synced_hard_state = hard_state
+
+        self.leader_id: MemberId | None = None
+        # Starts at `now`, because the previous process may have just confirmed a leader.
+        self.leader_heard_at = now
+        self.is_low_latency = False
+        self.heartbeat_interval = timing.heartbeat_interval
+        self.trim_index = 0
+        self.read_rate = 0.0
+        self._allowance = DecayingValue(_ALLOWANCE_HALF_LIFE)
+
+    @property
+    def hard_state(self) -> HardState:
+        return HardState(self.term, self.vote, self.is_recovering)
+
+    @property
+    def is_hard_state_synced(self) -> bool:
+        synced = self.synced_hard_state
+        return (
+            self.term == synced.term
+            and self.vote == synced.vote
+            and self.is_recovering == synced.is_recovering
+        )
+
+    def set_low_latency(self, is_low_latency: bool) -> None:
+        timing = self.timing
+        self.is_low_latency = is_low_latency
+        self.heartbeat_interval = (
+            timing.low_latency_heartbeat_interval if is_low_latency else timing.heartbeat_interval
+        )
+
+    def get_voter_ids(self) -> list[MemberId]:
+        return [member.id for member in self.log.configuration.members if member.is_voter]
+
+    def get_own_voter(self) -> Member | None:
+        """Return this member if it is a voter, or if its demotion or removal may be uncommitted."""
+        members = (item.get_member(self.id) for item in self.log.get_active_configurations())
+        return next((member for member in members if member and member.is_voter), None)
+
+    def get_lease_horizon(self, now: float) -> float:
+        """Return the seconds until every lease that this member confirmed has expired."""
+        return max(self.leader_heard_at + rules.add_drift(self.timing.lease_duration) - now, 0.0)
+
+    def get_delay_allowance(self, now: float) -> float:
+        """Return the seconds to add to a failure detection timeout because of recent delays."""
+        return self._allowance.get_value(now)
+
+    def get_election_delay(self, now: float) -> float:
+        """Return the seconds to add to the election timeout."""
+        allowance = self._allowance.get_value(now)
+        if not self.is_low_latency or self.leader_id is None:
+            return allowance
+        # The election has to end before this member's lease does.
+        timing = self.timing
+        slack = self.lease.expiry - self.leader_heard_at - 1.5 * timing.election_timeout
+        return max(allowance, min(slack, timing.low_latency_election_delay))
+
+    def record_delay(self, delay: float, now: float) -> None:
+        """Record a late timer or heartbeat. One that outlasts a lease is an outage, not load."""
+        is_load = _MIN_DELAY < delay < self.timing.lease_duration
+        if is_load and 2 * delay > self._allowance.get_value(now):
+            self._allowance.set_value(min(2 * delay, _MAX_ALLOWANCE), now)
+
+    def send_message(self, receiver_id: MemberId, message: Message) -> None:
+        self.outbox.append((receiver_id, message, False))

@@ -1,0 +1,153 @@
+"""The suffix of the log that is in memory, with the configurations that it contains."""
+
+from bisect import bisect_left, bisect_right
+from collections.abc import Sequence
+
+from topicring.raft.core.errors import InvariantError
+from topicring.raft.core.state import Configuration, Entry, SnapshotPoint
+
+_ENTRY_OVERHEAD_BYTES = 128
+_MEMBER_BYTES = 96
+
+
+class EntryLog:
+    def __init__(self, base: SnapshotPoint, entries: Sequence[Entry]) -> None:
+        self.reset(base)
+        if entries:
+            self.append(entries)
+        self.synced_index = self._written_index = self.last_index
+
+    def reset(self, base: SnapshotPoint) -> None:
+        """Replace the whole log by a snapshot that is on disk."""
+        self.base_index = base.index
+        self.last_index = base.index
+        self.last_term = base.term
+        self.commit_index = base.index
+        self.synced_index = base.index
+        self._base_term = base.term
+        self._written_index = base.index  # Passed to the disk, but perhaps not yet synced.
+        self._reported_index = base.index
+        self._entries: list[Entry] = []
+        self._offsets = [0]  # Cumulative bytes up to base_index, base_index + 1, ...
+        self._configurations = [base.configuration]
+        # The latest configuration. It defines the quorums as soon as it is appended.
+        self.configuration = base.configuration
+
+    @property
+    def last_position(self) -> tuple[int, int]:
+        """(term, index) of the last entry: the order in which elections compare logs."""
+        return self.last_term, self.last_index
+
+    @property
+    def byte_count(self) -> int:
+        return self._offsets[-1] - self._offsets[0]
+
+    def get_active_configurations(self) -> list[Configuration]:
+        """Return the latest configuration, after its predecessor if it may be uncommitted.
+
+        The first one is always committed, because a change is appended only after the previous
+        change has committed.
+        """
+        is_committed = self.configuration.index <= self.commit_index
+        return self._configurations[-1 if is_committed else -2 :]
+
+    def get_entry(self, index: int) -> Entry:
+        if not self.base_index < index <= self.last_index:
+            raise InvariantError(f"index {index} is not in ({self.base_index}, {self.last_index}]")
+        return self._entries[index - self.base_index - 1]
+
+    def get_term(self, index: int) -> int:
+        return self._base_term if index == self.base_index else self.get_entry(index).term
+
+    def get_point(self, index: int) -> SnapshotPoint:
+        configuration = self._configurations[self._find_configuration(index)]
+        return SnapshotPoint(index, self.get_term(index), configuration)
+
+    def get_batch(self, previous_index: int, max_bytes: int) -> tuple[Entry, ...]:
+        """Return the entries after `previous_index` that fit in `max_bytes`; at least one."""
+        start = previous_index - self.base_index
+        stop = bisect_right(self._offsets, self._offsets[start] + max_bytes, start + 2) - 1
+        return tuple(self._entries[start:stop])
+
+    def count_bytes(self, previous_index: int, last_index: int) -> int:
+        """Return the size of the entries in memory in (`previous_index`, `last_index`]."""
+        start, stop = previous_index - self.base_index, last_index - self.base_index
+        return self._offsets[stop if stop > 0 else 0] - self._offsets[start if start > 0 else 0]
+
+    def find_suffix(self, max_bytes: int) -> int:
+        """Return the lowest index that is followed by at most `max_bytes` of entries."""
+        return self.base_index + bisect_left(self._offsets, self._offsets[-1] - max_bytes)
+
+    def find_possible_match(self, index: int, term: int) -> int:
+        """Return the highest index that can match a log whose entry at `index` has `term`."""
+        if term < self._base_term:
+            return min(index, self.base_index - 1)
+        count = bisect_right(self._entries, term, key=lambda entry: entry.term)
+        return min(index, self.base_index + count)
+
+    def has_entry(self, index: int, term: int) -> bool:
+        """Return whether this log includes the current leader's entry (`index`, `term`)."""
+        if index <= self.commit_index:
+            return True
+        if index >= self.last_index:
+            return index == self.last_index and term == self.last_term
+        return self.get_term(index) == term
+
+    def append(self, entries: Sequence[Entry]) -> None:
+        """Add `entries`, which replace all from `entries[0].index` on."""
+        if entries[0].index <= self.last_index:
+            self._truncate(entries[0].index - 1)
+        for entry in entries:
+            if entry.index != self.last_index + 1:
+                raise InvariantError(f"entry {entry.index} does not follow {self.last_index}")
+            size = _ENTRY_OVERHEAD_BYTES + len(entry.command)
+            if entry.members is not None:
+                size += _MEMBER_BYTES * len(entry.members)
+                self.configuration = Configuration(entry.index, entry.members)
+                self._configurations.append(self.configuration)
+            self._entries.append(entry)
+            self._offsets.append(self._offsets[-1] + size)
+            self.last_index, self.last_term = entry.index, entry.term
+
+    def trim(self, index: int) -> None:
+        """Free the entries up to `index`, as far as they are committed and synced."""
+        index = min(index, self.commit_index, self.synced_index, self._reported_index)
+        count = index - self.base_index
+        if count <= 0:
+            return
+        self._base_term = self.get_term(index)
+        self.base_index = index
+        del self._entries[:count]
+        del self._offsets[:count]
+        del self._configurations[: self._find_configuration(index)]
+
+    def take_new_entries(self) -> list[Entry]:
+        """Return the entries that were appended since the last call."""
+        entries = self._entries[self._reported_index - self.base_index :]
+        self._reported_index = self.last_index
+        return entries
+
+    def begin_write(self) -> list[Entry]:
+        self._written_index = self.last_index
+        return self._entries[self.synced_index - self.base_index :]
+
+    def finish_write(self) -> None:
+        self.synced_index = self._written_index
+
+    def _find_configuration(self, index: int) -> int:
+        # A new learner's only configuration is ahead of its empty log.
+        return max(bisect_right(self._configurations, index, key=lambda item: item.index) - 1, 0)
+
+    def _truncate(self, last_index: int) -> None:
+        if last_index < self.commit_index:
+            raise InvariantError(
+                f"truncation to index {last_index} is below commit_index {self.commit_index}"
+            )
+        del self._entries[last_index - self.base_index :]
+        del self._offsets[last_index - self.base_index + 1 :]
+        del self._configurations[self._find_configuration(last_index) + 1 :]
+        self.configuration = self._configurations[-1]
+        self.last_index = last_index
+        self.synced_index = min(self.synced_index, last_index)
+        self._written_index = min(self._written_index, last_index)
+        self._reported_index = min(self._reported_index, last_index)

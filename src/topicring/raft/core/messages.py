@@ -1,0 +1,90 @@
+"""The messages between the members of a group. Each may be lost, duplicated or reordered."""
+
+import msgspec
+
+from topicring.raft.core.state import Entry
+
+
+class Grant(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Every entry that was committed before `request` was made is at or below `index`."""
+
+    request: int
+    index: int
+    is_lease: bool  # Later commits also wait for the member, until its lease expires.
+
+
+class Rejection(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The append of `round` did not match. No entry after (`index`, `term`) can match."""
+
+    round: int
+    index: int
+    term: int
+
+
+class _Message(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    term: int
+
+
+class Append(_Message, frozen=True, tag=0):
+    """From the leader. Without entries, it is a heartbeat or a commit notification."""
+
+    round: int  # The leader's logical clock; `Status` echoes it.
+    previous_index: int  # 0 matches every log.
+    previous_term: int
+    entries: tuple[Entry, ...]
+    commit_index: int
+    trim_index: int  # No member needs the entries up to this index from the log.
+    sync_index: int  # A member that may hold a copy syncs up to this index at once, and replies.
+    needs_reply: bool
+    is_low_latency: bool  # Selects the heartbeat interval and the election timeout.
+    is_log_start: bool  # The leader has no earlier entries: a mismatch requires a snapshot.
+    incarnation: int  # The receiver's incarnation that the next two fields apply to.
+    grant: Grant | None
+    recovery_index: int  # If not 0, the receiver has recovered once it has synced this index.
+
+
+class Status(_Message, frozen=True, tag=1):
+    """A follower's whole state, so the one with the highest `sequence` supersedes the others."""
+
+    incarnation: int  # Random for each start of the process.
+    sequence: int
+    round: int
+    appended_index: int  # The log in memory matches the leader's up to this index.
+    synced_index: int
+    awaited_index: int  # A reader waits to learn that this index has committed.
+    rejection: Rejection | None
+    is_recovering: bool
+    request: int  # The latest request for a grant; 0 if there is none.
+    is_urgent: bool  # The grant should not wait for the next heartbeats.
+    lease_remaining: float
+    is_closing: bool  # This incarnation has released its lease permanently.
+    read_rate: float
+
+
+class VoteRequest(_Message, frozen=True, tag=2):
+    """In a pre-vote, `term` is the term that the candidate would start."""
+
+    campaign_id: int
+    is_pre_vote: bool
+    last_term: int
+    last_index: int
+
+
+class Vote(_Message, frozen=True, tag=3):
+    """A granted vote or pre-vote. Refusals are not sent."""
+
+    campaign_id: int
+    incarnation: int
+    is_recovering: bool
+    lease_horizon: float  # Seconds until every lease that this voter confirmed has expired.
+
+
+class TimeoutNow(_Message, frozen=True, tag=4):
+    """From a leader to its successor: campaign without a pre-vote."""
+
+
+class TermAnnouncement(_Message, frozen=True, tag=5):
+    """The sender is running in `term`. Sent at its start, and in reply to an older term."""
+
+
+Message = Append | Status | VoteRequest | Vote | TimeoutNow | TermAnnouncement

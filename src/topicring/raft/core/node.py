@@ -1,0 +1,299 @@
+"""One member of a group: routes events to its current role, and changes roles.
+
+A driver reports events (`handle_message`, `finish_write`, a proposal to `leader`), and then calls
+`advance`, which returns the messages to send. It also calls `advance` at `get_deadline`.
+"""
+
+import math
+
+from topicring.model.ring import MemberId
+from topicring.raft.core import rules
+from topicring.raft.core.campaign import Campaign, build_vote
+from topicring.raft.core.errors import InvariantError
+from topicring.raft.core.follower import Follower
+from topicring.raft.core.leader import Leader
+from topicring.raft.core.local import LocalState, OutgoingMessage
+from topicring.raft.core.messages import (
+    Append,
+    Message,
+    Status,
+    TermAnnouncement,
+    TimeoutNow,
+    Vote,
+    VoteRequest,
+)
+from topicring.raft.core.state import Entry, HardState, SnapshotPoint
+
+# A voter refuses pre-votes until a heartbeat is late by this fraction of the election timeout.
+_PRE_VOTE_REFUSAL_FRACTION = 0.38
+_MAX_ELECTION_BACKOFF = 8
+_MAX_DEFERRED_BYTES = 1 << 20
+
+
+class Node:
+    def __init__(self, local: LocalState, now: float) -> None:
+        self.local = local
+        self.follower = Follower(local)
+        self.leader: Leader | None = None
+        self.is_installing = False
+        self._campaign: Campaign | None = None
+        self._unsynced_vote: OutgoingMessage | None = None
+        self._written_hard_state = local.hard_state
+        self._write_deadline: float | None = None
+        self._election_timeout = 0.0
+        self._election_count = 0  # Terms that this member has started since it knew a leader.
+        self._reset_election_timer(now)
+
+        voter_ids = local.get_voter_ids()
+        for voter_id in voter_ids:
+            if voter_id != local.id:
+                local.send_message(voter_id, TermAnnouncement(local.term))
+        # A new or restarted group need not wait for a timeout; a running one refuses the pre-vote.
+        if voter_ids[0] == local.id and self._can_campaign():
+            self._campaign = Campaign(local, None, now)
+
+    def handle_plain_append(self, append: Append, now: float) -> bool:
+        """Try `Follower.handle_plain_append`. If it succeeds, no `advance` has to follow."""
+        local = self.local
+        is_handled = (
+            append.term == local.term
+            and local.leader_id is not None
+            and self.leader is None
+            and not self.is_installing
+            and self.follower.handle_plain_append(append, now)
+        )
+        if is_handled:
+            self._election_deadline = now + self._election_timeout
+        return is_handled
+
+    def handle_message(self, sender_id: MemberId, message: Message, now: float) -> bool:
+        """Return whether `advance` has to follow."""
+        local = self.local
+        if self.leader is not None and type(message) is Status and message.term == local.term:
+            return self.leader.handle_status(sender_id, message, now)
+        if isinstance(message, VoteRequest) and message.is_pre_vote:
+            self._handle_pre_vote_request(sender_id, message, now)
+            return True
+        if message.term > local.term:
+            self._enter_term(message.term, now)
+        if isinstance(message, Vote):
+            if self._campaign is not None:
+                self._campaign.handle_vote(sender_id, message, now)
+        elif isinstance(message, TermAnnouncement):
+            if self.leader is not None:
+                self.leader.schedule_heartbeat(sender_id)
+        elif message.term == local.term:
+            self._handle_current_message(sender_id, message, now)
+        elif isinstance(message, Append | VoteRequest):
+            local.send_message(sender_id, TermAnnouncement(local.term))
+        return True
+
+    def handle_stall(self, duration: float, now: float) -> None:
+        """Record that the driver could not process events for the last `duration` seconds."""
+        self.local.record_delay(duration, now)
+        if self.leader is not None:
+            self.leader.tracker.discount_silence(duration, now)
+
+    def advance(self, now: float) -> list[OutgoingMessage]:
+        local = self.local
+        if self.leader is None:
+            self.follower.advance(now)
+            if now >= self._election_deadline or self._campaign is not None:
+                self._advance_election(now)
+        if self.leader is not None:
+            self.leader.advance(now)
+            if self.leader.must_step_down:
+                self._step_down(now)
+        if self._unsynced_vote is not None and local.is_hard_state_synced:
+            local.outbox.append(self._unsynced_vote)
+            self._unsynced_vote = None
+        messages, local.outbox = local.outbox, []
+        return messages
+
+    def get_deadline(self, now: float) -> float:
+        if self.leader is not None:
+            return self.leader.get_deadline()
+        return min(
+            self._get_election_deadline(now),
+            self.follower.reply_deadline,
+            math.inf if self._campaign is None else self._campaign.retry_deadline,
+        )
+
+    def can_confirm_reads(self) -> bool:
+        if self.leader is not None:
+            return True
+        return self.local.leader_id is not None and self.follower.can_request_grant()
+
+    def close(self, now: float) -> list[OutgoingMessage]:
+        """Release the lease, and return the last messages. No event may follow."""
+        self.local.lease.release()
+        self.local.outbox = []
+        self.follower.send_status(now, is_closing=True)
+        self._step_down(now)
+        return self.local.outbox
+
+    def needs_write(self) -> bool:
+        log = self.local.log
+        return log.synced_index < log.last_index or not self.local.is_hard_state_synced
+
+    def is_write_due(self, now: float) -> bool:
+        """Like `needs_write`, but batch what no commit waits for. The next message is the timer."""
+        local, log = self.local, self.local.log
+        if log.synced_index == log.last_index:
+            return not local.is_hard_state_synced
+        if self._write_deadline is None:
+            self._write_deadline = now + local.timing.deferred_sync_delay
+        role = self.follower if self.leader is None else self.leader.tracker.own
+        return (
+            log.synced_index < role.sync_index
+            or local.leader_id is None
+            or now >= self._write_deadline
+            or local.is_recovering
+            or not local.is_hard_state_synced
+            or log.count_bytes(log.synced_index, log.last_index) >= _MAX_DEFERRED_BYTES
+        )
+
+    def begin_write(self) -> tuple[HardState, list[Entry]]:
+        """Return all that is not on disk. One write may be in progress at a time."""
+        self._written_hard_state = self.local.hard_state
+        return self._written_hard_state, self.local.log.begin_write()
+
+    def finish_write(self) -> None:
+        self.local.synced_hard_state = self._written_hard_state
+        self.local.log.finish_write()
+        self._write_deadline = None
+
+    def begin_install(self, point: SnapshotPoint, source_term: int) -> bool:
+        """Freeze the log if it should be replaced by a snapshot captured in `source_term`."""
+        if source_term != self.local.term or self.local.log.has_entry(point.index, point.term):
+            self.follower.needs_snapshot = False  # Until the next heartbeat says otherwise.
+            return False
+        self.is_installing = True
+        self._campaign = None
+        return True
+
+    def finish_install(self, point: SnapshotPoint, now: float) -> None:
+        """Replace the log. The current term, and after it the snapshot, must be on disk."""
+        self.is_installing = False
+        self.local.log.reset(point)
+        self.follower.handle_snapshot(now)
+
+    def _handle_current_message(self, sender_id: MemberId, message: Message, now: float) -> None:
+        match message:
+            case Append():
+                self._handle_append(sender_id, message, now)
+            case VoteRequest():
+                self._handle_vote_request(sender_id, message, now)
+            case TimeoutNow() if self._can_campaign() and not self.local.is_recovering:
+                self._begin_election({}, now)
+
+    def _handle_append(self, leader_id: MemberId, append: Append, now: float) -> None:
+        if self.leader is not None:
+            raise InvariantError(f"member {leader_id} also leads term {append.term}")
+        self._campaign = None
+        self._election_count = 0
+        self._reset_election_timer(now)
+        self.follower.handle_heartbeat(leader_id, append, now)
+        if not self.is_installing:
+            self.follower.handle_entries(append, now)
+
+    def _handle_pre_vote_request(
+        self, candidate_id: MemberId, request: VoteRequest, now: float
+    ) -> None:
+        local = self.local
+        if request.term <= local.term:
+            local.send_message(candidate_id, TermAnnouncement(local.term))
+            return
+        if self._has_live_leader(now) or not rules.is_candidate_current(request, local.log):
+            return
+        local.send_message(candidate_id, build_vote(local, request.campaign_id, now))
+        # A split vote outlasts the leases. So a voter postpones its first campaign for an earlier
+        # candidate, and of two concurrent pre-votes the lower one waits.
+        candidate_rank = (request.last_term, request.last_index, candidate_id)
+        if self._campaign is None:
+            timeout = self._election_timeout + local.timing.heartbeat_interval
+            self._election_deadline = max(self._election_deadline, local.leader_heard_at + timeout)
+        elif self._campaign.is_pre_vote and candidate_rank > (*local.log.last_position, local.id):
+            self._campaign.defer_requests(now)
+
+    def _handle_vote_request(
+        self, candidate_id: MemberId, request: VoteRequest, now: float
+    ) -> None:
+        local = self.local
+        is_available = rules.is_vote_available(local.vote, candidate_id)
+        if is_available and rules.is_candidate_current(request, local.log):
+            local.vote = candidate_id
+            vote = build_vote(local, request.campaign_id, now)
+            self._unsynced_vote = (candidate_id, vote, False)
+            self._campaign = None
+            self._reset_election_timer(now)
+
+    def _has_live_leader(self, now: float) -> bool:
+        local = self.local
+        timeout = (
+            local.heartbeat_interval + local.timing.election_timeout * _PRE_VOTE_REFUSAL_FRACTION
+        )
+        is_recent = now - local.leader_heard_at < timeout + local.get_delay_allowance(now)
+        return self.leader is not None or (local.leader_id is not None and is_recent)
+
+    def _can_campaign(self) -> bool:
+        """A voter whose removal may be uncommitted campaigns too: its log may be the longest."""
+        is_voter = self.local.get_own_voter() is not None
+        return is_voter and self.local.log.last_index > 0 and not self.is_installing
+
+    def _get_election_deadline(self, now: float) -> float:
+        return self._election_deadline + self.local.get_election_delay(now)
+
+    def _reset_election_timer(self, now: float) -> None:
+        # The backoff lets an election finish even if an fsync takes longer than the timeout.
+        backoff = min(max(self._election_count, 1), _MAX_ELECTION_BACKOFF)
+        timeout = self.local.timing.election_timeout * backoff
+        self._election_timeout = timeout * (1 + self.local.rng.random() / 3)
+        self._election_deadline = now + self._election_timeout
+
+    def _advance_election(self, now: float) -> None:
+        local = self.local
+        if now >= self._get_election_deadline(now):
+            local.leader_id = None
+            self._reset_election_timer(now)
+            # A slow fsync of a vote must not make this member interrupt that election.
+            if self._can_campaign() and local.is_hard_state_synced:
+                self._campaign = Campaign(local, None, now)
+        while self._campaign is not None and self._campaign.is_won(now):
+            if self._campaign.is_pre_vote:
+                self._begin_election(self._campaign.votes, now)
+            else:
+                self._become_leader(self._campaign, now)
+        if self._campaign is not None:
+            self._campaign.send_requests(now)
+
+    def _begin_election(self, pre_votes: dict[MemberId, Vote], now: float) -> None:
+        self._enter_term(self.local.term + 1, now)
+        self.local.vote = self.local.id
+        self._election_count += 1
+        self._reset_election_timer(now)
+        self._campaign = Campaign(self.local, pre_votes, now)
+
+    def _become_leader(self, campaign: Campaign, now: float) -> None:
+        self._campaign = None
+        self._election_count = 0
+        self.local.leader_id = self.local.id
+        self.local.is_recovering = False
+        self.leader = Leader(self.local, campaign, now)
+
+    def _enter_term(self, term: int, now: float) -> None:
+        self._step_down(now)
+        self.local.term = term
+        self.local.vote = None
+        self.local.lease.cancel_requests()
+        self.follower = Follower(self.local)
+        self._unsynced_vote = None
+
+    def _step_down(self, now: float) -> None:
+        """End any leadership or campaign. The lease stays: later leaders honour it."""
+        if self.leader is not None:
+            self.leader = None
+            self.local.leader_heard_at = now  # It has confirmed its own rounds until now.
+            self._reset_election_timer(now)
+        self.local.leader_id = None
+        self._campaign = None

@@ -1,0 +1,92 @@
+"""What a leader knows about one member."""
+
+import math
+from collections import deque
+
+import msgspec
+
+from topicring.model.ring import Member
+from topicring.raft.core.lag import LagMonitor
+from topicring.raft.core.messages import Grant, Status
+
+_MAX_PENDING_REQUESTS = 16
+
+
+class GrantRequest(msgspec.Struct, frozen=True, gc=False):
+    number: int
+    arrived_at: float
+    round: int  # The first round that began after `arrived_at`.
+
+
+class Progress:
+    # CPython gives an instance with over 30 attributes a hash table of its own.
+    __slots__ = (
+        "appended_index", "bulk_index", "can_hold_lease", "confirmed_request", "grant", "heard_at",
+        "heartbeat_round", "heartbeat_time", "incarnation", "incarnation_round", "is_closed",
+        "is_elector", "is_recovering", "is_urgent", "lag", "last_request", "lease_expiry", "member",
+        "needs_heartbeat", "next_index", "pending_requests", "read_rate", "recovery_index",
+        "rewind_round", "round", "selected_index", "sent_commit_index", "sequence", "sync_index",
+        "synced_index", "window_index",
+    )  # fmt: skip
+
+    def __init__(self, member: Member, next_index: int, lease_expiry: float, now: float) -> None:
+        self.member = member
+        self.can_hold_lease = False
+        self.heard_at = now
+        self.read_rate = 0.0
+        self.lease_expiry = lease_expiry  # From this time on it certainly has no lease.
+
+        self.next_index = next_index
+        self.window_index = next_index - 1  # The entries after it, if sent, are in flight.
+        self.rewind_round = 0  # Rejections of rounds up to this one are obsolete.
+        self.sent_commit_index = 0
+        self.sync_index = next_index  # It is asked to sync up to this index at once.
+        self.selected_index = 0  # The last entry that had no use for its append without its sync.
+        self.needs_heartbeat = True
+        self.heartbeat_round = 0  # Of the last periodic heartbeat.
+        self.heartbeat_time = now
+        self.reset_incarnation(0, 0, next_index)
+
+    def reset_incarnation(self, incarnation: int, current_round: int, target_index: int) -> None:
+        """Forget what an earlier process reported: its disk may have been rolled back."""
+        self.incarnation = incarnation
+        self.incarnation_round = current_round
+        self.sequence = 0
+        self.round = 0
+        self.appended_index = 0
+        self.synced_index = 0
+        self.bulk_index = 0  # The last index that was sent on the bulk connection.
+        self.lag = LagMonitor(target_index)
+        self.is_closed = False
+
+        self.is_recovering = False
+        self.is_elector = False  # This incarnation voted in the leader's all-voters election.
+        self.recovery_index = 0
+
+        self.last_request = 0
+        self.is_urgent = False
+        self.pending_requests: deque[GrantRequest] = deque()
+        self.confirmed_request: GrantRequest | None = None
+        self.grant: Grant | None = None
+
+    def record_status(self, status: Status, now: float, next_round: int) -> None:
+        if self.round < self.heartbeat_round <= status.round:
+            self.lag.record_round_trip(now - self.heartbeat_time)
+        self.heard_at = now
+        self.sequence = status.sequence
+        self.round = status.round
+        self.appended_index = status.appended_index
+        self.synced_index = status.synced_index
+        self.is_recovering = status.is_recovering
+        self.is_urgent = status.is_urgent
+        self.read_rate = status.read_rate
+        self.lag.record_append(status.appended_index, now)
+        self.add_request(status.request, now, next_round)
+        if status.is_closing:
+            self.is_closed = True
+            self.lease_expiry = -math.inf
+
+    def add_request(self, number: int, now: float, next_round: int) -> None:
+        if number > self.last_request and len(self.pending_requests) < _MAX_PENDING_REQUESTS:
+            self.last_request = number
+            self.pending_requests.append(GrantRequest(number, now, next_round))

@@ -1,0 +1,143 @@
+"""The safety rules, one function each. docs/replication.md gives the argument for them.
+
+Callers use `rules.name(...)`, so that a test can replace one rule and observe the violation.
+"""
+
+from collections.abc import Iterable, Mapping, Sequence
+
+from topicring.model.ring import COPY_COUNT, MAX_CLOCK_DRIFT, MemberId
+from topicring.raft.core.log import EntryLog
+from topicring.raft.core.messages import Status, Vote, VoteRequest
+from topicring.raft.core.progress import Progress
+
+
+def add_drift(duration: float) -> float:
+    """Return a time on this clock that outlasts `duration` on any other clock."""
+    return duration * (1 + MAX_CLOCK_DRIFT) / (1 - MAX_CLOCK_DRIFT)
+
+
+# Quorums
+
+
+def is_counted_in_quorum(is_recovering: bool) -> bool:
+    """A recovering member may have lost votes and entries that it acknowledged."""
+    return not is_recovering
+
+
+def get_majority_value(values: Sequence[int]) -> int:
+    """Return the highest value that a majority of `values` has reached."""
+    return sorted(values)[(len(values) - 1) // 2]
+
+
+# Elections
+
+
+def is_vote_available(vote: MemberId | None, candidate_id: MemberId) -> bool:
+    return vote is None or vote == candidate_id
+
+
+def is_candidate_current(request: VoteRequest, log: EntryLog) -> bool:
+    return (request.last_term, request.last_index) >= log.last_position
+
+
+def is_vote_stable(vote: Vote, pre_vote: Vote | None) -> bool:
+    """In an all-voters election, a recovering voter must have restarted before any vote was cast.
+
+    Otherwise it may have lost a vote for a later term, which another voter started after voting.
+    """
+    return not vote.is_recovering or (
+        pre_vote is not None and pre_vote.incarnation == vote.incarnation
+    )
+
+
+def get_inherited_lease_expiry(horizons: Mapping[MemberId, float]) -> float:
+    """Every earlier lease was confirmed by one of the voters that elected this leader."""
+    return max(horizons.values())
+
+
+# Commitment
+
+
+def limit_commit_by_leases(index: int, followers: Iterable[Progress], now: float) -> int:
+    """The lease wait: each member has appended a committed entry, or certainly has no lease."""
+    for follower in followers:
+        if follower.appended_index < index and now < follower.lease_expiry:
+            index = follower.appended_index
+    return index
+
+
+def can_commit(index: int, first_index_of_term: int) -> bool:
+    """A majority does not protect an entry of an earlier term until one of this term follows."""
+    return index >= first_index_of_term
+
+
+def get_copied_index(members: Iterable[Progress]) -> int:
+    """Return the highest index on COPY_COUNT disks. Members of one peer share a disk."""
+    names = set()
+    for progress in sorted(members, key=lambda item: item.synced_index, reverse=True):
+        names.add(progress.member.peer.name)
+        if len(names) == COPY_COUNT:
+            return progress.synced_index
+    return 0
+
+
+def can_change_members(log: EntryLog, first_index_of_term: int) -> bool:
+    """Changes are serial, also across terms, so the majorities of competing ones intersect."""
+    return log.commit_index >= max(log.configuration.index, first_index_of_term)
+
+
+def is_status_current(status: Status, follower: Progress) -> bool:
+    """Order statuses, although incarnations are random.
+
+    Another incarnation is the later one if it echoes a round that began after the known one had
+    replied.
+    """
+    if status.incarnation == follower.incarnation:
+        return status.sequence > follower.sequence
+    return status.round > follower.incarnation_round
+
+
+def can_finish_recovery(follower: Progress, commit_index: int) -> bool:
+    """An entry created after the restart has committed without the member, or all voters voted."""
+    return follower.is_elector or commit_index >= follower.recovery_index
+
+
+# Leases
+
+
+def is_request_confirmed(request_round: int, confirmed_round: int) -> bool:
+    """A voter majority has answered a round that began after the request arrived."""
+    return confirmed_round >= request_round
+
+
+def get_lease_holder_ids(log: EntryLog) -> set[MemberId]:
+    """Later leaders wait for a member only from its committed admission until its removal."""
+    committed_ids = {member.id for member in log.get_active_configurations()[0].members}
+    return committed_ids & {member.id for member in log.configuration.members}
+
+
+def get_grant_index(commit_index: int, first_index_of_term: int) -> int:
+    """A new leader does not know which inherited entries are committed, so it names them all."""
+    return max(commit_index, first_index_of_term)
+
+
+def is_grant_usable(grant_index: int, match_index: int) -> bool:
+    """`match_index` is verified against the granting leader; the log's length is not enough."""
+    return match_index >= grant_index
+
+
+def is_lease_valid_on_second_clock(age_bound: float | None, lease_duration: float) -> bool:
+    """The local clock may have stopped, so a bound from the clock of another host must agree."""
+    return age_bound is not None and add_drift(age_bound) < lease_duration
+
+
+def has_committed_entries(log: EntryLog, positions: Mapping[MemberId, tuple[int, int]]) -> bool:
+    """A log that could win an election holds every entry committed before `positions` were read.
+
+    `positions` holds the last positions of members that count in quorums.
+    """
+    voter_ids = [member.id for member in log.configuration.members if member.is_voter]
+    vote_count = sum(
+        positions[each] <= log.last_position for each in voter_ids if each in positions
+    )
+    return 2 * vote_count > len(voter_ids)

@@ -1,0 +1,149 @@
+"""The leader's stream of appends to each member: batching, flow control and retransmission.
+
+Nothing is retransmitted on a timeout. Each heartbeat names the last entry that was sent, so a
+member that has missed an entry rejects it, and the stream is rewound.
+"""
+
+import msgspec
+
+from topicring.model.ring import MemberId
+from topicring.raft.core import rules
+from topicring.raft.core.local import LocalState
+from topicring.raft.core.messages import Append, Status
+from topicring.raft.core.progress import Progress
+from topicring.raft.core.state import Entry
+
+_MAX_BATCH_BYTES = 1 << 20
+_MIN_BULK_BYTES = 64 << 10
+_MAX_BULK_BYTES_PER_CALL = 4 << 20
+_MEMBER_WINDOW_BYTES = 8 << 20
+_GROUP_WINDOW_BYTES = 96 << 20
+_MAX_UNSYNCED_BYTES = 64 << 20  # Bounds the memory of a member whose disk is slow.
+
+
+class _Batch(msgspec.Struct, frozen=True, gc=False):
+    """The part of an append that is the same for all members at one position in the log."""
+
+    previous_index: int = 0
+    previous_term: int = 0
+    entries: tuple[Entry, ...] = ()
+    byte_count: int = 0
+    is_bulk: bool = False
+
+
+class AppendSender:
+    def __init__(self, local: LocalState) -> None:
+        self._local = local
+        self._window_bytes = _MEMBER_WINDOW_BYTES
+        self._batch = _Batch()
+        self._batch_round = -1
+        self.round = 0
+        self.bulk_queue: dict[MemberId, Progress] = {}
+
+    def set_member_count(self, member_count: int) -> None:
+        self._window_bytes = min(_MEMBER_WINDOW_BYTES, _GROUP_WINDOW_BYTES // member_count)
+
+    def handle_status(self, follower: Progress, status: Status) -> None:
+        rejection = status.rejection
+        if rejection is not None and rejection.round > follower.rewind_round:
+            index = self._local.log.find_possible_match(rejection.index, rejection.term)
+            follower.window_index = index
+            follower.next_index = index + 1
+            follower.bulk_index = 0
+            follower.rewind_round = self.round
+            follower.needs_heartbeat = True
+        if status.appended_index > follower.window_index:
+            follower.window_index = status.appended_index
+            if status.appended_index >= follower.next_index:
+                follower.next_index = status.appended_index + 1
+
+    def needs_snapshot(self, follower: Progress) -> bool:
+        return follower.next_index <= self._local.log.base_index
+
+    def send_entries(self, follower: Progress) -> bool:
+        """Send a small batch, which is also a heartbeat, and return True; queue a large one."""
+        if not self._can_send_entries(follower):
+            return False
+        batch = self._get_batch(follower.next_index - 1)
+        # A small append follows unacknowledged bulk ones on their connection, to stay in order.
+        if batch.is_bulk or follower.bulk_index > follower.appended_index:
+            self.bulk_queue[follower.member.id] = follower
+            return False
+        self._send_append(follower, batch, batch.entries[-1].index != follower.selected_index)
+        return True
+
+    def send_bulk_entries(self) -> None:
+        """Serve the queue round-robin, up to a byte limit that keeps the event loop responsive."""
+        byte_count = 0
+        while self.bulk_queue and byte_count < _MAX_BULK_BYTES_PER_CALL:
+            follower = self.bulk_queue.pop(next(iter(self.bulk_queue)))
+            if self._can_send_entries(follower):
+                batch = self._get_batch(follower.next_index - 1)
+                needs_reply = batch.entries[-1].index != follower.selected_index
+                self._send_append(follower, batch, needs_reply, is_bulk=True)
+                byte_count += batch.byte_count
+                follower.bulk_index = follower.next_index - 1
+                self.bulk_queue[follower.member.id] = follower
+
+    def send_heartbeat(self, follower: Progress, needs_reply: bool) -> None:
+        log = self._local.log
+        previous_index = max(follower.next_index - 1, log.base_index)
+        batch = _Batch(previous_index, log.get_term(previous_index))
+        if follower.bulk_index > follower.appended_index:
+            # The heartbeat may overtake bulk appends, so the check for a loss follows them.
+            if needs_reply:
+                self._send_append(follower, batch, needs_reply=False, is_bulk=True)
+            batch = _Batch()
+        self._send_append(follower, batch, needs_reply)
+
+    def _can_send_entries(self, follower: Progress) -> bool:
+        log = self._local.log
+        if not log.base_index < follower.next_index <= log.last_index:
+            return False
+        if log.count_bytes(follower.synced_index, log.last_index) < self._window_bytes:
+            return True
+        in_flight_bytes = log.count_bytes(follower.window_index, follower.next_index - 1)
+        unsynced_bytes = log.count_bytes(follower.synced_index, follower.appended_index)
+        return in_flight_bytes < self._window_bytes and unsynced_bytes < _MAX_UNSYNCED_BYTES
+
+    def _get_batch(self, previous_index: int) -> _Batch:
+        """Reuse the last batch within a round: the log does not grow between its appends."""
+        if self._batch_round != self.round or self._batch.previous_index != previous_index:
+            log = self._local.log
+            entries = log.get_batch(previous_index, _MAX_BATCH_BYTES)
+            self._batch_round = self.round
+            self._batch = _Batch(
+                previous_index,
+                log.get_term(previous_index),
+                entries,
+                log.count_bytes(previous_index, entries[-1].index),
+                is_bulk=log.count_bytes(previous_index, log.last_index) >= _MIN_BULK_BYTES,
+            )
+        return self._batch
+
+    def _send_append(
+        self, follower: Progress, batch: _Batch, needs_reply: bool, is_bulk: bool = False
+    ) -> None:
+        local, log = self._local, self._local.log
+        can_recover = follower.is_recovering and rules.can_finish_recovery(
+            follower, log.commit_index
+        )
+        append = Append(
+            term=local.term,
+            round=self.round,
+            previous_index=batch.previous_index,
+            previous_term=batch.previous_term,
+            entries=batch.entries,
+            commit_index=log.commit_index,
+            trim_index=local.trim_index,
+            sync_index=follower.sync_index,
+            needs_reply=needs_reply,
+            is_low_latency=local.is_low_latency,
+            is_log_start=not batch.entries and self.needs_snapshot(follower),
+            incarnation=follower.incarnation,
+            grant=follower.grant,
+            recovery_index=follower.recovery_index if can_recover else 0,
+        )
+        follower.next_index += len(batch.entries)
+        follower.sent_commit_index = log.commit_index
+        local.outbox.append((follower.member.id, append, is_bulk))

@@ -1,0 +1,133 @@
+"""The leader's view of the whole group: quorums, reachability, lag and log retention."""
+
+import math
+
+from topicring.model.ring import COPY_COUNT, MemberId
+from topicring.raft.core import rules
+from topicring.raft.core.errors import InvariantError
+from topicring.raft.core.local import LocalState
+from topicring.raft.core.progress import Progress
+
+# Entries kept in memory for a member that is behind. The first limit lets a snapshot transfer
+# finish during a bulk load; the second saves a transfer after a short outage.
+_REACHABLE_RETENTION_BYTES = 512 << 20
+_UNREACHABLE_RETENTION_BYTES = 8 << 20
+
+# A member gets additional time to append large entries.
+_MIN_BYTES_PER_SECOND = 1 << 20
+_MAX_TRANSFER_TIME = 2.0
+
+
+class GroupTracker:
+    def __init__(self, local: LocalState, now: float) -> None:
+        self._local = local
+        member = local.get_own_voter()
+        if member is None:
+            raise InvariantError(f"leader {local.id} is not a voter")
+        self.own = Progress(member, 0, -math.inf, now)
+        self.followers: dict[MemberId, Progress] = {}
+        self.voters: list[Progress] = []
+        self._members: list[Progress] = []  # Those of the latest configuration.
+        self._majority_index = 0
+        self._majority_time = now  # When a voter majority had synced `_majority_index`.
+
+    def get_progress(self, member_id: MemberId) -> Progress | None:
+        return self.own if member_id == self._local.id else self.followers.get(member_id)
+
+    def update_members(self, lease_expiry: float, now: float) -> list[Progress]:
+        """Track each member until its removal commits. Return those that are no longer tracked.
+
+        `lease_expiry` applies to members that were not tracked before.
+        """
+        log = self._local.log
+        tracked: dict[MemberId, Progress] = {}
+        for configuration in log.get_active_configurations():
+            for member in configuration.members:
+                progress = tracked.get(member.id) or self.get_progress(member.id)
+                progress = progress or Progress(member, log.last_index, lease_expiry, now)
+                progress.member = member
+                tracked[member.id] = progress
+        holder_ids = rules.get_lease_holder_ids(log)
+        for member_id, progress in tracked.items():
+            progress.can_hold_lease = member_id in holder_ids
+        removed = [item for item in self.followers.values() if item.member.id not in tracked]
+        self._members = [tracked[member.id] for member in log.configuration.members]
+        self.voters = [progress for progress in self._members if progress.member.is_voter]
+        tracked.pop(self._local.id, None)
+        self.followers = tracked
+        return removed
+
+    def get_majority_index(self) -> int:
+        return rules.get_majority_value(
+            [
+                voter.synced_index if rules.is_counted_in_quorum(voter.is_recovering) else 0
+                for voter in self.voters
+            ]
+        )
+
+    def get_confirmed_round(self) -> int:
+        return rules.get_majority_value(
+            [
+                voter.round if rules.is_counted_in_quorum(voter.is_recovering) else 0
+                for voter in self.voters
+            ]
+        )
+
+    def get_copied_index(self) -> int:
+        return rules.get_copied_index(self._members)
+
+    def is_reachable(self, progress: Progress, now: float) -> bool:
+        excess = now - progress.heard_at - self._local.timing.member_timeout
+        return progress is self.own or (
+            not progress.is_closed and (excess < 0 or excess < self._local.get_delay_allowance(now))
+        )
+
+    def has_reachable_majority(self, now: float) -> bool:
+        """An elector counts, because it can finish its recovery without a commit."""
+        voter_count = sum(
+            self.is_reachable(voter, now)
+            and (voter.is_elector or rules.is_counted_in_quorum(voter.is_recovering))
+            for voter in self.voters
+        )
+        return 2 * voter_count > len(self.voters)
+
+    def has_reachable_copies(self, now: float) -> bool:
+        names = set()
+        for progress in self._members:
+            if self.is_reachable(progress, now):
+                names.add(progress.member.peer.name)
+                if len(names) == COPY_COUNT:
+                    return True
+        return False
+
+    def discount_silence(self, duration: float, now: float) -> None:
+        """Exclude a stall of the leader's own event loop from the silence of the members."""
+        for follower in self.followers.values():
+            follower.heard_at = min(follower.heard_at + duration, now)
+
+    def record_majority(self, index: int, now: float) -> None:
+        if index > self._majority_index:
+            self._majority_index, self._majority_time = index, now
+            for follower in self.followers.values():
+                self.monitor_lag(follower, now)
+
+    def monitor_lag(self, follower: Progress, now: float) -> None:
+        majority_index = self._majority_index
+        if follower.lag.target_index or follower.appended_index >= majority_index:
+            return
+        local = self._local
+        missing_bytes = local.log.count_bytes(follower.appended_index, majority_index)
+        transfer_time = min(missing_bytes / _MIN_BYTES_PER_SECOND, _MAX_TRANSFER_TIME)
+        start_time = self._majority_time + transfer_time + local.get_delay_allowance(now)
+        follower.lag.set_target(majority_index, start_time, local.timing.max_lag)
+
+    def compute_trim_index(self, now: float) -> int:
+        log = self._local.log
+        reachable_floor = log.find_suffix(_REACHABLE_RETENTION_BYTES)
+        unreachable_floor = log.find_suffix(_UNREACHABLE_RETENTION_BYTES)
+        index = log.commit_index
+        for follower in self.followers.values():
+            if follower.synced_index < index:
+                floor = reachable_floor if self.is_reachable(follower, now) else unreachable_floor
+                index = min(index, max(follower.synced_index, floor))
+        return index

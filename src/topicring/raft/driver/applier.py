@@ -1,0 +1,94 @@
+"""Feeds committed entries to the state machine, and results to their proposers."""
+
+import asyncio
+from collections import deque
+from dataclasses import dataclass
+from typing import Any
+
+from topicring.model.errors import OutcomeUnknownError
+from topicring.raft.core.leader import Leader
+from topicring.raft.core.log import EntryLog
+from topicring.raft.core.state import SnapshotPoint
+from topicring.raft.driver.machine import StateMachine
+from topicring.raft.storage.disk import Snapshot
+from topicring.transport.calls import fail_future
+
+# The work to apply an entry, in bytes: its command, and this much for being an entry at all.
+_ENTRY_COST = 2048
+_MAX_COST_PER_BATCH = 512 << 10  # The event loop runs between batches.
+
+
+@dataclass(slots=True)
+class _Proposal:
+    index: int
+    leader: Leader
+    needs_copies: bool
+    future: asyncio.Future[object]
+    result: object = None
+
+    def is_finished(self) -> bool:
+        return self.index <= self.leader.durable_index or self.future.done()
+
+    def resolve_future(self) -> None:
+        if not self.future.done():
+            self.future.set_result(self.result)
+
+
+class Applier:
+    def __init__(self, machine: StateMachine[Any], log: EntryLog, point: SnapshotPoint) -> None:
+        self.machine = machine
+        self._log = log
+        self.applied_index = point.index
+        self.configuration = point.configuration
+        self.replay_cost = 0  # Of the entries applied since the last snapshot on disk.
+        self._unapplied: deque[_Proposal] = deque()
+        self._uncopied: deque[_Proposal] = deque()
+
+    def track_new_entries(self) -> bool:
+        entries = self._log.take_new_entries()
+        if entries:
+            self.machine.track_entries(entries)
+        return bool(entries)
+
+    def add_proposal(
+        self, index: int, leader: Leader, *, needs_copies: bool
+    ) -> asyncio.Future[object]:
+        future = asyncio.get_running_loop().create_future()
+        self._unapplied.append(_Proposal(index, leader, needs_copies, future))
+        return future
+
+    def apply_batch(self) -> None:
+        cost_limit = self.replay_cost + _MAX_COST_PER_BATCH
+        while self.applied_index < self._log.commit_index and self.replay_cost < cost_limit:
+            entry = self._log.get_entry(self.applied_index + 1)
+            result = self.machine.apply_entry(entry)
+            self.applied_index = entry.index
+            self.replay_cost += _ENTRY_COST + len(entry.command)
+            if entry.members is not None:
+                self.configuration = self._log.get_point(entry.index).configuration
+            if self._unapplied and self._unapplied[0].index == entry.index:
+                proposal = self._unapplied.popleft()
+                proposal.result = result
+                if proposal.needs_copies:
+                    self._uncopied.append(proposal)
+                else:
+                    proposal.resolve_future()
+        while self._uncopied and self._uncopied[0].is_finished():
+            self._uncopied.popleft().resolve_future()
+
+    def fail_stale_proposals(self, leader: Leader | None) -> None:
+        """Call before `apply_batch`: another leader may have reused the index of a proposal."""
+        for proposals in (self._uncopied, self._unapplied):
+            while proposals and proposals[0].leader is not leader:
+                proposal = proposals.popleft()
+                message = f"leadership ended before entry {proposal.index} was acknowledged"
+                fail_future(proposal.future, OutcomeUnknownError(message))
+
+    def capture_snapshot(self) -> Snapshot:
+        return Snapshot(self._log.get_point(self.applied_index), self.machine.capture_snapshot())
+
+    def install_state(self, point: SnapshotPoint, state: object) -> None:
+        self.machine.install_state(state)
+        self.applied_index = point.index
+        self.configuration = point.configuration
+        self.replay_cost = 0

@@ -1,0 +1,306 @@
+"""Runs the consensus core on the event loop.
+
+Events change the core at once. One `_flush_effects` per loop iteration follows them, which
+batches messages. Disk writes finish in a callback, so no heartbeat waits for an fsync.
+"""
+
+import asyncio
+import contextlib
+import math
+from collections.abc import Awaitable, Callable
+from typing import Any
+
+from topicring.model.errors import UnavailableError
+from topicring.model.ring import MemberId, PeerInfo
+from topicring.raft.core import rules
+from topicring.raft.core.local import LocalState
+from topicring.raft.core.log import EntryLog
+from topicring.raft.core.messages import Append
+from topicring.raft.core.node import Node
+from topicring.raft.core.timing import Timing
+from topicring.raft.driver.applier import Applier
+from topicring.raft.driver.machine import StateMachine
+from topicring.raft.driver.messages import Chunk, ChunkRequest, Envelope
+from topicring.raft.driver.messenger import Messenger
+from topicring.raft.driver.router import LogRouter
+from topicring.raft.driver.snapshots import SnapshotManager
+from topicring.raft.driver.transfer import SnapshotSource
+from topicring.raft.driver.writer import LogWriter
+from topicring.raft.storage.disk import Disk, DiskFailedError, Snapshot, StoredReplica
+from topicring.runtime.environment import Runtime
+from topicring.runtime.tasks import Signal, TaskSet
+
+_TIMER_RESOLUTION = 0.001  # uvloop rounds delays to this, also downward.
+_MIN_STALL = 0.05
+_BURST_WINDOW = 0.001
+_MAINTENANCE_INTERVAL = 30.0
+# A follower keeps at most this many applied bytes for members that it may come to lead.
+_FOLLOWER_RETENTION_BYTES = 16 << 20
+_MAX_UNTRIMMED_BYTES = 64 << 10
+
+
+class Driver:
+    def __init__(
+        self,
+        runtime: Runtime,
+        router: LogRouter,
+        disk: Disk,
+        stored: StoredReplica,
+        machine: StateMachine[Any],
+        timing: Timing,
+        changed: Signal,
+        on_failure: Callable[[Exception], None],
+    ) -> None:
+        """`changed` is notified after a truncation, or a change of the applied state, term or role.
+
+        `on_failure` is called if the disk or `machine` fails, after this member has stopped.
+        """
+        now = runtime.get_time()
+        self.identity = stored.identity
+        self._runtime = runtime
+        self._router = router
+        self._changed = changed
+        self._on_failure = on_failure
+        self._stored_snapshot: Snapshot | None = stored.snapshot
+
+        self._log = EntryLog(stored.snapshot.point, stored.entries)
+        self._local = LocalState(
+            stored.identity.member_id, stored.hard_state, self._log, timing, runtime.rng, now
+        )
+        self._node = Node(self._local, now)
+        self._messenger = Messenger(router.endpoint, stored.identity, self._log)
+        self._applier = Applier(machine, self._log, stored.snapshot.point)
+        self._writer = LogWriter(disk, stored, self._node, self._finish_write, self._handle_failure)
+        self._source = SnapshotSource(runtime, self._node, self._applier)
+        self._snapshots = SnapshotManager(
+            runtime, self._node, self._applier, self._writer, self._messenger
+        )
+
+        self._tasks = TaskSet()
+        self._snapshot_job: asyncio.Task[None] | None = None
+        self._is_running = False
+        self._is_flush_scheduled = False
+        self._flushed_at = -math.inf
+        self._timer: asyncio.TimerHandle | None = None
+        self._timer_deadline = math.inf
+        self._maintenance_deadline = -math.inf
+        self._maintained_configuration = self._log.configuration
+        self._notified_state: tuple[object, ...] = ()
+        self._read_progress = Signal()
+        self._notified_control: tuple[object, ...] = ()
+        # Like `changed`, but not for applied commands, unless the state machine notifies it.
+        self.control_changed = Signal()
+
+    async def start(self) -> None:
+        snapshot, self._stored_snapshot = self._stored_snapshot, None
+        if snapshot is None:
+            raise RuntimeError("a log can be started only once")
+        await self._snapshots.restore_state(snapshot)
+        self._applier.track_new_entries()
+        self._is_running = True
+        self._router.add_route(self.identity, self)
+        self._schedule_flush()
+
+    async def close(self) -> None:
+        """Release the lease, and fail all waiting proposals and reads."""
+        if self._is_running and self._node.needs_write():
+            with contextlib.suppress(DiskFailedError):
+                self._writer.start_write()  # The disk finishes it before it closes.
+        self._stop_member()
+        await self._tasks.close()
+
+    def handle_envelope(self, envelope: Envelope, peer: PeerInfo) -> None:
+        if not self._messenger.accept_sender(envelope.sender_id, peer):
+            return
+        term, now = self._local.term, self._runtime.get_time()
+        # In a burst, the messages of one loop iteration share a reply and a write.
+        is_burst = self._is_flush_scheduled or now < self._flushed_at + _BURST_WINDOW
+        message = envelope.message
+        try:
+            if (
+                type(message) is Append
+                and not is_burst
+                and now < self._timer_deadline
+                and self._node.handle_plain_append(message, now)
+            ):
+                self._finish_plain_append(envelope.sender_id, message, now)
+                return
+            if not self._node.handle_message(envelope.sender_id, message, now):
+                return
+        except Exception as error:
+            self._handle_failure(error)
+            return
+        if self._local.term != term:
+            self._snapshots.cancel_download()
+        self._track_new_entries()
+        if is_burst:
+            self._schedule_flush()
+        else:
+            self._flush_effects()
+
+    def handle_chunk_request(self, request: ChunkRequest) -> Awaitable[Chunk]:
+        return self._source.serve_chunk(request)
+
+    def handle_position_request(self) -> tuple[int, int]:
+        if not rules.is_counted_in_quorum(self._local.is_recovering):
+            raise UnavailableError(f"member {self._local.id:x} is recovering")
+        return self._log.last_position
+
+    def _finish_plain_append(self, leader_id: MemberId, append: Append, now: float) -> None:
+        """Do the part of `_flush_effects` that a plain append can call for."""
+        node, applier = self._node, self._applier
+        self._flushed_at = now
+        if append.entries:
+            applier.track_new_entries()
+        if append.needs_reply:
+            self._messenger.send_messages([(leader_id, node.follower.build_status(now), False)])
+        if applier.applied_index < append.commit_index:
+            applier.apply_batch()
+            self._changed.notify_satisfied()
+            if applier.applied_index < append.commit_index:
+                self._schedule_flush()
+        if now >= self._maintenance_deadline:
+            self._start_jobs(now)
+        if now > self._timer_deadline - self._local.heartbeat_interval:
+            self._arm_timer(now)
+        if node.is_write_due(now):
+            self._writer.start_write()
+
+    def _finish_write(self) -> None:
+        """A follower with no timer to move and little to trim only has to report the write."""
+        node, local, log, now = self._node, self._local, self._log, self._runtime.get_time()
+        if (
+            local.leader_id in (None, local.id)
+            or now > self._timer_deadline - local.heartbeat_interval
+            or log.count_bytes(0, min(local.trim_index, log.last_index)) > _MAX_UNTRIMMED_BYTES
+            or log.byte_count > _FOLLOWER_RETENTION_BYTES
+        ):
+            self._flush_effects()
+            return
+        self._messenger.send_messages(node.advance(now))
+        if node.is_write_due(now):
+            self._schedule_flush()
+
+    def _finish_event(self) -> None:
+        self._track_new_entries()
+        self._schedule_flush()
+
+    def _track_new_entries(self) -> None:
+        """Show new entries to the state machine before any read can use a lease that needs them."""
+        try:
+            if self._applier.track_new_entries():
+                self._messenger.refresh_members()
+        except Exception as error:
+            self._handle_failure(error)
+
+    def _schedule_flush(self) -> None:
+        if not self._is_flush_scheduled:
+            self._is_flush_scheduled = True
+            asyncio.get_running_loop().call_soon(self._flush_effects)
+
+    def _flush_effects(self) -> None:
+        self._is_flush_scheduled = False
+        if not self._is_running:
+            return
+        now = self._flushed_at = self._runtime.get_time()
+        try:
+            if now >= self._timer_deadline:
+                self._expire_timer(now)
+            self._messenger.send_messages(self._node.advance(now))
+            self._apply_entries()
+            self._start_jobs(now)
+            self._arm_timer(now)
+            if self._node.is_write_due(now):
+                self._writer.start_write()  # Last, because the disk thread needs the GIL.
+        except Exception as error:
+            self._handle_failure(error)
+        self._notify_waiters()
+
+    def _apply_entries(self) -> None:
+        log, applier = self._log, self._applier
+        applier.fail_stale_proposals(self._node.leader)
+        applier.apply_batch()
+        if applier.applied_index < log.commit_index:
+            self._schedule_flush()
+        if log.base_index < self._local.trim_index or log.byte_count > _FOLLOWER_RETENTION_BYTES:
+            floor = 0 if self._node.leader else log.find_suffix(_FOLLOWER_RETENTION_BYTES)
+            log.trim(min(max(self._local.trim_index, floor), applier.applied_index))
+
+    def _start_jobs(self, now: float) -> None:
+        if self._snapshot_job is None and self._snapshots.has_job():
+            self._snapshot_job = self._tasks.spawn(self._run_snapshot_job())
+        configuration = self._log.configuration
+        if now >= self._maintenance_deadline or configuration is not self._maintained_configuration:
+            self._maintenance_deadline = now + _MAINTENANCE_INTERVAL
+            self._maintained_configuration = configuration
+            self._messenger.warm_voter_links()
+            self._source.remove_expired_transfers()
+
+    async def _run_snapshot_job(self) -> None:
+        try:
+            await self._snapshots.run_job()
+        except Exception as error:
+            self._handle_failure(error)
+        self._snapshot_job = None
+        self.control_changed.notify_satisfied()
+        self._flush_effects()
+
+    def _arm_timer(self, now: float) -> None:
+        """Postpone the timer only if it would otherwise fire before the next heartbeat arrives."""
+        deadline = self._node.get_deadline(now)
+        if self._timer is not None:
+            is_imminent = self._timer_deadline < now + self._local.heartbeat_interval
+            if deadline == self._timer_deadline or (
+                deadline > self._timer_deadline and not is_imminent
+            ):
+                return
+            self._timer.cancel()
+        self._timer_deadline = max(deadline, now)
+        delay = self._timer_deadline - now + _TIMER_RESOLUTION
+        self._timer = asyncio.get_running_loop().call_later(delay, self._handle_timer)
+
+    def _handle_timer(self) -> None:
+        self._timer = None
+        self._flush_effects()
+
+    def _expire_timer(self, now: float) -> None:
+        if now - self._timer_deadline > _MIN_STALL:
+            self._node.handle_stall(now - self._timer_deadline, now)
+        if self._timer is not None:
+            self._timer.cancel()
+            self._timer = None
+
+    def _notify_waiters(self) -> None:
+        local, leader, applier = self._local, self._node.leader, self._applier
+        role = (local.term, local.leader_id, leader and leader.successor_id)
+        # A truncation always changes the term of the last entry.
+        state = (applier.applied_index, self._log.last_term, role)
+        if state != self._notified_state:
+            self._notified_state = state
+            self._changed.notify_satisfied()
+            is_serving = leader is not None and applier.applied_index >= leader.first_index
+            control = (role, is_serving, applier.configuration.index)
+            if control != self._notified_control:
+                self._notified_control = control
+                self.control_changed.notify_satisfied()
+        self._read_progress.notify_satisfied()
+
+    def _handle_failure(self, error: Exception) -> None:
+        if self._is_running:
+            self._stop_member()
+            self._on_failure(error)
+
+    def _stop_member(self) -> None:
+        if not self._is_running:
+            return
+        self._is_running = False
+        self._router.remove_route(self.identity)
+        if self._timer is not None:
+            self._timer.cancel()
+        if self._snapshot_job is not None:
+            self._snapshot_job.cancel()
+        self._writer.close()
+        self._messenger.send_messages(self._node.close(self._runtime.get_time()))
+        self._applier.fail_stale_proposals(None)
+        self._changed.notify()
+        self._read_progress.notify()

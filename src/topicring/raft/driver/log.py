@@ -1,0 +1,252 @@
+"""A group's replicated log, as the rest of a peer uses it."""
+
+import asyncio
+import contextlib
+import math
+from dataclasses import dataclass
+
+from topicring.model.errors import TopicringError, UnavailableError
+from topicring.model.ring import Member, MemberId, PeerInfo
+from topicring.raft.core import rules
+from topicring.raft.core.errors import NotLeaderError
+from topicring.raft.core.leader import Leader
+from topicring.raft.core.state import Configuration
+from topicring.raft.driver.driver import Driver
+from topicring.raft.driver.messages import GET_LAST_POSITION
+from topicring.transport.method import Sender
+
+_LINK_CHECK_PERIOD = 0.1
+# After this long without a confirmation, the leader may be dead.
+_USUAL_CONFIRMATION_DELAY = 0.25
+_POLL_TIMEOUT = 0.5
+
+
+@dataclass(frozen=True)
+class MemberHealth:
+    silence: float  # Seconds since it was heard, or else since the election or its admission.
+    is_caught_up: bool
+    peer: PeerInfo | None  # As last seen on the wire, which reveals a new address.
+    read_rate: float
+    needs_snapshot: bool = False  # The leader's log no longer has the entries that it lacks.
+
+
+class ReplicatedLog(Driver):
+    @property
+    def term(self) -> int:
+        return self._local.term
+
+    @property
+    def is_leader(self) -> bool:
+        """True once this member leads and has applied all entries of earlier terms."""
+        leader = self._node.leader
+        return leader is not None and self._applier.applied_index >= leader.first_index
+
+    @property
+    def leader(self) -> Member | None:
+        leader_id = self._local.leader_id
+        if leader_id is None or (peer := self._messenger.get_peer(leader_id)) is None:
+            return None
+        return Member(leader_id, peer, is_voter=True)
+
+    @property
+    def is_recovering(self) -> bool:
+        return self._local.is_recovering
+
+    @property
+    def applied_index(self) -> int:
+        return self._applier.applied_index
+
+    @property
+    def last_index(self) -> int:
+        return self._log.last_index
+
+    @property
+    def last_position(self) -> tuple[int, int]:
+        return self._log.last_position
+
+    @property
+    def latest_configuration(self) -> Configuration:
+        """The last appended configuration, which may be uncommitted."""
+        return self._log.configuration
+
+    @property
+    def configuration(self) -> Configuration:
+        """The applied configuration; for a new learner, the one that admitted it."""
+        return self._applier.configuration
+
+    @property
+    def is_changing_members(self) -> bool:
+        return self._log.configuration.index > self._applier.configuration.index
+
+    @property
+    def unapplied_bytes(self) -> int:
+        return self._log.count_bytes(self._applier.applied_index, self._log.last_index)
+
+    @property
+    def read_rate(self) -> float:
+        """Set by the owner, and reported to the leader with each reply."""
+        return self._local.read_rate
+
+    @read_rate.setter
+    def read_rate(self, rate: float) -> None:
+        self._local.read_rate = rate
+
+    def get_electorate(self) -> tuple[MemberId, ...]:
+        """Return the voters that could elect this member; none if it cannot campaign."""
+        can_campaign = self._local.get_own_voter() is not None and self._log.last_index > 0
+        return tuple(self._local.get_voter_ids()) if can_campaign else ()
+
+    def get_leader_silence(self) -> float:
+        if self._node.leader is not None:
+            return 0.0
+        return self._runtime.get_time() - self._local.leader_heard_at
+
+    async def wait_while_following(self) -> None:
+        """Return once this member leads or knows no leader. It saves a follower periodic timers."""
+        local = self._local
+        await self.control_changed.wait_until(lambda: local.leader_id in (None, local.id))
+
+    def get_member_health(self, member_id: MemberId) -> MemberHealth:
+        """Return the leader's view. On any other member, no member is silent or caught up."""
+        leader, peer = self._node.leader, self._messenger.get_peer(member_id)
+        if leader is None:
+            return MemberHealth(0.0, False, peer, 0.0)
+        if member_id == self._local.id:
+            return MemberHealth(0.0, True, peer, self._local.read_rate)
+        follower = leader.tracker.followers.get(member_id)
+        if follower is None:
+            return MemberHealth(math.inf, False, peer, 0.0)
+        now = self._runtime.get_time()
+        is_caught_up = leader.grants.is_caught_up(follower, now)
+        needs_snapshot = leader.needs_snapshot(follower)
+        silence = now - follower.heard_at
+        return MemberHealth(silence, is_caught_up, peer, follower.read_rate, needs_snapshot)
+
+    def submit_command(self, command: bytes, is_routine: bool = False) -> asyncio.Future[object]:
+        """Append `command`. The future has its result once it is applied and on COPY_COUNT disks.
+
+        Raises `UnavailableError` if nothing was appended. The future fails with
+        `OutcomeUnknownError` if leadership ends. An empty command is a barrier. If `is_routine`,
+        followers may learn of the commit late, unless they call `request_commit_index`.
+        """
+        leader = self._get_leader()
+        index = leader.propose(command, self._runtime.get_time(), is_routine)
+        result = self._applier.add_proposal(index, leader, needs_copies=True)
+        self._finish_event()
+        return result
+
+    async def change_members(self, members: tuple[Member, ...], command: bytes = b"") -> object:
+        """Like `submit_command`, but also sets the configuration, and returns once it is applied.
+
+        `members` may change at most one voter, and must keep the leader as a voter.
+        """
+        leader = self._get_leader()
+        if self.is_changing_members:
+            raise UnavailableError("an earlier membership change has not been applied")
+        index = leader.change_members(members, command, self._runtime.get_time())
+        result = self._applier.add_proposal(index, leader, needs_copies=False)
+        self._finish_event()
+        return await result
+
+    async def transfer_leadership(self, member_id: MemberId) -> None:
+        """Return once another member leads, the transfer is abandoned or the successor is gone."""
+        leader = self._node.leader
+        if leader is None:
+            return
+        leader.begin_transfer(member_id, self._runtime.get_time())
+        self._schedule_flush()
+
+        def is_finished() -> bool:
+            if self._node.leader is leader:
+                return leader.successor_id is None
+            return self._local.leader_id is not None or not self._is_running
+
+        for _ in range(math.ceil(2 * self._local.timing.election_timeout / _LINK_CHECK_PERIOD)):
+            if await self._changed.wait_for(is_finished, _LINK_CHECK_PERIOD):
+                return
+            successor = self._messenger.get_peer(member_id)
+            if successor is None or not self._messenger.endpoint.is_connected(successor):
+                return  # For example, because the whole group is stopping.
+
+    def has_lease(self) -> bool:
+        """Check the local clock only, which is enough for readiness but not for a read."""
+        return self._runtime.get_time() < self._local.lease.expiry
+
+    def check_lease(self, sender: Sender) -> bool:
+        """Return whether the log holds every entry committed before `sender` sent its request."""
+        lease = self._local.lease
+        if self._runtime.get_time() >= lease.expiry:
+            return False
+        if self._messenger.is_single_host:
+            return True  # If this clock stops, so does that of every possible leader.
+        if sender.peer.host == self._router.endpoint.local.host:
+            return False
+        age_bound = sender.bound_age(lease.started_at)
+        return rules.is_lease_valid_on_second_clock(age_bound, self._local.timing.lease_duration)
+
+    def request_commit_index(self) -> None:
+        """Have each entry that is now in the log applied as soon as it has committed."""
+        if self._node.leader is None and self._log.commit_index < self._log.last_index:
+            self._node.follower.request_commit_index(self._runtime.get_time())
+            self._schedule_flush()
+
+    async def confirm_read(self) -> int:
+        """Wait until the log holds every entry committed before this call. Relies on no clock.
+
+        Return an index that none of those entries is above.
+        """
+        lease = self._local.lease
+        request = lease.request_read()
+        self._schedule_flush()
+        await self._read_progress.wait_until(
+            lambda: lease.confirmed_request >= request or not self._node.can_confirm_reads()
+        )
+        if lease.confirmed_request < request:
+            raise UnavailableError("the replica is recovering, is catching up or has no leader")
+        return lease.confirmed_index
+
+    async def confirm_read_or_poll(self) -> None:
+        """Like `confirm_read`, but if the leader is silent, compare the log with the voters' logs.
+
+        Only a follower with a lease polls. That limits the traffic; safety does not depend on it.
+        """
+        if self._node.leader is None and self.has_lease():
+            with contextlib.suppress(TimeoutError, UnavailableError):
+                async with asyncio.timeout(_USUAL_CONFIRMATION_DELAY):
+                    await self.confirm_read()
+                    return
+            if await self._poll_voters():
+                return
+        await self.confirm_read()
+
+    async def _poll_voters(self) -> bool:
+        """Return whether the log is proven to hold every entry committed before this call."""
+        local, endpoint = self._local, self._router.endpoint
+        positions: dict[MemberId, tuple[int, int]] = {}
+
+        def record_position(voter_id: MemberId, result: tuple[int, int] | TopicringError) -> None:
+            if not isinstance(result, TopicringError):
+                positions[voter_id] = result
+                self._read_progress.notify_satisfied()
+
+        for voter_id in local.get_voter_ids():
+            peer = self._messenger.get_peer(voter_id)
+            if peer and voter_id != local.leader_id and not endpoint.is_suspected(peer):
+                request = self.identity.group_id, voter_id
+                endpoint.start_call(
+                    peer, GET_LAST_POSITION, request, _POLL_TIMEOUT, record_position, voter_id
+                )
+        read_request = local.lease.request_read()  # A leader that is only slow ends the wait too.
+        self._schedule_flush()
+        return await self._read_progress.wait_for(
+            lambda: (
+                local.lease.confirmed_request >= read_request
+                or rules.has_committed_entries(self._log, positions)
+            ),
+            _POLL_TIMEOUT,
+        )
+
+    def _get_leader(self) -> Leader:
+        if self._node.leader is None or not self.is_leader:
+            raise NotLeaderError(f"this member does not lead term {self._local.term}")
+        return self._node.leader

@@ -1,0 +1,29 @@
+"""What a replicated log needs from the state machine that it feeds."""
+
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Protocol, TypeVar
+
+from topicring.raft.core.state import Entry
+
+State = TypeVar("State")
+
+
+class StateMachine(Protocol[State]):
+    def track_entries(self, entries: Sequence[Entry]) -> None:
+        """Note unapplied `entries`, which replace all tracked ones from `entries[0].index` on.
+
+        Called for every entry that enters the local log, from the disk too, before this member
+        acknowledges it, counts it toward a commit or uses a lease that depends on it.
+        """
+
+    def apply_entry(self, entry: Entry) -> object:
+        """Apply the next committed entry, of any kind. The result goes to its proposer."""
+
+    def capture_snapshot(self) -> Iterator[bytes]:
+        """Capture the applied state now, cheaply. Any thread may consume the iterator later."""
+
+    def decode_snapshot(self, segments: Iterable[bytes]) -> State:
+        """Build a state, in a worker thread. No segments give the state of a new learner."""
+
+    def install_state(self, state: State) -> None:
+        """Replace the applied state, and forget all tracked entries."""

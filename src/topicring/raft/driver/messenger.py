@@ -1,0 +1,88 @@
+"""Sends a member's messages, and tracks the peer at which each other member runs."""
+
+from collections.abc import Iterable
+
+from topicring.model.ring import MemberId, PeerInfo
+from topicring.raft.core.local import OutgoingMessage
+from topicring.raft.core.log import EntryLog
+from topicring.raft.core.state import Configuration
+from topicring.raft.driver.messages import SEND_BULK_MESSAGE, SEND_MESSAGE, Envelope
+from topicring.raft.storage.disk import Identity
+from topicring.transport.endpoint import Endpoint
+
+# A leader or candidate may be missing from the configurations that this member has received.
+_MAX_UNLISTED_SENDERS = 32
+
+
+class Messenger:
+    def __init__(self, endpoint: Endpoint, identity: Identity, log: EntryLog) -> None:
+        self.endpoint = endpoint
+        self.identity = identity
+        self._log = log
+        self._configuration: Configuration | None = None
+        self._listed_peers: dict[MemberId, PeerInfo] = {}
+        self._moved_peers: dict[MemberId, PeerInfo] = {}
+        self._unlisted_peers: dict[MemberId, PeerInfo] = {}
+        self._accepted_peers: dict[MemberId, PeerInfo] = {}  # Each is the object of one link.
+        self.is_single_host = False
+        self.refresh_members()
+
+    def refresh_members(self) -> None:
+        if self._log.configuration is self._configuration:
+            return
+        self._configuration = self._log.configuration
+        peers = self._listed_peers = {
+            member.id: member.peer
+            for configuration in self._log.get_active_configurations()
+            for member in configuration.members
+        }
+        self._moved_peers = {key: peer for key, peer in self._moved_peers.items() if key in peers}
+        self._accepted_peers.clear()
+        self._update_single_host()
+
+    def get_peer(self, member_id: MemberId) -> PeerInfo | None:
+        """Return the peer as last seen on the wire, or else as configured."""
+        if member_id == self.identity.member_id:
+            return self.endpoint.local
+        return (
+            self._moved_peers.get(member_id)
+            or self._listed_peers.get(member_id)
+            or self._unlisted_peers.get(member_id)
+        )
+
+    def accept_sender(self, member_id: MemberId, peer: PeerInfo) -> bool:
+        """Record where `member_id` runs. Return False if it is another peer's membership."""
+        if self._accepted_peers.get(member_id) is peer:
+            return True
+        listed = self._listed_peers.get(member_id)
+        if listed is None:
+            self._unlisted_peers[member_id] = peer
+            if len(self._unlisted_peers) > _MAX_UNLISTED_SENDERS:
+                del self._unlisted_peers[next(iter(self._unlisted_peers))]
+            return True
+        if listed.name != peer.name:
+            return False
+        self._accepted_peers[member_id] = peer
+        if peer != self._moved_peers.get(member_id, listed):
+            self._moved_peers[member_id] = peer
+            self._update_single_host()
+        return True
+
+    def send_messages(self, messages: Iterable[OutgoingMessage]) -> None:
+        identity = self.identity
+        for receiver_id, message, is_bulk in messages:
+            peer = self._accepted_peers.get(receiver_id) or self.get_peer(receiver_id)
+            if peer is not None:
+                envelope = Envelope(identity.group_id, receiver_id, identity.member_id, message)
+                self.endpoint.send(peer, SEND_BULK_MESSAGE if is_bulk else SEND_MESSAGE, envelope)
+
+    def warm_voter_links(self) -> None:
+        """Keep links to possible leaders open: handshakes over a WAN would outlast the leases."""
+        for member in self._log.configuration.members:
+            peer = self.get_peer(member.id)
+            if member.is_voter and peer is not None and peer.host != self.endpoint.local.host:
+                self.endpoint.warm_link(peer)
+
+    def _update_single_host(self) -> None:
+        peers = [*self._listed_peers.values(), *self._moved_peers.values()]
+        self.is_single_host = all(peer.host == self.endpoint.local.host for peer in peers)

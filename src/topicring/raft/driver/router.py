@@ -1,0 +1,61 @@
+"""Delivers a peer's replication traffic to the log of its current membership."""
+
+from collections.abc import Awaitable
+from typing import Protocol
+
+from topicring.model.errors import UnavailableError
+from topicring.model.ring import GroupId, MemberId, PeerInfo
+from topicring.raft.driver.messages import (
+    FETCH_CHUNK,
+    GET_LAST_POSITION,
+    SEND_BULK_MESSAGE,
+    SEND_MESSAGE,
+    Chunk,
+    ChunkRequest,
+    Envelope,
+)
+from topicring.raft.storage.disk import Identity
+from topicring.transport.endpoint import Endpoint
+from topicring.transport.method import Sender
+
+
+class LogReceiver(Protocol):
+    def handle_envelope(self, envelope: Envelope, peer: PeerInfo) -> None: ...
+
+    def handle_chunk_request(self, request: ChunkRequest) -> Awaitable[Chunk]: ...
+
+    def handle_position_request(self) -> tuple[int, int]: ...
+
+
+class LogRouter:
+    def __init__(self, endpoint: Endpoint) -> None:
+        self.endpoint = endpoint
+        self._receivers: dict[tuple[GroupId, MemberId], LogReceiver] = {}
+        endpoint.register(SEND_MESSAGE, self._route_envelope)
+        endpoint.register(SEND_BULK_MESSAGE, self._route_envelope)
+        endpoint.register(FETCH_CHUNK, self._route_chunk_request)
+        endpoint.register(GET_LAST_POSITION, self._route_position_request)
+
+    def add_route(self, identity: Identity, receiver: LogReceiver) -> None:
+        self._receivers[identity.group_id, identity.member_id] = receiver
+
+    def remove_route(self, identity: Identity) -> None:
+        self._receivers.pop((identity.group_id, identity.member_id), None)
+
+    def _route_envelope(self, envelope: Envelope, sender: Sender) -> None:
+        receiver = self._receivers.get((envelope.group_id, envelope.receiver_id))
+        if receiver is not None:
+            receiver.handle_envelope(envelope, sender.peer)
+
+    def _route_chunk_request(self, request: ChunkRequest, sender: Sender) -> Awaitable[Chunk]:
+        receiver = self._get_receiver(request.group_id, request.receiver_id)
+        return receiver.handle_chunk_request(request)
+
+    def _route_position_request(self, ids: tuple[GroupId, MemberId], _: Sender) -> tuple[int, int]:
+        return self._get_receiver(*ids).handle_position_request()
+
+    def _get_receiver(self, group_id: GroupId, member_id: MemberId) -> LogReceiver:
+        receiver = self._receivers.get((group_id, member_id))
+        if receiver is None:
+            raise UnavailableError(f"member {member_id:x} is not on this peer")
+        return receiver

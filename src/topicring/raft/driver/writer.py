@@ -1,0 +1,97 @@
+"""Makes the core's state durable, and keeps the watermark consistent with the disk."""
+
+import asyncio
+from collections.abc import Callable
+
+from topicring.raft.core.node import Node
+from topicring.raft.core.state import HardState
+from topicring.raft.driver.watermark import Watermark, build_watermark, write_watermark
+from topicring.raft.storage.disk import Disk, Snapshot, StoredReplica
+from topicring.runtime.tasks import Signal
+
+
+class LogWriter:
+    def __init__(
+        self,
+        disk: Disk,
+        stored: StoredReplica,
+        node: Node,
+        on_written: Callable[[], None],
+        on_failure: Callable[[Exception], None],
+    ) -> None:
+        self._disk = disk
+        self._node = node
+        self._on_written = on_written
+        self._on_failure = on_failure
+        self._watermark = build_watermark(stored)
+        self._written_state = self._watermark.hard_state, self._watermark.last_position
+        self._is_writing = False
+        self._is_replacing_log = False
+        self._is_closed = False
+        self._finished_count = 0
+        self._awaited_count = 0  # A snapshot waits until this many writes have finished.
+        self._write_finished = Signal()
+
+    def start_write(self) -> None:
+        """Write all that is unsynced in one transaction, unless a write is in progress."""
+        if self._is_writing or self._is_replacing_log or self._is_closed:
+            return
+        self._is_writing = True
+        hard_state, entries = self._node.begin_write()
+        position = self._node.local.log.last_position
+        self._written_state = hard_state, position
+        self._lower_watermark(position)
+        self._disk.append(hard_state, entries).add_done_callback(self._finish_write)
+
+    def close(self) -> None:
+        """Write no more watermarks: the disk may pass to another membership."""
+        self._is_closed = True
+
+    async def save_checkpoint(self, snapshot: Snapshot) -> None:
+        await self._sync_log()  # A snapshot must not be ahead of the stored term or entries.
+        await self._disk.save_snapshot(snapshot, keep_later_entries=True)
+
+    async def replace_log(self, snapshot: Snapshot) -> None:
+        """Store a received snapshot, between `Node.begin_install` and `Node.finish_install`."""
+        await self._sync_log()
+        self._is_replacing_log = True
+        await self._write_finished.wait_until(lambda: not self._is_writing)
+        position = snapshot.point.term, snapshot.point.index
+        self._lower_watermark(position)
+        await self._disk.save_snapshot(snapshot, keep_later_entries=False)
+        self._update_watermark(self._watermark.hard_state, position)
+        self._is_replacing_log = False
+
+    async def _sync_log(self) -> None:
+        if self._node.needs_write():
+            # A write in progress may lack the latest entries.
+            self._awaited_count = self._finished_count + (2 if self._is_writing else 1)
+            self.start_write()
+            await self._write_finished.wait_until(
+                lambda: self._finished_count >= self._awaited_count
+            )
+
+    def _finish_write(self, write: asyncio.Future[None]) -> None:
+        try:
+            write.result()
+            if self._is_closed:
+                return
+            self._update_watermark(*self._written_state)
+            self._node.finish_write()
+            self._is_writing = False
+            self._finished_count += 1
+            if self._finished_count < self._awaited_count:
+                self.start_write()
+            self._write_finished.notify_satisfied()
+            self._on_written()
+        except Exception as error:
+            self._on_failure(error)
+
+    def _lower_watermark(self, position: tuple[int, int]) -> None:
+        """Otherwise a crash just after a truncation would look like a rollback."""
+        if position < self._watermark.last_position:
+            self._update_watermark(self._watermark.hard_state, position)
+
+    def _update_watermark(self, hard_state: HardState, position: tuple[int, int]) -> None:
+        self._watermark = Watermark(self._watermark.identity, hard_state, position)
+        write_watermark(self._disk, self._watermark)

@@ -1,0 +1,81 @@
+"""The interface to one peer's durable state. SQLite implements it, and so does the simulator."""
+
+import asyncio
+from collections.abc import Iterable, Sequence
+from dataclasses import dataclass
+from typing import Protocol
+
+import msgspec
+
+from topicring.model.errors import TopicringError
+from topicring.model.ring import GroupId, MemberId, RingId
+from topicring.raft.core.state import Entry, HardState, SnapshotPoint
+
+
+class CorruptDataError(TopicringError):
+    """Stored data fails a checksum, or is incomplete."""
+
+
+class DiskFailedError(TopicringError):
+    """A write or an fsync failed. What the disk holds is unknown until the next `load`."""
+
+
+class Identity(msgspec.Struct, frozen=True, array_like=True):
+    """The membership that a stored replica belongs to."""
+
+    ring_id: RingId
+    group_id: GroupId
+    member_id: MemberId
+
+
+@dataclass(frozen=True)
+class Snapshot:
+    point: SnapshotPoint
+    # Opaque, a few MiB each at most. May be lazy: iterate once, and off the event loop.
+    segments: Iterable[bytes]
+
+
+@dataclass(frozen=True)
+class StoredReplica:
+    identity: Identity
+    hard_state: HardState
+    snapshot: Snapshot
+    entries: Sequence[Entry]  # Consecutive, from snapshot.point.index + 1.
+
+
+class Disk(Protocol):
+    """Holds at most one replica. Each operation is atomic, and durable once it completes.
+
+    Operations take effect in call order, even if the caller is cancelled, except that `append`
+    does not wait for a `save_snapshot` in progress. Any write may raise `DiskFailedError`.
+    """
+
+    async def load(self) -> StoredReplica | None:
+        """Return the verified replica, or None if there is none. Raises `CorruptDataError`."""
+
+    async def create(self, identity: Identity, hard_state: HardState, snapshot: Snapshot) -> None:
+        """Store a new replica with an empty log, in place of any existing one."""
+
+    def append(self, hard_state: HardState, entries: Sequence[Entry]) -> asyncio.Future[None]:
+        """Store `hard_state` and `entries`, which replace all from `entries[0].index` on."""
+
+    async def save_snapshot(self, snapshot: Snapshot, *, keep_later_entries: bool) -> None:
+        """Replace the snapshot, and delete the entries that it includes, or else all entries."""
+
+    async def delete(self) -> None:
+        """Delete the replica, whose data is committed elsewhere."""
+
+    async def quarantine(self) -> None:
+        """Rename an untrusted replica, for inspection; `load` then returns None."""
+
+    def read_watermark(self) -> bytes | None:
+        """Return the value that survives a process restart but not a host restart."""
+
+    def write_watermark(self, watermark: bytes) -> None: ...
+
+    async def read_value(self, name: str) -> bytes | None:
+        """Return a small value that outlives replicas; None if it is absent or corrupt."""
+
+    async def write_value(self, name: str, value: bytes) -> None: ...
+
+    async def close(self) -> None: ...

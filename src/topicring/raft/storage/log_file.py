@@ -1,0 +1,164 @@
+"""A replica's log in SQLite: one row per entry, followed by one trailer row.
+
+The trailer holds the identity, the hard state and the snapshot reference. Each append overwrites it
+and writes a new one, so the usual append is one statement that changes one page, and a log that
+has lost its last rows has no trailer.
+"""
+
+import sqlite3
+from collections.abc import Sequence
+from pathlib import Path
+
+import msgspec
+import zstandard
+from msgspec.structs import replace
+
+from topicring.raft.core.state import Entry, HardState
+from topicring.raft.storage.disk import CorruptDataError, Identity
+from topicring.raft.storage.records import decode_record, encode_record
+from topicring.raft.storage.snapshot_file import COMPRESSION_LEVEL, SnapshotFile
+
+_SETTINGS = """
+    PRAGMA locking_mode = EXCLUSIVE;  -- Before WAL is used: no shared memory, no lock calls.
+    PRAGMA synchronous = FULL;        -- In WAL mode, NORMAL does not sync a commit.
+    PRAGMA secure_delete = OFF;       -- Some builds default to overwriting every freed page.
+    PRAGMA cache_size = 64;
+    PRAGMA wal_autocheckpoint = 500;
+    PRAGMA journal_size_limit = 2097152;
+"""
+_SCHEMA = """
+    PRAGMA auto_vacuum = FULL;
+    PRAGMA journal_mode = WAL;
+    CREATE TABLE log (position INTEGER PRIMARY KEY, record BLOB NOT NULL);
+"""
+_ROWS_PER_STATEMENT = 256
+# SQLite writes each byte twice, and rows compress to half. A smaller entry would save no page.
+_MIN_COMPRESSED_BYTES = 4096
+
+_Statement = tuple[str, Sequence[int | bytes]]
+
+
+class Trailer(msgspec.Struct, frozen=True, array_like=True):
+    identity: Identity
+    hard_state: HardState
+    snapshot: SnapshotFile
+    last_term: int
+
+
+class LogFile:
+    """Not thread-safe. After a failed write, it must be closed and opened again."""
+
+    trailer: Trailer
+
+    def __init__(self, path: Path) -> None:
+        self._database = sqlite3.connect(
+            path, isolation_level=None, check_same_thread=False, cached_statements=8
+        )
+        self._terms: list[int] = []  # Of the snapshot's last entry, then of each entry in the log.
+
+    def initialize(self, identity: Identity, hard_state: HardState, snapshot: SnapshotFile) -> None:
+        self._database.executescript(_SETTINGS + _SCHEMA)
+        self.trailer = Trailer(identity, hard_state, snapshot, snapshot.point.term)
+        self._terms = [snapshot.point.term]
+        self._commit_rows([], [])
+
+    def load_entries(self) -> list[Entry]:
+        """Verify the whole log, set `trailer` and return the entries."""
+        self._database.executescript(_SETTINGS)
+        (check_result,) = self._database.execute("PRAGMA quick_check(1)").fetchone()
+        if check_result != "ok":
+            raise CorruptDataError(f"the log fails SQLite's integrity check: {check_result}")
+        rows = self._database.execute("SELECT position, record FROM log ORDER BY 1 DESC")
+        trailer_position, record = rows.fetchone() or (0, None)
+        payload = decode_record(f"trailer {trailer_position}", record)
+        self.trailer = msgspec.msgpack.decode(payload, type=Trailer)
+        rows.close()
+
+        point = self.trailer.snapshot.point
+        self._terms = [point.term]
+        entries = []
+        query = "SELECT position, record FROM log WHERE position < ? ORDER BY 1"
+        for position, record in self._database.execute(query, [trailer_position]):
+            if position != self._next_index:
+                raise CorruptDataError(f"the log has row {position}, expected {self._next_index}")
+            payload = decode_record(self._format_next_label(), record)
+            entries.append(_decode_entry(payload))
+            self._terms.append(entries[-1].term)
+        if (self._next_index, self._terms[-1]) != (trailer_position, self.trailer.last_term):
+            raise CorruptDataError(f"entry {trailer_position - 1} is missing or outdated")
+        return entries
+
+    def append_entries(self, hard_state: HardState, entries: Sequence[Entry]) -> None:
+        trailer, terms = self.trailer, self._terms
+        snapshot_index = trailer.snapshot.point.index
+        deletions: list[_Statement] = []
+        if entries and snapshot_index < entries[0].index < self._next_index:
+            deletions.append(("DELETE FROM log WHERE position >= ?", [entries[0].index]))
+            del terms[entries[0].index - snapshot_index :]
+        values: list[int | bytes] = []
+        for entry in entries:
+            if entry.index != self._next_index:
+                raise ValueError(
+                    f"entries must be consecutive: expected {self._next_index}, got {entry.index}"
+                )
+            values += entry.index, encode_record(self._format_next_label(), _encode_entry(entry))
+            terms.append(entry.term)
+        self.trailer = Trailer(trailer.identity, hard_state, trailer.snapshot, terms[-1])
+        self._commit_rows(deletions, values)
+
+    def set_snapshot(self, snapshot: SnapshotFile, *, keep_later_entries: bool) -> None:
+        point, old_index = snapshot.point, self.trailer.snapshot.point.index
+        if keep_later_entries and point.index < old_index:
+            raise ValueError(f"snapshot index must be at least {old_index}, got {point.index}")
+        last_deleted = point.index if keep_later_entries else self._next_index
+        self._terms = [point.term, *self._terms[last_deleted - old_index + 1 :]]
+        self.trailer = replace(self.trailer, snapshot=snapshot, last_term=self._terms[-1])
+        self._commit_rows([("DELETE FROM log WHERE position <= ?", [last_deleted])], [])
+        self.checkpoint_wal()
+
+    def checkpoint_wal(self) -> None:
+        """Copy the WAL into the database file, sync both, and release the space of deleted rows."""
+        self._database.execute("PRAGMA wal_checkpoint(RESTART)").fetchall()
+
+    def close(self) -> None:
+        self._database.close()
+
+    @property
+    def _next_index(self) -> int:
+        return self.trailer.snapshot.point.index + len(self._terms)
+
+    def _format_next_label(self) -> str:
+        # The previous term chains the entries, so one that was overwritten cannot reappear.
+        member_id = self.trailer.identity.member_id
+        return f"member {member_id} entry {self._next_index} after term {self._terms[-1]}"
+
+    def _commit_rows(self, statements: list[_Statement], values: list[int | bytes]) -> None:
+        """Run `statements`, then write rows and the trailer, all in one transaction.
+
+        `values` holds each row's position and record in turn.
+        """
+        trailer = encode_record(f"trailer {self._next_index}", msgspec.msgpack.encode(self.trailer))
+        values += self._next_index, trailer
+        # Each statement has to retake the GIL from the event loop, so rows share a statement.
+        for start in range(0, len(values), 2 * _ROWS_PER_STATEMENT):
+            chunk = values[start : start + 2 * _ROWS_PER_STATEMENT]
+            text = "INSERT OR REPLACE INTO log VALUES (?,?)" + ",(?,?)" * (len(chunk) // 2 - 1)
+            statements.append((text, chunk))
+        if len(statements) > 1:
+            statements = [("BEGIN", []), *statements, ("COMMIT", [])]
+        for text, parameters in statements:
+            self._database.execute(text, parameters)
+
+
+def _encode_entry(entry: Entry) -> bytes:
+    payload = msgspec.msgpack.encode(entry)
+    if len(payload) < _MIN_COMPRESSED_BYTES:
+        return payload
+    return zstandard.compress(payload, COMPRESSION_LEVEL)
+
+
+def _decode_entry(payload: memoryview) -> Entry:
+    # In MessagePack, the first byte of a zstd frame is an integer, which starts no entry.
+    is_compressed = payload[: len(zstandard.FRAME_HEADER)] == zstandard.FRAME_HEADER
+    encoded = zstandard.decompress(payload) if is_compressed else payload
+    return msgspec.msgpack.decode(encoded, type=Entry)

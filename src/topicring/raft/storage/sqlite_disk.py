@@ -1,0 +1,190 @@
+"""The real disk: a locked data directory, whose blocking operations run on a thread."""
+
+import asyncio
+import fcntl
+import hashlib
+import os
+import queue
+import sqlite3
+import threading
+from collections.abc import Callable, Sequence
+from contextlib import ExitStack
+from functools import partial
+from pathlib import Path
+from typing import Any, TypeVar
+from urllib.parse import quote
+
+from topicring.model.errors import TopicringError
+from topicring.raft.core.state import Entry, HardState
+from topicring.raft.storage.disk import (
+    CorruptDataError,
+    DiskFailedError,
+    Identity,
+    Snapshot,
+    StoredReplica,
+)
+from topicring.raft.storage.records import decode_record, encode_record
+from topicring.raft.storage.replica_store import ReplicaStore
+from topicring.raft.storage.watermark import WatermarkFile
+from topicring.runtime import files
+
+T = TypeVar("T")
+
+
+class DirectoryLockedError(TopicringError):
+    """Another process uses the data directory."""
+
+
+def get_default_watermark_path(data_directory: Path) -> Path:
+    digest = hashlib.blake2b(bytes(data_directory.resolve()), digest_size=12).hexdigest()
+    return Path("/dev/shm") / f"topicring-{os.geteuid()}-{digest}.watermark"
+
+
+class SqliteDisk:
+    """Create it after any fork: it owns a thread, a file lock and a SQLite connection."""
+
+    def __init__(self, data_directory: Path, watermark_path: Path) -> None:
+        self._directory = data_directory.absolute()
+        try:
+            with ExitStack() as resources:
+                self._lock_directory(resources)
+                # Reading this record refuses a newer layout before anything in it is changed.
+                if self._read_value("format") is None:
+                    self._write_value("format", b"")
+                self._watermark = WatermarkFile(watermark_path)
+                resources.callback(self._watermark.close)
+                self._resources = resources.pop_all()
+        except OSError as error:
+            raise self._build_failure(error) from error
+        self._store = ReplicaStore(self._directory)
+        self._is_closed = False
+        self._snapshot_thread: threading.Thread | None = None  # Used only by the disk thread.
+        self._jobs: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
+        threading.Thread(target=self._run_jobs, name="disk", daemon=True).start()
+
+    async def load(self) -> StoredReplica | None:
+        return await self._submit_exclusive(self._store.load)
+
+    async def create(self, identity: Identity, hard_state: HardState, snapshot: Snapshot) -> None:
+        await self._submit_exclusive(lambda: self._store.create(identity, hard_state, snapshot))
+
+    def append(self, hard_state: HardState, entries: Sequence[Entry]) -> asyncio.Future[None]:
+        return self._submit_operation(partial(self._store.append, hard_state, tuple(entries)))
+
+    async def save_snapshot(self, snapshot: Snapshot, *, keep_later_entries: bool) -> None:
+        future = self._create_future()
+
+        def save_after(previous: threading.Thread | None) -> None:
+            if previous is not None:
+                previous.join()
+            self._run_job(lambda: self._store.save_snapshot(snapshot, keep_later_entries), future)
+
+        def start_thread() -> None:
+            self._snapshot_thread = threading.Thread(
+                target=save_after, args=[self._snapshot_thread], name="snapshot", daemon=True
+            )
+            self._snapshot_thread.start()
+
+        self._jobs.put(start_thread)
+        await future
+
+    async def delete(self) -> None:
+        await self._submit_exclusive(self._store.delete)
+
+    async def quarantine(self) -> None:
+        await self._submit_exclusive(self._store.quarantine)
+
+    def read_watermark(self) -> bytes | None:
+        return self._watermark.read()
+
+    def write_watermark(self, watermark: bytes) -> None:
+        try:
+            self._watermark.write(watermark)
+        except OSError as error:
+            raise DiskFailedError(f"cannot write the watermark: {error}") from error
+
+    async def read_value(self, name: str) -> bytes | None:
+        return await self._submit_operation(lambda: self._read_value(name))
+
+    async def write_value(self, name: str, value: bytes) -> None:
+        await self._submit_operation(lambda: self._write_value(name, value))
+
+    async def close(self) -> None:
+        if self._is_closed:
+            return
+        closed = self._submit_exclusive(self._store.close)
+        closed.add_done_callback(lambda _: self._resources.close())
+        self._is_closed = True
+        self._jobs.put(None)
+        await asyncio.shield(closed)
+
+    def _lock_directory(self, resources: ExitStack) -> None:
+        files.create_directory(self._directory)
+        descriptor = os.open(self._directory, os.O_RDONLY | os.O_DIRECTORY)
+        resources.callback(os.close, descriptor)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+        except BlockingIOError:
+            message = f"the data directory {self._directory} is in use by another process"
+            raise DirectoryLockedError(message) from None
+
+    def _get_value_path(self, name: str) -> Path:
+        return self._directory / f"{quote(name, safe='')}.value"
+
+    def _read_value(self, name: str) -> bytes | None:
+        try:
+            return bytes(decode_record(f"value {name}", self._get_value_path(name).read_bytes()))
+        except (FileNotFoundError, CorruptDataError):
+            return None
+
+    def _write_value(self, name: str, value: bytes) -> None:
+        files.write_file(self._get_value_path(name), [encode_record(f"value {name}", value)])
+
+    def _create_future(self) -> asyncio.Future[Any]:
+        if self._is_closed:
+            raise DiskFailedError(f"the data directory {self._directory} is closed")
+        return asyncio.get_running_loop().create_future()
+
+    def _submit_operation(self, operation: Callable[[], T]) -> asyncio.Future[T]:
+        future = self._create_future()
+        self._jobs.put(partial(self._run_job, operation, future))
+        return future
+
+    def _submit_exclusive(self, operation: Callable[[], T]) -> asyncio.Future[T]:
+        """Like `_submit_operation`, but `operation` also waits for the snapshots being saved."""
+
+        def run_after_snapshots() -> T:
+            if self._snapshot_thread is not None:
+                self._snapshot_thread.join()
+            return operation()
+
+        return self._submit_operation(run_after_snapshots)
+
+    def _run_jobs(self) -> None:
+        while job := self._jobs.get():
+            job()
+            del job  # It may hold a whole log, and the next job may be far off.
+
+    def _run_job(self, operation: Callable[[], T], future: asyncio.Future[T]) -> None:
+        result: T | None = None
+        failure: Exception | None = None
+        try:
+            result = operation()
+        except (OSError, sqlite3.Error) as error:
+            failure = self._build_failure(error)
+        except Exception as error:
+            failure = error
+        if not future.get_loop().is_closed():
+            future.get_loop().call_soon_threadsafe(_resolve_future, future, result, failure)
+
+    def _build_failure(self, error: Exception) -> DiskFailedError:
+        return DiskFailedError(f"disk operation failed in {self._directory}: {error}")
+
+
+def _resolve_future(future: asyncio.Future[Any], result: object, failure: Exception | None) -> None:
+    if future.cancelled():
+        return
+    if failure is None:
+        future.set_result(result)
+    else:
+        future.set_exception(failure)

@@ -1,0 +1,59 @@
+"""The calls between the peer that runs a recovery and all other peers."""
+
+import msgspec
+
+from topicring.curve.interval import Interval
+from topicring.membership.fences import Fence
+from topicring.model.ring import MemberId, PeerInfo
+from topicring.raft.storage.disk import Identity
+from topicring.replica.commands import Takeover
+from topicring.replica.handoff.steps import Incoming, Outgoing
+from topicring.transport.method import Method
+
+
+class StateSummary(msgspec.Struct, array_like=True):
+    interval: Interval | None
+    generation: int
+    outgoing: Outgoing | None
+    incoming: Incoming | None
+    row_count: int
+    last_write_time: float | None  # The highest issue time of a recorded request.
+
+
+class MemberReport(msgspec.Struct, array_like=True):
+    identity: Identity
+    peer: PeerInfo
+    last_position: tuple[int, int]
+    # The voters that could elect this member; empty if it cannot campaign.
+    electorate: tuple[MemberId, ...]
+    has_leader: bool
+    is_recovering: bool
+    is_fenced: bool
+    confirmed_state: StateSummary | None  # Set by a leader whose majority has confirmed it.
+
+
+class SurveyRequest(msgspec.Struct, array_like=True):
+    fences: list[Fence]
+    # If set, the receiver promises to refuse the takeovers of any other recovery.
+    generation: int | None
+
+
+class SurveyReply(msgspec.Struct, array_like=True):
+    peer: PeerInfo
+    member: MemberReport | None
+    known_peers: list[PeerInfo]  # Its group, handoff partner, ring neighbours and links.
+    fences: list[Fence]
+    highest_generation: int
+    wall_time: float
+
+
+class TakeoverRequest(msgspec.Struct, array_like=True):
+    fence: Fence
+    takeover: Takeover
+    identity: Identity | None  # The receiver's membership at the survey.
+
+
+SURVEY_PEER: Method[SurveyRequest, SurveyReply] = Method(61, SurveyRequest, SurveyReply)
+# Returns the state that results from applying the member's whole log.
+INSPECT_COPY: Method[Identity, StateSummary] = Method(62, Identity, StateSummary)
+TAKE_OVER: Method[TakeoverRequest, bool] = Method(63, TakeoverRequest, bool)

@@ -1,0 +1,102 @@
+"""Asks every reachable peer which copy it holds, and finds the state of each group."""
+
+import asyncio
+from dataclasses import dataclass
+
+from topicring.membership.fences import Fence
+from topicring.model.errors import UnavailableError
+from topicring.model.ring import GroupId, PeerInfo
+from topicring.recovery.messages import (
+    INSPECT_COPY,
+    SURVEY_PEER,
+    MemberReport,
+    StateSummary,
+    SurveyReply,
+    SurveyRequest,
+)
+from topicring.transport.endpoint import Endpoint
+from topicring.transport.method import CallError
+
+SURVEY_TIMEOUT = 10.0
+# Covers replaying a log and writing a snapshot.
+COPY_TIMEOUT = 120.0
+MAX_CONCURRENT_CALLS = 64
+
+
+@dataclass(frozen=True)
+class SurveyedGroup:
+    best: MemberReport  # The leader, or else the reachable member with the most advanced log.
+    state: StateSummary
+
+    @property
+    def id(self) -> GroupId:
+        return self.best.identity.group_id
+
+    @property
+    def is_live(self) -> bool:
+        return self.best.confirmed_state is not None
+
+
+@dataclass(frozen=True)
+class Survey:
+    replies: dict[str, SurveyReply]  # By peer name.
+    unreachable_peers: list[PeerInfo]
+    groups: list[SurveyedGroup]
+    fences: list[Fence]  # Each peer knew these when it replied.
+
+
+async def survey_peers(endpoint: Endpoint, peers: list[PeerInfo], request: SurveyRequest) -> Survey:
+    """Survey `peers` and, transitively, the peers that they know: a range map may be stale."""
+    results: dict[PeerInfo, SurveyReply | None] = {}
+    semaphore = asyncio.Semaphore(MAX_CONCURRENT_CALLS)
+
+    async def survey_peer(peer: PeerInfo) -> SurveyReply | None:
+        async with semaphore:
+            try:
+                return await endpoint.call(peer, SURVEY_PEER, request, SURVEY_TIMEOUT)
+            except CallError:
+                return None
+
+    while peers := [peer for peer in dict.fromkeys(peers) if peer not in results]:
+        batch = await asyncio.gather(*map(survey_peer, peers))
+        results.update(zip(peers, batch, strict=True))
+        peers = [peer for reply in batch if reply for peer in reply.known_peers]
+
+    # A peer that has moved may answer under two addresses, but must count once.
+    replies = {peer.name: reply for peer, reply in results.items() if reply}
+    members: dict[GroupId, list[MemberReport]] = {}
+    for reply in replies.values():
+        if reply.member:
+            members.setdefault(reply.member.identity.group_id, []).append(reply.member)
+    groups = [await _inspect_group(endpoint, members[group_id]) for group_id in sorted(members)]
+    unreachable_peers = [peer for peer in results if peer.name not in replies]
+    return Survey(replies, unreachable_peers, groups, request.fences)
+
+
+async def _inspect_group(endpoint: Endpoint, members: list[MemberReport]) -> SurveyedGroup:
+    members = sorted(members, key=lambda m: (m.last_position, m.peer.name), reverse=True)
+    for member in members:
+        if member.confirmed_state is not None:
+            return SurveyedGroup(member, member.confirmed_state)
+    best = members[0]
+    unfenced = [member for member in members if not member.is_fenced]
+    if any(member.has_leader or _can_win_election(member, unfenced) for member in unfenced):
+        names = ", ".join(sorted(member.peer.name for member in unfenced))
+        raise UnavailableError(
+            f"group {best.identity.group_id:x} (reachable: {names}) has a leader or can still "
+            "elect one; check the network between its members, and retry in a few seconds"
+        )
+    return SurveyedGroup(
+        best, await endpoint.call(best.peer, INSPECT_COPY, best.identity, COPY_TIMEOUT)
+    )
+
+
+def _can_win_election(candidate: MemberReport, members: list[MemberReport]) -> bool:
+    voters = [
+        member
+        for member in members
+        if member.identity.member_id in candidate.electorate
+        and member.last_position <= candidate.last_position
+    ]
+    counted = 0 if candidate.is_recovering else sum(not voter.is_recovering for voter in voters)
+    return 2 * counted > len(candidate.electorate) or 0 < len(voters) == len(candidate.electorate)

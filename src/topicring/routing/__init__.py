@@ -1,0 +1,1 @@
+"""Whom a request calls, and when."""

@@ -1,0 +1,163 @@
+import dataclasses
+import random
+from collections import Counter
+
+import pytest
+from msgspec.structs import replace
+
+from tests.unit.builders import build_member, build_record
+from topicring.balancing.placement import (
+    ABSENT_AFTER,
+    REMOVE_AFTER,
+    UNREACHABLE_AFTER,
+    MemberState,
+    choose_donated_members,
+    choose_split_members,
+    choose_successor,
+    plan_members,
+)
+from topicring.curve.interval import KEY_SPACE
+
+LEADER_ID = 0
+
+
+def build_states(regions, voter_count=5, silences=None, leaving=(), lagging=(), names=None):
+    """Return one state for each letter of `regions`. The other arguments are by member id."""
+    return [
+        MemberState(
+            build_member(index, index < voter_count, region, region, (names or {}).get(index)),
+            (silences or {}).get(index, 0.0),
+            is_caught_up=index not in lagging,
+            is_leaving=index in leaving,
+            needs_snapshot=False,
+        )
+        for index, region in enumerate(regions)
+    ]
+
+
+def get_voter_ids(members):
+    return {member.id for member in members if member.is_voter}
+
+
+def count_regions(members):
+    return Counter(member.peer.region for member in members)
+
+
+def plan_all_steps(states, can_shrink=False):
+    """Return the current configuration and all later ones, checking the rules of each step."""
+    steps = [tuple(state.member for state in states)]
+    by_id = {state.member.id: state for state in states}
+    while members := plan_members(states, LEADER_ID, can_shrink):
+        assert len(get_voter_ids(members) ^ get_voter_ids(steps[-1])) <= 1
+        assert LEADER_ID in get_voter_ids(members)
+        assert members not in steps
+        steps.append(members)
+        states = [dataclasses.replace(by_id[member.id], member=member) for member in members]
+    return steps
+
+
+def test_only_caught_up_learners_are_promoted_up_to_five_voters():
+    steps = plan_all_steps(build_states("aaaaaaa", voter_count=3, lagging=[3]))
+    assert get_voter_ids(steps[-1]) == {0, 1, 2, 4, 5}
+
+
+def test_unreachable_voters_are_replaced_and_stay_as_learners():
+    silences = dict.fromkeys([1, 2], UNREACHABLE_AFTER)
+    steps = plan_all_steps(build_states("aaaaaaa", silences=silences))
+    assert [len(get_voter_ids(members)) for members in steps] == [5, 6, 5, 6, 5]
+    assert get_voter_ids(steps[-1]) == {0, 3, 4, 5, 6}
+    assert len(steps[-1]) == 7
+
+
+def test_dead_and_leaving_learners_are_removed_in_one_step():
+    steps = plan_all_steps(build_states("aaaaaaa", silences={5: REMOVE_AFTER}, leaving=[6]))
+    assert list(map(len, steps)) == [7, 5]
+
+
+def test_silent_learners_become_absent_unless_they_need_a_snapshot():
+    states = build_states("aaaaaaa", silences=dict.fromkeys([1, 5, 6], ABSENT_AFTER))
+    states[6] = dataclasses.replace(states[6], needs_snapshot=True)
+    _, members = plan_all_steps(states)
+    assert [member.is_absent for member in members] == [False] * 5 + [True]
+
+
+def test_absent_learner_is_promoted_only_after_it_has_caught_up_and_returned():
+    *voters, learner = build_states("aaaaa", voter_count=4, lagging=[4])
+    learner = dataclasses.replace(learner, member=replace(learner.member, is_absent=True))
+    assert plan_members([*voters, learner], LEADER_ID, can_shrink=False) is None
+    steps = plan_all_steps([*voters, dataclasses.replace(learner, is_caught_up=True)])
+    flags = [(members[4].is_absent, members[4].is_voter) for members in steps]
+    assert flags == [(True, False), (False, False), (False, True)]
+
+
+@pytest.mark.parametrize("can_shrink", [False, True])
+def test_dead_voter_stays_without_a_replacement(can_shrink):
+    states = build_states("aaaaaa", silences={1: 3600.0}, leaving=[1], lagging=[5])
+    assert plan_members(states, LEADER_ID, can_shrink) is None
+
+
+def test_leaving_voters_shrink_only_the_last_group_and_only_to_three_live_voters():
+    states = build_states("aaaaa", leaving=[2, 3, 4])
+    assert plan_members(states, LEADER_ID, can_shrink=False) is None
+    assert len(plan_all_steps(states, can_shrink=True)[-1]) == 3
+    states = build_states("aaaaa", leaving=[2, 3, 4], silences={1: 3600.0})
+    steps = plan_all_steps(states, can_shrink=True)
+    assert list(map(get_voter_ids, steps[1:])) == [{0, 2, 3, 4}, {0, 3, 4}]
+
+
+def test_new_membership_of_a_wiped_peer_replaces_its_old_one():
+    steps = plan_all_steps(build_states("aaaa", voter_count=3, names={3: "peer-1"}))
+    assert list(map(get_voter_ids, steps)) == [{0, 1, 2}, {0, 1, 2, 3}, {0, 2, 3}]
+    assert len(steps[-1]) == 3
+
+
+def test_voters_spread_over_regions():
+    members = plan_all_steps(build_states("aaaaabbccd"))[-1]
+    voters = [member for member in members if member.is_voter]
+    assert sorted(count_regions(voters).values()) == [1, 1, 1, 2]
+
+
+def test_random_groups_reach_a_stable_configuration():
+    rng = random.Random(1)
+    for _ in range(400):
+        ids = range(rng.randrange(3, 12))
+        voter_count = rng.randint(3, min(6, len(ids)))
+        silences = {index: rng.choice([0, 0, 0, 10, 100]) for index in ids[1:]}
+        leaving, lagging = rng.sample(ids[1:], rng.randrange(2)), rng.sample(ids, rng.randrange(3))
+        regions = rng.choices("abc", k=len(ids))
+        states = build_states(regions, voter_count, silences, leaving, lagging)
+        steps = plan_all_steps(states)
+        assert all(min(5, voter_count) <= len(get_voter_ids(members)) <= 6 for members in steps)
+        voter_ids = get_voter_ids(steps[-1])
+        healthy_ids = {index for index in ids if not silences.get(index) and index not in leaving}
+        assert len(voter_ids) <= 5
+        assert len(voter_ids & healthy_ids) >= min(5, len(healthy_ids.difference(lagging)))
+
+
+def test_split_gives_both_groups_every_region():
+    states = build_states("abcdaaabbbcd")
+    founders = choose_split_members(states, 6)
+    assert [member.is_voter for member in founders] == [True] * 5 + [False]
+    founder_ids = {member.id for member in founders}
+    assert len(founder_ids) == 6 and min(founder_ids) >= 5
+    assert len(count_regions(founders[:5])) == 4
+
+
+def test_split_takes_lagging_but_no_unreachable_or_leaving_learners():
+    assert len(choose_split_members(build_states("a" * 10, lagging=range(5, 10)), 5)) == 5
+    assert choose_split_members(build_states("a" * 10, leaving=[9]), 5) is None
+    assert choose_split_members(build_states("a" * 10, silences={9: 10.0}), 5) is None
+
+
+def test_donation_prefers_a_region_that_the_target_lacks_and_the_donor_keeps():
+    members = tuple(state.member for state in build_states("aaabb"))
+    target = replace(build_record(2, KEY_SPACE), members=members)
+    donated = choose_donated_members(build_states("aabbcadcb"), 1, target)
+    assert [member.peer.region for member in donated] == ["c"]
+    assert choose_donated_members(build_states("abcde"), 2, target) == ()
+
+
+def test_successor_is_a_healthy_caught_up_voter():
+    states = build_states("aaaaaa", silences={1: 10.0, 4: 1.0}, leaving=[2], lagging=[3])
+    assert choose_successor(states, LEADER_ID) == 4
+    assert choose_successor(states[:4], LEADER_ID) is None

@@ -1,0 +1,57 @@
+import itertools
+from types import SimpleNamespace
+from unittest import mock
+
+import msgspec
+
+from topicring.curve.interval import KEY_BYTES, KEY_SPACE, Interval
+from topicring.gossip.range_map import RangeMap
+from topicring.membership.fences import Fence, FenceSet
+
+MIDDLE = b"\x80".ljust(KEY_BYTES, b"\0")
+LOW, HIGH = Interval(KEY_SPACE.start, MIDDLE), Interval(MIDDLE, KEY_SPACE.end)
+
+
+def create_fence_set(fences, range_map=None):
+    fence_set = FenceSet(mock.Mock(), mock.Mock(range_map=range_map or RangeMap()), lambda: None)
+    for fence in fences:
+        fence_set.add_fences([fence])
+    return fence_set
+
+
+def test_only_the_owners_under_the_highest_fence_and_its_ancestors_remain():
+    # Three sides recover all keys, and two of them then recover HIGH again.
+    fences = [Fence(generation, (KEY_SPACE,), (1,), (), (), 0) for generation in (100, 200, 300)]
+    fences += [Fence(400, (HIGH,), (), (30,), (), 300), Fence(500, (HIGH,), (), (10,), (), 100)]
+    winners = [(10, 100, LOW), (11, 101, LOW), (50, 500, HIGH)]
+    losers = [(1, 1, LOW), (12, 100, HIGH), (20, 200, LOW), (30, 301, LOW), (40, 400, HIGH)]
+    for arrival_order in itertools.permutations(fences):
+        fence_set = create_fence_set(arrival_order)
+        assert [owner for owner in winners + losers if not fence_set.covers(*owner)] == winners
+
+
+def test_stored_fences_without_a_parent_stay_active_unless_they_conflict():
+    stored = [(100, [LOW], [1], [2], []), (200, [HIGH], [2], [10], []), (150, [LOW], [10], [], [])]
+    fence_set = create_fence_set(msgspec.convert(msgspec.to_builtins(stored), list[Fence]))
+    fence_set.add_fences([Fence(300, (HIGH,), (20,), (10,), (), 200)])
+    assert not fence_set.covers(11, 101, LOW)
+    assert fence_set.covers(1, 1, LOW)
+    assert fence_set.covers(15, 150, LOW)
+
+
+def test_live_group_that_took_over_under_a_void_fence_stops_and_keeps_its_copy():
+    def create_route(group_id, generation, interval):
+        record = SimpleNamespace(group_id=group_id, generation=generation)
+        return SimpleNamespace(interval=interval, record=record)
+
+    range_map = mock.Mock(routes=[create_route(1, 1, LOW), create_route(20, 200, HIGH)])
+    fences = [Fence(generation, (HIGH,), (2,), (1,), (), 0) for generation in (100, 200)]
+    fence_set = create_fence_set(fences, range_map)
+    state = SimpleNamespace(generation=100, interval=KEY_SPACE)
+    replica = SimpleNamespace(identity=SimpleNamespace(group_id=1), state=state)
+    assert fence_set.find_covering(replica) == fences[1:]
+    assert not fence_set.is_replaced(replica)
+    fence_set.add_fences([Fence(300, (LOW,), (1,), (20,), (), 200)])
+    assert not fence_set.is_replaced(replica)
+    range_map.routes[0] = create_route(30, 300, LOW)
+    assert fence_set.is_replaced(replica)

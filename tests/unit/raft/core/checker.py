@@ -1,0 +1,80 @@
+"""The safety properties of a group, checked against a history that no member can lose."""
+
+from collections import defaultdict
+
+from topicring.model.ring import COPY_COUNT
+from topicring.raft.core import rules
+
+
+class Checker:
+    def __init__(self, group):
+        self._group = group
+        self.leaders = {}  # By term: (member id, incarnation).
+        self.committed_terms = [0, 1]  # By index.
+        self._entries = {}  # By (index, term): the entry and the term of its predecessor.
+        self._checked_indices = defaultdict(int)  # By incarnation.
+        self._reads = defaultdict(list)  # By incarnation: (request, commit index at its start).
+        self._synced_positions = defaultdict(set)  # By member: (index, term).
+        self._durable_index = 0
+
+    @property
+    def commit_index(self):
+        return len(self.committed_terms) - 1
+
+    def record_read(self, server, request):
+        self._reads[server.local.incarnation].append((request, self.commit_index))
+
+    def check_server(self, server):
+        log = server.log
+        self._synced_positions[server.id].add((log.synced_index, log.get_term(log.synced_index)))
+        self._check_log_matching(log)
+        commit_index = self.commit_index
+        self._check_commits(server)
+        if server.node.leader is not None:
+            self._check_leader(server)
+        for holder in self._group.running if self.commit_index > commit_index else [server]:
+            if holder.has_lease:
+                assert self._has_committed(holder.log, self.commit_index), "stale lease"
+        reads = self._reads[server.local.incarnation]
+        while reads and reads[0][0] <= server.local.lease.confirmed_request:
+            _, read_index = reads.pop(0)
+            assert self._has_committed(log, read_index), "stale confirmed read"
+            assert server.local.lease.confirmed_index >= read_index, "stale confirmed read"
+
+    def check_polls(self):
+        running = self._group.running
+        positions = {s.id: s.log.last_position for s in running if not s.local.is_recovering}
+        for server in running:
+            if rules.has_committed_entries(server.log, positions):
+                assert self._has_committed(server.log, self.commit_index), "stale polled read"
+
+    def _has_committed(self, log, index):
+        return index <= log.base_index or (
+            index <= log.last_index and log.get_term(index) == self.committed_terms[index]
+        )
+
+    def _check_log_matching(self, log):
+        for entry in log.take_new_entries():
+            value = entry, log.get_term(entry.index - 1)
+            assert self._entries.setdefault((entry.index, entry.term), value) == value, "mismatch"
+
+    def _check_commits(self, server):
+        log, incarnation = server.log, server.local.incarnation
+        start = max(self._checked_indices[incarnation], log.base_index)
+        for index in range(start, log.commit_index + 1):
+            if index > self.commit_index:
+                self.committed_terms.append(log.get_term(index))
+            assert self.committed_terms[index] == log.get_term(index), "committed entry replaced"
+        self._checked_indices[incarnation] = log.commit_index + 1
+
+    def _check_leader(self, server):
+        identity = server.id, server.local.incarnation
+        assert self.leaders.setdefault(server.local.term, identity) == identity, "two leaders"
+        index = server.node.leader.durable_index
+        if index > self._durable_index and index >= server.node.leader.first_index:
+            self._durable_index = index
+            copy_count = sum(
+                any(synced >= index and term == server.local.term for synced, term in positions)
+                for positions in self._synced_positions.values()
+            )
+            assert copy_count >= COPY_COUNT, "too few copies"

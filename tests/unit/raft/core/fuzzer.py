@@ -1,0 +1,211 @@
+"""Seeded random faults for the consensus core.
+
+For a long run: `python -m tests.unit.raft.core.fuzzer FIRST_SEED LAST_SEED`.
+"""
+
+import contextlib
+import itertools
+import sys
+from collections import Counter
+
+from tests.unit.raft.core.group import Group, create_member
+from topicring.model.errors import UnavailableError
+from topicring.model.ring import MAX_CLOCK_DRIFT
+
+_ACTION_COUNT = 150
+_MAX_MEMBER_COUNT = 8
+
+
+class Fuzzer:
+    def __init__(self, seed):
+        self._min_voter_count = (3, 5, 2, 5)[seed % 4]
+        self.group = Group(max(self._min_voter_count, 3), seed % 3, seed, max_drift=MAX_CLOCK_DRIFT)
+        self._rng = self.group.rng
+        self._member_ids = itertools.count(100)
+        self._rolled_back = []
+
+    def run(self):
+        group, rng = self.group.start(), self._rng
+        # Each seed uses a few actions heavily, which reaches deeper states than an even mix.
+        actions = [getattr(self, name) for name in dir(self) if name.startswith("_do_")]
+        weights = [rng.random() ** 3 for _ in actions]
+        actions += [self._do_propose, self._do_heal, self._do_restart]
+        weights += [1.0, 0.3, 0.5]
+        mean_interval = rng.choice((0.02, 0.2, 0.6))
+        self._do_change_network()
+        for action in rng.choices(actions, weights, k=_ACTION_COUNT):
+            with contextlib.suppress(UnavailableError):
+                action()
+            self._start_admitted_members()
+            group.run_for(rng.expovariate(1 / mean_interval))
+        self._check_liveness()
+        group.counters.update(terms=len(group.checker.leaders), commits=group.checker.commit_index)
+        return group.counters
+
+    def _check_liveness(self):
+        group = self.group
+        group.heal_partitions()
+        group.delay = 0.001
+        group.intercept_messages(lambda *_: False)
+        for server in group.servers.values():
+            server.sync_delay = 0.001
+            if server.node is None:
+                server.start()
+        for _ in range(5):
+            group.run_for(5.0)
+            self._start_admitted_members()
+        group.run_until(lambda: group.leader)
+        group.commit_write()
+        servers = [group[member.id] for member in group.leader.log.configuration.members]
+        index = group.leader.log.commit_index
+        group.run_until(lambda: all(s.has_lease and s.log.commit_index >= index for s in servers))
+
+    def _sample_servers(self, condition):
+        """Return a list of at most one server."""
+        servers = [server for server in self.group.servers.values() if condition(server)]
+        return self._rng.sample(servers, min(len(servers), 1))
+
+    def _sample_running(self):
+        if self._rng.random() < 0.3:
+            return self._sample_leaders()
+        return self._sample_servers(lambda s: s.node and s.paused_until <= self.group.now)
+
+    def _sample_leaders(self):
+        now = self.group.now
+        return self._sample_servers(lambda s: s.node and s.node.leader and s.paused_until <= now)
+
+    def _start_admitted_members(self):
+        for server in self.group.running:
+            configuration = server.log.get_active_configurations()[0]
+            for member in configuration.members:
+                if member.id not in self.group.servers:
+                    self.group.add_learner(member.id, configuration)
+
+    def _do_propose(self):
+        for server in self._sample_leaders():
+            command = self._rng.randbytes(8) * self._rng.choice((1, 1, 1, 10_000))
+            server.propose(command, is_routine=True)
+
+    def _do_read(self):
+        for server in self._sample_running():
+            server.request_read()
+
+    def _do_transfer(self):
+        for server in self._sample_leaders():
+            server.transfer_leadership(self._rng.choice(server.local.get_voter_ids()))
+
+    def _do_change_members(self):
+        for server in self._sample_leaders():
+            members = list(server.log.configuration.members)
+            changed = self._rng.choice([member for member in members if member.id != server.id])
+            if server.id not in server.local.get_voter_ids():
+                continue
+            if not changed.is_voter or len(server.local.get_voter_ids()) > self._min_voter_count:
+                members.remove(changed)
+                if self._rng.random() < 0.6:
+                    members.append(create_member(changed.id, not changed.is_voter))
+            if len(members) < self._rng.randint(3, _MAX_MEMBER_COUNT):
+                members.append(create_member(next(self._member_ids), False))
+            server.change_members(members)
+            self.group.counters["member_changes"] += 1
+
+    def _do_trim(self):
+        for server in self._sample_running():
+            server.log.trim(server.log.commit_index)
+
+    def _do_crash(self):
+        for server in self._sample_running():
+            self._rng.choice((server.crash, server.close))()
+            if self._rng.random() < 0.5:
+                server.start()
+
+    def _do_restart(self):
+        for server in self._sample_servers(lambda server: server.node is None):
+            server.start(has_watermark=self._rng.random() < 0.9)
+
+    def _do_cut_power(self):
+        if self._rng.random() < 0.2:
+            for server in self.group.running:
+                server.start(has_watermark=False)
+
+    def _do_roll_back(self):
+        """The fault model: only a minority of the voters has lost data at any time."""
+        self._rolled_back = [s for s in self._rolled_back if s.images[-1].hard_state.is_recovering]
+        if len(self._rolled_back) < (self._min_voter_count - 1) // 2:
+            for server in self._sample_running():
+                self._rolled_back.append(server)
+                age = self._rng.choice((2, 5, len(server.images)))
+                server.restart_with_image(self._rng.choice(server.images[-age:]))
+                self.group.counters["rollbacks"] += 1
+
+    def _do_pause(self):
+        for server in self._sample_running():
+            server.paused_until = self.group.now + self._rng.uniform(0, 6)
+
+    def _do_change_disk(self):
+        for server in self._sample_running():
+            server.sync_delay = self._rng.choice((0.001, 0.001, 0.02, 0.3, 2.0))
+
+    def _do_partition(self):
+        self.group.heal_partitions()
+        servers = self._sample_running() + self._sample_running()
+        self.group.isolate_members(*(server.id for server in servers))
+
+    def _do_block_links(self):
+        for _ in range(self._rng.randint(1, 4)):
+            self.group.blocked_links.add(tuple(self._rng.sample(list(self.group.servers), 2)))
+
+    def _do_heal(self):
+        self.group.heal_partitions()
+
+    def _do_change_network(self):
+        self._set_network(delays=(0.001, 0.02, 0.08), fault_rates=(0, 0, 0.03, 0.25))
+
+    def _set_network(self, delays, fault_rates):
+        rng = self._rng
+        delay = self.group.delay = rng.choice(delays)
+        loss_rate, duplication_rate, late_rate = rng.choices(fault_rates, k=3)
+
+        def get_delays(*_):
+            copy_count = (rng.random() >= loss_rate) + (rng.random() < duplication_rate)
+            return [
+                rng.uniform(0, 8 if rng.random() < late_rate else 2 * delay)
+                for _ in range(copy_count)
+            ]
+
+        self.group.get_delays = get_delays
+
+
+class StreamFuzzer(Fuzzer):
+    """Steady writes on a fast network, where syncs are selected and notifications deferred."""
+
+    def _do_propose(self):
+        rng = self._rng
+        for _ in range(rng.randint(1, 14)):
+            for server in self._sample_leaders():
+                is_routine, entry_count = rng.random() < 0.97, rng.choice((1, 1, 1, 3))
+                server.propose(rng.randbytes(8), is_routine, entry_count)
+            self.group.run_for(rng.expovariate(rng.choice((8, 8, 300))))
+            self._do_poll()
+
+    def _do_poll(self):
+        self.group.checker.check_polls()
+
+    def _do_change_network(self):
+        self._set_network(delays=(0.0005, 0.002, 0.008), fault_rates=(0, 0, 0, 0.005, 0.02))
+
+
+def run_seeds(seeds, fuzzer_class=Fuzzer):
+    counters = Counter()
+    for seed in seeds:
+        try:
+            counters += fuzzer_class(seed).run()
+        except Exception as error:
+            error.add_note(f"seed={seed}")
+            raise
+    return counters
+
+
+if __name__ == "__main__":
+    for fuzzer_class in (Fuzzer, StreamFuzzer):
+        print(dict(run_seeds(range(int(sys.argv[1]), int(sys.argv[2]) + 1), fuzzer_class)))

@@ -1,0 +1,300 @@
+"""A group of consensus nodes in virtual time. Safety is checked after every event."""
+
+import heapq
+import itertools
+import math
+import random
+from collections import Counter
+from typing import NamedTuple
+
+from tests.unit.raft.core.checker import Checker
+from topicring.model.ring import Member, PeerInfo
+from topicring.raft.core.local import LocalState
+from topicring.raft.core.log import EntryLog
+from topicring.raft.core.messages import Append
+from topicring.raft.core.node import Node
+from topicring.raft.core.state import Configuration, HardState, SnapshotPoint
+from topicring.raft.core.timing import Timing
+
+TIMING = Timing()
+
+
+def create_member(member_id, is_voter):
+    return Member(member_id, PeerInfo(f"p{member_id}", "", f"host{member_id}", ""), is_voter)
+
+
+class DiskImage(NamedTuple):
+    hard_state: HardState
+    base: SnapshotPoint
+    entries: tuple = ()
+
+
+class Server:
+    """One member's clock, disk and process."""
+
+    def __init__(self, group, member_id, base):
+        self.id = member_id
+        self.node = None
+        self.images = [DiskImage(HardState(base.term), base)]  # The last is the current one.
+        self.sync_delay = 0.001
+        self.clock_rate = 1 + group.max_drift * group.rng.choice((-1, 1))
+        self.paused_until = 0.0
+        self._group = group
+        self._clock_offset = group.rng.uniform(0, 1000)
+
+    @property
+    def now(self):
+        return self._clock_offset + self._group.now * self.clock_rate
+
+    @property
+    def local(self):
+        return self.node.local
+
+    @property
+    def log(self):
+        return self.node.local.log
+
+    @property
+    def is_leader(self):
+        leader = self.node and self.node.leader
+        return leader is not None and self.log.commit_index >= leader.first_index
+
+    @property
+    def has_lease(self):
+        return self.node is not None and self.now < self.local.lease.expiry
+
+    def start(self, has_watermark=True):
+        image = self.images[-1]
+        if not has_watermark:
+            hard_state = HardState(image.hard_state.term, image.hard_state.vote, True)
+            self.images.append(image := image._replace(hard_state=hard_state))
+        log = EntryLog(image.base, image.entries)
+        local = LocalState(self.id, image.hard_state, log, TIMING, self._group.rng, self.now)
+        self.node = Node(local, self.now)
+        self._is_writing = self._is_downloading = False
+        self._timer_time = math.inf
+        self.advance()
+
+    def crash(self):
+        self.node = None
+
+    def close(self):
+        self._group.send_messages(self.id, self.node.close(self.now))
+        self.node = None
+
+    def restart_with_image(self, image):
+        self.images.append(image)
+        self.start(has_watermark=False)
+
+    def propose(self, command=b"command", is_routine=False, entry_count=1):
+        for _ in range(entry_count):
+            index = self.node.leader.propose(command, self.now, is_routine)
+        self.advance()
+        return index
+
+    def change_members(self, members):
+        index = self.node.leader.change_members(tuple(members), b"", self.now)
+        self.advance()
+        return index
+
+    def remove_member(self, member_id):
+        members = self.log.configuration.members
+        return self.change_members(member for member in members if member.id != member_id)
+
+    def transfer_leadership(self, member_id):
+        self.node.leader.begin_transfer(member_id, self.now)
+        self.advance()
+
+    def request_read(self):
+        request = self.local.lease.request_read()
+        self._group.checker.record_read(self, request)
+        self.advance()
+        return request
+
+    def deliver_message(self, sender_id, message):
+        if self._group.now < self.paused_until:
+            self._group.schedule_at(self.paused_until, self.deliver_message, sender_id, message)
+        elif self.node is None:
+            return
+        elif isinstance(message, Append) and self.node.handle_plain_append(message, self.now):
+            self._group.counters["plain_appends"] += 1
+            if message.needs_reply:
+                status = self.node.follower.build_status(self.now)
+                self._group.send_messages(self.id, [(sender_id, status, False)])
+            self._finish_event()
+        elif self.node.handle_message(sender_id, message, self.now):
+            self.advance()
+
+    def advance(self):
+        self._group.send_messages(self.id, self.node.advance(self.now))
+        self._finish_event()
+
+    def _finish_event(self):
+        node, group = self.node, self._group
+        group.checker.check_server(self)
+        self.log.trim(self.local.trim_index)
+        if node.is_write_due(self.now) and not self._is_writing:
+            self._is_writing = True
+            self._schedule_callback(self.sync_delay, self._finish_write, *node.begin_write())
+        if node.follower.needs_snapshot and not self._is_downloading:
+            self._begin_download()
+        delay = max(node.get_deadline(self.now) - self.now, 0) / self.clock_rate + 1e-6
+        if group.now + delay < self._timer_time - 1e-5:
+            self._timer_time = group.now + delay
+            self._schedule_callback(delay, self._handle_timer, self._timer_time)
+
+    def _schedule_callback(self, delay, function, *args):
+        """Run `function` and then `advance`, unless the process has ended."""
+        node, group = self.node, self._group
+
+        def run_event():
+            if group.now < self.paused_until:
+                group.schedule_at(self.paused_until, run_event)
+            elif self.node is node:
+                function(*args)
+                self.advance()
+
+        group.schedule_at(group.now + delay, run_event)
+
+    def _handle_timer(self, timer_time):
+        if timer_time == self._timer_time:
+            self._timer_time = math.inf
+            self.node.handle_stall(self._group.now - timer_time, self.now)
+
+    def _finish_write(self, hard_state, entries):
+        _, base, stored = self.images[-1]
+        if entries:
+            kept_count = entries[0].index - base.index - 1
+            assert 0 <= kept_count <= len(stored)
+            stored = stored[:kept_count] + tuple(entries)
+        self.images.append(DiskImage(hard_state, base, stored))
+        self._is_writing = False
+        self.node.finish_write()
+
+    def _begin_download(self):
+        source = self._group.servers.get(self.local.leader_id)
+        if source and source.node and source.log.commit_index >= self.log.configuration.index:
+            self._is_downloading = True
+            point = source.log.get_point(source.log.commit_index)
+            self._schedule_callback(
+                2 * self._group.delay, self._begin_install, point, source.local.term
+            )
+
+    def _begin_install(self, point, source_term):
+        self._is_downloading = self.node.begin_install(point, source_term)
+        if self._is_downloading:
+            self._schedule_callback(self.sync_delay, self._finish_install, point)
+
+    def _finish_install(self, point):
+        if self._is_writing:
+            self._schedule_callback(self.sync_delay, self._finish_install, point)
+            return
+        self.images.append(DiskImage(self.images[-1].hard_state, point))
+        self._is_downloading = False
+        self._group.counters["snapshots"] += 1
+        self.node.finish_install(point, self.now)
+
+
+class Group:
+    """Members have ids 1, 2, ..., voters first. `group[id]` is that member's server."""
+
+    def __init__(self, voter_count=5, learner_count=0, seed=0, delay=0.001, max_drift=0.0):
+        self.rng = random.Random(seed)
+        self.now = 0.0
+        self.delay = delay  # One way.
+        self.max_drift = max_drift
+        self.blocked_links = set()
+        # Returns the delay of each delivered copy of a message.
+        self.get_delays = lambda sender_id, receiver_id, message: [self.delay]
+        self.counters = Counter()
+        self.checker = Checker(self)
+        self._events = []
+        self._sequence = itertools.count()
+        member_ids = range(1, voter_count + learner_count + 1)
+        members = tuple(create_member(each, each <= voter_count) for each in member_ids)
+        base = SnapshotPoint(1, 1, Configuration(1, members))
+        self.servers = {member_id: Server(self, member_id, base) for member_id in member_ids}
+
+    def __getitem__(self, member_id):
+        return self.servers[member_id]
+
+    @property
+    def running(self):
+        return [server for server in self.servers.values() if server.node is not None]
+
+    @property
+    def leader(self):
+        leaders = [server for server in self.running if server.is_leader]
+        return max(leaders, key=lambda server: server.local.term, default=None)
+
+    def start(self):
+        """Start every member, and wait until member 1 leads and all have leases."""
+        for server in self.servers.values():
+            server.start()
+        self.run_until(lambda: self[1].is_leader and all(s.has_lease for s in self.running))
+        return self
+
+    def add_learner(self, member_id, configuration):
+        server = self.servers[member_id] = Server(
+            self, member_id, SnapshotPoint(0, 0, configuration)
+        )
+        server.start()
+        return server
+
+    def isolate_members(self, *member_ids):
+        for inside, outside in itertools.product(member_ids, self.servers.keys() - set(member_ids)):
+            self.blocked_links |= {(inside, outside), (outside, inside)}
+
+    def heal_partitions(self):
+        self.blocked_links.clear()
+
+    def intercept_messages(self, predicate):
+        """Withhold matching messages, and return the list that collects them."""
+        intercepted = []
+
+        def get_delays(*delivery):
+            if predicate(*delivery):
+                intercepted.append(delivery)
+                return []
+            return [self.delay]
+
+        self.get_delays = get_delays
+        return intercepted
+
+    def deliver_messages(self, deliveries):
+        for sender_id, receiver_id, message in list(deliveries):
+            self[receiver_id].deliver_message(sender_id, message)
+
+    def send_messages(self, sender_id, messages):
+        for receiver_id, message, _ in messages:
+            self.counters["messages"] += 1
+            if receiver_id in self.servers and (sender_id, receiver_id) not in self.blocked_links:
+                deliver = self[receiver_id].deliver_message
+                for delay in self.get_delays(sender_id, receiver_id, message):
+                    self.schedule_at(self.now + delay, deliver, sender_id, message)
+
+    def schedule_at(self, time, function, *args):
+        heapq.heappush(self._events, (time, next(self._sequence), function, args))
+
+    def run_for(self, duration, condition=lambda: False):
+        """Run for `duration` seconds, or until `condition` holds. Return whether it does."""
+        end_time = self.now + duration
+        while not condition():
+            if not self._events or self._events[0][0] > end_time:
+                self.now = end_time
+                return False
+            self.now, _, function, args = heapq.heappop(self._events)
+            function(*args)
+        return True
+
+    def run_until(self, condition, timeout=20.0):
+        """Return the virtual seconds until `condition` held."""
+        start_time = self.now
+        assert self.run_for(timeout, condition), f"condition is still false after {timeout} s"
+        return self.now - start_time
+
+    def commit_write(self, command=b"command", is_routine=False):
+        """Return the virtual seconds until the leader could acknowledge `command`."""
+        leader = self.leader.node.leader
+        index = self.leader.propose(command, is_routine)
+        return self.run_until(lambda: leader.durable_index >= index)

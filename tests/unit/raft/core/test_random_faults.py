@@ -1,0 +1,16 @@
+import pytest
+
+from tests.unit.raft.core.fuzzer import StreamFuzzer, run_seeds
+
+
+@pytest.mark.parametrize("first_seed", range(0, 240, 60))
+def test_group_is_safe_under_random_faults_and_live_afterwards(first_seed):
+    counters = run_seeds(range(first_seed, first_seed + 60))
+    assert (
+        min(counters[name] for name in ("terms", "rollbacks", "member_changes", "snapshots")) > 20
+    )
+
+
+def test_random_faults_during_a_stream_of_routine_writes_keep_the_invariants():
+    counters = run_seeds(range(1, 20, 2), StreamFuzzer)  # Odd seeds have 5 voters.
+    assert counters["plain_appends"] > 3 * counters["commits"] > 3000

@@ -1,0 +1,77 @@
+"""Each safety rule has a scenario that fails without it."""
+
+import pytest
+
+from tests.unit.raft.core import test_elections as elections
+from tests.unit.raft.core import test_leases as leases
+from tests.unit.raft.core import test_membership as membership
+from tests.unit.raft.core import test_recovery as recovery
+from topicring.raft.core import rules
+
+
+def allow_all(*_):
+    return True
+
+
+MUTATIONS = {
+    "add_drift": (lambda duration: duration, leases.test_lease_wait_allows_for_clock_drift),
+    "is_counted_in_quorum": (
+        allow_all,
+        recovery.test_rolled_back_voter_forms_no_quorum_with_lagging_voters,
+    ),
+    "is_vote_available": (
+        allow_all,
+        elections.test_voter_votes_once_per_term_even_across_a_restart,
+    ),
+    "is_candidate_current": (allow_all, elections.test_voter_without_a_committed_entry_cannot_win),
+    "is_vote_stable": (
+        allow_all,
+        recovery.test_all_voters_election_ignores_a_voter_that_rebooted_after_the_pre_vote,
+    ),
+    "get_inherited_lease_expiry": (
+        lambda _: 0.0,
+        leases.test_new_leader_honours_the_lease_of_the_deposed_leader,
+    ),
+    "limit_commit_by_leases": (
+        lambda index, *_: index,
+        leases.test_commit_waits_for_an_unreachable_lease_holder,
+    ),
+    "can_commit": (
+        allow_all,
+        membership.test_entry_of_an_earlier_term_commits_only_with_one_of_the_current_term,
+    ),
+    "get_copied_index": (
+        lambda members: max(progress.synced_index for progress in members),
+        membership.test_acknowledgement_needs_three_disks_with_three_voters,
+    ),
+    "can_change_members": (
+        allow_all,
+        membership.test_change_is_refused_until_the_previous_one_and_the_term_have_committed,
+    ),
+    "is_status_current": (allow_all, leases.test_release_of_an_earlier_incarnation_is_ignored),
+    "can_finish_recovery": (
+        allow_all,
+        recovery.test_member_does_not_recover_from_a_leader_that_cannot_commit,
+    ),
+    "is_request_confirmed": (
+        allow_all,
+        leases.test_deposed_leader_cannot_grant_with_replayed_replies,
+    ),
+    "get_lease_holder_ids": (
+        lambda _: range(1000),
+        membership.test_member_drops_its_lease_on_appending_its_removal,
+    ),
+    "get_grant_index": (
+        lambda commit_index, _: commit_index,
+        leases.test_new_leader_grants_safely_before_it_knows_the_commit_index,
+    ),
+    "is_grant_usable": (allow_all, leases.test_lease_is_unusable_until_the_log_matches_the_grant),
+}
+
+
+@pytest.mark.parametrize("rule", MUTATIONS)
+def test_scenario_fails_without_its_rule(rule, monkeypatch):
+    replacement, run_scenario = MUTATIONS[rule]
+    monkeypatch.setattr(rules, rule, replacement)
+    with pytest.raises((AssertionError, pytest.fail.Exception)):
+        run_scenario()

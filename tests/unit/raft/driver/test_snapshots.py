@@ -1,0 +1,98 @@
+import asyncio
+
+import pytest
+
+from tests.unit.raft.driver.cluster import run_in_simulation
+from topicring.raft.driver.transfer import MAX_TRANSFERS
+
+LARGE_COMMAND = bytes(1 << 20)
+
+
+@run_in_simulation
+async def test_checkpoints_are_amortised_and_restore_the_state(cluster):
+    await cluster.found_group(3)
+    snapshot_indices = set()
+    for _ in range(36):
+        await cluster[1].propose(LARGE_COMMAND)
+        snapshot_indices.add(cluster[2].drive.image.replica.snapshot.point.index)
+        await asyncio.sleep(0.05)
+    assert len(snapshot_indices) == 4  # The founder's, then after 8, 16 and 32 MiB.
+    await cluster[2].restart()
+    assert cluster[2].log.applied_index == max(snapshot_indices)
+    await cluster.wait_until_converged()
+
+
+@run_in_simulation
+async def test_learner_needs_one_snapshot_during_a_bulk_load(cluster):
+    await cluster.found_group(3)
+    for _ in range(10):
+        await cluster[1].propose(LARGE_COMMAND)
+    (learner,) = await cluster.add_learners(1)
+    learner.drive.mean_latency = 0.2
+    snapshot_sizes = []
+
+    def decode_snapshot(segments):
+        snapshot_sizes.append(len(commands := list(segments)))
+        return commands
+
+    learner.machine.decode_snapshot = decode_snapshot
+    for _ in range(40):
+        await cluster[1].propose(LARGE_COMMAND)
+        await asyncio.sleep(0.02)
+    await cluster.wait_until_converged()
+    assert len(snapshot_sizes) == 1
+    assert cluster[1].log.term == 2
+
+
+@run_in_simulation
+async def test_download_continues_from_the_next_leader(cluster):
+    await cluster.found_group()
+    for _ in range(10):
+        await cluster[1].propose(LARGE_COMMAND)
+    (learner,) = await cluster.add_learners(1)
+    await asyncio.sleep(0.06)
+    assert learner.log.applied_index == 0
+    cluster[1].host.power_off()
+    await cluster.wait_until_converged(timeout=2.0)
+
+
+@run_in_simulation
+async def test_two_hundred_learners_join_at_once(cluster):
+    await cluster.found_group()
+    await cluster.add_learners(200)
+    await cluster.wait_until_converged(timeout=2.0)
+
+
+@run_in_simulation
+async def test_removed_members_release_their_transfers(cluster):
+    await cluster.found_group(3)
+    for _ in range(10):
+        await cluster[1].propose(LARGE_COMMAND)
+    voters = cluster[1].log.configuration.members
+    learners = await cluster.add_learners(MAX_TRANSFERS)
+    await asyncio.sleep(0.1)
+    for learner in learners:
+        assert learner.log.applied_index == 0
+        learner.process.kill()
+    await cluster[1].process.run(cluster[1].log.change_members(voters, b""))
+    await cluster.add_learners(1)
+    await cluster.wait_until_converged(timeout=2.0)
+
+
+@pytest.mark.parametrize(
+    ("voter_count", "read_rate", "is_paced"), [(5, 100.0, True), (5, 0.0, False), (3, 100.0, False)]
+)
+def test_only_a_complete_group_with_queries_paces_transfers(voter_count, read_rate, is_paced):
+    @run_in_simulation
+    async def add_learners(cluster):
+        await cluster.found_group(voter_count)
+        cluster[2].log.read_rate = read_rate
+        for _ in range(16):
+            await cluster[1].propose(LARGE_COMMAND)
+        learners = await cluster.add_learners(4)
+        await asyncio.sleep(2.0)
+        assert any(learner.log.applied_index for learner in learners)
+        assert all(learner.log.applied_index for learner in learners) is not is_paced
+        await cluster.wait_until_converged(timeout=6.0)
+
+    add_learners()

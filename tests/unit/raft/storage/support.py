@@ -1,0 +1,42 @@
+import contextlib
+import random
+
+from topicring.raft.core.state import Configuration, Entry, HardState, SnapshotPoint
+from topicring.raft.storage.disk import Identity, Snapshot
+from topicring.raft.storage.sqlite_disk import SqliteDisk
+
+IDENTITY = Identity(ring_id=1, group_id=2, member_id=3)
+
+
+@contextlib.asynccontextmanager
+async def open_disk(directory):
+    disk = SqliteDisk(directory / "data", directory / "watermark")
+    try:
+        yield disk
+    finally:
+        await disk.close()
+
+
+def build_entries(start, stop, term=1, size=100):
+    return [
+        Entry(index, term, random.Random(index).randbytes(size)) for index in range(start, stop)
+    ]
+
+
+def build_snapshot(index, term=1, segments=None):
+    if segments is None:
+        segments = [b"first %d" % index * 50, b"", b"third %d" % index * 50]
+    return Snapshot(SnapshotPoint(index, term, Configuration(0, ())), segments)
+
+
+async def read_state(disk):
+    """Return the stored replica as comparable values."""
+    replica = await disk.load()
+    snapshot = Snapshot(replica.snapshot.point, list(replica.snapshot.segments))
+    return replica.hard_state, snapshot, list(replica.entries)
+
+
+async def create_replica(disk):
+    await disk.create(IDENTITY, HardState(1), build_snapshot(1))
+    await disk.append(HardState(1), build_entries(2, 12))
+    return HardState(1), build_snapshot(1), build_entries(2, 12)
