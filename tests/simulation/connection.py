@@ -20,11 +20,13 @@ class SimulatedConnection:
         "_receiver",
         "_remote",
         "_unread_bytes",
+        "remote_institution",
         "remote_name",
     )
 
     def __init__(self, network, remote_network):
         self.remote_name = remote_network.name
+        self.remote_institution = remote_network.institution
         self._network = network
         self._process = network.process
         self._fabric = network.fabric

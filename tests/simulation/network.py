@@ -93,10 +93,11 @@ class Fabric:
 class SimulatedNetwork:
     """The `Network` of `process`, whose certificate bears the process's name."""
 
-    def __init__(self, fabric, process, listen_address=None):
+    def __init__(self, fabric, process, listen_address=None, institution=""):
         self.fabric = fabric
         self.process = process
         self.name = process.name
+        self.institution = institution
         self.connections = {}  # The open ones, as an ordered set.
         self.sent_byte_count = 0
         self.create_receiver = None  # Set while listening.

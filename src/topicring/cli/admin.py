@@ -49,11 +49,21 @@ def create_exchange(exchange_directory: Path, **manifest_options: Any) -> None:
 @click.command("issue-peer")
 @add_exchange_directory_option
 @click.option("--name", required=True, help="The peer's name, unique in the exchange.")
+@click.option(
+    "--institution",
+    default="",
+    help="The peer's operator. Peers without one count as one institution.",
+)
 @click.option("--output", type=OUTPUT_FILE, help="[default: NAME.credentials.json]")
 @click.option("--days", type=_DAYS, default=PEER_LIFETIME_DAYS, help="Certificate lifetime.")
 @click.option("--overwrite", is_flag=True, help="Replace the output file if it exists.")
 def issue_peer(
-    exchange_directory: Path, name: str, output: Path | None, days: int, overwrite: bool
+    exchange_directory: Path,
+    name: str,
+    institution: str,
+    output: Path | None,
+    days: int,
+    overwrite: bool,
 ) -> None:
     """Write the credentials file that admits one peer.
 
@@ -61,13 +71,13 @@ def issue_peer(
 
     \b
     Example:
-      topicring issue-peer --exchange-dir exchange --name oslo-1
+      topicring issue-peer --exchange-dir exchange --name oslo-1 --institution polar-lab
     """
     output = output or Path(f"{name}.credentials.json")
     if output.exists() and not overwrite:
         raise InvalidRequestError(f"{output} exists; pass --overwrite to replace it")
     credentials = Authority.load(exchange_directory).issue_peer(
-        name, lifetime=days * SECONDS_PER_DAY
+        name, institution=institution, lifetime=days * SECONDS_PER_DAY
     )
     output.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
     credentials.save(output, overwrite=overwrite)

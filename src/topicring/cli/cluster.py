@@ -88,6 +88,7 @@ def manage_cluster() -> None:
 @click.option("--advertise-host", help="How others reach this host.  [default: --listen-host]")
 @click.option("--host", help="As for `serve`.")
 @click.option("--region", help="As for `serve`.")
+@click.option("--institution", help="As for `issue-peer`.")
 @click.option(
     "--name-prefix",
     help="Peers are named PREFIX-000 and so on.  [default: peer; with --join, a random one]",

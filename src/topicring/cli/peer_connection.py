@@ -8,6 +8,7 @@ from topicring.model.errors import OutcomeUnknownError
 from topicring.model.ring import PeerInfo
 from topicring.runtime.environment import SystemRuntime
 from topicring.transport.endpoint import Endpoint
+from topicring.transport.frames import PROTOCOL_VERSION
 from topicring.transport.tls import TlsNetwork
 from topicring.trust.credentials import Credentials
 
@@ -18,7 +19,7 @@ async def open_endpoint(credentials: Credentials, timeout: float) -> AsyncIterat
     network = TlsNetwork(
         None, credentials.create_server_context(), credentials.create_client_context()
     )
-    local = PeerInfo(credentials.name, address="", host="", region="")
+    local = PeerInfo(credentials.name, "", "", "", credentials.institution, PROTOCOL_VERSION)
     endpoint = Endpoint(SystemRuntime(), network, local, credentials.manifest)
     try:
         async with asyncio.timeout(timeout):

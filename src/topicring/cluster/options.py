@@ -15,7 +15,7 @@ from topicring.model.manifest import Manifest
 from topicring.model.ring import COPY_COUNT
 from topicring.server.settings import is_wildcard_host
 from topicring.trust.authority import Authority
-from topicring.trust.certificates import validate_peer_name
+from topicring.trust.certificates import validate_name
 
 # Only the options that the user gave: manifest and settings fields, "exchange_dir" and "sample".
 ClusterOptions = Mapping[str, Any]
@@ -85,7 +85,9 @@ def _validate_settings(settings: ClusterSettings, peer_count: int) -> None:
         raise InvalidRequestError(f"peers must be at least {minimum_count}, got {peer_count}")
     if settings.base_port is not None and settings.base_port < 1:
         raise InvalidRequestError(f"base_port must be positive, got {settings.base_port}")
-    validate_peer_name(build_peer_name(settings, peer_count))
+    validate_name(build_peer_name(settings, peer_count), "peer")
+    if settings.institution is not None:
+        validate_name(settings.institution, "institution")
     advertised_host = settings.advertise_host or settings.listen_host
     if is_wildcard_host(advertised_host):
         raise InvalidRequestError(

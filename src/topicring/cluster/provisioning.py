@@ -35,7 +35,7 @@ def provision_peers(
         name = build_peer_name(settings, len(state.peers) + offset)
         http_port, peer_port = ports[2 * offset : 2 * offset + 2]
         credentials_path = directory.credentials_directory / f"{name}.json"
-        authority.issue_peer(name).save(credentials_path)
+        authority.issue_peer(name, institution=settings.institution or "").save(credentials_path)
         options = {
             "--data-dir": str(directory.data_directory / name),
             "--credentials": str(credentials_path),

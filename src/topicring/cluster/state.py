@@ -24,6 +24,7 @@ class ClusterSettings(msgspec.Struct, frozen=True, kw_only=True):
     advertise_host: str | None = None
     host: str | None = None
     region: str | None = None
+    institution: str | None = None
     name_prefix: str = "peer"
     is_behind_tls_proxy: bool = False
     radius_prediction: RadiusPrediction | None = None

@@ -209,6 +209,8 @@ class Status(Struct, frozen=True, omit_defaults=True):
     pid: int
     cpu_seconds: float
     pss_bytes: int | None = None
+    institution: str | None = None
+    version: str | None = None  # Of the release.
 
 
 class ProbeResponse(Struct, frozen=True):

@@ -31,6 +31,10 @@ class PeerInfo(msgspec.Struct, frozen=True, array_like=True, gc=False):
     address: str  # The advertised host:port of the peer protocol.
     host: str  # Peers with equal values share a failure domain and a monotonic clock.
     region: str
+    # The operator, as in the peer's certificate. All certificates that name none share "".
+    institution: str = ""
+    # The highest protocol version of the peer's release. Releases up to 0.3.0 stored none.
+    version: int = 3
 
 
 class Member(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
@@ -39,6 +43,8 @@ class Member(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, g
     is_voter: bool
     # A learner that has long been silent. It keeps its id and its copy, but is in no range record.
     is_absent: bool = False
+    # Unique in the group, and inherited by a replacement. None until a leader has assigned it.
+    slot: int | None = None
 
 
 class HandoffSummary(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -25,6 +25,7 @@ from topicring.server.preparation import prepare_process
 from topicring.server.revocations import RevocationEnforcer
 from topicring.server.settings import ProcessSettings
 from topicring.server.tls_contexts import HttpsContext, PeerContexts
+from topicring.transport.frames import PROTOCOL_VERSION
 from topicring.transport.tls import TlsNetwork
 from topicring.trust.credentials import Credentials
 
@@ -109,7 +110,12 @@ class _PeerProcess:
         settings, contexts = self._settings, self._peer_contexts
         data_directory = settings.data_directory
         local = PeerInfo(
-            self._credentials.name, settings.advertised_address, settings.host, settings.region
+            self._credentials.name,
+            settings.advertised_address,
+            settings.host,
+            settings.region,
+            self._credentials.institution,
+            PROTOCOL_VERSION,
         )
         network = TlsNetwork(
             settings.peer_listen_address, contexts.server_context, contexts.client_context

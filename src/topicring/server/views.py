@@ -2,12 +2,15 @@
 
 import os
 import time
+from importlib import metadata
 
 from topicring.curve.interval import KEY_SPACE_END, Interval
 from topicring.model import api
 from topicring.model.ring import VOTER_COUNT, RangeRecord
 from topicring.model.status import PeerStatus
 from topicring.server.peer import Peer
+
+RELEASE_VERSION = metadata.version("topicring")
 
 
 def describe_interval(interval: Interval) -> api.KeyRange:
@@ -47,6 +50,8 @@ def describe_status(status: PeerStatus, pss_bytes: int | None) -> api.Status:
         pid=os.getpid(),
         cpu_seconds=time.process_time(),
         pss_bytes=pss_bytes,
+        institution=status.peer.institution,
+        version=RELEASE_VERSION,
     )
 
 

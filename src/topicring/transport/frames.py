@@ -5,7 +5,9 @@ import struct
 from collections.abc import Callable
 from typing import Final
 
-PROTOCOL_VERSION: Final = 3
+# Two peers link if their ranges of versions overlap.
+MIN_PROTOCOL_VERSION: Final = 4
+PROTOCOL_VERSION: Final = 4
 # Fits the largest reply: a page of 10,000 descriptors with maximal sources and metadata.
 MAX_FRAME_BYTES: Final = 64 << 20
 

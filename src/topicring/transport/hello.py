@@ -37,6 +37,8 @@ class Hello(msgspec.Struct, frozen=True):
     incarnation: int  # Random for each process start: clock samples do not outlive it.
     purpose: Purpose
     refusal: str | None = None  # Why the acceptor refuses the link.
+    # The frame's header has the highest version.
+    min_version: int = frames.MIN_PROTOCOL_VERSION
 
 
 class Negotiator:
@@ -94,18 +96,23 @@ class Negotiator:
     def is_other_ring(self, ring_id: RingId | None) -> bool:
         return ring_id is not None and self.ring_id is not None and ring_id != self.ring_id
 
-    def verify_hello(self, name: str, version: int, body: Body) -> Hello:
-        """Return the hello of the peer whose certificate has `name`, if a link to it may open."""
-        if version != frames.PROTOCOL_VERSION:
+    def verify_hello(self, connection: Connection, version: int, body: Body) -> Hello:
+        """Return the hello of the peer at the other end, if a link to it may open."""
+        name = connection.remote_name
+        if version < frames.MIN_PROTOCOL_VERSION:
             raise IncompatiblePeerError(
-                f"{name} has protocol version {version}, not {frames.PROTOCOL_VERSION}"
+                f"{name} has protocol version {version}, not {frames.MIN_PROTOCOL_VERSION}"
             )
         try:
             hello = self._decoder.decode(body)
         except Exception as error:
             raise frames.UndecodableBodyError(error) from error
-        if hello.peer.name != name:
+        if hello.min_version > frames.PROTOCOL_VERSION:
+            problem = f"needs protocol version {hello.min_version}, not {frames.PROTOCOL_VERSION}"
+        elif hello.peer.name != name:
             problem = f"uses the name {hello.peer.name!r}, which is not in its certificate"
+        elif (institution := hello.peer.institution) != connection.remote_institution:
+            problem = f"claims the institution {institution!r}, which is not in its certificate"
         elif name == self._local.name and hello.purpose != "identify":
             problem = "is also the name of the peer that it dialed"
         elif name in self.revoked_names:
@@ -180,7 +187,7 @@ class Negotiation:
         if kind != frames.HELLO:
             raise ProtocolError(f"the first frame must be a hello, got kind {kind}")
         body = frame[frames.HEADER_BYTES :]
-        hello = self._negotiator.verify_hello(self.connection.remote_name, version, body)
+        hello = self._negotiator.verify_hello(self.connection, version, body)
         if self._answer is None:
             self.send_hello(hello.purpose)
         else:

@@ -10,6 +10,10 @@ class Connection(Protocol):
         """The peer name in the other side's certificate."""
 
     @property
+    def remote_institution(self) -> str:
+        """The institution in the other side's certificate, or "" if it names none."""
+
+    @property
     def has_backlog(self) -> bool:
         """False only while few bytes are queued. Cheaper to read than `get_queued_bytes`."""
 

@@ -51,6 +51,7 @@ class _LoopbackConnection:
 
     def __init__(self, name: str) -> None:
         self.remote_name = name
+        self.remote_institution = ""  # Only a hello is checked against it.
 
     def set_receiver(self, receiver: Receiver) -> None:
         self._receiver = receiver

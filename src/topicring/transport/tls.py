@@ -116,7 +116,7 @@ class _TlsConnection(asyncio.Protocol):
         create_receiver: ReceiverFactory,
         outcome: asyncio.Future[OSError | None] | None,
     ) -> None:
-        self.remote_name = ""
+        self.remote_name = self.remote_institution = ""
         self.has_backlog = False
         self._incoming = ssl.MemoryBIO()
         self._outgoing = ssl.MemoryBIO()
@@ -254,7 +254,7 @@ class _TlsConnection(asyncio.Protocol):
             finally:
                 self._transport.write(self._outgoing.read())  # The next flight, or an alert.
             certificate: dict[str, Any] = self._tls.getpeercert() or {}
-            self.remote_name = _get_common_name(certificate)
+            self.remote_name, self.remote_institution = _read_subject(certificate)
         except ssl.SSLWantReadError:
             return
         except ssl.SSLError as error:
@@ -284,9 +284,10 @@ def _split_into_records(data: bytes | memoryview) -> list[memoryview]:
     return [view[start : start + RECORD_BYTES] for start in range(0, len(data), RECORD_BYTES)]
 
 
-def _get_common_name(certificate: dict[str, Any]) -> str:
-    subject = certificate.get("subject", ())
-    names = [value for part in subject for key, value in part if key == "commonName"]
-    if len(names) != 1:
-        raise ssl.SSLError(f"the certificate must have one common name, got {names}")
-    return str(names[0])
+def _read_subject(certificate: dict[str, Any]) -> tuple[str, str]:
+    """Return the peer name and the institution."""
+    attributes = [attribute for part in certificate.get("subject", ()) for attribute in part]
+    subject = dict(attributes)
+    if "commonName" not in subject or len(subject) < len(attributes):
+        raise ssl.SSLError(f"the subject needs a common name and unique keys, got {attributes}")
+    return subject["commonName"], subject.get("organizationName", "")

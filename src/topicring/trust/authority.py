@@ -97,18 +97,23 @@ class Authority:
             raise InvalidRequestError(f"cannot read {path}: {error}") from error
 
     def issue_peer(
-        self, name: str, *, lifetime: float = PEER_LIFETIME_DAYS * SECONDS_PER_DAY
+        self,
+        name: str,
+        *,
+        institution: str = "",
+        lifetime: float = PEER_LIFETIME_DAYS * SECONDS_PER_DAY,
     ) -> Credentials:
         """Return credentials with a new key, valid for `lifetime` seconds."""
         if name in self.read_revocations().peer_names:
             raise InvalidRequestError(f"peer name {name!r} is revoked; choose another name")
-        credentials = self._create_credentials(name, lifetime)
+        credentials = self._create_credentials(name, institution, lifetime)
         self._record_issuance(Issuance(name, credentials.expires_at))
         return credentials
 
     def issue_command_credentials(self) -> Credentials:
         """Return credentials for one administrative command, which keeps them in memory."""
-        return self._create_credentials(f"administrator-{secrets.token_hex(4)}", SECONDS_PER_DAY)
+        name = f"administrator-{secrets.token_hex(4)}"
+        return self._create_credentials(name, "", SECONDS_PER_DAY)
 
     def issue_token(
         self,
@@ -171,7 +176,7 @@ class Authority:
             write_private_file(self._revocations_path, signed_list)
             return merged
 
-    def _create_credentials(self, name: str, lifetime: float) -> Credentials:
+    def _create_credentials(self, name: str, institution: str, lifetime: float) -> Credentials:
         key = certificates.generate_key()
         expires_at = int(time.time() + lifetime)
         return Credentials(
@@ -179,7 +184,7 @@ class Authority:
             expires_at=expires_at,
             manifest=self.manifest,
             certificate=certificates.create_peer_certificate(
-                self._ca_key, self._exchange_id, name, key, expires_at
+                self._ca_key, self._exchange_id, name, institution, key, expires_at
             ),
             private_key=certificates.encode_private_key(key),
             ca_certificate=self._ca_certificate,

@@ -20,13 +20,14 @@ _CA_LIFETIME = timedelta(days=100 * 365)
 # A peer whose wall clock is behind, by any amount, must still accept a new certificate.
 _VALID_FROM = datetime(1970, 1, 1, tzinfo=UTC)
 # X.509 limits a common name to 64 characters. Names also become file names.
-_PEER_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
+_NAME = re.compile(r"[A-Za-z0-9][A-Za-z0-9._-]{0,63}")
 
 
-def validate_peer_name(name: str) -> None:
-    if not _PEER_NAME.fullmatch(name):
+def validate_name(name: str, kind: str) -> None:
+    """`kind` is "peer" or "institution"."""
+    if not _NAME.fullmatch(name):
         raise InvalidRequestError(
-            "peer name must be 1 to 64 letters, digits, '.', '_' or '-', starting with a letter "
+            f"{kind} name must be 1 to 64 letters, digits, '.', '_' or '-', starting with a letter "
             f"or digit, got {name!r}"
         )
 
@@ -60,16 +61,32 @@ def create_ca_certificate(ca_key: PrivateKey, exchange_id: str) -> str:
 
 
 def create_peer_certificate(
-    ca_key: PrivateKey, exchange_id: str, name: str, peer_key: PrivateKey, expires_at: int
+    ca_key: PrivateKey,
+    exchange_id: str,
+    name: str,
+    institution: str,
+    peer_key: PrivateKey,
+    expires_at: int,
 ) -> str:
-    validate_peer_name(name)
-    subject = x509.Name([x509.NameAttribute(NameOID.COMMON_NAME, name)])
+    validate_name(name, "peer")
+    attributes = [x509.NameAttribute(NameOID.COMMON_NAME, name)]
+    if institution:
+        validate_name(institution, "institution")
+        attributes.insert(0, x509.NameAttribute(NameOID.ORGANIZATION_NAME, institution))
+    subject = x509.Name(attributes)
     expiry = datetime.fromtimestamp(expires_at, UTC)
     purposes = [ExtendedKeyUsageOID.SERVER_AUTH, ExtendedKeyUsageOID.CLIENT_AUTH]
     builder = _start_certificate(subject, peer_key, expiry, is_ca=False).add_extension(
         x509.ExtendedKeyUsage(purposes), critical=False
     )
     return _sign_certificate(builder, ca_key, exchange_id)
+
+
+def read_institution(certificate: str) -> str:
+    """Return the institution that a peer certificate names, or "" if it names none."""
+    subject = x509.load_pem_x509_certificate(certificate.encode()).subject
+    attributes = subject.get_attributes_for_oid(NameOID.ORGANIZATION_NAME)
+    return str(attributes[0].value) if attributes else ""
 
 
 def _build_ca_name(exchange_id: str) -> x509.Name:
@@ -102,7 +119,7 @@ def _start_certificate(
         .serial_number(x509.random_serial_number())
         .not_valid_before(_VALID_FROM)
         .not_valid_after(expiry)
-        .add_extension(x509.BasicConstraints(is_ca, 0 if is_ca else None), critical=True)
+        .add_extension(x509.BasicConstraints(is_ca, path_length=None), critical=True)
         .add_extension(usage, critical=True)
         .add_extension(x509.SubjectKeyIdentifier.from_public_key(key.public_key()), critical=False)
     )

@@ -11,6 +11,7 @@ import msgspec
 from topicring.model.errors import InvalidRequestError
 from topicring.model.manifest import Manifest
 from topicring.runtime.files import write_private_file
+from topicring.trust.certificates import read_institution
 from topicring.trust.revocation import RevocationList, verify_revocations
 from topicring.trust.tokens import TokenVerifier
 
@@ -25,6 +26,15 @@ class Credentials(msgspec.Struct, frozen=True, kw_only=True):
     private_key: str
     ca_certificate: str
     verification_key: str  # For tokens and revocation lists.
+
+    @property
+    def institution(self) -> str:
+        try:
+            return read_institution(self.certificate)
+        except ValueError as error:
+            raise InvalidRequestError(
+                f"the credentials of {self.name!r} hold an invalid certificate: {error}"
+            ) from error
 
     def __repr__(self) -> str:
         return f"Credentials(name={self.name!r})"  # Keeps private_key out of logs.

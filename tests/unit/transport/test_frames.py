@@ -46,7 +46,7 @@ class RawClient:
 
 
 def encode_hello(peer, version=frames.PROTOCOL_VERSION):
-    hello = Hello(peer, None, MANIFEST.compute_digest(), 1, "calls")
+    hello = Hello(peer, None, MANIFEST.compute_digest(), 1, "calls", min_version=version)
     return HEADER.pack(frames.HELLO, 0, version, 0.0) + msgspec.msgpack.encode(hello)
 
 
@@ -133,6 +133,10 @@ async def test_refused_hello_gets_the_reason_and_no_service(fabric, a, b):
         (encode_hello(a.peer, version - 1), b"version %d, not %d" % (version - 1, version)),
         (encode_hello(a.peer, version + 1), b"version %d, not %d" % (version + 1, version)),
         (encode_hello(PeerInfo("other", "a:1", "a", "local")), b"not in its certificate"),
+        (
+            encode_hello(msgspec.structs.replace(a.peer, institution="other")),
+            b"institution 'other'",
+        ),
     ]:
         client = RawClient(a)
         await client.send_frames(b, [hello, request])

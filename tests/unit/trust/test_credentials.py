@@ -16,6 +16,18 @@ def test_strict_handshake_names_both_peers(authority):
     assert server.getpeercert()["subject"] == ((("commonName", "b" * 64),),)
 
 
+def test_certificate_names_the_institution(authority):
+    credentials = authority.issue_peer("oslo", institution="polar-lab")
+    server, _ = perform_handshake(
+        credentials.create_server_context(), credentials.create_client_context()
+    )
+    assert server.getpeercert()["subject"][0] == (("organizationName", "polar-lab"),)
+    assert credentials.institution == "polar-lab"
+    assert authority.issue_peer("bergen").institution == ""
+    with pytest.raises(InvalidRequestError, match="institution name"):
+        authority.issue_peer("alta", institution="two words")
+
+
 def test_key_stays_off_the_disk_without_memfd(authority, monkeypatch, tmp_path):
     credentials = authority.issue_peer("oslo")
     monkeypatch.delattr("os.memfd_create", raising=False)
