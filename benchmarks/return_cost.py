@@ -9,7 +9,6 @@ import json
 import random
 import shutil
 import time
-from pathlib import Path
 
 import psutil
 import uvloop
@@ -22,7 +21,6 @@ from topicring.bench.settings import Settings, Target
 from topicring.cluster.local import LocalCluster
 from topicring.model.api import Ring
 from topicring.model.ring import COPY_COUNT
-from topicring.raft.storage.sqlite_disk import get_default_watermark_path
 
 PREPARATION_TIME = 6.0
 WARMUP = 10.0  # Excludes the failover.
@@ -50,7 +48,7 @@ def stop_peers(cluster, peers, fault):
             psutil.Process(peer.pid).suspend()
             continue
         cluster.kill_peer(peer.name)
-        get_default_watermark_path(Path(peer.data_dir)).unlink()
+        peer.find_watermark_path().unlink()
         if fault == "wipe":
             shutil.rmtree(peer.data_dir)
 

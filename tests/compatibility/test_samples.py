@@ -43,7 +43,7 @@ async def start_peer(sample):
     credentials = Credentials.load(sample / "credentials.json")
     network = mock.AsyncMock(Network)
     network.connect.side_effect = ConnectionRefusedError
-    disk = SqliteDisk(sample / "data", sample / "watermark")
+    disk = SqliteDisk(sample / "data", sample / "new-watermark", sample / "watermark")
     await claim_data_directory(disk, sample / "data", credentials)
     peer = Peer(SystemRuntime(), network, disk, credentials.manifest, write_sample.MEMBER.peer, ())
     verifier = credentials.create_token_verifier()

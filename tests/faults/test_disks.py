@@ -11,12 +11,11 @@ import psutil
 import pytest
 
 from tests.faults.exchange import get_followers, wait_until
-from topicring.raft.storage.sqlite_disk import get_default_watermark_path
 
 
 def delete_watermark(exchange, name):
     """Lose the tmpfs file, as a reboot does."""
-    get_default_watermark_path(exchange.get_data_directory(name)).unlink()
+    exchange.cluster.get_peer(name).find_watermark_path().unlink()
 
 
 def limit_file_size(exchange, name, byte_count):

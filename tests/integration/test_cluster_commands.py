@@ -18,7 +18,6 @@ from topicring import Client, LocalCluster
 from topicring.cluster.launcher import stop_peers
 from topicring.cluster.state import ClusterDirectory
 from topicring.model.errors import TopicringError, UnauthenticatedError
-from topicring.raft.storage.sqlite_disk import get_default_watermark_path
 from topicring.server.pid_file import find_process, wait_for_exit
 from topicring.transport.address import parse_address
 from topicring.trust.authority import Authority
@@ -201,7 +200,7 @@ async def test_local_cluster_in_an_event_loop_reloads_certificates_and_cleans_up
 
         wait_until(lambda: fetch_certificate() == renewed.certificate)
         processes = [psutil.Process(peer.pid) for peer in cluster.peers]
-        watermark_path = get_default_watermark_path(Path(peer.data_dir))
+        watermark_path = peer.find_watermark_path()
         assert watermark_path.exists()
     assert not any(process.is_running() for process in processes)
     assert not cluster.data_dir.exists()

@@ -30,6 +30,7 @@ class Drive:
         self.is_failing = False  # Writes raise DiskFailedError, and may still take effect.
         self.sync_records = []  # (virtual time, bytes) of each durable command and request record.
         self.watermarks = {}  # By the host's boot count, so a reboot loses the current one.
+        self.legacy_watermarks = {}  # The same, as 0.3.0 left them.
 
     def wipe(self):
         self.image = DiskImage()
@@ -55,6 +56,8 @@ class _Operation:
 
 
 class SimulatedDisk:
+    watermark_path = None
+
     def __init__(self, drive, process):
         self._drive = drive
         self._process = process
@@ -135,6 +138,13 @@ class SimulatedDisk:
     def write_watermark(self, watermark):
         if self._process.is_alive:
             self._drive.watermarks[self._drive.host.boot_count] = watermark
+
+    def read_legacy_watermark(self):
+        return self._drive.legacy_watermarks.get(self._drive.host.boot_count)
+
+    def delete_legacy_watermark(self):
+        if self._process.is_alive:
+            self._drive.legacy_watermarks.clear()
 
     async def read_value(self, name):
         return await self._submit_operation(

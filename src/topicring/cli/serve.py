@@ -72,6 +72,13 @@ from topicring.server.settings import ProcessSettings
     is_flag=True,
     help="Confirm each read with a voter majority, not a lease. Slower; relies on no clock.",
 )
+@click.option(
+    "--runtime-dir",
+    "runtime_directory",
+    type=DIRECTORY,
+    default="/dev/shm",
+    help="Holds the watermark. Must be on tmpfs, and survive a restart of the peer.",
+)
 @click.option("--pid-file", type=OUTPUT_FILE, help="Holds the pid; locked while the peer runs.")
 @click.option(
     "--log-level",

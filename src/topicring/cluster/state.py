@@ -12,8 +12,9 @@ import msgspec
 
 from topicring.model.errors import InvalidRequestError, TopicringError
 from topicring.model.read_policy import RadiusPrediction
-from topicring.raft.storage.sqlite_disk import get_default_watermark_path
+from topicring.raft.storage import watermark
 from topicring.runtime.files import write_private_file
+from topicring.trust.credentials import Credentials
 
 
 class ClusterSettings(msgspec.Struct, frozen=True, kw_only=True):
@@ -41,6 +42,17 @@ class ClusterPeer(msgspec.Struct, kw_only=True):
     log_file: str
     pid_file: str
     command: list[str]
+
+    def find_watermark_path(self) -> Path:
+        return find_watermark_path(Path(self.command[self.command.index("--credentials") + 1]))
+
+
+def find_watermark_path(credentials_path: Path) -> Path:
+    """Return where the peer with these credentials keeps its watermark by default."""
+    credentials = Credentials.load(credentials_path)
+    return watermark.get_watermark_path(
+        watermark.DEFAULT_RUNTIME_DIRECTORY, credentials.manifest.exchange_id, credentials.name
+    )
 
 
 class ClusterState(msgspec.Struct, kw_only=True):
@@ -137,4 +149,6 @@ class ClusterDirectory:
         # Credentials list every peer, also one whose data directory was deleted.
         for credentials_path in self.credentials_directory.glob("*.json"):
             peer_directory = self.data_directory / credentials_path.stem
-            get_default_watermark_path(peer_directory).unlink(missing_ok=True)
+            watermark.get_legacy_watermark_path(peer_directory).unlink(missing_ok=True)
+            with suppress(InvalidRequestError):  # Damaged credentials must not prevent a deletion.
+                find_watermark_path(credentials_path).unlink(missing_ok=True)

@@ -211,6 +211,7 @@ class Status(Struct, frozen=True, omit_defaults=True):
     pss_bytes: int | None = None
     institution: str | None = None
     version: str | None = None  # Of the release.
+    watermark_path: str | None = None
 
 
 class ProbeResponse(Struct, frozen=True):

@@ -23,6 +23,7 @@ class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):
     term: int = 0
     applied_index: int = 0
     leader_name: str | None = None
+    watermark_path: str | None = None
     # Totals since the process started.
     search_count: int = 0
     handoff_count: int = 0

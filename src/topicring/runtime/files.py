@@ -17,6 +17,23 @@ def get_temporary_path(path: Path) -> Path:
     return path.with_name(path.name + TEMPORARY_SUFFIX)
 
 
+def path_exists(path: Path) -> bool:
+    """Unlike `Path.exists`, raise if the answer is unknown, as after an I/O error."""
+    try:
+        path.stat()
+    except (FileNotFoundError, NotADirectoryError):
+        return False
+    return True
+
+
+def is_file_at_path(descriptor: int, path: Path) -> bool:
+    """Return False if the open file was deleted, moved or replaced, or hidden by a mount."""
+    try:
+        return os.path.samestat(os.fstat(descriptor), path.stat())
+    except (FileNotFoundError, NotADirectoryError):
+        return False
+
+
 def sync_directory(directory: Path) -> None:
     descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
     try:

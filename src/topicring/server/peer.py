@@ -98,6 +98,7 @@ class Peer:
             role=self._get_role(),
             unready_reason=self._find_unready_reason(),
             ring_id=self.endpoint.ring_id,
+            watermark_path=self._context.disk.watermark_path,
             search_count=counters.search_count,
             handoff_count=counters.handoff_count,
             handoff_row_count=counters.handoff_row_count,

@@ -12,7 +12,8 @@ import uvloop
 
 from topicring.model.errors import TopicringError
 from topicring.model.ring import PeerInfo
-from topicring.raft.storage.sqlite_disk import SqliteDisk, get_default_watermark_path
+from topicring.raft.storage import watermark
+from topicring.raft.storage.sqlite_disk import SqliteDisk
 from topicring.runtime.environment import SystemRuntime
 from topicring.runtime.tasks import TaskSet
 from topicring.server.control import CommandHandler, ControlServer
@@ -38,6 +39,7 @@ def run_peer_process(settings: ProcessSettings) -> None:
     signal.signal(signal.SIGHUP, signal.SIG_IGN)
     credentials = Credentials.load(settings.credentials_path)
     configure_logging(credentials.name, settings.log_level)
+    watermark.check_runtime_directory(settings.runtime_directory)
     process = _PeerProcess(settings, credentials)
     logger.info("loading the kernels; the first start compiles them, for up to a minute")
     prepare_process(credentials.manifest)
@@ -77,13 +79,16 @@ class _PeerProcess:
 
     async def _start_components(self, cleanup: AsyncExitStack) -> Peer:
         settings = self._settings
-        peer = await self._create_peer()
+        disk = self._open_disk()
+        cleanup.push_async_callback(disk.close)
+        await claim_data_directory(disk, settings.data_directory, self._credentials)
+        peer = self._create_peer(disk)
         verifier = self._credentials.create_token_verifier()
         RevocationEnforcer(self._credentials, verifier, peer.endpoint, peer.gossip)
         await _start_listener(peer.start, f"the peer on {settings.peer_listen_address}")
         cleanup.push_async_callback(peer.stop)
 
-        control_server = self._create_control_server(peer)
+        control_server = self._create_control_server(peer, disk)
         await control_server.start()
         cleanup.push_async_callback(control_server.close)
 
@@ -106,9 +111,16 @@ class _PeerProcess:
         )
         return peer
 
-    async def _create_peer(self) -> Peer:
+    def _open_disk(self) -> SqliteDisk:
+        settings, credentials = self._settings, self._credentials
+        path = watermark.get_watermark_path(
+            settings.runtime_directory, credentials.manifest.exchange_id, credentials.name
+        )
+        legacy_path = watermark.get_legacy_watermark_path(settings.data_directory)
+        return SqliteDisk(settings.data_directory, path, legacy_path)
+
+    def _create_peer(self, disk: SqliteDisk) -> Peer:
         settings, contexts = self._settings, self._peer_contexts
-        data_directory = settings.data_directory
         local = PeerInfo(
             self._credentials.name,
             settings.advertised_address,
@@ -120,8 +132,6 @@ class _PeerProcess:
         network = TlsNetwork(
             settings.peer_listen_address, contexts.server_context, contexts.client_context
         )
-        disk = SqliteDisk(data_directory, get_default_watermark_path(data_directory))
-        await claim_data_directory(disk, data_directory, self._credentials)
         manifest = self._credentials.manifest
         return Peer(
             SystemRuntime(),
@@ -133,9 +143,10 @@ class _PeerProcess:
             read_policy=settings.read_policy,
         )
 
-    def _create_control_server(self, peer: Peer) -> ControlServer:
+    def _create_control_server(self, peer: Peer, disk: SqliteDisk) -> ControlServer:
         async def leave_exchange(arguments: dict[str, Any]) -> int:
             await peer.leave()
+            disk.delete_watermark()
             self._stop_requested.set()
             return os.getpid()
 

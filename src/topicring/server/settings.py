@@ -12,6 +12,7 @@ from topicring.transport.address import parse_address
 @dataclass(frozen=True, kw_only=True)
 class ProcessSettings:
     data_directory: Path
+    runtime_directory: Path
     credentials_path: Path
     seeds: tuple[str, ...]
     peer_listen_address: str

@@ -52,6 +52,7 @@ def describe_status(status: PeerStatus, pss_bytes: int | None) -> api.Status:
         pss_bytes=pss_bytes,
         institution=status.peer.institution,
         version=RELEASE_VERSION,
+        watermark_path=status.watermark_path,
     )
 
 

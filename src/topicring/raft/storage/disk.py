@@ -50,6 +50,8 @@ class Disk(Protocol):
     does not wait for a `save_snapshot` in progress. Any write may raise `DiskFailedError`.
     """
 
+    watermark_path: str | None
+
     async def load(self) -> StoredReplica | None:
         """Return the verified replica, or None if there is none. Raises `CorruptDataError`."""
 
@@ -72,6 +74,14 @@ class Disk(Protocol):
         """Return the value that survives a process restart but not a host restart."""
 
     def write_watermark(self, watermark: bytes) -> None: ...
+
+    def read_legacy_watermark(self) -> bytes | None:
+        """Return the watermark that a release up to 0.3.0 left for this data directory's path.
+
+        It may be that of another peer, in a container that uses the same path.
+        """
+
+    def delete_legacy_watermark(self) -> None: ...
 
     async def read_value(self, name: str) -> bytes | None:
         """Return a small value that outlives replicas; None if it is absent or corrupt."""

@@ -10,7 +10,8 @@ import xxhash
 from topicring.model.errors import TopicringError
 from topicring.raft.storage.disk import CorruptDataError
 
-FORMAT_VERSION = 1
+# Every earlier version decodes as this one does, with defaults for the fields that it lacks.
+FORMAT_VERSION = 2
 
 _ENVELOPE = struct.Struct("<QH")
 
@@ -32,10 +33,10 @@ def decode_record(label: str, record: object) -> memoryview:
     payload = memoryview(record)[_ENVELOPE.size :]
     if checksum != _compute_checksum(label, version, payload):
         raise CorruptDataError(f"the record '{label}' fails its checksum")
-    if version != FORMAT_VERSION:
+    if version > FORMAT_VERSION:
         raise UnsupportedFormatError(
-            f"the stored data has format version {version}, but this release reads version "
-            f"{FORMAT_VERSION}: upgrade topicring"
+            f"the stored data has format version {version}, but this release reads versions "
+            f"up to {FORMAT_VERSION}: upgrade topicring"
         )
     return payload
 

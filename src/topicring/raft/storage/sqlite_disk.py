@@ -2,7 +2,6 @@
 
 import asyncio
 import fcntl
-import hashlib
 import os
 import queue
 import sqlite3
@@ -23,9 +22,9 @@ from topicring.raft.storage.disk import (
     Snapshot,
     StoredReplica,
 )
-from topicring.raft.storage.records import decode_record, encode_record
+from topicring.raft.storage.records import FORMAT_VERSION, decode_record, encode_record
 from topicring.raft.storage.replica_store import ReplicaStore
-from topicring.raft.storage.watermark import WatermarkFile
+from topicring.raft.storage.watermark import WatermarkFile, read_legacy_watermark
 from topicring.runtime import files
 
 T = TypeVar("T")
@@ -35,24 +34,25 @@ class DirectoryLockedError(TopicringError):
     """Another process uses the data directory."""
 
 
-def get_default_watermark_path(data_directory: Path) -> Path:
-    digest = hashlib.blake2b(bytes(data_directory.resolve()), digest_size=12).hexdigest()
-    return Path("/dev/shm") / f"topicring-{os.geteuid()}-{digest}.watermark"
-
-
 class SqliteDisk:
     """Create it after any fork: it owns a thread, a file lock and a SQLite connection."""
 
-    def __init__(self, data_directory: Path, watermark_path: Path) -> None:
+    def __init__(
+        self, data_directory: Path, watermark_path: Path, legacy_watermark_path: Path | None = None
+    ) -> None:
+        self.watermark_path: str | None = str(watermark_path)
+        self._legacy_watermark_path = legacy_watermark_path
         self._directory = data_directory.absolute()
         try:
             with ExitStack() as resources:
                 self._lock_directory(resources)
                 # Reading this record refuses a newer layout before anything in it is changed.
-                if self._read_value("format") is None:
-                    self._write_value("format", b"")
+                # Writing it makes older releases refuse this one.
+                stored_format, current_format = self._read_value("format"), b"%d" % FORMAT_VERSION
                 self._watermark = WatermarkFile(watermark_path)
                 resources.callback(self._watermark.close)
+                if stored_format != current_format:
+                    self._write_value("format", current_format)
                 self._resources = resources.pop_all()
         except OSError as error:
             raise self._build_failure(error) from error
@@ -102,6 +102,24 @@ class SqliteDisk:
             self._watermark.write(watermark)
         except OSError as error:
             raise DiskFailedError(f"cannot write the watermark: {error}") from error
+
+    def delete_watermark(self) -> None:
+        """Call once the peer has left the exchange."""
+        self._watermark.delete()
+
+    def read_legacy_watermark(self) -> bytes | None:
+        path = self._legacy_watermark_path
+        try:
+            return read_legacy_watermark(path) if path else None
+        except OSError as error:
+            raise DiskFailedError(f"cannot read the watermark {path}: {error}") from error
+
+    def delete_legacy_watermark(self) -> None:
+        try:
+            if path := self._legacy_watermark_path:
+                path.unlink(missing_ok=True)
+        except OSError as error:
+            raise DiskFailedError(f"cannot delete the watermark {path}: {error}") from error
 
     async def read_value(self, name: str) -> bytes | None:
         return await self._submit_operation(lambda: self._read_value(name))

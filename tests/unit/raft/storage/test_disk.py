@@ -134,14 +134,14 @@ async def test_data_directory_is_locked(disk, tmp_path):
 
 async def test_newer_format_is_refused_and_not_called_corrupt(tmp_path, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(records, "FORMAT_VERSION", 2)
+        patch.setattr(records, "FORMAT_VERSION", 3)
         async with open_disk(tmp_path) as disk:
             await create_replica(disk)
-    with pytest.raises(UnsupportedFormatError, match="version 2"):
+    with pytest.raises(UnsupportedFormatError, match="version 3"):
         SqliteDisk(tmp_path / "data", tmp_path / "watermark")
     (tmp_path / "data/format.value").unlink()
     async with open_disk(tmp_path) as disk:
-        with pytest.raises(UnsupportedFormatError, match="version 2"):
+        with pytest.raises(UnsupportedFormatError, match="version 3"):
             await disk.load()
 
 

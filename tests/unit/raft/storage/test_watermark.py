@@ -1,0 +1,72 @@
+import os
+import shutil
+from contextlib import closing
+from pathlib import Path
+
+import pytest
+
+from tests.unit.raft.storage.support import open_disk
+from topicring.model.errors import InvalidRequestError
+from topicring.raft.storage import records, watermark
+from topicring.raft.storage.sqlite_disk import SqliteDisk
+from topicring.raft.storage.watermark import PeerRunningError, WatermarkFile
+
+SAMPLE = sorted((Path(__file__).parents[3] / "compatibility/samples").iterdir())[0]
+
+
+def test_path_differs_by_user_exchange_and_peer(tmp_path, monkeypatch):
+    owners = [("e1", "oslo"), ("e2", "oslo"), ("e1", "bergen"), ("../e1", "oslo")]
+    paths = {watermark.get_watermark_path(tmp_path, *owner) for owner in owners}
+    monkeypatch.setattr(os, "geteuid", lambda: 12345)
+    paths.add(watermark.get_watermark_path(tmp_path, *owners[0]))
+    assert [path.parent for path in paths] == [tmp_path] * 5
+
+
+async def test_second_process_of_a_peer_is_refused_whatever_its_directory(tmp_path):
+    async with open_disk(tmp_path) as disk:
+        disk.write_watermark(b"first")
+        with pytest.raises(PeerRunningError, match="same credentials"):
+            SqliteDisk(tmp_path / "clone", tmp_path / "watermark")
+    disk = SqliteDisk(tmp_path / "clone", tmp_path / "watermark")
+    assert disk.read_watermark() == b"first"
+    await disk.close()
+
+
+def test_watermark_of_another_boot_is_absent(tmp_path, monkeypatch):
+    with closing(WatermarkFile(tmp_path / "watermark")) as file:
+        file.write(b"value")
+    monkeypatch.setattr(watermark, "read_boot_id", lambda: "another")
+    with closing(WatermarkFile(tmp_path / "watermark")) as file:
+        assert file.read() is None
+
+
+def test_close_deletes_only_its_own_unwritten_file(tmp_path):
+    path = tmp_path / "watermark"
+    WatermarkFile(path).close()
+    assert not path.exists()
+    first = WatermarkFile(path)
+    path.unlink()
+    with closing(WatermarkFile(path)):
+        first.close()
+        assert path.exists()
+
+
+def test_runtime_directory_must_be_on_tmpfs():
+    watermark.check_runtime_directory(Path("/dev/shm/not/yet/created"))
+    with pytest.raises(InvalidRequestError, match="--runtime-dir /proc is not on tmpfs"):
+        watermark.check_runtime_directory(Path("/proc"))
+
+
+async def test_upgrade_finds_the_legacy_watermark_and_locks_out_the_old_release(
+    tmp_path, monkeypatch
+):
+    sample = shutil.copytree(SAMPLE, tmp_path / "sample")
+    disk = SqliteDisk(sample / "data", tmp_path / "watermark", sample / "watermark")
+    assert disk.read_watermark() is None
+    assert disk.read_legacy_watermark() in (sample / "watermark").read_bytes()
+    disk.delete_legacy_watermark()
+    assert disk.read_legacy_watermark() is None
+    await disk.close()
+    monkeypatch.setattr(records, "FORMAT_VERSION", 1)
+    with pytest.raises(records.UnsupportedFormatError):
+        SqliteDisk(sample / "data", tmp_path / "watermark")
