@@ -6,8 +6,9 @@ import random
 from collections import Counter
 from collections.abc import Container, Sequence
 
-from topicring.balancing.placement import Spread, exclude_member
+from topicring.balancing.placement import exclude_member
 from topicring.balancing.ranges import MAX_PIECE_COUNT, RangePlan
+from topicring.balancing.spread import Spread
 from topicring.balancing.view import RingView
 from topicring.model.manifest import MAX_GROUP_SIZE
 from topicring.model.ring import VOTER_COUNT, GroupId, PeerInfo, get_live_members
@@ -129,7 +130,9 @@ def find_placement_recipients(view: RingView, donor: int) -> list[int]:
     """Return the ranges whose spread gains more from a learner than that of `donor` loses."""
     members = get_live_members(view.records[donor])
     learners = {
-        (member.peer.region, member.peer.host): member for member in members if not member.is_voter
+        (member.peer.region, member.peer.host, member.peer.institution): member
+        for member in members
+        if not member.is_voter
     }
     losses = [
         (learner.peer, Spread(exclude_member(members, learner)).compute_gain(learner.peer))

@@ -1,18 +1,17 @@
 """Which members of one group vote, and which of them move to another group. Pure."""
 
-from collections import Counter
+import operator
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
-from operator import countOf
 
 from msgspec.structs import replace
 
+from topicring.balancing.spread import Spread
 from topicring.model.ring import (
     COPY_COUNT,
     VOTER_COUNT,
     Member,
     MemberId,
-    PeerInfo,
     RangeRecord,
     get_live_members,
 )
@@ -24,8 +23,6 @@ ABSENT_AFTER = 30.0
 # It stays a member for longer than a host's reboot takes, so that it returns by replaying the log
 # instead of copying a range. See journal/returning-peers.md.
 REMOVE_AFTER = 600.0
-# The number of voters that a group can lose at once.
-MAX_VOTERS_PER_DOMAIN = VOTER_COUNT - COPY_COUNT
 
 
 @dataclass(frozen=True)
@@ -49,44 +46,6 @@ class MemberState:
     def is_expired(self) -> bool:
         """A member that would need a snapshot anyway gains nothing from staying absent."""
         return self.silence >= (ABSENT_AFTER if self.needs_snapshot else REMOVE_AFTER)
-
-
-class Spread:
-    """How a set of members is distributed over the failure domains: regions and hosts."""
-
-    def __init__(self, members: Iterable[Member]) -> None:
-        peers = [member.peer for member in members]
-        self._regions = Counter(peer.region for peer in peers)
-        self._hosts = Counter(peer.host for peer in peers)
-        self._host_regions = {peer.host: peer.region for peer in peers}
-
-    def compute_concentration(self) -> tuple[int, ...]:
-        """Return a sort key that is lowest for the voters that best survive a domain's failure."""
-        hosts, regions = self._hosts.values(), self._regions.values()
-        return (
-            sum(max(0, count - MAX_VOTERS_PER_DOMAIN) for count in hosts),
-            sum(count**2 for count in regions),
-            sum(count**2 for count in hosts),
-        )
-
-    def count_colocated(self, peer: PeerInfo) -> tuple[int, int]:
-        """Return the number of members in the region of `peer`, and on its host."""
-        return self._regions[peer.region], self._hosts[peer.host]
-
-    def compute_gain(self, peer: PeerInfo) -> int:
-        """Return the weight of the placement goals that adding `peer` advances.
-
-        The goals of weight 2 are a reader in each region, and VOTER_COUNT members of which no
-        region, and no host, has more than MAX_VOTERS_PER_DOMAIN. A reader on a second host of a
-        region has weight 1: a coordinator cannot use the lease of a reader on its own host.
-        """
-        gain = int(peer.region not in self._regions)
-        for counts, domain in ((self._regions, peer.region), (self._hosts, peer.host)):
-            if counts[domain] < MAX_VOTERS_PER_DOMAIN:
-                eligible_count = sum(min(count, MAX_VOTERS_PER_DOMAIN) for count in counts.values())
-                gain += eligible_count < VOTER_COUNT
-        host_count = countOf(self._host_regions.values(), peer.region)
-        return 2 * gain + (host_count == 1 and peer.host not in self._hosts)
 
 
 def plan_members(
@@ -116,15 +75,16 @@ def plan_members(
 def find_spreading_learner(members: Sequence[Member], leader_id: MemberId | None) -> Member | None:
     """Return the learner that most improves the voters' spread by replacing one, if any does."""
     voters, learners = _partition_members(members)
-    best_learner, lowest = None, Spread(voters).compute_concentration()
+    replacements = []
     for voter in voters:
         if learners and voter.id != leader_id:
             others = exclude_member(voters, voter)
             learner = _choose_addition(others, learners)
-            concentration = Spread([*others, learner]).compute_concentration()
-            if concentration < lowest:
-                best_learner, lowest = learner, concentration
-    return best_learner
+            spread = Spread(others)
+            before, after = (spread.compute_concentration(each.peer) for each in (voter, learner))
+            if after < before:
+                replacements.append((tuple(map(operator.sub, after, before)), learner))
+    return min(replacements, key=lambda item: item[0])[1] if replacements else None
 
 
 def choose_split_members(states: Sequence[MemberState], count: int) -> tuple[Member, ...] | None:
@@ -182,10 +142,8 @@ def _get_healthy_states(states: Sequence[MemberState]) -> list[MemberState]:
 
 
 def _choose_addition(voters: Sequence[Member], candidates: Sequence[Member]) -> Member:
-    by_domain = {(member.peer.region, member.peer.host): member for member in reversed(candidates)}
-    return min(
-        by_domain.values(), key=lambda member: Spread([*voters, member]).compute_concentration()
-    )
+    spread = Spread(voters)
+    return min(candidates, key=lambda member: spread.compute_concentration(member.peer))
 
 
 def _choose_promotion(states: Sequence[MemberState], leader_id: MemberId) -> Member | None:
@@ -229,8 +187,9 @@ def _choose_demotion(
 
 
 def _rank_demotion(voters: Sequence[Member], state: MemberState) -> tuple[float, ...]:
-    concentration = Spread(exclude_member(voters, state.member)).compute_concentration()
-    return (*concentration, state.is_caught_up, -state.silence)
+    others = Spread(exclude_member(voters, state.member))
+    concentration = others.compute_concentration(state.member.peer)
+    return (*(-count for count in concentration), state.is_caught_up, -state.silence)
 
 
 def _choose_moved_learners(

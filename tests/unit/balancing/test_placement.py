@@ -117,6 +117,43 @@ def test_voters_spread_over_regions():
     assert sorted(count_regions(voters).values()) == [1, 1, 1, 2]
 
 
+def assign_institutions(states, institutions):
+    return [
+        dataclasses.replace(
+            state, member=replace(state.member, peer=replace(state.member.peer, institution=name))
+        )
+        for state, name in zip(states, institutions, strict=True)
+    ]
+
+
+def count_voter_institutions(members):
+    return sorted(Counter(each.peer.institution for each in members if each.is_voter).values())
+
+
+@pytest.mark.parametrize(
+    ("regions", "institutions", "expected_counts"),
+    [
+        ("aaaaaaaa", "uuuuuvvw", [1, 2, 2]),
+        ("aaaaaaaaa", "uuuuuvwxy", [1, 1, 1, 1, 1]),
+        # 5 institutions in 3 regions are preferred to 4 institutions in 4 regions.
+        ("abcdab", "uvwuxy", [1, 1, 1, 1, 1]),
+        # A fifth institution is not worth a third voter in one region.
+        ("aabbca", "uvwxuy", [1, 1, 1, 2]),
+    ],
+)
+def test_voters_spread_over_institutions(regions, institutions, expected_counts):
+    members = plan_all_steps(assign_institutions(build_states(regions), institutions))[-1]
+    assert count_voter_institutions(members) == expected_counts
+
+
+def test_split_and_donation_supply_missing_institutions():
+    states = assign_institutions(build_states("a" * 13), "uvwxy" + "uuuuvwxy")
+    assert count_voter_institutions(choose_split_members(states, 5)) == [1] * 5
+    members = assign_institutions(build_states("aaaaa"), "uuvwy")
+    target = replace(build_record(2, KEY_SPACE), members=tuple(each.member for each in members))
+    assert [each.peer.institution for each in choose_donated_members(states, 1, target)] == ["x"]
+
+
 def test_random_groups_reach_a_stable_configuration():
     rng = random.Random(1)
     for _ in range(400):

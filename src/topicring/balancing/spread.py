@@ -1,0 +1,60 @@
+"""How members are distributed over failure domains: hosts, institutions and regions. Pure."""
+
+from collections import Counter
+from collections.abc import Iterable
+from operator import countOf
+
+from topicring.model.ring import COPY_COUNT, VOTER_COUNT, Member, PeerInfo
+
+# The number of voters that a group can lose at once.
+MAX_VOTERS_PER_DOMAIN = VOTER_COUNT - COPY_COUNT
+
+
+class Spread:
+    def __init__(self, members: Iterable[Member]) -> None:
+        peers = [member.peer for member in members]
+        self._hosts = Counter(peer.host for peer in peers)
+        self._institutions = Counter(peer.institution for peer in peers)
+        self._regions = Counter(peer.region for peer in peers)
+        self._host_regions = {peer.host: peer.region for peer in peers}
+
+    def compute_concentration(self, peer: PeerInfo) -> tuple[int, ...]:
+        """Return how much `peer` would concentrate these voters; the lowest is the best addition.
+
+        First, no domain should hold more voters than the group can lose. Then each voter should
+        be at another institution, as read leases require.
+        """
+        host_count, region_count = self._hosts[peer.host], self._regions[peer.region]
+        institution_count = self._institutions[peer.institution]
+        return (
+            host_count >= MAX_VOTERS_PER_DOMAIN,
+            institution_count >= MAX_VOTERS_PER_DOMAIN,
+            region_count >= MAX_VOTERS_PER_DOMAIN,
+            institution_count,
+            region_count,
+            host_count,
+        )
+
+    def count_colocated(self, peer: PeerInfo) -> tuple[int, int]:
+        """Return the number of members in the region of `peer`, and on its host."""
+        return self._regions[peer.region], self._hosts[peer.host]
+
+    def compute_gain(self, peer: PeerInfo) -> int:
+        """Return the weight of the placement goals that adding `peer` to these members advances.
+
+        The goals of weight 2 are a reader in each region, members at VOTER_COUNT institutions,
+        and VOTER_COUNT members of which no domain has more than MAX_VOTERS_PER_DOMAIN. A reader
+        on a second host of a region has weight 1.
+        """
+        gain = int(peer.region not in self._regions)
+        gain += peer.institution not in self._institutions and len(self._institutions) < VOTER_COUNT
+        for counts, domain in (
+            (self._hosts, peer.host),
+            (self._institutions, peer.institution),
+            (self._regions, peer.region),
+        ):
+            if counts[domain] < MAX_VOTERS_PER_DOMAIN:
+                eligible_count = sum(min(count, MAX_VOTERS_PER_DOMAIN) for count in counts.values())
+                gain += eligible_count < VOTER_COUNT
+        host_count = countOf(self._host_regions.values(), peer.region)
+        return 2 * gain + (host_count == 1 and peer.host not in self._hosts)
