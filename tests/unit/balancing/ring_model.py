@@ -86,10 +86,10 @@ class RingModel:
         count_rows = self.workload.count_rows
         return sum(count_rows(group.interval) * len(group.members) for group in self.ranges)
 
-    def add_peers(self, count, host="host", region="region"):
+    def add_peers(self, count, host="host", region="region", institution=""):
         for _ in range(count):
             self._schedule_callback(
-                self.rng.random(), self._join_group, self._create_peer(host, region)
+                self.rng.random(), self._join_group, self._create_peer(host, region, institution)
             )
 
     def kill_peer(self, name):
@@ -268,9 +268,9 @@ class RingModel:
     def _compute_copy_time(self, interval):
         return self._slowdown * (0.3 + self.workload.count_rows(interval) / 100_000)
 
-    def _create_peer(self, host, region):
+    def _create_peer(self, host, region, institution=""):
         name = f"peer{next(self._ids)}"
-        return PeerInfo(name, f"{name}:7000", host, region)
+        return PeerInfo(name, f"{name}:7000", host, region, institution)
 
     def _is_active(self, name):
         return name not in self._leaving_names and name not in self._death_times

@@ -170,6 +170,18 @@ def test_groups_span_regions_that_join_one_after_the_other():
         assert sorted(regions.values()) == [1, 2, 2]
 
 
+@pytest.mark.parametrize(("institution_count", "expected_counts"), [(3, [1, 2, 2]), (6, [1] * 5)])
+def test_groups_span_institutions_that_join_one_after_the_other(institution_count, expected_counts):
+    model = RingModel(ModelWorkload(), group_size=8)
+    for index in range(institution_count):
+        model.add_peers(60 // institution_count, institution=str(index or ""))
+        model.run_for(15)
+    assert model.run_until_settled() < 200
+    for group in model.ranges:
+        counts = Counter(member.peer.institution for member in group.members if member.is_voter)
+        assert sorted(counts.values()) == expected_counts
+
+
 def test_each_group_gets_readers_on_two_hosts_of_each_region():
     model = RingModel(ModelWorkload(), group_size=10)
     for index in range(16):
