@@ -37,6 +37,9 @@ def run_seed(overrides, is_logging, seed):
 @click.option("--jobs", "job_count", type=click.IntRange(1), default=1, help="Worker processes.")
 @click.option("--log", "is_logging", is_flag=True, help="Print the log, in virtual time.")
 @click.option("--peers", "peer_count", type=click.IntRange(3), help="Initial peer count.")
+@click.option(
+    "--institutions", "institution_count", type=click.IntRange(0), help="0: one for each host."
+)
 @click.option("--rows", "initial_row_count", type=click.IntRange(0), help="Initial descriptors.")
 @click.option("--duration", type=click.FloatRange(1), help="Virtual seconds of load and faults.")
 @click.option("--rate", "request_rate", type=click.FloatRange(0.001), help="Requests a second.")

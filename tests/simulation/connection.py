@@ -1,6 +1,11 @@
 """One end of a simulated TLS connection: an ordered stream of frames."""
 
+import collections
+
+from tests.simulation.interface import HEALTHY_INTERFACE
+
 _SOCKET_BUFFER_BYTES = 1 << 20
+_PACKET_OVERHEAD_BYTES = 90  # IP, TCP and TLS headers.
 _RETRANSMISSION_TIMEOUT = 0.2
 _MAX_REORDERING_DELAY = 1.0
 _COALESCING_WINDOW = 1e-5
@@ -19,9 +24,13 @@ class SimulatedConnection:
         "_process",
         "_receiver",
         "_remote",
+        "_sent_time",
+        "_shaped",
+        "_transmitted_bytes",
         "_unread_bytes",
         "remote_institution",
         "remote_name",
+        "shaped_byte_count",
     )
 
     def __init__(self, network, remote_network):
@@ -36,13 +45,17 @@ class SimulatedConnection:
         self._arrival_time = 0.0  # Of the last event sent; later ones never arrive before it.
         self._unread_bytes = 0
         self._blocked = None  # The events that wait for a partition to heal.
+        self._sent_time = self._fabric.scheduler.now
+        self._shaped = None  # The events that wait for a `Shaper`.
+        self.shaped_byte_count = 0  # What remains of them to be transmitted.
+        self._transmitted_bytes = 0  # Of the first of them.
         network.connections[self] = None
 
     @classmethod
     def open_pair(cls, client_network, server_network, create_receiver):
         client, server = cls(client_network, server_network), cls(server_network, client_network)
         client._remote, server._remote = server, client
-        client._schedule_delivery(0.0, server._accept_connection)
+        client._schedule_delivery(0, server._accept_connection)
         client._receiver = create_receiver(client)
 
     @property
@@ -78,17 +91,15 @@ class SimulatedConnection:
         if conditions.stall_rate and draw() < conditions.stall_rate:
             self.stall(conditions.max_stall * draw())
         self._unread_bytes += size
-        self._schedule_delivery(
-            size / conditions.bytes_per_second, self._remote._receive_frame, frame
-        )
+        self._schedule_delivery(size, self._remote._receive_frame, frame)
 
     def get_queued_bytes(self):
-        return max(0, self._unread_bytes - _SOCKET_BUFFER_BYTES)
+        return max(0, self._unread_bytes - self._transmitted_bytes - _SOCKET_BUFFER_BYTES)
 
     def close(self):
         if not self._is_closed and self._process.is_alive:
             self._close_locally()
-            self._schedule_delivery(0.0, self._remote._close_locally)
+            self._schedule_delivery(0, self._remote._close_locally)
 
     def stall(self, duration):
         """Deliver nothing that is sent from now on until `duration` seconds have passed."""
@@ -106,7 +117,7 @@ class SimulatedConnection:
     def handle_process_exit(self):
         self._close_locally()
         if self._process.host.is_powered:
-            self._schedule_delivery(0.0, self._remote._close_locally)
+            self._schedule_delivery(0, self._remote._close_locally)
 
     def retransmit(self):
         blocked, self._blocked = self._blocked, None
@@ -114,19 +125,73 @@ class SimulatedConnection:
         for event in blocked:
             self._schedule_delivery(*event)
 
-    def _schedule_delivery(self, duration, callback, *args):
-        """Call `callback` at the remote end, in stream order. It occupies `duration` seconds."""
-        fabric, remote = self._fabric, self._remote
+    def transmit_bytes(self, size):
+        """Pass `size` bytes through the `Shaper`. Return whether any remain."""
+        shaped = self._shaped
+        self.shaped_byte_count -= size
+        self._transmitted_bytes += size
+        while shaped and self._transmitted_bytes >= shaped[0][0] + _PACKET_OVERHEAD_BYTES:
+            event = shaped.popleft()
+            self._transmitted_bytes -= event[0] + _PACKET_OVERHEAD_BYTES
+            self._propagate_event(*event)
+        self._sent_time = self._fabric.scheduler.now
+        is_abandoned = self._is_closed and self.shaped_byte_count > _SOCKET_BUFFER_BYTES
+        if shaped and (is_abandoned or self._remote._is_closed):
+            shaped.clear()
+            self._propagate_event(0, self._remote._close_locally)
+        if not shaped:
+            self._shaped, self.shaped_byte_count, self._transmitted_bytes = None, 0, 0
+        return bool(shaped)
+
+    def _schedule_delivery(self, size, callback, *args):
+        """Call `callback` at the remote end, in stream order, once `size` bytes have arrived."""
+        fabric = self._fabric
+        host, remote_host = self._process.host, self._remote._process.host
+        shaper = None
+        is_healthy = host.interface is remote_host.interface is HEALTHY_INTERFACE
+        if not is_healthy and host is not remote_host:
+            shaper = self._apply_interfaces(size, host.interface, remote_host.interface)
+        self._sent_time = fabric.scheduler.now
         if self._is_black_hole:
             return
         if self._blocked is None and fabric.partitions and self._is_partitioned():
-            self._blocked = []
-            fabric.blocked_connections.append(self)
+            self._block_stream()
         if self._blocked is not None:
-            self._blocked.append((duration, callback, *args))
-            return
-        scheduler = fabric.scheduler
-        time = scheduler.now + self._delay * (1.0 + fabric.conditions.jitter * fabric.rng.random())
+            self._blocked.append((size, callback, *args))
+        elif shaper is None and self._shaped is None:
+            self._propagate_event(size, callback, *args)
+        else:
+            self.shaped_byte_count += size + _PACKET_OVERHEAD_BYTES
+            if self._shaped is None:
+                self._shaped = collections.deque()
+                shaper.add_connection(self)
+            self._shaped.append((size, callback, *args))
+
+    def _apply_interfaces(self, size, local, remote):
+        """Apply the faults of both ends' interfaces to one event. Return the slower `Shaper`."""
+        fabric = self._fabric
+        idle_time = fabric.scheduler.now - max(self._sent_time, self._remote._sent_time)
+        idle_timeout = min(local.idle_timeout, remote.idle_timeout)
+        if min(idle_time, self._network.keepalive_interval) > idle_timeout:
+            self.drop_all_traffic()
+        if self._blocked is None and size > min(local.max_frame_bytes, remote.max_frame_bytes):
+            self._block_stream()
+        if local.extra_delay:
+            self.stall(self._delay + local.extra_delay)
+        if local.packet_loss_rate and fabric.rng.random() < local.packet_loss_rate:
+            self.stall(_RETRANSMISSION_TIMEOUT + 3 * self._delay + 2 * local.extra_delay)
+        shapers = filter(None, (local.uplink, remote.downlink))
+        return min(shapers, key=lambda shaper: shaper.bytes_per_second, default=None)
+
+    def _block_stream(self):
+        self._blocked = []
+        self._fabric.blocked_connections.append(self)
+
+    def _propagate_event(self, size, callback, *args):
+        fabric, remote = self._fabric, self._remote
+        scheduler, conditions = fabric.scheduler, fabric.conditions
+        duration = size / conditions.bytes_per_second
+        time = scheduler.now + self._delay * (1.0 + conditions.jitter * fabric.rng.random())
         # Small frames that queue behind another arrive with it, as in one read from a socket.
         if time < self._arrival_time:
             time = self._arrival_time
@@ -137,11 +202,11 @@ class SimulatedConnection:
             scheduler.deliver_at(time, remote._process, callback, *args)
         elif remote._process.host.is_powered and not self._is_closed:
             scheduler.deliver_at(
-                time, scheduler.driver, remote._schedule_delivery, 0.0, self._close_locally
+                time, scheduler.driver, remote._schedule_delivery, 0, self._close_locally
             )
 
     def _is_partitioned(self):
-        return self._fabric.is_blocked(self._network.name, self.remote_name)
+        return self._fabric.is_blocked(self._process.name, self._remote._process.name)
 
     def _send_out_of_order(self, frame):
         if self._is_black_hole or self._is_partitioned():

@@ -46,18 +46,31 @@ class Exchange:
         self.hosts = []
         self.nodes = {}  # By name, without the decommissioned ones.
         self.drives = []  # With those of decommissioned nodes.
+        self.watermarks = {}  # By peer name and host, for the nodes whose drives were copied.
+        self._clones = []
+        self._newest_host = None
         self._node_indices = itertools.count()
         self._rng = scheduler.create_rng("exchange")
         self.monitor.handoff_listeners.append(lambda _: self.counters.update(["handoff_steps"]))
 
     async def found_ring(self, founder_count):
         """Start `founder_count` peers, found the ring on them, and wait until they are ready."""
+        await self.run_bootstrap(await self.start_founders(founder_count))
+        await self._wait_for_nodes(lambda node: node.is_ready, "is not ready after founding")
+
+    async def start_founders(self, founder_count):
         founders = [self.add_node() for _ in range(founder_count)]
         await self._wait_for_nodes(lambda node: node.peer is not None, "has not started")
-        process = self.hosts[0].start_process("administrator")
-        await process.run(self._run_bootstrap(process, [node.address for node in founders]))
-        process.kill()
-        await self._wait_for_nodes(lambda node: node.is_ready, "is not ready after founding")
+        return founders
+
+    async def run_bootstrap(self, founders):
+        """Run `topicring bootstrap` once, and raise its error, if any."""
+        host = Host(self.scheduler, "administrator", founders[0].host.region)
+        process = host.start_process("administrator")
+        try:
+            await process.run(self._found_ring(process, [node.address for node in founders]))
+        finally:
+            process.kill()
 
     async def restore_ring(self, group_sizes):
         """Start from the disks of an empty ring with equal ranges, and skip its growth."""
@@ -78,11 +91,54 @@ class Exchange:
             node.start()
         await self.wait_until_converged()
 
-    def add_node(self):
+    def add_node(self, host=None):
         """Start a new peer, which joins by itself."""
-        node = self._create_node()
+        node = self._create_node(host)
         node.start()
         return node
+
+    def add_spare_host(self, node):
+        """Return a new, empty host in the institution and region of `node`."""
+        return self._add_host(node.host.region, node.institution)
+
+    def add_clone(self, node, host=None):
+        """Return a stopped node with the certificate of `node`, and a copy of its directory.
+
+        The clone has its own address, on `host` or else a spare one. Decommission it, or call
+        `replace_with_clone`, before the run's final checks.
+        """
+        clone = Node(self, node.name, node.host)
+        clone.drive = node.copy_drive(host or self.add_spare_host(node))
+        clone.institution, clone.read_policy = node.institution, node.read_policy
+        self._clones.append(clone)
+        clone.label = f"{node.name}-clone{len(self._clones)}"
+        clone.port += 1000 * len(self._clones)
+        self.nodes[clone.label] = clone
+        return clone
+
+    def replace_with_clone(self, clone):
+        """Decommission the original, and restart `clone` as the only node of that name."""
+        if original := self.nodes.get(clone.name):
+            original.decommission()
+        clone.decommission()
+        clone.label = clone.name
+        self.nodes[clone.label] = clone
+        clone.start()
+
+    def get_namesakes(self, node):
+        """Return the other nodes that use the certificate of `node`."""
+        candidates = dict.fromkeys((self.nodes.get(node.name), *self._clones))
+        return [
+            other
+            for other in candidates
+            if other and other is not node and other.name == node.name
+            if self.nodes.get(other.label) is other
+        ]
+
+    def start_nodes(self, host):
+        for node in self.nodes.values():
+            if node.host is host:
+                node.start()
 
     def choose_seeds(self, node):
         addresses = self._get_member_addresses(node)
@@ -132,22 +188,25 @@ class Exchange:
         nodes = self.nodes.values()
         return [node.address for node in nodes if node.drive.image.replica and node is not excluded]
 
-    def _create_node(self):
-        index = next(self._node_indices)
-        if index % self.scenario.peers_per_host == 0:
-            self._add_host()
-        node = self.nodes[f"p{index}"] = Node(self, f"p{index}", self.hosts[-1])
+    def _create_node(self, host=None):
+        index, scenario = next(self._node_indices), self.scenario
+        host_index, index_on_host = divmod(index, scenario.peers_per_host)
+        if index_on_host == 0:
+            region = f"region{host_index % scenario.region_count}"
+            self._newest_host = self._add_host(region, scenario.get_institution(host_index))
+        node = self.nodes[f"p{index}"] = Node(self, f"p{index}", host or self._newest_host)
         if index % 2:
             node.read_policy = ReadPolicy(radius_prediction="always")
         self.drives.append(node.drive)
         return node
 
-    def _add_host(self):
-        index = len(self.hosts)
-        region = f"region{index % self.scenario.region_count}"
+    def _add_host(self, region, institution):
         # The extremes are the likeliest to expose a missing drift allowance.
         drift = 0.99 * MAX_CLOCK_DRIFT * self._rng.choice((-1, 1, self._rng.uniform(-1, 1)))
-        self.hosts.append(Host(self.scheduler, f"host{index}", region, drift))
+        host = Host(self.scheduler, f"host{len(self.hosts)}", region, drift, institution)
+        host.synchronize_wall_clock()
+        self.hosts.append(host)
+        return host
 
     async def _store_group(self, ring_id, interval, size):
         state = RangeState(self.manifest)
@@ -168,7 +227,7 @@ class Exchange:
             await process.run(create_founder(disk, identity, members, segments))
             process.kill()
 
-    async def _run_bootstrap(self, process, addresses):
+    async def _found_ring(self, process, addresses):
         runtime = SimulatedRuntime(process)
         local = PeerInfo(process.name, "", process.host.name, process.host.region)
         endpoint = Endpoint(runtime, SimulatedNetwork(self.fabric, process), local, self.manifest)

@@ -2,9 +2,11 @@
 
 import asyncio
 import errno
-from dataclasses import dataclass
+import math
+from dataclasses import dataclass, replace
 
 from tests.simulation.connection import SimulatedConnection
+from tests.simulation.interface import HEALTHY_INTERFACE
 
 _CONNECT_RETRY_DELAYS = (1, 2, 4, 8, 16, 32, 64)  # Linux's SYN retransmission schedule.
 
@@ -33,7 +35,7 @@ class Conditions:
 
 @dataclass(frozen=True, eq=False)
 class Partition:
-    """Blocks traffic between the peers named in `inside` and in `outside` (None: all others)."""
+    """Blocks traffic between the process names in `inside` and `outside` (None: all others)."""
 
     inside: frozenset
     outside: frozenset | None = None
@@ -69,6 +71,16 @@ class Fabric:
     def remove_partition(self, partition):
         """Heal `partition`. Connections then retransmit what they sent during it."""
         self.partitions.remove(partition)
+        self._retransmit_blocked()
+
+    def update_interface(self, host, **changes):
+        """Set fields of the `Interface` of `host`."""
+        previous, interface = host.interface, replace(host.interface, **changes)
+        host.interface = HEALTHY_INTERFACE if interface == HEALTHY_INTERFACE else interface
+        if interface.max_frame_bytes > previous.max_frame_bytes:
+            self._retransmit_blocked()
+
+    def _retransmit_blocked(self):
         blocked, self.blocked_connections = self.blocked_connections, []
         for connection in blocked:
             connection.retransmit()
@@ -91,12 +103,15 @@ class Fabric:
 
 
 class SimulatedNetwork:
-    """The `Network` of `process`, whose certificate bears the process's name."""
+    """The `Network` of `process`, whose certificate bears `name`, or else the process's name."""
 
-    def __init__(self, fabric, process, listen_address=None, institution=""):
+    # The period of the kernel's TCP keepalive, which keeps a connection through a firewall.
+    keepalive_interval = math.inf
+
+    def __init__(self, fabric, process, listen_address=None, institution="", name=None):
         self.fabric = fabric
         self.process = process
-        self.name = process.name
+        self.name = name or process.name
         self.institution = institution
         self.connections = {}  # The open ones, as an ordered set.
         self.sent_byte_count = 0
@@ -136,15 +151,22 @@ class SimulatedNetwork:
             if server is None:
                 await asyncio.sleep(2 * fabric.conditions.region_delay)
                 raise ConnectionRefusedError(errno.ECONNREFUSED, f"nothing listens on {address}")
-            host = server.process.host
+            local_host, host = self.process.host, server.process.host
             if (
                 host.is_powered
                 and not host.is_paused
-                and not fabric.is_blocked(self.name, server.name)
-                and not fabric.is_blocked(server.name, self.name)
+                and not fabric.is_blocked(self.process.name, server.process.name)
+                and not fabric.is_blocked(server.process.name, self.process.name)
+                and (host is local_host or not _is_handshake_dropped(local_host, host, fabric.rng))
                 and fabric.rng.random() >= fabric.conditions.packet_loss_rate
             ):
-                await asyncio.sleep(2 * fabric.get_delay(self.process.host, host))
+                delay = 2 * fabric.get_delay(local_host, host)
+                if host is not local_host:
+                    delay += local_host.interface.extra_delay + host.interface.extra_delay
+                await asyncio.sleep(delay)
+                policies = (local_host.interface.outbound_dials, host.interface.inbound_dials)
+                if host is not local_host and "refuse" in policies:
+                    raise ConnectionRefusedError(errno.ECONNREFUSED, f"{address} is filtered")
                 return server
             await asyncio.sleep(retry_delay)
         raise OSError(errno.EHOSTUNREACH, f"{address} is unreachable")
@@ -153,3 +175,10 @@ class SimulatedNetwork:
         self.create_receiver = None
         for connection in list(self.connections):
             connection.handle_process_exit()
+
+
+def _is_handshake_dropped(client_host, server_host, rng):
+    client, server = client_host.interface, server_host.interface
+    loss_rate = client.packet_loss_rate + server.packet_loss_rate
+    is_lost = loss_rate > 0 and rng.random() < loss_rate
+    return is_lost or "drop" in (client.outbound_dials, server.inbound_dials)

@@ -12,6 +12,7 @@ from topicring.model.read_policy import ReadPolicy
 from topicring.model.ring import PeerInfo
 from topicring.raft.storage.disk import DiskFailedError
 from topicring.server.peer import Peer
+from topicring.transport.frames import PROTOCOL_VERSION
 
 logger = logging.getLogger(__name__)
 
@@ -20,10 +21,12 @@ _SUPERVISOR_RESTART_DELAY = 2.0
 
 class Node:
     def __init__(self, exchange, name, host):
-        self.name = name
-        self.host = host
+        self.name = name  # As in the certificate, which a clone shares.
+        self.label = name  # Unique: the key in `Exchange.nodes`, in partitions and in the log.
+        self.institution = host.institution
+        self.version = PROTOCOL_VERSION
         self.port = 7000  # Change it while the node is down to restart at a new address.
-        self.drive = Drive(host)
+        self.drive = Drive(host)  # The data directory. Replace it while the node is down.
         self.process = self.network = None
         self.peer = None  # Set from the end of `Peer.start` to the start of `Peer.stop` or a kill.
         self.seeds = ()
@@ -32,12 +35,19 @@ class Node:
         self._exchange = exchange
 
     @property
+    def host(self):
+        return self.drive.host
+
+    @property
     def address(self):
-        return f"{self.name}.invalid:{self.port}"
+        return f"{self.label}.invalid:{self.port}"
 
     @property
     def info(self):
-        return PeerInfo(self.name, self.address, self.host.name, self.host.region)
+        host = self.host
+        return PeerInfo(
+            self.name, self.address, host.name, host.region, self.institution, self.version
+        )
 
     @property
     def is_running(self):
@@ -63,13 +73,22 @@ class Node:
     def start(self):
         """Start the peer, unless it is running, is decommissioned or has no power."""
         exchange = self._exchange
-        if self.is_running or self.name not in exchange.nodes or not self.host.is_powered:
+        if self.is_running or exchange.nodes.get(self.label) is not self:
+            return
+        if not self.host.is_powered:
+            return
+        if self._is_watermark_locked():
+            logger.info("exit of %s: another process has locked its watermark", self.label)
+            exchange.counters["locked_watermarks"] += 1
+            exchange.scheduler.call_later(_SUPERVISOR_RESTART_DELAY, self.start)
             return
         self.seeds = exchange.choose_seeds(self)
-        logger.info("start %s at %s on %s", self.name, self.address, self.host.name)
-        self.process = self.host.start_process(self.name)
+        logger.info("start %s at %s on %s", self.label, self.address, self.host.name)
+        self.process = self.host.start_process(self.label)
         self.process.exit_callbacks.append(self._clear_peer)
-        self.network = SimulatedNetwork(exchange.fabric, self.process, self.address)
+        self.network = SimulatedNetwork(
+            exchange.fabric, self.process, self.address, self.institution, self.name
+        )
         self.process.spawn(self._run_peer())
 
     def kill(self):
@@ -78,8 +97,27 @@ class Node:
 
     def decommission(self):
         """Remove the node permanently."""
-        self._exchange.nodes.pop(self.name, None)
+        if self._exchange.nodes.get(self.label) is self:
+            del self._exchange.nodes[self.label]
         self.kill()
+
+    def reboot(self):
+        """Reboot the node's host at once, and start all of that host's nodes."""
+        self.host.power_off()
+        self.host.power_on()
+        self._exchange.start_nodes(self.host)
+
+    def copy_drive(self, host=None):
+        """Return a copy of the data directory as it is now, on `host` or else the same host."""
+        drive = Drive(host or self.host)
+        drive.image = self.drive.image
+        # All copies belong to one peer: they count once toward a write's durable copies, and
+        # share one watermark on each host.
+        drive.sync_records = self.drive.sync_records
+        watermarks = self._exchange.watermarks
+        watermarks[self.name, self.host] = self.drive.watermarks
+        drive.watermarks = watermarks.setdefault((self.name, drive.host), drive.watermarks)
+        return drive
 
     async def stop(self):
         """Stop the peer as SIGTERM does."""
@@ -100,6 +138,12 @@ class Node:
             await self.stop()
             self.decommission()
         self.is_leaving = False
+
+    def _is_watermark_locked(self):
+        return any(
+            node.is_running and node.drive.watermarks is self.drive.watermarks
+            for node in self._exchange.get_namesakes(self)
+        )
 
     async def _run_peer(self):
         peer = Peer(

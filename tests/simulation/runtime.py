@@ -6,6 +6,7 @@ import asyncio
 class SimulatedRuntime:
     def __init__(self, process, mean_worker_delay=0.005):
         self.rng = process.scheduler.create_rng(f"runtime {process.name}")
+        self.boot_id = process.host.boot_id
         self.get_time = process.host.get_time
         self.get_wall_time = process.host.get_wall_time
         self._mean_worker_delay = mean_worker_delay

@@ -28,6 +28,12 @@ class Scenario:
     is_key_set_fixed: bool = False  # Only the initial rows are updated, deleted and restored.
     uniform_fraction: float = 0.0  # Of the vectors. The others are skewed.
     convergence_timeout: float = 600.0
+    institution_count: int = 0  # Hosts belong to them in turn. 0 gives each host its own.
+
+    def get_institution(self, host_index):
+        if self.institution_count == 1:
+            return ""  # As in certificates that name none.
+        return f"institution{host_index % (self.institution_count or host_index + 1)}"
 
 
 def generate_scenario(seed, extra_faults=(), **overrides):
@@ -48,6 +54,7 @@ def generate_scenario(seed, extra_faults=(), **overrides):
         duration=rng.choice((30.0, 60.0, 90.0)),
         faults=tuple(name for name in DEFAULT_FAULTS if rng.random() < fault_probability),
         mean_fault_gap=rng.choice((1.0, 3.0, 8.0)),
+        institution_count=rng.choice((0, 0, 0, 6, 3, 1)),
     )
     scenario = replace(scenario, **overrides)
     return replace(scenario, faults=(*scenario.faults, *extra_faults))

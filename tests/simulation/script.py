@@ -136,7 +136,7 @@ class Controller:
         Returns the step for the event "appended", and its result for "applied".
         """
         future = asyncio.get_running_loop().create_future()
-        self._step_waiters[step_type, event, node and node.name].append(future)
+        self._step_waiters[step_type, event, node and node.label].append(future)
         try:
             async with asyncio.timeout(_STEP_TIMEOUT):
                 return await future
@@ -176,12 +176,20 @@ class Controller:
 
     @contextlib.contextmanager
     def partition_nodes(self, inside, outside, **directions):
-        inside_names = frozenset(node.name for node in inside)
-        outside_names = frozenset(node.name for node in outside) - inside_names
+        inside_names = frozenset(node.label for node in inside)
+        outside_names = frozenset(node.label for node in outside) - inside_names
         partition = Partition(inside_names, outside_names, **directions)
         self.exchange.fabric.add_partition(partition)
         yield
         self.exchange.fabric.remove_partition(partition)
+
+    @contextlib.contextmanager
+    def degrade_interface(self, host, **changes):
+        """Set fields of the `Interface` of `host` during the block."""
+        previous = {name: getattr(host.interface, name) for name in changes}
+        self.exchange.fabric.update_interface(host, **changes)
+        yield
+        self.exchange.fabric.update_interface(host, **previous)
 
     def _notify_waiters(self, command, event, result):
         for name in (None, self.exchange.scheduler.current_process.name):
