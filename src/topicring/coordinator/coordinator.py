@@ -11,10 +11,17 @@ from topicring.coordinator.coverage import build_partition
 from topicring.coordinator.links import maintain_links
 from topicring.coordinator.scan import run_scan
 from topicring.coordinator.search import QueryAnswer, run_search
-from topicring.coordinator.writes import RowResult, delete_keys, register_rows
+from topicring.coordinator.writes import (
+    AbandonmentCheck,
+    RowResult,
+    cancel_request,
+    delete_keys,
+    register_rows,
+)
 from topicring.curve.interval import KEY_SPACE_END, Interval, increment_key
 from topicring.gossip.gossip import Gossip
 from topicring.model.batch import DescriptorBatch
+from topicring.model.errors import TopicringError
 from topicring.model.manifest import Manifest
 from topicring.model.read_policy import DEFAULT_READ_POLICY, ReadPolicy
 from topicring.replica.messages import ScanRequest
@@ -61,16 +68,31 @@ class Coordinator:
         return await run_search(self._context, self._search_hedging, bytes(vector), k, timeout)
 
     async def register(
-        self, batch: DescriptorBatch, request_id: bytes, timeout: float
+        self,
+        batch: DescriptorBatch,
+        request_id: bytes,
+        timeout: float,
+        is_abandoned: AbandonmentCheck = None,
     ) -> list[RowResult]:
         """Return the result of each row, in request order. Of repeated keys, the last is stored."""
-        return await register_rows(self._context, batch, request_id, timeout)
+        return await register_rows(self._context, batch, request_id, timeout, is_abandoned)
 
     async def delete(
-        self, keys: Sequence[bytes], publisher: str | None, request_id: bytes, timeout: float
+        self,
+        keys: Sequence[bytes],
+        publisher: str | None,
+        request_id: bytes,
+        timeout: float,
+        is_abandoned: AbandonmentCheck = None,
     ) -> list[RowResult]:
         """Return the result of each key, in request order. `publisher` None may delete any."""
-        return await delete_keys(self._context, keys, publisher, request_id, timeout)
+        return await delete_keys(self._context, keys, publisher, request_id, timeout, is_abandoned)
+
+    async def cancel_request(
+        self, keys: Sequence[bytes], request_id: bytes, timeout: float
+    ) -> list[TopicringError | None]:
+        """Keep late copies of a write from changing `keys`. Return each key's failure, or None."""
+        return await cancel_request(self._context, keys, request_id, timeout)
 
     async def get_descriptor(self, key: bytes, timeout: float) -> DescriptorBatch:
         """Return the row with `key`, or an empty batch. UnavailableError if that is unknown."""

@@ -2,6 +2,9 @@
 
 Every attempt carries the same request id, so the groups apply each row at most once. A row fails
 with a "nothing was written" error only if that holds for every attempt that contained the row.
+
+No attempt starts once the deadline has passed or the client has gone, because the client may have
+sent a later write by then. The leader checks the deadline again.
 """
 
 import asyncio
@@ -15,6 +18,7 @@ from topicring.gossip.range_map import Route
 from topicring.model.batch import DescriptorBatch
 from topicring.model.errors import (
     ClockSkewError,
+    InvalidRequestError,
     OutcomeUnknownError,
     OverloadedError,
     RequestExpiredError,
@@ -25,16 +29,20 @@ from topicring.model.keys import split_keys
 from topicring.model.ring import PeerInfo
 from topicring.replica.messages import (
     MAX_WRITE_BYTES,
+    NO_PUBLISHER,
     WRITE,
+    DeadlinePassed,
     Deletion,
-    Redirect,
     Registration,
     RowOutcome,
+    WriteReply,
     WriteRequest,
 )
 from topicring.transport.method import NotSentError
 
 RowResult = RowOutcome | TopicringError
+# Returns whether the client has stopped waiting. None if that cannot be observed.
+AbandonmentCheck = Callable[[], bool] | None
 
 MAX_CONCURRENT_CHUNKS = 4
 FIRST_ATTEMPT_TIMEOUT = 2.5
@@ -54,10 +62,18 @@ BATCHING_PERIOD_PER_PEER = 250e-6
 _FINAL_REFUSALS = (RequestExpiredError, ClockSkewError)
 _NOTHING_WRITTEN = (NotSentError, UnavailableError, OverloadedError, *_FINAL_REFUSALS)
 _OUTCOMES = tuple(RowOutcome)
+_CONFLICT_MESSAGE = (
+    "the Idempotency-Key was already used for this descriptor with other metadata or another "
+    "token, or was cancelled; nothing was written. Send a new key with each new write"
+)
 
 
 async def register_rows(
-    context: CoordinatorContext, batch: DescriptorBatch, request_id: bytes, timeout: float
+    context: CoordinatorContext,
+    batch: DescriptorBatch,
+    request_id: bytes,
+    timeout: float,
+    is_abandoned: AbandonmentCheck = None,
 ) -> list[RowResult]:
     keys = split_keys(batch.key_data)
     last_rows = {key: row for row, key in enumerate(keys)}
@@ -68,7 +84,7 @@ async def register_rows(
     def encode_rows(rows: range) -> Registration:
         return Registration(request_id, batch.slice(rows.start, rows.stop).encode())
 
-    write = _RoutedWrite(context, ascending, encode_rows, timeout)
+    write = _RoutedWrite(context, ascending, encode_rows, timeout, is_abandoned)
     await write.run(batch.find_cuts(MAX_WRITE_BYTES))
     return [write.results[key] for key in keys]
 
@@ -79,15 +95,36 @@ async def delete_keys(
     publisher: str | None,
     request_id: bytes,
     timeout: float,
+    is_abandoned: AbandonmentCheck = None,
+    cancels_registration: bool = False,
 ) -> list[RowResult]:
     ascending = sorted(set(keys))
 
     def encode_rows(rows: range) -> Deletion:
-        return Deletion(request_id, b"".join(ascending[rows.start : rows.stop]), publisher)
+        key_data = b"".join(ascending[rows.start : rows.stop])
+        return Deletion(request_id, key_data, publisher, cancels_registration)
 
-    write = _RoutedWrite(context, ascending, encode_rows, timeout)
+    write = _RoutedWrite(context, ascending, encode_rows, timeout, is_abandoned)
     await write.run([*range(0, len(ascending), MAX_WRITE_BYTES // KEY_BYTES), len(ascending)])
     return [write.results[key] for key in keys]
+
+
+async def cancel_request(
+    context: CoordinatorContext, keys: Sequence[bytes], request_id: bytes, timeout: float
+) -> list[TopicringError | None]:
+    """Return None for each key that no write with `request_id` can change any more."""
+
+    def find_error(*results: RowResult) -> TopicringError | None:
+        # A conflict or an expired id also proves that a late copy would be refused.
+        errors = (result for result in results if isinstance(result, TopicringError))
+        proofs = InvalidRequestError, RequestExpiredError
+        return next((error for error in errors if not isinstance(error, proofs)), None)
+
+    deletions, registrations = await asyncio.gather(
+        delete_keys(context, keys, NO_PUBLISHER, request_id, timeout),
+        delete_keys(context, keys, NO_PUBLISHER, request_id, timeout, cancels_registration=True),
+    )
+    return list(map(find_error, deletions, registrations))
 
 
 class _RoutedWrite:
@@ -99,13 +136,15 @@ class _RoutedWrite:
         keys: list[bytes],
         encode_rows: Callable[[range], Registration | Deletion],
         timeout: float,
+        is_abandoned: AbandonmentCheck,
     ) -> None:
         self.context = context
+        self.is_abandoned = is_abandoned
         self.keys = keys
         self.encode_rows = encode_rows
         self.results: dict[bytes, RowResult] = {}
         self.deadline = context.runtime.get_time() + timeout
-        self.last_attempt_time = self.deadline - min(MIN_RETRY_TIMEOUT, timeout / 4)
+        self.last_attempt_time = self.deadline - min(MIN_RETRY_TIMEOUT, max(timeout, 0) / 4)
         self.batching_period = (
             _compute_bulk_batching_period(context, len(keys)) if len(keys) > 1 else 0.0
         )
@@ -134,6 +173,7 @@ class _SpanWrite:
         self._may_be_written = may_be_written
         self._locator = LeaderLocator(write.context)
         self._attempt_timeout = FIRST_ATTEMPT_TIMEOUT + ATTEMPT_TIMEOUT_PER_ROW * len(rows)
+        self._leader_clock_offset = 0.0
         self._error_type: type[TopicringError] = UnavailableError
         self._failure = "no leader was reached before the deadline"
 
@@ -144,6 +184,9 @@ class _SpanWrite:
             if len(self._rows) > 1 and len(spans := self._split_by_route()) > 1:
                 await self._write_spans(spans)
                 return
+            if self._write.is_abandoned and self._write.is_abandoned():
+                self._failure = "the client has disconnected"
+                break
             route = self._find_route()
             if route is None:
                 self._failure = "no owner is known"
@@ -179,16 +222,20 @@ class _SpanWrite:
 
     async def _send_attempt(self, peer: PeerInfo, *, may_relay: bool) -> bool:
         """Set the final result of each row, or return False if another attempt may succeed."""
+        runtime = self._context.runtime
+        # Read first, so that a pause between the two readings cannot extend the deadline.
+        leader_time = runtime.get_wall_time() + self._leader_clock_offset
         timeout = min(self._attempt_timeout, self._get_remaining_time())
         request = WriteRequest(
             self._write.encode_rows(self._rows),
             LEADER_TIMEOUT_FRACTION * timeout,
             may_relay,
             self._write.batching_period,
+            leader_time + LEADER_TIMEOUT_FRACTION * timeout,
         )
         try:
             reply = await self._context.endpoint.call(peer, WRITE, request, timeout)
-            if not isinstance(reply, Redirect):
+            if isinstance(reply, WriteReply):
                 self._set_results(_decode_outcomes(reply.outcomes, len(self._rows)))
                 return True
         except TopicringError as error:
@@ -196,8 +243,13 @@ class _SpanWrite:
             if is_final := isinstance(error, _FINAL_REFUSALS):
                 self._fail_rows()
             return is_final
-        self._context.gossip.merge_records(reply.records)
-        self._locator.record_redirect(peer, reply.leader)
+        if isinstance(reply, DeadlinePassed):
+            self._leader_clock_offset = reply.wall_time - runtime.get_wall_time()
+            self._failure = f"{peer.name}: the write reached the leader after its deadline"
+            self._locator.record_redirect(peer, peer)
+        else:
+            self._context.gossip.merge_records(reply.records)
+            self._locator.record_redirect(peer, reply.leader)
         self._error_type = UnavailableError
         return False
 
@@ -267,4 +319,7 @@ def _compute_bulk_batching_period(context: CoordinatorContext, row_count: int) -
 def _decode_outcomes(outcomes: bytes, row_count: int) -> list[RowResult]:
     if len(outcomes) != row_count or max(outcomes) >= len(_OUTCOMES):
         raise OutcomeUnknownError(f"malformed reply: {len(outcomes)} outcomes for {row_count} rows")
-    return [_OUTCOMES[outcome] for outcome in outcomes]
+    results: Sequence[RowResult] = _OUTCOMES
+    if RowOutcome.CONFLICT in outcomes:
+        results = (*_OUTCOMES[: RowOutcome.CONFLICT], InvalidRequestError(_CONFLICT_MESSAGE))
+    return [results[outcome] for outcome in outcomes]

@@ -7,6 +7,7 @@ from topicring.model.batch import DescriptorBatch
 from topicring.model.keys import count_keys
 from topicring.model.ring import GroupId
 from topicring.replica.handoff.steps import SourceStep, TargetStep
+from topicring.replica.history import compute_digest, compute_digests
 from topicring.replica.messages import Deletion, Registration
 
 
@@ -42,6 +43,12 @@ class Write(msgspec.Struct, gc=False):
             and self.keys[-KEY_BYTES:] < interval.end
         )
 
+    def compute_digests(self) -> bytes:
+        """Digest all that the write says about each key, other than the key."""
+        if self.rows is None:
+            return compute_digest(msgspec.msgpack.encode(self.publisher)) * self.row_count
+        return compute_digests(self.rows)
+
     def get_span(self) -> Interval:
         return Interval(self.keys[:KEY_BYTES], increment_key(self.keys[-KEY_BYTES:]))
 
@@ -52,7 +59,8 @@ DecodedCommand = Write | SourceStep | TargetStep | Takeover
 def decode_write(write: Registration | Deletion, dimensions: int) -> Write:
     if isinstance(write, Deletion):
         keys = write.keys
-        return Write(write.request_id + b"d", keys, count_keys(keys), None, write.publisher)
+        kind = b"r" if write.cancels_registration else b"d"
+        return Write(write.request_id + kind, keys, count_keys(keys), None, write.publisher)
     rows = DescriptorBatch.decode(write.rows, dimensions)
     return Write(write.request_id + b"r", rows.key_data, count_keys(rows.key_data), rows)
 

@@ -3,6 +3,10 @@
 Invariant: every (request, descriptor) pair that was ever applied to an owned key either has a
 record here or has an expired issue time. Both depend on the log alone, never on a local clock, so
 all replicas agree.
+
+A record also holds a digest of what the request wrote to each descriptor, which tells a retry from
+another write that reuses the request id. Either changes nothing, so a record without digests leads
+to the same state.
 """
 
 import heapq
@@ -11,27 +15,36 @@ from itertools import pairwise
 
 import numpy as np
 from numpy.typing import NDArray
+from xxhash import xxh3_64_intdigest
 
 from topicring.curve.interval import Interval
+from topicring.model.batch import DescriptorBatch
 from topicring.model.keys import KEY_STRING
 from topicring.model.request_id import ISSUE_TIME_BYTES, get_issue_time_ms
+from topicring.replica.messages import RowOutcome
 
 NOT_APPLIED = 255  # In place of a RowOutcome.
 
 # Above a soft limit, records older than the retention are evicted; above a hard limit, any are.
+# Replaying a log must evict the same records, so the limits are part of the stored format.
 RETENTION_MS = 120_000
 SOFT_REQUEST_LIMIT = 4_096
-SOFT_BYTE_LIMIT = 1 << 20
+SOFT_ROW_LIMIT = 21_399
 HARD_REQUEST_LIMIT = 262_144
-HARD_BYTE_LIMIT = 128 << 20
+HARD_ROW_LIMIT = 2_739_137
 # Spreads the eviction that follows a burst over many writes.
 MAX_EVICTIONS_PER_WRITE = 64
 MAX_EVICTED_SPANS = 16
 
 TimeSpan = tuple[int, int]  # The first and the last issue time, in Unix milliseconds.
 
-# The record of a request is an array of these, in key order.
-_ROW = np.dtype([("key", KEY_STRING), ("outcome", np.uint8)])
+# The record of a request is its version byte and an array of `_ROW`, in key order.
+_VERSION = b"\x02"
+_DIGEST_BYTES = 7
+_ROW = np.dtype([("key", KEY_STRING), ("outcome", np.uint8), ("digest", f"S{_DIGEST_BYTES}")])
+# Version 1 has no version byte. Its length, 49 n, is a multiple of 7, which 56 n + 1 never is.
+_VERSION_1_ROW = np.dtype([("key", KEY_STRING), ("outcome", np.uint8)])
+_UNKNOWN_DIGEST = b""
 
 
 class RequestHistory:
@@ -42,7 +55,7 @@ class RequestHistory:
         self.evicted_spans: tuple[TimeSpan, ...] = ()
         self.records: dict[bytes, bytes] = {}
         self._eviction_heap: list[bytes] = []
-        self._byte_count = 0
+        self._row_count = 0
 
     def is_expired(self, request_key: bytes) -> bool:
         issue_time_ms = get_issue_time_ms(request_key)
@@ -68,53 +81,86 @@ class RequestHistory:
             merged[index : index + 2] = [(merged[index][0], merged[index + 1][1])]
         self.evicted_spans = tuple(merged)
 
-    def get_outcomes(self, request_key: bytes, keys: bytes) -> NDArray[np.uint8]:
-        """Return the recorded outcome, or NOT_APPLIED, for each key of a recorded request."""
-        rows = np.frombuffer(self.records[request_key], _ROW)
+    def get_outcomes(self, request_key: bytes, keys: bytes, digests: bytes) -> NDArray[np.uint8]:
+        """Return the recorded outcome, CONFLICT or NOT_APPLIED for each key of a known request."""
+        rows = _decode_record(self.records[request_key])
         key_strings = np.frombuffer(keys, KEY_STRING)
         nearest = rows[np.searchsorted(rows["key"], key_strings).clip(max=len(rows) - 1)]
-        return np.where(nearest["key"] == key_strings, nearest["outcome"], np.uint8(NOT_APPLIED))
+        recorded = nearest["digest"]
+        is_retry = (recorded == np.frombuffer(digests, recorded.dtype)) | (
+            recorded == _UNKNOWN_DIGEST
+        )
+        outcomes = np.where(is_retry, nearest["outcome"], np.uint8(RowOutcome.CONFLICT))
+        return np.where(nearest["key"] == key_strings, outcomes, np.uint8(NOT_APPLIED))
 
-    def record_outcomes(self, request_key: bytes, keys: bytes, outcomes: bytes) -> None:
-        record = keys + outcomes if len(outcomes) == 1 else _encode_record(keys, outcomes)
-        self._add_record(request_key, record)
+    def record_outcomes(
+        self, request_key: bytes, keys: bytes, outcomes: bytes, digests: bytes
+    ) -> None:
+        self._add_record(request_key, _encode_record(keys, outcomes, digests))
         self._evict_records(get_issue_time_ms(request_key))
 
     def import_records(self, records: dict[bytes, bytes]) -> None:
         for request_key, record in records.items():
-            self._add_record(request_key, record)
+            self._add_record(request_key, record if len(record) % 7 else _upgrade_record(record))
 
     def _add_record(self, request_key: bytes, record: bytes) -> None:
         previous = self.records.get(request_key, b"")
         if previous:
-            rows = np.frombuffer(previous + record, _ROW)
-            record = rows[np.unique(rows["key"], return_index=True)[1]].tobytes()
+            rows = _decode_record(previous + record[len(_VERSION) :])
+            record = _VERSION + rows[np.unique(rows["key"], return_index=True)[1]].tobytes()
         else:
             heapq.heappush(self._eviction_heap, request_key)
         self.records[request_key] = record
-        self._byte_count += len(record) - len(previous)
+        self._row_count += len(record) // _ROW.itemsize - len(previous) // _ROW.itemsize
 
     def _evict_records(self, now_ms: int) -> None:
         for _ in range(MAX_EVICTIONS_PER_WRITE):
-            if not self._exceeds_limits(SOFT_REQUEST_LIMIT, SOFT_BYTE_LIMIT):
+            if not self._exceeds_limits(SOFT_REQUEST_LIMIT, SOFT_ROW_LIMIT):
                 return
             oldest_ms = get_issue_time_ms(self._eviction_heap[0])
             is_retained = now_ms - oldest_ms < RETENTION_MS
-            if is_retained and not self._exceeds_limits(HARD_REQUEST_LIMIT, HARD_BYTE_LIMIT):
+            if is_retained and not self._exceeds_limits(HARD_REQUEST_LIMIT, HARD_ROW_LIMIT):
                 return
             oldest = heapq.heappop(self._eviction_heap)
-            self._byte_count -= len(self.records.pop(oldest))
+            self._row_count -= len(self.records.pop(oldest)) // _ROW.itemsize
             self.add_evicted_spans([(oldest_ms, oldest_ms)])
 
-    def _exceeds_limits(self, request_limit: int, byte_limit: int) -> bool:
-        return len(self.records) > request_limit or self._byte_count > byte_limit
+    def _exceeds_limits(self, request_limit: int, row_limit: int) -> bool:
+        return len(self.records) > request_limit or self._row_count > row_limit
 
 
-def _encode_record(keys: bytes, outcomes: bytes) -> bytes:
+def compute_digests(rows: DescriptorBatch) -> bytes:
+    """Return the concatenated digests of the payloads. A key already determines its vector."""
+    payloads = rows.payloads
+    if len(rows) == 1:
+        return compute_digest(payloads)
+    spans = pairwise(rows.offsets.tolist())
+    hashes = np.array([xxh3_64_intdigest(payloads[start:stop]) for start, stop in spans], "<u8")
+    return hashes.view(np.uint8).reshape(-1, 8)[:, :_DIGEST_BYTES].tobytes()
+
+
+def compute_digest(content: bytes) -> bytes:
+    return xxh3_64_intdigest(content).to_bytes(8, "little")[:_DIGEST_BYTES]
+
+
+def _encode_record(keys: bytes, outcomes: bytes, digests: bytes) -> bytes:
+    if len(outcomes) == 1:
+        return b"".join((_VERSION, keys, outcomes, digests))
     rows = np.empty(len(outcomes), _ROW)
     rows["key"] = np.frombuffer(keys, KEY_STRING)
     rows["outcome"] = np.frombuffer(outcomes, np.uint8)
-    return rows.tobytes()
+    rows["digest"] = np.frombuffer(digests, _ROW["digest"])
+    return _VERSION + rows.tobytes()
+
+
+def _decode_record(record: bytes) -> NDArray[np.void]:
+    return np.frombuffer(record, _ROW, offset=len(_VERSION))
+
+
+def _upgrade_record(record: bytes) -> bytes:
+    rows = np.frombuffer(record, _VERSION_1_ROW)
+    digests = bytes(_DIGEST_BYTES * len(rows))  # NumPy reads each as _UNKNOWN_DIGEST.
+    return _encode_record(rows["key"].tobytes(), rows["outcome"].tobytes(), digests)
 
 
 def filter_records(
@@ -122,10 +168,10 @@ def filter_records(
 ) -> Iterator[tuple[bytes, bytes]]:
     """Yield the part of each record that lies in `interval`."""
     for request_key, record in records.items():
-        rows = np.frombuffer(record, _ROW)
+        rows = _decode_record(record)
         rows = rows[(rows["key"] >= interval.start) & (rows["key"] < interval.end)]
         if len(rows):
-            yield request_key, rows.tobytes()
+            yield request_key, _VERSION + rows.tobytes()
 
 
 def group_records(

@@ -5,6 +5,7 @@ owns, and states which those are. `timeout` is the number of seconds that the re
 """
 
 import enum
+import math
 
 import msgspec
 
@@ -78,16 +79,23 @@ class Registration(msgspec.Struct, array_like=True, tag=0, gc=False):
     rows: bytes  # An encoded DescriptorBatch with strictly ascending keys.
 
 
-class Deletion(msgspec.Struct, array_like=True, tag=1, gc=False):
+# A deletion in this name removes nothing. It only leaves deduplication records, and so cancels any
+# copy of its request that has not been applied yet.
+NO_PUBLISHER = ""
+
+
+class Deletion(msgspec.Struct, array_like=True, tag=1, omit_defaults=True, gc=False):
     request_id: bytes
     keys: bytes  # Concatenated, strictly ascending.
     publisher: str | None  # None for an administrator, who may delete any descriptor.
+    cancels_registration: bool = False  # Record it as the registration with `request_id`.
 
 
 class RowOutcome(enum.IntEnum):
     APPLIED = 0
     ABSENT = 1
     FORBIDDEN = 2
+    CONFLICT = 3  # The request id was used for this key with other content, or was cancelled.
 
 
 # Bounds the time for which one log entry occupies a connection or the event loop.
@@ -101,11 +109,22 @@ class WriteRequest(msgspec.Struct, array_like=True, gc=False):
     timeout: float
     may_relay: bool = False  # A follower passes the write to its leader instead of redirecting.
     batching_period: float = 0.0  # The leader may wait this long for other bulk writes.
+    # By the leader's wall clock. `timeout` cannot count the time that the request spends in the
+    # network, or in the socket buffer of a paused relay or leader.
+    start_deadline: float = math.inf
 
 
 class WriteReply(msgspec.Struct, array_like=True, tag=1, gc=False):
     outcomes: bytes  # One RowOutcome for each row, in key order.
 
+
+class DeadlinePassed(msgspec.Struct, array_like=True, tag=2, gc=False):
+    """Nothing was written. If the coordinator is still waiting, the two wall clocks differ."""
+
+    wall_time: float
+
+
+WriteResult = WriteReply | DeadlinePassed | Redirect
 
 SEARCH: Method[SearchRequest, SearchReply | Redirect] = Method(
     20, SearchRequest, SearchReply | Redirect
@@ -113,5 +132,5 @@ SEARCH: Method[SearchRequest, SearchReply | Redirect] = Method(
 SCAN: Method[ScanRequest, ScanReply | Redirect] = Method(21, ScanRequest, ScanReply | Redirect)
 # UnavailableError, OverloadedError, RequestExpiredError and ClockSkewError mean that this attempt
 # wrote nothing. After any other error from the handler, the outcome is unknown.
-WRITE: Method[WriteRequest, WriteReply | Redirect] = Method(22, WriteRequest, WriteReply | Redirect)
+WRITE: Method[WriteRequest, WriteResult] = Method(22, WriteRequest, WriteResult)
 GET_LANDMARKS: Method[GroupId, Landmarks] = Method(24, GroupId, Landmarks)

@@ -18,8 +18,8 @@ from topicring.replica.messages import (
     ScanRequest,
     SearchReply,
     SearchRequest,
-    WriteReply,
     WriteRequest,
+    WriteResult,
 )
 from topicring.replica.reads import (
     Pending,
@@ -113,13 +113,13 @@ class ReplicaService:
             raise UnavailableError(f"this peer holds no range of group {group_id:x}")
         return await self._landmark_builder.load_landmarks(replica.state.table, record)
 
-    def _handle_write(self, request: WriteRequest, _: Sender) -> Awaitable[WriteReply | Redirect]:
+    def _handle_write(self, request: WriteRequest, _: Sender) -> Awaitable[WriteResult]:
         replica = self.replica
         if request.may_relay and replica and not replica.log.is_leader and replica.log.leader:
             return relay_write(self._context.endpoint, replica.log.leader.peer, request)
         return self._commit_or_redirect(request)
 
-    async def _commit_or_redirect(self, request: WriteRequest) -> WriteReply | Redirect:
+    async def _commit_or_redirect(self, request: WriteRequest) -> WriteResult:
         write = validate_write(request.write, self._context.manifest.dimensions)
         replica = self.replica
         if replica and (reply := await commit_write(self._context, replica, request, write)):

@@ -66,7 +66,7 @@ class RangeState:
             return WriteRejection.EXPIRED
         if write.request_key not in self.history.records:
             return self._execute_write(write)
-        outcomes = self.history.get_outcomes(write.request_key, write.keys)
+        outcomes = self.history.get_outcomes(write.request_key, write.keys, write.compute_digests())
         new = np.flatnonzero(outcomes == NOT_APPLIED)
         if len(new):
             keys = decode_keys(write.keys)[new].tobytes()
@@ -81,7 +81,9 @@ class RangeState:
         else:
             self.table.upsert(write.rows)
             outcomes = bytes(write.row_count)
-        self.history.record_outcomes(write.request_key, write.keys, outcomes)
+        self.history.record_outcomes(
+            write.request_key, write.keys, outcomes, write.compute_digests()
+        )
         return outcomes
 
     def capture_snapshot(self) -> Iterator[bytes]:

@@ -19,11 +19,13 @@ from topicring.replica.commands import Write, decode_write
 from topicring.replica.context import ReplicaContext
 from topicring.replica.messages import (
     WRITE,
+    DeadlinePassed,
     Deletion,
     Redirect,
     Registration,
     WriteReply,
     WriteRequest,
+    WriteResult,
 )
 from topicring.replica.pacing import compute_lag_batching_period
 from topicring.replica.replica import Replica
@@ -47,7 +49,7 @@ MAX_BATCHED_ENTRY_ROWS = 512
 
 async def commit_write(
     context: ReplicaContext, replica: Replica, request: WriteRequest, write: Write
-) -> WriteReply | None:
+) -> WriteReply | DeadlinePassed | None:
     """Return None, with nothing written, unless this member leads the owner of every key."""
     runtime, overload = context.runtime, context.endpoint.overload
     deadline = runtime.get_time() + request.timeout
@@ -61,7 +63,10 @@ async def commit_write(
             await _wait_until_unblocked(replica, write, deadline - runtime.get_time())
             continue
         _check_admission(runtime, replica, request.write.request_id)
-        result = await replica.propose(request.write, deadline - runtime.get_time())
+        timeout, wall_time = deadline - runtime.get_time(), runtime.get_wall_time()
+        if timeout <= 0 or wall_time > request.start_deadline:
+            return DeadlinePassed(wall_time)  # The client may have sent a later write by now.
+        result = await replica.propose(request.write, timeout)
         if isinstance(result, bytes):
             replica.write_meter.event_count += 1
             offset = runtime.rng.randrange(write.row_count) * KEY_BYTES
@@ -78,12 +83,12 @@ async def commit_write(
 
 def relay_write(
     endpoint: Endpoint, leader: PeerInfo, request: WriteRequest
-) -> asyncio.Future[WriteReply | Redirect]:
+) -> asyncio.Future[WriteResult]:
     """Pass `request` to `leader` unchecked. If it cannot be sent, redirect to `leader`."""
 
     def finish_relay(
-        future: asyncio.Future[WriteReply | Redirect],
-        result: WriteReply | Redirect | TopicringError,
+        future: asyncio.Future[WriteResult],
+        result: WriteResult | TopicringError,
     ) -> None:
         if isinstance(result, NotSentError):
             result = Redirect((), leader)
@@ -91,7 +96,8 @@ def relay_write(
             result = OutcomeUnknownError(str(result))
         resolve_future(future, result)
 
-    relayed = WriteRequest(request.write, RELAYED_TIMEOUT_FRACTION * request.timeout)
+    timeout = RELAYED_TIMEOUT_FRACTION * request.timeout
+    relayed = WriteRequest(request.write, timeout, start_deadline=request.start_deadline)
     future = asyncio.get_running_loop().create_future()
     endpoint.start_call(leader, WRITE, relayed, request.timeout, finish_relay, future)
     return future

@@ -1,14 +1,19 @@
 import random
 
+import pytest
+
 from tests.unit.replica.support import (
+    MANIFEST,
     Group,
     build_deletion,
     build_registration,
+    build_request_id,
     generate_rows,
     list_keys,
 )
+from topicring.model.batch import build_batch
 from topicring.replica import history
-from topicring.replica.messages import RowOutcome
+from topicring.replica.messages import NO_PUBLISHER, Deletion, RowOutcome
 from topicring.replica.state import WriteRejection
 
 ROWS = generate_rows(6)
@@ -101,3 +106,55 @@ def test_evicted_spans_are_bounded_and_cover_every_added_time():
         times_ms += [first, (first + last) // 2, last]
     assert len(requests.evicted_spans) == history.MAX_EVICTED_SPANS
     assert all(requests.is_expired(each.to_bytes(history.ISSUE_TIME_BYTES)) for each in times_ms)
+
+
+def build_titled_rows(*titles):
+    """Return the first rows of ROWS, each with a title in its metadata."""
+    originals = generate_rows(6).vectors[: len(titles)]
+    rows = build_batch(
+        MANIFEST, "alice", originals, ["s"] * len(titles), [{"t": t} for t in titles]
+    )
+    assert list_keys(rows) == sorted(list_keys(rows))
+    return rows
+
+
+def test_reused_request_id_conflicts_only_in_the_rows_that_differ():
+    group = Group()
+    group.apply_command(build_registration(1, build_titled_rows("a", "b")))
+    group.reload_snapshot()
+    outcomes = group.apply_command(build_registration(1, build_titled_rows("a", "other", "c")))
+    assert list(outcomes) == [RowOutcome.APPLIED, RowOutcome.CONFLICT, RowOutcome.APPLIED]
+    expected = build_titled_rows("a", "b", "c")
+    assert group.state.table.get_rows(expected.key_data) == expected
+    assert group.apply_command(build_registration(1, expected.slice(1, 2))) == bytes(1)
+
+
+def test_request_id_reused_by_another_publisher_conflicts():
+    group = Group()
+    group.apply_command(build_registration(1, ROWS))
+    group.apply_command(build_deletion(2, ROWS, "bob"))
+    assert group.apply_command(build_deletion(2, ROWS)) == bytes([RowOutcome.CONFLICT] * 6)
+
+
+@pytest.mark.parametrize("row_count", [1, 6])
+def test_record_without_digests_still_deduplicates(row_count):
+    group, rows = Group(), ROWS.slice(0, row_count)
+    record = b"".join(key + b"\0" for key in list_keys(rows))
+    group.state.history.import_records({build_request_id(1) + b"r": record})
+    group.reload_snapshot()
+    assert group.apply_command(build_registration(1, ROWS)) == bytes(6)
+    assert group.list_keys() == list_keys(ROWS)[row_count:]
+
+
+def test_row_limits_evict_as_the_byte_limits_of_version_1_did():
+    assert (history.SOFT_ROW_LIMIT, history.HARD_ROW_LIMIT) == ((1 << 20) // 49, (128 << 20) // 49)
+
+
+@pytest.mark.parametrize("is_registration", [False, True])
+def test_cancellation_changes_no_row_and_refuses_a_late_copy(is_registration):
+    group = Group()
+    group.apply_command(build_registration(1, ROWS.slice(0, 3)))
+    group.apply_command(Deletion(build_request_id(2), ROWS.key_data, NO_PUBLISHER, is_registration))
+    late_copy = (build_registration if is_registration else build_deletion)(2, ROWS)
+    assert group.apply_command(late_copy) == bytes([RowOutcome.CONFLICT] * 6)
+    assert group.list_keys() == list_keys(ROWS)[:3]
