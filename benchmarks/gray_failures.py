@@ -102,6 +102,10 @@ class Exchange:
         with (self.directory / f"{host}.log").open("a") as log:
             self.processes[host] = self.start_process(command, stderr=log)
 
+    def stop_peer(self, host):
+        self.processes[host].terminate()
+        self.processes[host].wait()
+
     def start_process(self, command, **options):
         process = subprocess.Popen(command, cwd=self.directory, env=self._environment, **options)
         self.cleanup.callback(process.wait)
@@ -165,7 +169,7 @@ class Exchange:
     def print_diagnosis(self, *hosts):
         for host in self.processes:
             lines = (self.directory / f"{host}.log").read_text().splitlines()
-            for line in [line for line in lines if '"level":"info"' not in line][:4]:
+            for line in [line for line in lines if '"info"' not in line][-3:]:
                 message = json.loads(line)["message"] if line.startswith("{") else line
                 print(f"  log of p{host}{' (faulty)' * (host in hosts)}: {message}")
         for host in hosts:
@@ -194,14 +198,19 @@ def run_hanging_disks(exchange):
         time.sleep(8)
         url = f"http://10.0.0.{healthy}:7400"
         print(" ", exchange.run_command("status", "--safe-to-stop", "--url", url).stdout.strip())
-        result = exchange.run_command("leave", "--data-dir", f"data{healthy}", "--timeout", "10")
+        result = exchange.run_command(
+            "leave", "--data-dir", str(exchange.directory / f"data{healthy}"), "--timeout", "10"
+        )
         print("  leave:", (result.stdout or result.stderr).strip())
     exchange.print_diagnosis(*faulty)
 
 
 def run_failing_dials(exchange):
     exchange.found_ring(6)
-    leader, other, *_ = exchange.get_voters()
+    exchange.stop_peer(1)  # Its successor has served no snapshot, and so has no bulk links.
+    exchange.start_peer(1)
+    time.sleep(8)
+    leader, other, *_ = exchange.get_voters(2)
     exchange.add_rule(leader, "output 'tcp dport 7401 tcp flags & (syn | ack) == syn drop'")
     with exchange.measure_writes(other, 25):
         print("  batch:", exchange.register_batch(other, 1000))
@@ -232,8 +241,9 @@ def run_closed_port(exchange):
     voters = exchange.get_voters()
     others = [host for host in exchange.processes if host not in voters]
     faulty = voters[1]
-    exchange.processes[faulty].terminate()
-    exchange.processes[faulty].wait()
+    exchange.stop_peer(faulty)
+    for host in others[-2:]:  # In a large ring, it has no reason to dial most coordinators.
+        exchange.add_rule(faulty, f"output ip daddr 10.0.0.{host} tcp dport 7401 drop")
     exchange.add_rule(faulty, "input 'tcp dport 7401 tcp flags & (syn | ack) == syn drop'")
     exchange.start_peer(faulty)
     wait_until(lambda: exchange.connect(faulty).get_status().leader_name)
@@ -242,8 +252,7 @@ def run_closed_port(exchange):
         leader, *followers = exchange.get_voters(others[0])
         if faulty not in followers:
             break
-        exchange.processes[leader].terminate()
-        exchange.processes[leader].wait()
+        exchange.stop_peer(leader)
         exchange.start_peer(leader)
         time.sleep(4)
     print("  the faulty peer is a", exchange.connect(faulty).get_status().role)
@@ -254,7 +263,9 @@ def run_closed_port(exchange):
 def run_thin_uplink(exchange):
     exchange.found_ring(5)
     leader, other, *_ = exchange.get_voters()
-    exchange.run_on_host(leader, "tc qdisc add dev eth0 root tbf rate 10mbit burst 32k latency 50ms")
+    exchange.run_on_host(
+        leader, "tc qdisc add dev eth0 root tbf rate 10mbit burst 32k latency 50ms"
+    )
 
     def count_sent_bytes():
         link = json.loads(subprocess.check_output(["ip", "-s", "-j", "link", "show", f"v{leader}"]))
@@ -274,9 +285,9 @@ def run_cut_during_handoff(exchange):
     trigger = exchange.directory / "trigger"
     trigger.touch()
     with exchange.measure_writes(1, 5):
-        exchange.register_batch(1, 3000)
+        exchange.register_batch(1, 3000, scale=0.4)
         wait_until(lambda: not trigger.exists(), timeout=30)
-        print("  batch after the cut:", exchange.register_batch(1, 1000, timeout=25))
+        print("  batch after the cut:", exchange.register_batch(1, 1000, timeout=25, scale=0.4))
     exchange.print_diagnosis()
 
 
@@ -351,7 +362,9 @@ def main():
     for case in arguments.cases:
         if not arguments.in_namespace:
             options = ["--in-namespace", "--python", arguments.python]
-            subprocess.run(["unshare", "--net", "--mount", sys.executable, __file__, case, *options])
+            subprocess.run(
+                ["unshare", "--net", "--mount", sys.executable, __file__, case, *options]
+            )
             continue
         print(case)
         with tempfile.TemporaryDirectory() as directory, contextlib.ExitStack() as cleanup:

@@ -32,6 +32,7 @@ class Channel:
         self.dialed_addresses: list[str] = []
         self.queue: list[_QueuedRequest] = []
         self.failure = ""  # Why the last dial failed.
+        self.is_diverted = False  # Until a link opens, requests take one of another channel.
         self._name = name
         self._queued_bytes = 0
         self._pinned_until = -math.inf
@@ -42,12 +43,16 @@ class Channel:
     def add_link(self, link: Link, now: float, *, wins_tie: bool) -> None:
         """Prefer the newest link, since its dialer had no other; both sides break a tie alike."""
         self.links.append(link)
+        self.is_diverted = False
         if self.link is None or wins_tie or now > self._pinned_until:
             self.link = link
             self._pinned_until = now + SIMULTANEOUS_DIAL_WINDOW if wins_tie else -math.inf
+        self.flush_queue(self.link)
+
+    def flush_queue(self, link: Link) -> None:
         for request in self._take_queue():
             if request.call is None or not request.call.has_failed:
-                self.link.send_request(request.method, request.body, request.call)
+                link.send_request(request.method, request.body, request.call)
 
     def withdraw_link(self, link: Link) -> None:
         if link.is_closed:

@@ -10,7 +10,7 @@ from topicring.model.ring import PeerInfo, RingId
 from topicring.runtime.environment import Runtime
 from topicring.transport.calls import Call, refuse_request, resolve_future
 from topicring.transport.frames import MAX_BODY_BYTES, RING
-from topicring.transport.hello import Hello
+from topicring.transport.hello import DuplicateNameError, Hello
 from topicring.transport.link import Link
 from topicring.transport.method import Method, Reply, Request, Sender
 from topicring.transport.network import Network
@@ -29,6 +29,9 @@ class Endpoint:
         self._network = network
         self._pool = LinkPool(runtime, network, local, manifest)
         self.overload = self._pool.overload
+        self.incarnation = self._pool.negotiator.incarnation
+        # Set when a dial fails, or is late, although another link to that peer is open.
+        self.has_diverted = self._pool.has_diverted
         self._warmer = LinkWarmer(self._pool)
         self._remotes = self._pool.remotes
         self._encode_body = self._pool.dispatcher.encode_body
@@ -88,6 +91,20 @@ class Endpoint:
         Raises `NotSentError`, or its subclass `IncompatiblePeerError`.
         """
         return await self._pool.negotiator.dial(address, None, "identify", timeout)
+
+    async def probe_address(self, peer: PeerInfo, timeout: float) -> Hello:
+        """Like `identify`, but require the name of `peer`, and large packets in both directions."""
+        return await self._pool.negotiator.dial(peer.address, peer.name, "probe", timeout)
+
+    def watch_duplicates(self, callback: Callable[[DuplicateNameError], None]) -> None:
+        """Call `callback` whenever a peer refuses a link, because another process has this name."""
+        self._pool.negotiator.on_duplicate = callback
+
+    def close_bulk_links(self) -> None:
+        """Discard the bulk messages that have not been sent yet."""
+        for link in self._pool.get_links():
+            if link.is_bulk:
+                link.close("its queue was discarded")
 
     @property
     def ring_id(self) -> RingId | None:

@@ -2,10 +2,14 @@
 
 The dialer sends its hello first. The acceptor always answers with its own, so that a refused
 dialer can report the reason.
+
+A name belongs to one process at a time. A hello from a new process waits until the previous one
+has had the time to answer a ping, and is refused if it does.
 """
 
 import asyncio
-from collections.abc import Callable
+import functools
+from collections.abc import Callable, Iterable
 from typing import Literal
 
 import msgspec
@@ -22,12 +26,20 @@ from topicring.transport.method import NotSentError
 from topicring.transport.network import Connection, Network, Receiver
 
 HELLO_TIMEOUT = 10.0
+# More than one jumbo frame, so that a probe fails behind an MTU black hole.
+PROBE_PADDING_BYTES = 10_000
 
-Purpose = Literal["calls", "bulk", "identify"]
+# "identify" and "probe" open no link.
+Purpose = Literal["calls", "bulk", "identify", "probe"]
+_LINK_PURPOSES = ("calls", "bulk")
 
 
 class IncompatiblePeerError(NotSentError):
     """The peer has another manifest, ring id or protocol version, or one side is revoked."""
+
+
+class DuplicateNameError(IncompatiblePeerError):
+    """Another running process has the name of one side."""
 
 
 class Hello(msgspec.Struct, frozen=True):
@@ -39,10 +51,23 @@ class Hello(msgspec.Struct, frozen=True):
     refusal: str | None = None  # Why the acceptor refuses the link.
     # The frame's header has the highest version.
     min_version: int = frames.MIN_PROTOCOL_VERSION
+    duplicate: PeerInfo | None = None  # The process because of which the dialer is refused.
+    padding: bytes = b""
+
+
+def describe_duplicate(peer: PeerInfo) -> str:
+    return (
+        f"another process runs as peer {peer.name}, at {peer.address} on host {peer.host}; stop "
+        "one of the two, or give it credentials of its own (`topicring issue-peer`)"
+    )
 
 
 class Negotiator:
-    """This process's side of every exchange. `open_link` is called for each accepted link."""
+    """This process's side of every exchange. `open_link` is called for each accepted link.
+
+    `find_duplicate` returns None if no other process of the hello's name is linked. Otherwise its
+    future gives that process if it is running, or else None.
+    """
 
     def __init__(
         self,
@@ -51,17 +76,20 @@ class Negotiator:
         local: PeerInfo,
         manifest: Manifest,
         open_link: Callable[["Negotiation", Hello], Receiver],
+        find_duplicate: Callable[[Hello], asyncio.Future[PeerInfo | None] | None],
     ) -> None:
         self.runtime = runtime
         self.clock = CorrectedClock()
         self.open_link = open_link
+        self.find_duplicate = find_duplicate
+        self.on_duplicate: Callable[[DuplicateNameError], None] = lambda _: None
+        self.incarnation = generate_id(runtime.rng)
         self.ring_id: RingId | None = None
         self.revoked_names: frozenset[str] = frozenset()
         self.is_closed = False
         self._network = network
         self._local = local
         self._digest = manifest.compute_digest()
-        self._incarnation = generate_id(runtime.rng)
         self._decoder = msgspec.msgpack.Decoder(Hello)
 
     async def listen(self) -> None:
@@ -90,8 +118,19 @@ class Negotiator:
         finally:
             answer.cancel()
 
-    def build_hello(self, purpose: Purpose, refusal: str | None) -> Hello:
-        return Hello(self._local, self.ring_id, self._digest, self._incarnation, purpose, refusal)
+    def build_hello(
+        self, purpose: Purpose, refusal: str | None, duplicate: PeerInfo | None
+    ) -> Hello:
+        return Hello(
+            self._local,
+            self.ring_id,
+            self._digest,
+            self.incarnation,
+            purpose,
+            refusal,
+            duplicate=duplicate,
+            padding=bytes(PROBE_PADDING_BYTES if purpose == "probe" else 0),
+        )
 
     def is_other_ring(self, ring_id: RingId | None) -> bool:
         return ring_id is not None and self.ring_id is not None and ring_id != self.ring_id
@@ -113,7 +152,7 @@ class Negotiator:
             problem = f"uses the name {hello.peer.name!r}, which is not in its certificate"
         elif (institution := hello.peer.institution) != connection.remote_institution:
             problem = f"claims the institution {institution!r}, which is not in its certificate"
-        elif name == self._local.name and hello.purpose != "identify":
+        elif name == self._local.name and hello.purpose in _LINK_PURPOSES:
             problem = "is also the name of the peer that it dialed"
         elif name in self.revoked_names:
             problem = "is revoked"
@@ -121,6 +160,10 @@ class Negotiator:
             problem = f"has manifest {hello.manifest_digest.hex()}, not {self._digest.hex()}"
         elif self.is_other_ring(hello.ring_id):
             problem = f"has ring id {hello.ring_id}, not {self.ring_id}"
+        elif hello.duplicate is not None:
+            refusal = DuplicateNameError(describe_duplicate(hello.duplicate))
+            self.on_duplicate(refusal)
+            raise refusal
         elif hello.refusal is not None:
             problem = f"refused the link: {hello.refusal}"
         else:
@@ -146,20 +189,26 @@ class Negotiation:
         self._answer = answer
         self._is_linked = False
         self._has_received_hello = False
+        # While the hello waits for `find_duplicate`: the acceptor's link may send frames already.
+        self._held_frames: list[bytes] | None = None
         self._timer = asyncio.get_running_loop().call_later(HELLO_TIMEOUT, connection.close)
         if answer is not None:
             answer.add_done_callback(self._close_unless_linked)
 
-    def send_hello(self, purpose: Purpose, refusal: str | None = None) -> None:
-        hello = self._negotiator.build_hello(purpose, refusal)
+    def send_hello(
+        self, purpose: Purpose, refusal: str | None = None, duplicate: PeerInfo | None = None
+    ) -> None:
+        hello = self._negotiator.build_hello(purpose, refusal, duplicate)
         self.sent_at, self.sent_ring_id = self._negotiator.runtime.get_time(), hello.ring_id
         corrected_time = self.sent_at + self._negotiator.clock.correction
         header = frames.HEADER.pack(frames.HELLO, 0, frames.PROTOCOL_VERSION, corrected_time)
         self.connection.send_frame(header + msgspec.msgpack.encode(hello))
 
     def handle_frame(self, frame: Body) -> None:
-        is_abandoned = self._answer is not None and self._answer.done()
-        if self._has_received_hello or is_abandoned or self._negotiator.is_closed:
+        if self._held_frames is not None:
+            self._held_frames.append(bytes(frame))
+            return
+        if self._has_received_hello or self._is_abandoned():
             self.connection.close()
             return
         self._has_received_hello = True
@@ -175,6 +224,7 @@ class Negotiation:
 
     def handle_close(self) -> None:
         self._timer.cancel()
+        self._held_frames = None
         if self._answer is not None:
             message = (
                 f"{self.connection.remote_name} sent no valid hello: it is stopping, or it does "
@@ -188,14 +238,38 @@ class Negotiation:
             raise ProtocolError(f"the first frame must be a hello, got kind {kind}")
         body = frame[frames.HEADER_BYTES :]
         hello = self._negotiator.verify_hello(self.connection, version, body)
+        if hello.purpose in _LINK_PURPOSES and (check := self._negotiator.find_duplicate(hello)):
+            self._held_frames = []
+            check.add_done_callback(functools.partial(self._finish_duplicate_check, hello))
+        else:
+            self._accept_hello(hello, ())
+
+    def _finish_duplicate_check(self, hello: Hello, check: asyncio.Future[PeerInfo | None]) -> None:
+        held_frames, self._held_frames = self._held_frames, None
+        if held_frames is None or check.cancelled() or self._is_abandoned():
+            self.connection.close()
+        elif (duplicate := check.result()) is None:
+            self._accept_hello(hello, held_frames)
+        elif self._answer is None:
+            self.send_hello("identify", duplicate=duplicate)
+        else:
+            fail_future(self._answer, DuplicateNameError(describe_duplicate(duplicate)))
+
+    def _accept_hello(self, hello: Hello, later_frames: Iterable[bytes]) -> None:
         if self._answer is None:
             self.send_hello(hello.purpose)
         else:
             self._answer.set_result(hello)
-        if hello.purpose != "identify":
+        if hello.purpose in _LINK_PURPOSES:
             self._timer.cancel()
             self._is_linked = True
-            self.connection.set_receiver(self._negotiator.open_link(self, hello))
+            link = self._negotiator.open_link(self, hello)
+            self.connection.set_receiver(link)
+            for frame in later_frames:
+                link.handle_frame(frame)
+
+    def _is_abandoned(self) -> bool:
+        return (self._answer is not None and self._answer.done()) or self._negotiator.is_closed
 
     def _close_unless_linked(self, _: asyncio.Future[Hello]) -> None:
         if not self._is_linked:

@@ -15,7 +15,7 @@ from topicring.model.ring import PeerInfo, RingId
 from topicring.runtime.environment import Runtime
 from topicring.runtime.overload import OverloadMonitor
 from topicring.transport import frames
-from topicring.transport.calls import IDS_PER_LINK, Call, CallTable, refuse_request
+from topicring.transport.calls import IDS_PER_LINK, Call, CallTable, refuse_request, resolve_future
 from topicring.transport.clock import CorrectedClock
 from topicring.transport.dispatch import Body, Dispatcher
 from topicring.transport.frames import (
@@ -114,6 +114,7 @@ class Link:
         self._ping_sequence = 0
         self._pong: asyncio.Future[Pong] | None = None
         self._probe_timer: asyncio.TimerHandle | None = None
+        self._ping_waiters: tuple[tuple[int, asyncio.Future[bool]], ...] = ()
         if peer.host == owner.local.host:
             health.clock.next_sample_time = math.inf  # A host is no second clock for itself.
 
@@ -222,6 +223,13 @@ class Link:
         self._send_ping()
         return self._pong
 
+    def send_ping(self) -> asyncio.Future[bool]:
+        """The future is True once the remote process answers, and False if the link closes."""
+        future = asyncio.get_running_loop().create_future()
+        self._send_ping()
+        self._ping_waiters += ((self._ping_sequence, future),)
+        return future
+
     def check_idleness(self, now: float) -> None:
         if not self._is_idle(now):
             return
@@ -247,6 +255,7 @@ class Link:
         self._stop_probe()
         self._connection.close()
         self._owner.withdraw_link(self)
+        self._resolve_pings(self._ping_sequence, is_answered=False)
         if self.pending_count:
             calls = self._call_table.calls
             for call_id in [key for key, call in calls.items() if call.owner is self]:
@@ -285,6 +294,8 @@ class Link:
             )
 
     def _handle_pong(self, sequence: int, pong: Pong, now: float) -> None:
+        if self._ping_waiters:
+            self._resolve_pings(sequence, is_answered=True)
         if sequence != self._ping_sequence or self.ping_sent_at is None:
             return
         if not self.is_bulk:
@@ -292,6 +303,12 @@ class Link:
         if self._pong is not None and not self._pong.done():
             self._pong.set_result(pong)
         self.ping_sent_at = self._pong = None
+
+    def _resolve_pings(self, last_sequence: int, is_answered: bool) -> None:
+        for sequence, future in self._ping_waiters:
+            if sequence <= last_sequence:
+                resolve_future(future, is_answered)
+        self._ping_waiters = tuple(each for each in self._ping_waiters if not each[1].done())
 
     def _handle_control(self, kind: int, argument: int, now: float) -> None:
         if kind == frames.PING:

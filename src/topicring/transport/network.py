@@ -3,6 +3,10 @@
 from collections.abc import Callable
 from typing import Protocol
 
+# Seconds after which the kernel probes an idle connection, without waking the process. Stateful
+# firewalls forget a connection after as little as 60 s.
+KEEPALIVE_IDLE = 30
+
 
 class Connection(Protocol):
     @property

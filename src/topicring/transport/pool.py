@@ -1,6 +1,7 @@
 """The links of one endpoint: opening them on demand, choosing among them and retiring them."""
 
 import asyncio
+import contextlib
 import logging
 import math
 from typing import Any
@@ -26,6 +27,10 @@ logger = logging.getLogger(__name__)
 
 CONNECT_TIMEOUT = 5.0
 SWEEP_INTERVAL = 30.0
+# After this long without a bulk link, bulk requests take the link for calls.
+BULK_LINK_TIMEOUT = 1.0
+# A process that answers no ping for this long loses its name to a new one.
+DUPLICATE_PING_TIMEOUT = 1.0
 
 
 class Remote:
@@ -75,10 +80,13 @@ class LinkPool:
         self.call_table = CallTable(runtime)
         self.dispatcher = Dispatcher()
         self.overload = OverloadMonitor(runtime)
-        self.negotiator = Negotiator(runtime, network, local, manifest, self._open_link)
+        self.negotiator = Negotiator(
+            runtime, network, local, manifest, self._open_link, self._find_duplicate
+        )
         self.clock = self.negotiator.clock
         self.remotes: dict[str, Remote] = {}
         self.tasks = TaskSet()
+        self.has_diverted = asyncio.Event()
         self._sweeper: asyncio.Task[None] | None = None
         self._clock_verifier: asyncio.Task[None] | None = None
 
@@ -99,7 +107,13 @@ class LinkPool:
             refuse_request(call, "the endpoint is closed")
             return
         now = self.runtime.get_time()
-        channel = self.ensure_remote(peer.name).channels[method.is_bulk]
+        remote = self.ensure_remote(peer.name)
+        channel = remote.channels[method.is_bulk]
+        if channel.is_diverted and (link := remote.channels[False].link) is not None:
+            link.send_request(method, body, call)
+            if not channel.is_backing_off(peer.address, now):
+                self.start_dial(peer, method.is_bulk)
+            return
         if channel.is_backing_off(peer.address, now):
             refuse_request(call, channel.failure)
             return
@@ -145,20 +159,51 @@ class LinkPool:
         channel = remote.channels[is_bulk]
         purpose: Purpose = "bulk" if is_bulk else "calls"
         failure = f"the link to {peer.name} closed as soon as it opened"
+        loop = asyncio.get_running_loop()
+        timer = loop.call_later(BULK_LINK_TIMEOUT, self._divert_bulk, remote) if is_bulk else None
         try:
             await self.negotiator.dial(peer.address, peer.name, purpose, CONNECT_TIMEOUT)
         except NotSentError as error:
             failure = str(error)
-            if isinstance(error, IncompatiblePeerError) and failure != channel.failure:
+            # The owner reports a duplicate of this process once, and not for each peer.
+            if type(error) is IncompatiblePeerError and failure != channel.failure:
                 logger.warning("cannot open a link: %s", failure)
         finally:
             channel.dialed_addresses.remove(peer.address)
+            if timer is not None:
+                timer.cancel()
         if channel.link is None:
             now = self.runtime.get_time()
-            remote.health.record_failure(now)
             channel.extend_backoff(peer.address, failure, now, self.runtime.rng)
+            if is_bulk and self._divert_bulk(remote):
+                return
+            remote.health.record_failure(now)
             if not channel.dialed_addresses:
                 channel.refuse_queue(failure)
+
+    def _divert_bulk(self, remote: Remote) -> bool:
+        """A firewall may stop new connections, and let open ones pass."""
+        link, channel = remote.channels[False].link, remote.channels[True]
+        if link is None or channel.link is not None:
+            return False
+        channel.is_diverted = True
+        channel.flush_queue(link)
+        self.has_diverted.set()
+        return True
+
+    def _find_duplicate(self, hello: Hello) -> asyncio.Future[PeerInfo | None] | None:
+        remote = self.remotes.get(hello.peer.name)
+        if remote is None or remote.incarnation == hello.incarnation:
+            return None
+        # Commands have no address, and several may run with the administrator's name.
+        link = next((link for link in remote.get_links() if link.peer.address), None)
+        return self.tasks.spawn(self._ping_process(link, link.send_ping())) if link else None
+
+    async def _ping_process(self, link: Link, answer: asyncio.Future[bool]) -> PeerInfo | None:
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(DUPLICATE_PING_TIMEOUT):
+                return link.peer if await answer else None
+        return None
 
     def _create_loopback_link(self, is_bulk: bool) -> Link:
         connection = _LoopbackConnection(self.local.name)

@@ -6,6 +6,7 @@ a handshake nor release the buffers that one large frame has grown (journal/peer
 
 import asyncio
 import logging
+import socket
 import ssl
 import time
 from collections.abc import Callable
@@ -15,7 +16,7 @@ from topicring.model.errors import InvalidRequestError
 from topicring.runtime.environment import SystemRuntime
 from topicring.transport.address import parse_address
 from topicring.transport.frames import LENGTH, LENGTH_BYTES, FrameReader, ProtocolError
-from topicring.transport.network import Receiver, ReceiverFactory
+from topicring.transport.network import KEEPALIVE_IDLE, Receiver, ReceiverFactory
 
 logger = logging.getLogger(__name__)
 
@@ -27,6 +28,7 @@ HANDSHAKE_TIMEOUT = 10.0
 MAX_HANDSHAKE_BYTES = 1 << 16
 MAX_QUEUED_HANDSHAKES = 2048
 FLUSH_TIMEOUT = 5.0
+KEEPALIVE_INTERVAL = 10  # Between unanswered probes. After 9, the kernel closes the connection.
 
 
 class TlsNetwork:
@@ -179,6 +181,10 @@ class _TlsConnection(asyncio.Protocol):
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
+        tcp_socket = transport.get_extra_info("socket")
+        tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_IDLE)
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, KEEPALIVE_INTERVAL)
         self._close_timer = asyncio.get_running_loop().call_later(HANDSHAKE_TIMEOUT, self.close)
 
     def connection_lost(self, exc: Exception | None) -> None:

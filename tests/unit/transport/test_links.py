@@ -7,6 +7,7 @@ from tests.simulation.network import Partition
 from tests.simulation.runtime import SimulatedRuntime
 from tests.unit.transport.support import (
     BOUND_AGE,
+    BULK_ECHO,
     DELAY,
     SLEEP,
     disable_clock_verifier,
@@ -17,7 +18,7 @@ from topicring.model.manifest import Manifest
 from topicring.runtime.overload import OverloadMonitor
 from topicring.transport.channel import MAX_BACKOFF
 from topicring.transport.frames import FINISH, IDLE
-from topicring.transport.hello import IncompatiblePeerError
+from topicring.transport.hello import DuplicateNameError, IncompatiblePeerError
 from topicring.transport.method import NotSentError
 from topicring.transport.pool import CONNECT_TIMEOUT
 from topicring.transport.warmer import DIAL_PAUSE, MAX_DIAL_PAUSE, WARM_DURATION
@@ -44,6 +45,48 @@ async def test_new_address_is_dialed_while_the_old_one_hangs(fabric, a, b):
         await a.call(b, timeout=0.5)
     moved = await start_node(fabric, "b", address="elsewhere:1")
     assert await a.call(moved, timeout=0.5) == b"ping"
+
+
+@simulate
+async def test_second_process_of_a_name_is_refused_while_the_first_one_answers(fabric, a, b):
+    await b.call(a)
+    link, errors = a.endpoint.get_link("b"), []
+    clone = await start_node(fabric, "b", address="elsewhere:1")
+    clone.endpoint.watch_duplicates(errors.append)
+    with pytest.raises(NotSentError, match="another process runs as peer b, at b:1"):
+        await clone.call(a)
+    assert list(map(type, errors)) == [DuplicateNameError]
+    await a.call(clone, BULK_ECHO)  # A dial that reaches the clone opens no link either.
+    assert a.endpoint.get_link("b") is link and not clone.received
+
+    b.process.pause()
+    await asyncio.sleep(MAX_BACKOFF)
+    await clone.call(a)
+    assert a.endpoint.get_link("b").peer == clone.peer
+
+
+@simulate
+async def test_bulk_requests_take_the_link_for_calls_while_dials_fail(fabric, a, b):
+    await a.call(b)
+    fabric.update_interface(a.host, outbound_dials="drop")
+    await a.call(b, BULK_ECHO)
+    await asyncio.sleep(CONNECT_TIMEOUT)
+    await a.call(b, BULK_ECHO, timeout=0.1)
+    assert a.endpoint.has_diverted.is_set() and not a.endpoint.is_suspected(b.peer)
+
+    fabric.update_interface(a.host, outbound_dials="pass")
+    await asyncio.sleep(CONNECT_TIMEOUT + MAX_BACKOFF)
+    await a.call(b, BULK_ECHO, timeout=0.1)
+    await asyncio.sleep(1)
+    assert len(a.network.connections) == 2
+
+
+@simulate
+async def test_probe_fails_behind_an_mtu_black_hole(fabric, a, b):
+    fabric.update_interface(b.host, max_frame_bytes=9000)
+    await a.run_function(a.endpoint.identify, b.peer.address, 1.0)
+    with pytest.raises(NotSentError, match="no answer"):
+        await a.run_function(a.endpoint.probe_address, b.peer, 1.0)
 
 
 @simulate
