@@ -75,9 +75,9 @@ class Campaign:
         # A leader counts itself in later quorums, so a recovering candidate needs all voters.
         if not rules.is_counted_in_quorum(self._local.is_recovering):
             return False
-        voter_ids = self._local.get_voter_ids()
-        vote_count = sum(
-            voter_id in voter_ids and rules.is_counted_in_quorum(vote.is_recovering)
+        voter_ids = {
+            voter_id
             for voter_id, vote in self.votes.items()
-        )
-        return 2 * vote_count > len(voter_ids)
+            if rules.is_counted_in_quorum(vote.is_recovering)
+        }
+        return rules.has_quorum(self._local.log.configuration, voter_ids)

@@ -2,7 +2,7 @@
 
 import math
 
-from topicring.model.ring import VOTER_COUNT, MemberId
+from topicring.model.ring import MemberId
 from topicring.raft.core import rules
 from topicring.raft.core.local import LocalState
 from topicring.raft.core.messages import Append, Rejection, Status
@@ -26,11 +26,11 @@ class Follower:
         self._awaited_index = 0
         self._read_configuration()
 
-    def handle_plain_append(self, append: Append, now: float) -> bool:
-        """Process `append` if it is plain, and otherwise change nothing and return False.
+    def try_append_fast_path(self, append: Append, now: float) -> bool:
+        """Process `append` if it qualifies, and otherwise change nothing and return False.
 
-        A plain append continues the log of a member that has a lease and no waiting reader, and
-        changes no members. It needs no timer: the caller replies at once if it `needs_reply`.
+        It must continue the log of a member that has a lease and no waiting reader, and change no
+        members. It needs no timer: the caller replies at once if it `needs_reply`.
         """
         local = self._local
         log, lease, entries = local.log, local.lease, append.entries
@@ -174,9 +174,7 @@ class Follower:
 
     def _read_configuration(self) -> None:
         local = self._local
-        voter_ids = local.get_voter_ids()
-        # With too few voters, a learner's disk may be one of the copies that a write waits for.
-        self._may_hold_copy = local.id in voter_ids or len(voter_ids) < VOTER_COUNT
+        self._may_hold_copy = local.id in local.get_voter_ids()
         self._is_member = local.log.configuration.get_member(local.id) is not None
         if local.id not in rules.get_lease_holder_ids(local.log):
             # Its acknowledgement lets the removal commit; no later commit waits for it.

@@ -57,6 +57,9 @@ class HeartbeatSchedule:
 
     def _is_low_latency(self) -> bool:
         """Each part must form a majority with the leader, so every voter has to count."""
+        settings = self._local.log.configuration.settings
+        if settings.old_voter_ids or settings.vacant_ids:
+            return False
         return len(self._tracker.voters) % 2 == 1 and all(
             follower.lag.round_trip <= _LOW_LATENCY_ROUND_TRIP
             and follower.round >= follower.heartbeat_round

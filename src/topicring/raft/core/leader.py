@@ -11,12 +11,12 @@ from topicring.raft.core.errors import InvariantError, NotLeaderError
 from topicring.raft.core.grants import GrantIssuer
 from topicring.raft.core.heartbeats import HeartbeatSchedule
 from topicring.raft.core.local import LocalState
-from topicring.raft.core.membership import validate_change
+from topicring.raft.core.membership import begin_change, finish_change, validate_change
 from topicring.raft.core.messages import Status, TimeoutNow
 from topicring.raft.core.notifications import NotificationSchedule
 from topicring.raft.core.progress import Progress
 from topicring.raft.core.sender import AppendSender
-from topicring.raft.core.state import Entry
+from topicring.raft.core.state import Configuration, Entry
 from topicring.raft.core.syncs import SyncSelector
 from topicring.raft.core.tracker import GroupTracker
 
@@ -41,6 +41,8 @@ class Leader:
         self._scheduled: dict[MemberId, Progress] = {}
         self._awaiting_grant: dict[MemberId, Progress] = {}
         self._recovery_index = 0
+        # Ends the joint configuration. An inherited one keeps a removed voter as a learner.
+        self._final_members = local.log.configuration.members
 
         self.tracker = GroupTracker(local, now)
         self._heartbeats = HeartbeatSchedule(local, self.tracker, now)
@@ -48,7 +50,7 @@ class Leader:
         self._syncs = SyncSelector(local, self.tracker)
         self.successor_id: MemberId | None = None
         self.must_step_down = False
-        self.durable_index = 0  # Committed, and on COPY_COUNT disks.
+        self.durable_index = 0  # Committed, and on the disks of COPY_COUNT voters.
         self.first_index = self._append_entry(b"", now)
         self.grants = GrantIssuer(local, self._sender, self.tracker.own, self.first_index)
         self._update_members(rules.get_inherited_lease_expiry(campaign.lease_horizons), now)
@@ -68,19 +70,19 @@ class Leader:
         """`is_routine` states that only a reader needs a follower to apply `command` promptly."""
         self._check_available(now)
         if not self.tracker.has_reachable_copies(now):
-            raise UnavailableError(f"fewer than {COPY_COUNT} members of the group are reachable")
+            raise UnavailableError(f"fewer than {COPY_COUNT} voters of the group are reachable")
         is_routine &= self._local.is_low_latency and len(command) <= _MAX_ROUTINE_BYTES
         return self._append_entry(command, now, is_routine=is_routine)
 
     def change_members(self, members: tuple[Member, ...], command: bytes, now: float) -> int:
+        """Return the index of the first step. `advance` ends a joint configuration."""
         self._check_available(now)
         log = self._local.log
-        if not rules.can_change_members(log, self.first_index):
+        if log.configuration.is_joint or not rules.can_change_members(log, self.first_index):
             raise UnavailableError("an earlier membership change or election has not committed")
-        validate_change(log.configuration.members, members, self._local.id)
-        index = self._append_entry(command, now, members)
-        self._update_members(-math.inf, now)
-        return index
+        validate_change(log.configuration, members, self._local.id)
+        self._final_members = members
+        return self._append_configuration(begin_change(log.configuration, members), command, now)
 
     def begin_transfer(self, successor_id: MemberId, now: float) -> None:
         """Refuse proposals until `successor_id` has taken over, or an election timeout passes."""
@@ -142,6 +144,11 @@ class Leader:
         if self._recovery_index > local.log.last_index:
             self._append_entry(b"", now)
         self._advance_commit(now)
+        log = local.log
+        if log.configuration.is_joint and rules.can_change_members(log, self.first_index):
+            self._append_configuration(
+                finish_change(log.configuration, self._final_members), b"", now
+            )
         if now >= self._notifications.deadline:
             self._expedite_notifications()
         if now >= self._syncs.deadline:
@@ -184,18 +191,27 @@ class Leader:
         self,
         command: bytes,
         now: float,
-        members: tuple[Member, ...] | None = None,
+        configuration: Configuration | None = None,
         *,
         is_routine: bool = False,
     ) -> int:
         log = self._local.log
         # Concurrent appends share their fsyncs.
         is_only_append = self.durable_index == self._broadcast_index
-        log.append([Entry(log.last_index + 1, self._local.term, command, members)])
+        change = (configuration.members, configuration.settings) if configuration else (None, None)
+        log.append([Entry(log.last_index + 1, self._local.term, command, *change)])
         self._notifications.record_entry(log.last_index, is_routine, now)
         self._syncs.record_entry(log.last_index, is_routine and is_only_append, now)
         self._needs_broadcast = True
         return log.last_index
+
+    def _append_configuration(
+        self, configuration: Configuration, command: bytes, now: float
+    ) -> int:
+        """The index of `configuration` is ignored."""
+        index = self._append_entry(command, now, configuration)
+        self._update_members(-math.inf, now)
+        return index
 
     def _update_members(self, lease_expiry: float, now: float) -> None:
         for removed in self.tracker.update_members(lease_expiry, now):
@@ -236,7 +252,10 @@ class Leader:
             self._update_members(-math.inf, now)
             self.must_step_down |= local.id not in local.get_voter_ids()
         if self.durable_index < log.commit_index:
-            self.durable_index = min(log.commit_index, self.tracker.get_copied_index())
+            copied_index = self.tracker.get_copied_index()
+            # A new voter's copy counts once that voter has the configuration that promotes it.
+            if copied_index >= log.configuration.index:
+                self.durable_index = min(log.commit_index, copied_index)
             if self.durable_index == log.last_index:
                 self._syncs.record_durable_log()
 

@@ -72,12 +72,14 @@ class LocalState:
         )
 
     def get_voter_ids(self) -> list[MemberId]:
-        return [member.id for member in self.log.configuration.members if member.is_voter]
+        return self.log.configuration.get_voter_ids()
 
     def get_own_voter(self) -> Member | None:
         """Return this member if it is a voter, or if its demotion or removal may be uncommitted."""
-        members = (item.get_member(self.id) for item in self.log.get_active_configurations())
-        return next((member for member in members if member and member.is_voter), None)
+        for configuration in self.log.get_active_configurations():
+            if self.id in configuration.get_voter_ids():
+                return configuration.get_member(self.id)
+        return None
 
     def get_lease_horizon(self, now: float) -> float:
         """Return the seconds until every lease that this member confirmed has expired."""

@@ -4,7 +4,7 @@ from bisect import bisect_left, bisect_right
 from collections.abc import Sequence
 
 from topicring.raft.core.errors import InvariantError
-from topicring.raft.core.state import Configuration, Entry, SnapshotPoint
+from topicring.raft.core.state import Configuration, Entry, Settings, SnapshotPoint
 
 _ENTRY_OVERHEAD_BYTES = 128
 _MEMBER_BYTES = 96
@@ -103,7 +103,9 @@ class EntryLog:
             size = _ENTRY_OVERHEAD_BYTES + len(entry.command)
             if entry.members is not None:
                 size += _MEMBER_BYTES * len(entry.members)
-                self.configuration = Configuration(entry.index, entry.members)
+                self.configuration = Configuration(
+                    entry.index, entry.members, entry.settings or Settings()
+                )
                 self._configurations.append(self.configuration)
             self._entries.append(entry)
             self._offsets.append(self._offsets[-1] + size)

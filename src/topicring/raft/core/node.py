@@ -52,15 +52,15 @@ class Node:
         if voter_ids[0] == local.id and self._can_campaign():
             self._campaign = Campaign(local, None, now)
 
-    def handle_plain_append(self, append: Append, now: float) -> bool:
-        """Try `Follower.handle_plain_append`. If it succeeds, no `advance` has to follow."""
+    def try_append_fast_path(self, append: Append, now: float) -> bool:
+        """Try `Follower.try_append_fast_path`. If it succeeds, no `advance` has to follow."""
         local = self.local
         is_handled = (
             append.term == local.term
             and local.leader_id is not None
             and self.leader is None
             and not self.is_installing
-            and self.follower.handle_plain_append(append, now)
+            and self.follower.try_append_fast_path(append, now)
         )
         if is_handled:
             self._election_deadline = now + self._election_timeout

@@ -3,12 +3,13 @@
 Callers use `rules.name(...)`, so that a test can replace one rule and observe the violation.
 """
 
-from collections.abc import Iterable, Mapping, Sequence
+from collections.abc import Container, Iterable, Mapping, Sequence
 
-from topicring.model.ring import COPY_COUNT, MAX_CLOCK_DRIFT, MemberId
+from topicring.model.ring import COPY_COUNT, MAX_CLOCK_DRIFT, Member, MemberId
 from topicring.raft.core.log import EntryLog
 from topicring.raft.core.messages import Status, Vote, VoteRequest
 from topicring.raft.core.progress import Progress
+from topicring.raft.core.state import Configuration
 
 
 def add_drift(duration: float) -> float:
@@ -24,9 +25,26 @@ def is_counted_in_quorum(is_recovering: bool) -> bool:
     return not is_recovering
 
 
-def get_majority_value(values: Sequence[int]) -> int:
-    """Return the highest value that a majority of `values` has reached."""
-    return sorted(values)[(len(values) - 1) // 2]
+def get_majority_value(values: Sequence[int], slot_count: int) -> int:
+    """Return the highest value that a majority of the slots has reached. Vacant ones have none."""
+    majority = slot_count // 2 + 1
+    return sorted(values)[-majority] if len(values) >= majority else 0
+
+
+def has_quorum(configuration: Configuration, member_ids: Container[MemberId]) -> bool:
+    """A quorum has a majority of the slots of each voter set."""
+    vacant_ids = configuration.settings.vacant_ids
+    return all(
+        2 * sum(each in member_ids and each not in vacant_ids for each in voter_ids)
+        > len(voter_ids)
+        for voter_ids in configuration.get_voter_sets()
+    )
+
+
+def get_old_voter_ids(current: Configuration, members: Iterable[Member]) -> tuple[MemberId, ...]:
+    """Any change of the voters first needs majorities of both the old and the new set."""
+    old_ids = current.get_voter_sets()[0]
+    return () if set(old_ids) == {each.id for each in members if each.is_voter} else old_ids
 
 
 # Elections
@@ -71,10 +89,13 @@ def can_commit(index: int, first_index_of_term: int) -> bool:
     return index >= first_index_of_term
 
 
-def get_copied_index(members: Iterable[Progress]) -> int:
-    """Return the highest index on COPY_COUNT disks. Members of one peer share a disk."""
+def get_copied_index(voters: Iterable[Progress]) -> int:
+    """Return the highest index on COPY_COUNT voters' disks. Members of one peer share a disk.
+
+    A learner's copy does not count, because no election consults it.
+    """
     names = set()
-    for progress in sorted(members, key=lambda item: item.synced_index, reverse=True):
+    for progress in sorted(voters, key=lambda item: item.synced_index, reverse=True):
         names.add(progress.member.peer.name)
         if len(names) == COPY_COUNT:
             return progress.synced_index
@@ -136,8 +157,5 @@ def has_committed_entries(log: EntryLog, positions: Mapping[MemberId, tuple[int,
 
     `positions` holds the last positions of members that count in quorums.
     """
-    voter_ids = [member.id for member in log.configuration.members if member.is_voter]
-    vote_count = sum(
-        positions[each] <= log.last_position for each in voter_ids if each in positions
-    )
-    return 2 * vote_count > len(voter_ids)
+    member_ids = {each for each, position in positions.items() if position <= log.last_position}
+    return has_quorum(log.configuration, member_ids)

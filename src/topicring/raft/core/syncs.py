@@ -65,7 +65,10 @@ class SyncSelector:
         if any(voter.synced_index < self._late_index for voter in self._selected):
             self._backoff_index = index + _BACKOFF_ENTRY_COUNT
         self._selected = []
-        if index < self._backoff_index or len(tracker.voters) != VOTER_COUNT:
+        is_regular = (
+            len(tracker.voters) == VOTER_COUNT and not self._local.log.configuration.is_joint
+        )
+        if index < self._backoff_index or not is_regular:
             return
         # The leader is the busiest member, and its disk thread would wait for the GIL.
         followers = (voter for voter in tracker.voters if voter is not tracker.own)

@@ -1,6 +1,8 @@
 """The leader's view of the whole group: quorums, reachability, lag and log retention."""
 
 import math
+from collections.abc import Callable
+from operator import attrgetter
 
 from topicring.model.ring import COPY_COUNT, MemberId
 from topicring.raft.core import rules
@@ -17,6 +19,9 @@ _UNREACHABLE_RETENTION_BYTES = 8 << 20
 _MIN_BYTES_PER_SECOND = 1 << 20
 _MAX_TRANSFER_TIME = 2.0
 
+_get_synced_index = attrgetter("synced_index")
+_get_round = attrgetter("round")
+
 
 class GroupTracker:
     def __init__(self, local: LocalState, now: float) -> None:
@@ -26,8 +31,8 @@ class GroupTracker:
             raise InvariantError(f"leader {local.id} is not a voter")
         self.own = Progress(member, 0, -math.inf, now)
         self.followers: dict[MemberId, Progress] = {}
-        self.voters: list[Progress] = []
-        self._members: list[Progress] = []  # Those of the latest configuration.
+        self.voters: list[Progress] = []  # Those that count in any set of the latest configuration.
+        self._voter_sets: list[tuple[list[Progress], int]] = []  # Each with its number of slots.
         self._majority_index = 0
         self._majority_time = now  # When a voter majority had synced `_majority_index`.
 
@@ -51,30 +56,24 @@ class GroupTracker:
         for member_id, progress in tracked.items():
             progress.can_hold_lease = member_id in holder_ids
         removed = [item for item in self.followers.values() if item.member.id not in tracked]
-        self._members = [tracked[member.id] for member in log.configuration.members]
-        self.voters = [progress for progress in self._members if progress.member.is_voter]
+        voters = {each: tracked[each] for each in log.configuration.get_voter_ids()}
+        self.voters = list(voters.values())
+        self._voter_sets = [
+            ([voters[each] for each in slot_ids if each in voters], len(slot_ids))
+            for slot_ids in log.configuration.get_voter_sets()
+        ]
         tracked.pop(self._local.id, None)
         self.followers = tracked
         return removed
 
     def get_majority_index(self) -> int:
-        return rules.get_majority_value(
-            [
-                voter.synced_index if rules.is_counted_in_quorum(voter.is_recovering) else 0
-                for voter in self.voters
-            ]
-        )
+        return self._get_quorum_value(_get_synced_index)
 
     def get_confirmed_round(self) -> int:
-        return rules.get_majority_value(
-            [
-                voter.round if rules.is_counted_in_quorum(voter.is_recovering) else 0
-                for voter in self.voters
-            ]
-        )
+        return self._get_quorum_value(_get_round)
 
     def get_copied_index(self) -> int:
-        return rules.get_copied_index(self._members)
+        return rules.get_copied_index(self.voters)
 
     def is_reachable(self, progress: Progress, now: float) -> bool:
         excess = now - progress.heard_at - self._local.timing.member_timeout
@@ -84,16 +83,19 @@ class GroupTracker:
 
     def has_reachable_majority(self, now: float) -> bool:
         """An elector counts, because it can finish its recovery without a commit."""
-        voter_count = sum(
-            self.is_reachable(voter, now)
-            and (voter.is_elector or rules.is_counted_in_quorum(voter.is_recovering))
-            for voter in self.voters
-        )
-        return 2 * voter_count > len(self.voters)
+        for voters, slot_count in self._voter_sets:
+            voter_count = sum(
+                self.is_reachable(voter, now)
+                and (voter.is_elector or rules.is_counted_in_quorum(voter.is_recovering))
+                for voter in voters
+            )
+            if 2 * voter_count <= slot_count:
+                return False
+        return True
 
     def has_reachable_copies(self, now: float) -> bool:
         names = set()
-        for progress in self._members:
+        for progress in self.voters:
             if self.is_reachable(progress, now):
                 names.add(progress.member.peer.name)
                 if len(names) == COPY_COUNT:
@@ -131,3 +133,14 @@ class GroupTracker:
                 floor = reachable_floor if self.is_reachable(follower, now) else unreachable_floor
                 index = min(index, max(follower.synced_index, floor))
         return index
+
+    def _get_quorum_value(self, get_value: Callable[[Progress], int]) -> int:
+        return min(
+            [
+                rules.get_majority_value(
+                    [get_value(v) for v in voters if rules.is_counted_in_quorum(v.is_recovering)],
+                    slot_count,
+                )
+                for voters, slot_count in self._voter_sets
+            ]
+        )

@@ -42,7 +42,7 @@ class Applier:
         self.configuration = point.configuration
         self.replay_cost = 0  # Of the entries applied since the last snapshot on disk.
         self._unapplied: deque[_Proposal] = deque()
-        self._uncopied: deque[_Proposal] = deque()
+        self._awaiting_durability: deque[_Proposal] = deque()
 
     def track_new_entries(self) -> bool:
         entries = self._log.take_new_entries()
@@ -70,15 +70,15 @@ class Applier:
                 proposal = self._unapplied.popleft()
                 proposal.result = result
                 if proposal.needs_copies:
-                    self._uncopied.append(proposal)
+                    self._awaiting_durability.append(proposal)
                 else:
                     proposal.resolve_future()
-        while self._uncopied and self._uncopied[0].is_finished():
-            self._uncopied.popleft().resolve_future()
+        while self._awaiting_durability and self._awaiting_durability[0].is_finished():
+            self._awaiting_durability.popleft().resolve_future()
 
     def fail_stale_proposals(self, leader: Leader | None) -> None:
         """Call before `apply_batch`: another leader may have reused the index of a proposal."""
-        for proposals in (self._uncopied, self._unapplied):
+        for proposals in (self._awaiting_durability, self._unapplied):
             while proposals and proposals[0].leader is not leader:
                 proposal = proposals.popleft()
                 message = f"leadership ended before entry {proposal.index} was acknowledged"

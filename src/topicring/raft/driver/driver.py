@@ -121,9 +121,9 @@ class Driver:
                 type(message) is Append
                 and not is_burst
                 and now < self._timer_deadline
-                and self._node.handle_plain_append(message, now)
+                and self._node.try_append_fast_path(message, now)
             ):
-                self._finish_plain_append(envelope.sender_id, message, now)
+                self._finish_fast_path(envelope.sender_id, message, now)
                 return
             if not self._node.handle_message(envelope.sender_id, message, now):
                 return
@@ -146,8 +146,8 @@ class Driver:
             raise UnavailableError(f"member {self._local.id:x} is recovering")
         return self._log.last_position
 
-    def _finish_plain_append(self, leader_id: MemberId, append: Append, now: float) -> None:
-        """Do the part of `_flush_effects` that a plain append can call for."""
+    def _finish_fast_path(self, leader_id: MemberId, append: Append, now: float) -> None:
+        """Do the part of `_flush_effects` that the fast path can call for."""
         node, applier = self._node, self._applier
         self._flushed_at = now
         if append.entries:
@@ -206,7 +206,9 @@ class Driver:
         try:
             if now >= self._timer_deadline:
                 self._expire_timer(now)
-            self._messenger.send_messages(self._node.advance(now))
+            messages = self._node.advance(now)
+            self._messenger.refresh_members()  # A leader appends configurations by itself.
+            self._messenger.send_messages(messages)
             self._apply_entries()
             self._start_jobs(now)
             self._arm_timer(now)

@@ -5,7 +5,7 @@ import contextlib
 import math
 from dataclasses import dataclass
 
-from topicring.model.errors import TopicringError, UnavailableError
+from topicring.model.errors import OutcomeUnknownError, TopicringError, UnavailableError
 from topicring.model.ring import Member, MemberId, PeerInfo
 from topicring.raft.core import rules
 from topicring.raft.core.errors import NotLeaderError
@@ -76,7 +76,8 @@ class ReplicatedLog(Driver):
 
     @property
     def is_changing_members(self) -> bool:
-        return self._log.configuration.index > self._applier.configuration.index
+        applied = self._applier.configuration
+        return applied.is_joint or self._log.configuration.index > applied.index
 
     @property
     def unapplied_bytes(self) -> int:
@@ -114,7 +115,7 @@ class ReplicatedLog(Driver):
         if member_id == self._local.id:
             return MemberHealth(0.0, True, peer, self._local.read_rate)
         follower = leader.tracker.followers.get(member_id)
-        if follower is None:
+        if follower is None or member_id in self._log.configuration.settings.vacant_ids:
             return MemberHealth(math.inf, False, peer, 0.0)
         now = self._runtime.get_time()
         is_caught_up = leader.grants.is_caught_up(follower, now)
@@ -138,7 +139,8 @@ class ReplicatedLog(Driver):
     async def change_members(self, members: tuple[Member, ...], command: bytes = b"") -> object:
         """Like `submit_command`, but also sets the configuration, and returns once it is applied.
 
-        `members` may change at most one voter, and must keep the leader as a voter.
+        `members` may add, remove or replace one voter, but not the leader. Such a change passes
+        through a joint configuration, which this call also waits for.
         """
         leader = self._get_leader()
         if self.is_changing_members:
@@ -146,7 +148,14 @@ class ReplicatedLog(Driver):
         index = leader.change_members(members, command, self._runtime.get_time())
         result = self._applier.add_proposal(index, leader, needs_copies=False)
         self._finish_event()
-        return await result
+        outcome = await result
+        applier = self._applier
+        await self._changed.wait_until(
+            lambda: not applier.configuration.is_joint or self._node.leader is not leader
+        )
+        if applier.configuration.is_joint:
+            raise OutcomeUnknownError(f"leadership ended in the joint configuration {index}")
+        return outcome
 
     async def transfer_leadership(self, member_id: MemberId) -> None:
         """Return once another member leads, the transfer is abandoned or the successor is gone."""

@@ -8,9 +8,11 @@ import itertools
 import sys
 from collections import Counter
 
+from msgspec.structs import replace
+
 from tests.unit.raft.core.group import Group, create_member
 from topicring.model.errors import UnavailableError
-from topicring.model.ring import MAX_CLOCK_DRIFT
+from topicring.model.ring import COPY_COUNT, MAX_CLOCK_DRIFT
 
 _ACTION_COUNT = 150
 _MAX_MEMBER_COUNT = 8
@@ -55,10 +57,22 @@ class Fuzzer:
             group.run_for(5.0)
             self._start_admitted_members()
         group.run_until(lambda: group.leader)
+        self._promote_learners()
         group.commit_write()
         servers = [group[member.id] for member in group.leader.log.configuration.members]
         index = group.leader.log.commit_index
         group.run_until(lambda: all(s.has_lease and s.log.commit_index >= index for s in servers))
+
+    def _promote_learners(self):
+        """Only voters hold the copies that a write needs."""
+        leader = self.group.leader
+        if len(leader.local.get_voter_ids()) < COPY_COUNT:
+            members = leader.log.configuration.members
+            learner = next(member for member in members if not member.is_voter)
+            leader.change_members(
+                replace(member, is_voter=True) if member is learner else member
+                for member in members
+            )
 
     def _sample_servers(self, condition):
         """Return a list of at most one server."""
@@ -98,12 +112,16 @@ class Fuzzer:
         for server in self._sample_leaders():
             members = list(server.log.configuration.members)
             changed = self._rng.choice([member for member in members if member.id != server.id])
-            if server.id not in server.local.get_voter_ids():
+            if not any(member.id == server.id and member.is_voter for member in members):
                 continue
             if not changed.is_voter or len(server.local.get_voter_ids()) > self._min_voter_count:
                 members.remove(changed)
                 if self._rng.random() < 0.6:
                     members.append(create_member(changed.id, not changed.is_voter))
+            elif learners := [member for member in members if not member.is_voter]:
+                promoted = self._rng.choice(learners)
+                members = [member for member in members if member not in (changed, promoted)]
+                members.append(create_member(promoted.id, True))
             if len(members) < self._rng.randint(3, _MAX_MEMBER_COUNT):
                 members.append(create_member(next(self._member_ids), False))
             server.change_members(members)

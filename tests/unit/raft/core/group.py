@@ -116,8 +116,8 @@ class Server:
             self._group.schedule_at(self.paused_until, self.deliver_message, sender_id, message)
         elif self.node is None:
             return
-        elif isinstance(message, Append) and self.node.handle_plain_append(message, self.now):
-            self._group.counters["plain_appends"] += 1
+        elif isinstance(message, Append) and self.node.try_append_fast_path(message, self.now):
+            self._group.counters["fast_path_appends"] += 1
             if message.needs_reply:
                 status = self.node.follower.build_status(self.now)
                 self._group.send_messages(self.id, [(sender_id, status, False)])

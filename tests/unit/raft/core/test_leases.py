@@ -209,7 +209,7 @@ def test_routine_write_costs_an_append_and_a_reply_per_member_and_no_heartbeat()
         for _ in range(20):
             group.commit_write(is_routine=True)
             group.run_for(0.2)
-    assert group.counters == {"messages": 20 * 2 * 10, "plain_appends": 20 * 10}
+    assert group.counters == {"messages": 20 * 2 * 10, "fast_path_appends": 20 * 10}
 
 
 def test_write_costs_an_append_a_reply_and_a_commit_notification_per_member():

@@ -90,11 +90,12 @@ def test_isolated_leader_cannot_remove_its_way_to_a_majority():
 
 
 def test_voter_whose_removal_is_uncommitted_leads_until_it_commits():
-    group = Group(2, 2).start()
+    group = Group(2, 2, delay=0.0001).start()
     group.run_for(0.01)
-    group[1].sync_delay = 1.0
     group[1].remove_member(2)
-    group.run_for(0.1)
+    group.run_until(lambda: not group[1].log.configuration.is_joint)
+    group[1].sync_delay = 1.0
+    group.run_until(lambda: not group[2].log.configuration.is_joint)
     group[1].sync_delay = 0.001
     group[1].start()  # Loses the entry, so member 2 has the only log that can win.
     group.run_until(lambda: group.leader)
@@ -111,10 +112,52 @@ def test_acknowledgement_needs_three_disks_with_three_voters():
         group[1].propose()
 
 
-def test_learner_supplies_the_third_disk():
+def test_learner_does_not_supply_the_third_disk():
     group = Group(3, 1).start()
-    group[3].close()
-    assert group.commit_write() < 0.01
+    group[3].sync_delay = 10.0
+    assert group.commit_write() > 10
+
+
+def replace_voter(leader, old_id, new_id):
+    return leader.change_members(
+        create_member(member.id, member.is_voter or member.id == new_id)
+        for member in leader.log.configuration.members
+        if member.id != old_id
+    )
+
+
+def test_replacement_passes_through_a_joint_configuration():
+    group = Group(5, 1).start()
+    replace_voter(group[1], 5, 6)
+    assert group[1].log.configuration.get_voter_sets() == [(1, 2, 3, 4, 6), (1, 2, 3, 4, 5)]
+    assert group.run_until(lambda: 5 not in group[1].node.leader.tracker.followers) < 0.02
+    assert group[1].log.configuration.get_voter_sets() == [(1, 2, 3, 4, 6)]
+
+
+def test_replacement_survives_the_failure_of_the_new_voter_and_one_more():
+    group = Group(5, 1).start()
+    for member_id in (4, 5, 6):
+        group[member_id].crash()
+    replace_voter(group[1], 5, 6)
+    group.commit_write()
+
+
+def test_old_and_new_voters_cannot_commit_separately():
+    group = Group(5, 1).start()
+    group.isolate_members(1, 2, 6)
+    replace_voter(group[1], 5, 6)
+    group[1].propose()
+    group.run_until(lambda: group.leader not in (None, group[1]))
+    group.commit_write()
+    group.run_for(10)
+
+
+def test_next_leader_ends_the_joint_configuration():
+    group = Group(5, 1).start()
+    replace_voter(group[1], 5, 6)
+    group[1].crash()
+    group.run_until(lambda: group.leader and not group.leader.log.configuration.is_joint)
+    assert group.leader.local.get_voter_ids() == [1, 2, 3, 4, 6]
 
 
 def test_entry_of_an_earlier_term_commits_only_with_one_of_the_current_term():

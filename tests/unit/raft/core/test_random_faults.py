@@ -13,4 +13,4 @@ def test_group_is_safe_under_random_faults_and_live_afterwards(first_seed):
 
 def test_random_faults_during_a_stream_of_routine_writes_keep_the_invariants():
     counters = run_seeds(range(1, 20, 2), StreamFuzzer)  # Odd seeds have 5 voters.
-    assert counters["plain_appends"] > 3 * counters["commits"] > 3000
+    assert counters["fast_path_appends"] > 3 * counters["commits"] > 3000

@@ -19,6 +19,10 @@ MUTATIONS = {
         allow_all,
         recovery.test_rolled_back_voter_forms_no_quorum_with_lagging_voters,
     ),
+    "get_old_voter_ids": (
+        lambda *_: (),
+        membership.test_old_and_new_voters_cannot_commit_separately,
+    ),
     "is_vote_available": (
         allow_all,
         elections.test_voter_votes_once_per_term_even_across_a_restart,

@@ -18,11 +18,11 @@ def observe_follower(node, now):
 
 @pytest.mark.parametrize("seed", [1, 5, 7])
 def test_plain_append_has_the_effects_of_the_general_path(seed, monkeypatch):
-    handle_plain_append = Node.handle_plain_append
+    try_append_fast_path = Node.try_append_fast_path
 
     def compare_paths(node, append, now):
         expected = copy.deepcopy(node)
-        if not handle_plain_append(node, append, now):
+        if not try_append_fast_path(node, append, now):
             return False
         actual = copy.deepcopy(node)
         replies = [actual.follower.build_status(now)] if append.needs_reply else []
@@ -32,8 +32,8 @@ def test_plain_append_has_the_effects_of_the_general_path(seed, monkeypatch):
         assert actual.local.lease.expiry == expected.local.lease.expiry
         return True
 
-    monkeypatch.setattr(Node, "handle_plain_append", compare_paths)
-    assert Fuzzer(seed).run()["plain_appends"] > 50
+    monkeypatch.setattr(Node, "try_append_fast_path", compare_paths)
+    assert Fuzzer(seed).run()["fast_path_appends"] > 50
 
 
 @pytest.mark.parametrize("seed", [1, 5, 7])
