@@ -11,7 +11,6 @@ import msgspec
 import numpy as np
 
 from topicring.curve.interval import KEY_SPACE, KEY_SPACE_END, Interval
-from topicring.gossip.messages import SharedValue
 from topicring.gossip.store import GossipStore
 from topicring.membership import fences
 from topicring.membership.fences import Fence
@@ -164,8 +163,8 @@ async def write_gossip_state(disk, signing_key):
     fence = Fence(9, (KEY_SPACE,), (DEAD_GROUP_ID,), (IDENTITY.group_id,), (CONTACT,))
     store = GossipStore(disk)
     store.set_contacts(IDENTITY.ring_id, [CONTACT])
-    store.set_value(SharedValue("revocations", revocations.version, signed_list))
-    store.set_value(SharedValue(fences.VALUE_NAME, 9, msgspec.msgpack.encode([fence])))
+    store.replace_set("revocations", [signed_list])
+    store.replace_set(fences.SET_NAME, [msgspec.msgpack.encode([fence])])
     saving = asyncio.create_task(store.save_changes())
     await asyncio.sleep(0)
     saving.cancel()  # The disk completes a submitted write.

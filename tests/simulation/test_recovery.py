@@ -21,6 +21,7 @@ from tests.simulation.recovery_harness import (
 )
 from topicring.curve.interval import KEY_SPACE, KEY_SPACE_START
 from topicring.gossip.gossip import Gossip
+from topicring.gossip.store import GossipStore
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.recovery import planner, procedure
 from topicring.replica.handoff.messages import PROPOSE_STEP, StepRequest
@@ -281,7 +282,7 @@ def test_each_key_has_one_owner_after_three_recoveries(
 
 
 def test_a_recovery_continues_an_earlier_one_that_its_peer_missed(harness, monkeypatch):
-    monkeypatch.setattr(Gossip, "share_value", lambda *_: None)
+    monkeypatch.setattr(GossipStore, "replace_set", lambda *_: [])
 
     @harness.run_test
     async def run_steps():

@@ -10,8 +10,10 @@ import msgspec
 from topicring.cli.operator_options import ADDRESS, add_exchange_directory_option
 from topicring.cli.peer_connection import open_endpoint
 from topicring.model.errors import InvalidRequestError, TopicringError, UnavailableError
+from topicring.model.ring import PeerInfo
 from topicring.server.revocations import OFFER_REVOCATIONS
 from topicring.trust.authority import Authority
+from topicring.trust.revocation import RevocationSet
 
 _CALL_TIMEOUT = 10.0
 _DELIVERY_TIMEOUT = 60.0
@@ -89,17 +91,25 @@ def _check_issued(option: str, values: Sequence[str], issued_values: set[str]) -
 
 
 async def _deliver_revocations(authority: Authority, address: str) -> str:
-    """Make the list of the peer at `address` equal the stored one, and return the peer's name."""
+    """Exchange lists with the peer at `address`, and return the peer's name."""
     credentials = authority.issue_command_credentials()
     async with open_endpoint(credentials, _DELIVERY_TIMEOUT) as endpoint:
         hello = await endpoint.identify(address, _CALL_TIMEOUT)
         peer = msgspec.structs.replace(hello.peer, address=address)
-        if peer.name in authority.read_revocations().peer_names:
-            raise InvalidRequestError(f"peer {peer.name} at {address} is itself revoked")
-        signed_list = b""  # The first offer only fetches, so that no revocation is overwritten.
-        while True:
-            reply = await endpoint.call(peer, OFFER_REVOCATIONS, signed_list, _CALL_TIMEOUT)
-            enforced = credentials.verify_revocations(reply)
-            if authority.merge_revocations(enforced) == enforced:
-                return peer.name
-            signed_list = authority.read_signed_revocations()
+        _check_not_revoked(authority, peer)
+        offered = authority.read_revocations()
+        offer = list(filter(None, [authority.read_signed_revocations()]))
+        enforced = RevocationSet()
+        for signed_list in await endpoint.call(peer, OFFER_REVOCATIONS, offer, _CALL_TIMEOUT):
+            enforced.add_list(signed_list, credentials.verify_revocations(signed_list))
+        # A directory that was restored from a backup regains the revocations made since.
+        authority.merge_revocations(enforced.compute_union())
+        _check_not_revoked(authority, peer)
+        if not enforced.compute_union().includes(offered):
+            raise UnavailableError(f"peer {peer.name} rejected the list's signature or format")
+        return peer.name
+
+
+def _check_not_revoked(authority: Authority, peer: PeerInfo) -> None:
+    if peer.name in authority.read_revocations().peer_names:
+        raise InvalidRequestError(f"peer {peer.name} at {peer.address} is itself revoked")

@@ -6,7 +6,7 @@ from collections.abc import Callable
 from topicring.gossip.messages import (
     ANNOUNCE,
     Announcement,
-    SharedValue,
+    SharedItem,
     encode_update,
 )
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord
@@ -17,7 +17,7 @@ from topicring.transport.endpoint import Endpoint
 class Outbox:
     """Announces changes to a set of peers: at once if idle, then once every `interval` seconds.
 
-    It holds one entry for each group and value name, so its size is bounded.
+    It holds one entry for each group and shared item, so its size is bounded.
     """
 
     def __init__(
@@ -33,7 +33,7 @@ class Outbox:
         self._interval = interval
         self._is_urgent = is_urgent
         self._records: dict[GroupId, tuple[RangeRecord, RangeRecord | None]] = {}
-        self._values: dict[str, SharedValue] = {}
+        self._items: dict[SharedItem, None] = {}
         self._changed = Signal()
 
     def add_record(self, record: RangeRecord, base: RangeRecord | None) -> None:
@@ -43,17 +43,17 @@ class Outbox:
         self._records[record.group_id] = (record, base)
         self._changed.notify()
 
-    def add_value(self, value: SharedValue) -> None:
-        self._values[value.name] = value
+    def add_items(self, items: list[SharedItem]) -> None:
+        self._items.update(dict.fromkeys(items))
         self._changed.notify()
 
     async def send_batches(self) -> None:
         while True:
-            await self._changed.wait_until(lambda: self._records or self._values)
+            await self._changed.wait_until(lambda: self._records or self._items)
             updates = [encode_update(record, base) for record, base in self._records.values()]
-            announcement = Announcement(updates, list(self._values.values()), self._is_urgent)
+            announcement = Announcement(updates, list(self._items), self._is_urgent)
             self._records.clear()
-            self._values.clear()
+            self._items.clear()
             for peer in self._get_recipients():
                 self._endpoint.send(peer, ANNOUNCE, announcement)
             await asyncio.sleep(self._interval)

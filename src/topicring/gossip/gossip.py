@@ -7,11 +7,10 @@ from collections.abc import Iterable, Sequence
 
 from topicring.curve.interval import Interval
 from topicring.gossip.changes import is_significant_change, is_structural_change
-from topicring.gossip.messages import SharedValue
 from topicring.gossip.partners import CONTACT_COUNT, Partners
 from topicring.gossip.protocol import CALL_TIMEOUT, GossipProtocol
 from topicring.gossip.range_map import RangeMap
-from topicring.gossip.store import GossipStore, ValueWatcher
+from topicring.gossip.store import GossipStore, SetMerger
 from topicring.model.errors import TopicringError
 from topicring.model.ring import GroupId, Member, PeerInfo, RangeLoad, RangeRecord
 from topicring.raft.storage.disk import Disk
@@ -122,15 +121,18 @@ class Gossip:
         started_count = self._started_refresh_count
         await self._changed.wait_for(lambda: self._finished_refresh_count > started_count, timeout)
 
-    def share_value(self, name: str, version: int, value: bytes) -> None:
-        """Save and spread a `value` that the caller has verified, unless `version` is outdated."""
-        shared = SharedValue(name, version, value)
-        if self._store.set_value(shared):
-            self._protocol.announce_value(shared)
+    def share_set(self, name: str, values: Iterable[bytes]) -> None:
+        """Save verified `values` as the whole set `name`, and spread the new ones."""
+        if added := self._store.replace_set(name, values):
+            self._protocol.announce_items(added)
 
-    def watch_value(self, name: str, accept: ValueWatcher) -> None:
-        """Call `accept` with the saved value, and with each received one of a higher version."""
-        self._store.watch_value(name, accept)
+    def watch_set(self, name: str, merge: SetMerger) -> None:
+        """Call `merge` with the items that `start` loads, and with unknown received ones."""
+        self._store.watch_set(name, merge)
+
+    async def flush_state(self) -> None:
+        """Return once the shared sets are on disk. Raises `UnavailableError`."""
+        await self._store.flush_state()
 
     def _track_count(self, count: int, is_announced: bool) -> bool:
         """Return True once when `count` stops changing after a burst, to make the totals exact."""

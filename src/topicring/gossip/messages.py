@@ -22,26 +22,27 @@ class Update(msgspec.Struct, frozen=True, array_like=True, gc=False):
     members: tuple[Member | int, ...] | None
 
 
-class SharedValue(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    name: str
-    version: int
+class SharedItem(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """One element of a grow-only set that every peer stores."""
+
+    set_name: str
     value: bytes
 
 
 class Announcement(msgspec.Struct, array_like=True, gc=False):
     updates: list[Update]
-    values: list[SharedValue]
+    items: list[SharedItem]
     is_urgent: bool  # A leader forwards urgent updates even if they look insignificant to it.
 
 
 class Digest(msgspec.Struct, array_like=True, gc=False):
     fingerprints: bytes  # FINGERPRINT_BYTES for each record.
-    value_versions: dict[str, int]
+    set_hashes: dict[str, int]
 
 
 class Difference(msgspec.Struct, array_like=True, gc=False):
     announcement: Announcement  # What the request's digest lacks.
-    # The request's fingerprints that the replier does not have, and the replier's value versions.
+    # The request's fingerprints that the replier does not have, and the replier's set hashes.
     unknown: Digest
 
 

@@ -1,4 +1,4 @@
-"""The two ways in which records and shared values travel between peers.
+"""The two ways in which records and shared sets travel between peers.
 
 Announcements are fast and unreliable: leaders flood them among themselves, and each passes them to
 its members. A comparison of digests (anti-entropy) repairs whatever they missed.
@@ -17,7 +17,7 @@ from topicring.gossip.messages import (
     Difference,
     Digest,
     FetchRequest,
-    SharedValue,
+    SharedItem,
     compute_fingerprint,
     decode_update,
     encode_update,
@@ -87,13 +87,13 @@ class GossipProtocol:
                 self._rate_outbox.add_record(record, known)
         return True
 
-    def announce_value(self, value: SharedValue) -> None:
+    def announce_items(self, items: list[SharedItem]) -> None:
         for outbox in self._urgent_outboxes:
-            outbox.add_value(value)
+            outbox.add_items(items)
 
     async def reconcile_with(self, peer: PeerInfo, timeout: float = CALL_TIMEOUT) -> bool:
         """Exchange with `peer` what either side lacks. Return whether it answered."""
-        digest = Digest(b"".join(self._get_fingerprints()), self._store.get_versions())
+        digest = Digest(b"".join(self._get_fingerprints()), self._store.set_hashes)
         try:
             difference = await self._endpoint.call(peer, COMPARE, digest, timeout)
             group_ids = self._apply_announcement(difference.announcement)
@@ -105,7 +105,7 @@ class GossipProtocol:
         # Of the records that `peer` does not have, those that are still in the map are newer.
         records = map(self._get_fingerprints().get, split_fingerprints(difference.unknown))
         announcement = self._build_announcement(filter(None, records), difference.unknown)
-        if announcement.updates or announcement.values:
+        if announcement.updates or announcement.items:
             self._endpoint.send(peer, ANNOUNCE, announcement)
         return True
 
@@ -119,14 +119,13 @@ class GossipProtocol:
     def _build_announcement(self, records: Iterable[RangeRecord], remote: Digest) -> Announcement:
         """Leave out intervals and members: most differences are in the load alone."""
         updates = [encode_update(record, base=record) for record in records]
-        values = self._store.get_newer_values(remote.value_versions)
-        return Announcement(updates, values, is_urgent=False)
+        items = self._store.get_differing_items(remote.set_hashes)
+        return Announcement(updates, items, is_urgent=False)
 
     def _apply_announcement(self, announcement: Announcement) -> list[GroupId]:
         """Return the groups whose update is new but cannot be decoded from the local record."""
-        for value in announcement.values:
-            if self._store.offer_value(value) and self._partners.is_leader:
-                self.announce_value(value)
+        if (added := self._store.merge_items(announcement.items)) and self._partners.is_leader:
+            self.announce_items(added)
         missing_ids = []
         for update in announcement.updates:
             known = self._range_map.get_record(update.group_id)
@@ -165,7 +164,7 @@ class GossipProtocol:
             records = [record for fingerprint, record in local.items() if fingerprint not in remote]
             unknown = b"".join(fingerprint for fingerprint in remote if fingerprint not in local)
         announcement = self._build_announcement(records, digest)
-        return Difference(announcement, Digest(unknown, self._store.get_versions()))
+        return Difference(announcement, Digest(unknown, self._store.set_hashes))
 
     def _handle_fetch(self, request: FetchRequest, sender: Sender) -> list[RangeRecord]:
         records = list(filter(None, map(self._range_map.get_record, request.group_ids)))

@@ -1,101 +1,125 @@
-"""The gossip state that survives a restart: the ring id, contacts and shared values."""
+"""The gossip state that survives a restart: the ring id, contacts and shared sets."""
 
 import logging
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 
 import msgspec
+import xxhash
 
-from topicring.gossip.messages import SharedValue
+from topicring.gossip.messages import SharedItem
+from topicring.model.errors import UnavailableError
 from topicring.model.ring import PeerInfo, RingId
 from topicring.raft.storage.disk import Disk, DiskFailedError
 from topicring.runtime.tasks import Signal
 
 logger = logging.getLogger(__name__)
 
-STATE_NAME = "gossip-v1"  # The suffix is the format version.
+# The suffix is the format version.
+STATE_NAME = "gossip-v2"
+_V1_STATE_NAME = "gossip-v1"
 
-# Given a version and a value, verifies and applies them. Returns whether they are valid.
-ValueWatcher = Callable[[int, bytes], bool]
+# Verifies and applies received items, and returns all items of the set. The result must not depend
+# on the order of arrival, and may omit only items that are invalid or implied by another.
+SetMerger = Callable[[list[bytes]], Iterable[bytes]]
 
 
 class _SavedState(msgspec.Struct):
     ring_id: RingId | None
     contacts: list[PeerInfo]
-    values: list[SharedValue]
+    items: list[SharedItem] = []
+    values: list[tuple[str, int, bytes]] = []  # Format 1: (set name, version, its only item).
 
 
 class GossipStore:
-    """All of it can be learned again, so a disk error is logged and otherwise ignored."""
+    """Other peers have all of it too, so a disk error is logged and otherwise ignored."""
 
     def __init__(self, disk: Disk) -> None:
         self.ring_id: RingId | None = None
         self.contacts: list[PeerInfo] = []
+        self.set_hashes: dict[str, int] = {}
         self._disk = disk
-        self._values: dict[str, SharedValue] = {}
-        self._watchers: dict[str, ValueWatcher] = {}
-        self._is_dirty = False
+        self._sets: dict[str, list[bytes]] = {}  # Each is sorted.
+        self._mergers: dict[str, SetMerger] = {}
+        self._revision = 0
+        self._written_revision = 0
+        self._write_error: DiskFailedError | None = None
         self._changed = Signal()
 
     async def load_state(self) -> None:
-        data = await self._disk.read_value(STATE_NAME)
-        if data is None:
-            return
-        try:
-            state = msgspec.msgpack.decode(data, type=_SavedState)
-        except msgspec.DecodeError as error:
-            logger.warning("ignoring the stored value %s: %s", STATE_NAME, error)
-            return
-        self.ring_id, self.contacts = state.ring_id, state.contacts
-        for value in filter(self._is_newer, state.values):
-            accept = self._watchers.get(value.name)
-            if accept is None or accept(value.version, value.value):
-                self._values[value.name] = value
+        for name in (_V1_STATE_NAME, STATE_NAME):
+            if data := await self._disk.read_value(name):
+                try:
+                    self._restore_state(msgspec.msgpack.decode(data, type=_SavedState))
+                except msgspec.DecodeError as error:
+                    logger.warning("ignoring the stored value %s: %s", name, error)
+        self._written_revision = self._revision
 
     async def save_changes(self) -> None:
         while True:
-            await self._changed.wait_until(lambda: self._is_dirty)
-            self._is_dirty = False
-            state = _SavedState(self.ring_id, self.contacts, list(self._values.values()))
+            await self._changed.wait_until(lambda: self._written_revision < self._revision)
+            revision = self._revision
+            state = _SavedState(self.ring_id, self.contacts, self.get_differing_items({}))
             try:
                 await self._disk.write_value(STATE_NAME, msgspec.msgpack.encode(state))
+                self._write_error = None
             except DiskFailedError as error:
                 logger.warning("cannot write the value %s: %s", STATE_NAME, error)
+                self._write_error = error
+            self._written_revision = revision
+            self._changed.notify()
+
+    async def flush_state(self) -> None:
+        """Return once the current state is on disk. Raises `UnavailableError`."""
+        revision = self._mark_dirty()
+        await self._changed.wait_until(lambda: self._written_revision >= revision)
+        if self._write_error:
+            raise UnavailableError(f"cannot write the value {STATE_NAME}: {self._write_error}")
 
     def set_contacts(self, ring_id: RingId, contacts: list[PeerInfo]) -> None:
         self.ring_id, self.contacts = ring_id, contacts
         self._mark_dirty()
 
-    def watch_value(self, name: str, accept: ValueWatcher) -> None:
-        self._watchers[name] = accept
-        if (stored := self._values.get(name)) and not accept(stored.version, stored.value):
-            del self._values[name]
+    def watch_set(self, name: str, merge: SetMerger) -> None:
+        """Call it before `load_state`."""
+        self._mergers[name] = merge
 
-    def set_value(self, value: SharedValue) -> bool:
-        """Store a trusted `value` if its version is higher. Return whether it was stored."""
-        if not self._is_newer(value):
-            return False
-        self._values[value.name] = value
+    def replace_set(self, name: str, values: Iterable[bytes]) -> list[SharedItem]:
+        """Store verified `values` as the whole set, and return the new items."""
+        previous, current = self._sets.get(name, []), sorted(set(values))
+        if current == previous:
+            return []
+        self._sets[name] = current
+        self.set_hashes[name] = xxhash.xxh3_64_intdigest(msgspec.msgpack.encode(current))
         self._mark_dirty()
-        return True
+        return [SharedItem(name, value) for value in sorted(set(current).difference(previous))]
 
-    def offer_value(self, value: SharedValue) -> bool:
-        """Store a received `value` if its version is higher and its watcher accepts it."""
-        accept = self._watchers.get(value.name)
-        if accept is None or not self._is_newer(value):
-            return False
-        return accept(value.version, value.value) and self.set_value(value)
+    def merge_items(self, items: list[SharedItem]) -> list[SharedItem]:
+        """Pass the unknown `items` to their sets' mergers, and return the new items."""
+        added = []
+        for name in dict.fromkeys(item.set_name for item in items):
+            values = {item.value for item in items if item.set_name == name}
+            unknown = sorted(values.difference(self._sets.get(name, ())))
+            if unknown and (merge := self._mergers.get(name)):
+                added += self.replace_set(name, merge(unknown))
+        return added
 
-    def get_versions(self) -> dict[str, int]:
-        return {name: value.version for name, value in self._values.items()}
+    def get_differing_items(self, remote_hashes: dict[str, int]) -> list[SharedItem]:
+        return [
+            SharedItem(name, value)
+            for name, values in self._sets.items()
+            if remote_hashes.get(name) != self.set_hashes[name]
+            for value in values
+        ]
 
-    def get_newer_values(self, versions: dict[str, int]) -> list[SharedValue]:
-        values = self._values.values()
-        return [value for value in values if value.version > versions.get(value.name, -1)]
+    def _restore_state(self, state: _SavedState) -> None:
+        self.ring_id, self.contacts = state.ring_id, state.contacts
+        items = state.items + [SharedItem(name, value) for name, _, value in state.values]
+        self.merge_items(items)
+        for name in dict.fromkeys(item.set_name for item in items):
+            if name not in self._mergers:  # A later release may have added the set.
+                self.replace_set(name, (item.value for item in items if item.set_name == name))
 
-    def _is_newer(self, value: SharedValue) -> bool:
-        stored = self._values.get(value.name)
-        return stored is None or value.version > stored.version
-
-    def _mark_dirty(self) -> None:
-        self._is_dirty = True
+    def _mark_dirty(self) -> int:
+        self._revision += 1
         self._changed.notify()
+        return self._revision

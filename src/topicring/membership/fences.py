@@ -22,7 +22,7 @@ from topicring.runtime.tasks import Signal, TaskSet
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.method import Method, Sender
 
-VALUE_NAME = "fences-v1"  # The suffix is the format version.
+SET_NAME = "fences-v1"  # The suffix is the format version.
 # The longest delay of a restart. Covers a handshake and a call between distant regions.
 FETCH_TIMEOUT = 1.0
 FETCH_CONTACT_COUNT = 3
@@ -69,7 +69,7 @@ class FenceSet:
         self._on_change = on_change
         self._changed = Signal()
         endpoint.register(EXCHANGE_FENCES, self._handle_exchange)
-        gossip.watch_value(VALUE_NAME, self._accept_value)
+        gossip.watch_set(SET_NAME, self._merge_items)
 
     def covers(self, group_id: GroupId, generation: int, interval: Interval | None) -> bool:
         return any(self._match_fences(group_id, generation, interval))
@@ -113,9 +113,7 @@ class FenceSet:
         self._gossip.range_map.exclude_records(
             lambda record: self.covers(record.group_id, record.generation, record.interval)
         )
-        # A union has a higher version than each of its parts, so gossip converges on the union.
-        version = sum(fence.generation for fence in self.fences)
-        self._gossip.share_value(VALUE_NAME, version, msgspec.msgpack.encode(self.fences))
+        self._gossip.share_set(SET_NAME, self._encode_items())
         self._changed.notify()
         self._on_change()
 
@@ -185,9 +183,12 @@ class FenceSet:
         self.add_fences(fences)
         return self.fences
 
-    def _accept_value(self, version: int, value: bytes) -> bool:
-        try:
-            self.add_fences(msgspec.msgpack.decode(value, type=list[Fence]))
-        except msgspec.DecodeError:
-            return False
-        return True
+    def _merge_items(self, items: list[bytes]) -> list[bytes]:
+        for item in items:
+            with contextlib.suppress(msgspec.DecodeError):
+                self.add_fences(msgspec.msgpack.decode(item, type=list[Fence]))
+        return self._encode_items()
+
+    def _encode_items(self) -> list[bytes]:
+        """An item is a list, because format 1 of the gossip state has all fences in one."""
+        return [msgspec.msgpack.encode([fence]) for fence in self.fences]

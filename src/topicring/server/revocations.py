@@ -1,4 +1,4 @@
-"""Receives, enforces and spreads the administrator's revocation list."""
+"""Receives, enforces and spreads signed revocation lists."""
 
 import logging
 
@@ -7,19 +7,19 @@ from topicring.model.errors import UnauthenticatedError
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.method import Method, Sender
 from topicring.trust.credentials import Credentials
-from topicring.trust.revocation import RevocationList
+from topicring.trust.revocation import RevocationSet
 from topicring.trust.tokens import TokenVerifier
 
 logger = logging.getLogger(__name__)
 
-# Offers a signed list. The reply is the newest list that the peer then holds.
-OFFER_REVOCATIONS: Method[bytes, bytes] = Method(70, bytes, bytes)
+# Offers signed lists. The reply has all lists that the peer then enforces and has on disk.
+OFFER_REVOCATIONS: Method[list[bytes], list[bytes]] = Method(70, list[bytes], list[bytes])
 
-_GOSSIP_NAME = "revocations"
+SET_NAME = "revocations"
 
 
 class RevocationEnforcer:
-    """Create it before gossip starts, so that the list saved on disk is enforced first."""
+    """Create it before gossip starts, so that the lists saved on disk are enforced first."""
 
     def __init__(
         self, credentials: Credentials, verifier: TokenVerifier, endpoint: Endpoint, gossip: Gossip
@@ -28,33 +28,26 @@ class RevocationEnforcer:
         self._verifier = verifier
         self._endpoint = endpoint
         self._gossip = gossip
-        self._signed_list = b""
-        gossip.watch_value(_GOSSIP_NAME, self._accept_gossip)
+        self._set = RevocationSet()
+        gossip.watch_set(SET_NAME, self._merge_lists)
         endpoint.register(OFFER_REVOCATIONS, self._handle_offer)
 
-    def _handle_offer(self, signed_list: bytes, sender: Sender) -> bytes:
-        revocations = self._credentials.verify_revocations(signed_list)
-        if self._enforce_if_newer(revocations, signed_list):
-            self._gossip.share_value(_GOSSIP_NAME, revocations.version, signed_list)
-        return self._signed_list
+    async def _handle_offer(self, signed_lists: list[bytes], sender: Sender) -> list[bytes]:
+        enforced_lists = self._merge_lists(signed_lists)
+        self._gossip.share_set(SET_NAME, enforced_lists)
+        await self._gossip.flush_state()
+        return enforced_lists
 
-    def _accept_gossip(self, version: int, signed_list: bytes) -> bool:
-        try:
-            revocations = self._credentials.verify_revocations(signed_list)
-        except UnauthenticatedError as error:
-            logger.warning("ignored revocation list version %d: %s", version, error)
-            return False
-        # An old list under a high gossip version would otherwise block all later lists.
-        if revocations.version != version:
-            return False
-        self._enforce_if_newer(revocations, signed_list)
-        return True
-
-    def _enforce_if_newer(self, revocations: RevocationList, signed_list: bytes) -> bool:
-        if revocations.version <= self._verifier.revocations.version:
-            return False
-        self._signed_list = signed_list
-        self._verifier.revocations = revocations
-        self._endpoint.set_revoked_names(revocations.peer_names)
-        logger.info("enforcing revocation list version %d", revocations.version)
-        return True
+    def _merge_lists(self, signed_lists: list[bytes]) -> list[bytes]:
+        for signed_list in signed_lists:
+            try:
+                self._set.add_list(signed_list, self._credentials.verify_revocations(signed_list))
+            except UnauthenticatedError as error:
+                logger.warning("ignored a revocation list: %s", error)
+        union = self._set.compute_union()
+        if not self._verifier.revocations.includes(union):
+            self._verifier.revocations = union
+            self._endpoint.set_revoked_names(union.peer_names)
+            counts = len(union.token_ids), len(union.peer_names)
+            logger.info("enforcing the revocation of %d tokens and %d peers", *counts)
+        return self._set.get_signed_lists()

@@ -157,15 +157,11 @@ class Authority:
         )
 
     def merge_revocations(self, other: RevocationList) -> RevocationList:
-        """Make the stored list equal or supersede `other`, and return it.
-
-        Merging a peer's list first keeps a directory restored from a backup from undoing the
-        revocations made since.
-        """
+        """Make the stored list include `other`, and return it."""
         with self._authority_path.open("rb") as lock_file:
             fcntl.flock(lock_file, fcntl.LOCK_EX)
             current = self.read_revocations()
-            if current == other or (current.version > other.version and current.includes(other)):
+            if current.includes(other):
                 return current
             merged = RevocationList(
                 max(current.version, other.version) + 1,

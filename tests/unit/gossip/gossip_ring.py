@@ -38,16 +38,19 @@ class GossipNode:
         network = SimulatedNetwork(self._fabric, self.process, self.peer.address)
         self.endpoint = Endpoint(runtime, network, self.peer, MANIFEST)
         self.gossip = Gossip(runtime, self.endpoint, SimulatedDisk(self.drive, self.process), seeds)
-        self.gossip.watch_value("list", self._accept_value)
+        self.gossip.watch_set("list", self._merge_values)
         if ring_id is not None:
             self.endpoint.set_ring_id(ring_id)
         await self.endpoint.start()
         await self.gossip.start()
 
-    def _accept_value(self, version, value):
-        if is_valid := value != b"invalid":
-            self.accepted_values.append(value)
-        return is_valid
+    def share_value(self, value):
+        self.accepted_values.append(value)
+        self.gossip.share_set("list", self.accepted_values)
+
+    def _merge_values(self, values):
+        self.accepted_values += [value for value in values if value != b"invalid"]
+        return self.accepted_values
 
 
 class GossipRing:

@@ -201,23 +201,26 @@ async def test_refresh_returns_at_its_timeout_without_a_network(ring):
 
 
 @run_in_simulator
-async def test_highest_valid_value_spreads_and_survives_a_restart(ring):
+async def test_valid_items_accumulate_and_survive_a_restart(ring):
     await ring.start()
     await asyncio.sleep(30)
     faulty, origin, late = (get_follower(ring, index) for index in range(3))
     nodes = [node for node in ring.get_nodes() if node not in (faulty, origin, late)]
     late.process.kill()
-    faulty.gossip.share_value("list", 9, b"invalid")
-    origin.gossip.share_value("list", 2, b"second")
+    faulty.share_value(b"invalid")
+    origin.share_value(b"second")
     await ring.wait_until(lambda: all(node.accepted_values for node in nodes), 3)
-    nodes[0].gossip.share_value("list", 1, b"first")
+    partition = isolate_nodes(ring, [late])
     await late.start()
-    await ring.wait_until(lambda: late.accepted_values, 5)
-    assert all(node.accepted_values == [b"second"] for node in nodes)
+    late.share_value(b"first")
+    await asyncio.sleep(10)
+    ring.fabric.remove_partition(partition)
+    await ring.wait_until(lambda: all(len(n.accepted_values) == 2 for n in [*nodes, late]), 20)
+    assert all(node.accepted_values == [b"second", b"first"] for node in nodes)
 
     await asyncio.sleep(1)
     late.process.kill()
     isolate_nodes(ring, [late])
     await late.start()
-    assert late.accepted_values == [b"second"]
+    assert late.accepted_values == [b"first", b"second"]
     assert late.endpoint.ring_id == RING_ID

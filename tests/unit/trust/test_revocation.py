@@ -1,9 +1,10 @@
+import itertools
 from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
 from topicring.model.errors import InvalidRequestError, UnauthenticatedError
-from topicring.trust.revocation import RevocationList
+from topicring.trust.revocation import RevocationList, RevocationSet
 
 
 def test_version_rises_only_when_the_list_changes(authority):
@@ -41,3 +42,19 @@ def test_revoked_name_is_not_issued_again(authority):
     authority.revoke(peer_names=["bergen"])
     with pytest.raises(InvalidRequestError, match="revoked"):
         authority.issue_peer("bergen")
+
+
+def test_set_keeps_every_revocation_in_any_order():
+    lists = {
+        b"original": RevocationList(1, frozenset("a")),
+        b"restored": RevocationList(1, frozenset("b")),
+        b"restored, extended": RevocationList(2, frozenset("b"), frozenset("c")),
+        b"same entries": RevocationList(1, frozenset("a")),
+        b"high version": RevocationList(99),
+    }
+    for order in itertools.permutations(lists):
+        revocations = RevocationSet()
+        for signed_list in order * 2:
+            revocations.add_list(signed_list, lists[signed_list])
+        assert revocations.get_signed_lists() == [b"restored, extended", b"same entries"]
+        assert revocations.compute_union() == RevocationList(2, frozenset("ab"), frozenset("c"))
