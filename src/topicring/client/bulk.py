@@ -1,5 +1,6 @@
 """Bulk writes: streaming rows into batches, retrying failed rows, and accounting for every row."""
 
+import functools
 import itertools
 from collections.abc import Callable, Iterable, Iterator, Sized
 from typing import Any, SupportsIndex
@@ -140,6 +141,7 @@ def plan_registration(
     vectors: Any,
     sources: Iterable[str],
     metadata: Any,
+    publishers: Iterable[str] | None,
     batch_size: int,
     timeout: float | None,
 ) -> BulkWrite:
@@ -149,9 +151,11 @@ def plan_registration(
     }
     if metadata is not None:
         columns["metadata"] = metadata.to_dict("records") if _is_data_frame(metadata) else metadata
-    return BulkWrite(
-        session, "/v1/descriptors/batch", columns, _build_registration, batch_size, timeout
-    )
+    if publishers is not None:
+        columns["publishers"] = publishers
+    has_metadata = metadata is not None
+    build_request = functools.partial(_build_registration, has_metadata=has_metadata)
+    return BulkWrite(session, "/v1/descriptors/batch", columns, build_request, batch_size, timeout)
 
 
 def plan_deletion(
@@ -167,7 +171,9 @@ def check_concurrency(concurrency: int) -> None:
         raise InvalidRequestError(f"concurrency must be at least 1, got {concurrency}")
 
 
-def _build_registration(rows: list[Row]) -> api.BatchRegisterRequest:
+def _build_registration(rows: list[Row], has_metadata: bool) -> api.BatchRegisterRequest:
+    if not has_metadata:
+        rows = [(*row[:2], None, *row[2:]) for row in rows]
     items: list[api.RegisterRequest] = []
     try:
         for row in rows:

@@ -9,7 +9,7 @@ from typing import Any
 import msgspec
 
 from topicring.model.api import RegisterRequest
-from topicring.model.descriptor import validate_source
+from topicring.model.descriptor import validate_publisher, validate_source
 from topicring.model.errors import InvalidRequestError
 
 Vector = Iterable[Any]  # Numbers: a list, a tuple, a one-dimensional array, ...
@@ -40,13 +40,17 @@ def convert_vector(vector: Any) -> list[float]:
     return values
 
 
-def convert_descriptor(vector: Vector, source: str, metadata: Any = None) -> RegisterRequest:
+def convert_descriptor(
+    vector: Vector, source: str, metadata: Any = None, publisher: str | None = None
+) -> RegisterRequest:
     values = convert_vector(vector)
     if type(source) is not str:  # The encoder would turn bytes into base64, which a peer accepts.
         validate_source(source)
     if hasattr(metadata, "to_dict"):  # A row of a DataFrame.
         metadata = metadata.to_dict()
-    return RegisterRequest(values, source, metadata)
+    if publisher is not None and type(publisher) is not str:
+        validate_publisher(publisher)
+    return RegisterRequest(values, source, metadata, publisher)
 
 
 def encode_body(request: object) -> bytes:

@@ -88,13 +88,17 @@ class Client:
         sources: Iterable[str],
         metadata: Iterable[Metadata | None] | None = None,
         *,
+        publishers: Iterable[str] | None = None,
         batch_size: int = bulk.DEFAULT_BATCH_SIZE,
         concurrency: int = bulk.DEFAULT_CONCURRENCY,
         timeout: float | None = None,
     ) -> list[str]:
-        """Register rows in concurrent batches. Return their ids, or raise BulkWriteError."""
+        """Register rows in concurrent batches. Return their ids, or raise BulkWriteError.
+
+        `publishers` names each row's publisher. Only an administrator can name another.
+        """
         write = bulk.plan_registration(
-            self._session, vectors, sources, metadata, batch_size, timeout
+            self._session, vectors, sources, metadata, publishers, batch_size, timeout
         )
         return [result.id for result in self._run_batches(write, concurrency)]
 

@@ -35,9 +35,12 @@ class QueryRequest(Struct, forbid_unknown_fields=True, omit_defaults=True, gc=Fa
 
 
 class RegisterRequest(Struct, forbid_unknown_fields=True, omit_defaults=True, gc=False):
+    """`publisher` defaults to the token's. Only an administrator can name another."""
+
     vector: list[float]
     source: str
     metadata: dict[str, Any] | None = None
+    publisher: str | None = None
 
 
 class BatchRegisterRequest(Struct, forbid_unknown_fields=True):

@@ -213,13 +213,18 @@ def _gather_spans(
 
 def build_batch(
     manifest: Manifest,
-    publisher: str,
+    publisher: str | Sequence[str],
     vectors: object,
     sources: Sequence[str],
     metadata: Sequence[dict[str, Any] | None] | None = None,
 ) -> DescriptorBatch:
-    """Validate and canonicalise descriptors and compute their keys. Rows keep their order."""
-    validate_publisher(publisher)
+    """Validate and canonicalise descriptors and compute their keys. Rows keep their order.
+
+    `publisher` is one name for all rows, or one for each row.
+    """
+    publishers = [publisher] * len(sources) if isinstance(publisher, str) else publisher
+    for name in set(publishers):
+        validate_publisher(name)
     stored = canonicalize_vectors(vectors, manifest.dimensions, manifest.metric)
     if metadata is None:
         metadata = [None] * len(stored)
@@ -231,13 +236,13 @@ def build_batch(
     encoded_sources: list[bytes] = []
     payloads: list[bytes] = []
     try:
-        for source, row_metadata in zip(sources, metadata, strict=True):
+        for name, source, row_metadata in zip(publishers, sources, metadata, strict=True):
             encoded_sources.append(validate_source(source))
-            payloads.append(encode_payload(publisher, source, encode_metadata(row_metadata)))
+            payloads.append(encode_payload(name, source, encode_metadata(row_metadata)))
     except InvalidRequestError as error:
         raise InvalidRequestError(f"row {len(payloads)}: {error}") from None
     vector_data = stored.tobytes()
-    keys = _compute_keys(manifest, publisher, encoded_sources, vector_data)
+    keys = _compute_keys(manifest, publishers, encoded_sources, vector_data)
     offsets = np.fromiter(itertools.accumulate(map(len, payloads), initial=0), np.uint32).tobytes()
     return DescriptorBatch(manifest.dimensions, keys, vector_data, offsets, b"".join(payloads))
 
@@ -248,14 +253,14 @@ def build_row(
     """Like `build_batch` for one descriptor. An error names only the field."""
     validate_publisher(publisher)
     vector_data = canonicalize_vector(vector, manifest.dimensions, manifest.metric).tobytes()
-    key = _compute_keys(manifest, publisher, [validate_source(source)], vector_data)
+    key = _compute_keys(manifest, [publisher], [validate_source(source)], vector_data)
     payload = encode_payload(publisher, source, encode_metadata(metadata))
     offsets = _SPAN.pack(0, len(payload))
     return DescriptorBatch(manifest.dimensions, key, vector_data, offsets, payload)
 
 
 def _compute_keys(
-    manifest: Manifest, publisher: str, sources: list[bytes], vector_data: bytes
+    manifest: Manifest, publishers: Sequence[str], sources: list[bytes], vector_data: bytes
 ) -> bytes:
     """Return each row's curve index and digest.
 
@@ -265,12 +270,15 @@ def _compute_keys(
     vector_bytes = 4 * manifest.dimensions
     pack_length = _UINT32.pack
     vector_prefix = pack_length(vector_bytes)
-    name = publisher.encode()
-    initial = hashlib.blake2b(pack_length(len(name)) + name, digest_size=DIGEST_BYTES)
+    initial_states = {}
+    for publisher in set(publishers):
+        name = publisher.encode()
+        prefix = pack_length(len(name)) + name
+        initial_states[publisher] = hashlib.blake2b(prefix, digest_size=DIGEST_BYTES)
     parts: list[bytes] = []
     for row, source in enumerate(sources):
         vector = vector_data[row * vector_bytes : (row + 1) * vector_bytes]
-        state = initial.copy()
+        state = initial_states[publishers[row]].copy()
         state.update(b"".join((pack_length(len(source)), source, vector_prefix, vector)))
         parts += curve_indices[row * CURVE_BYTES : (row + 1) * CURVE_BYTES], state.digest()
     return b"".join(parts)

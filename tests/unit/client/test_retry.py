@@ -61,7 +61,7 @@ class ScriptedShell:
     def register_rows(self, row_count, batch_size=10):
         sources = list(map(str, range(row_count)))
         write = bulk.plan_registration(
-            self.session, [[1]] * row_count, sources, None, batch_size, None
+            self.session, [[1]] * row_count, sources, None, None, batch_size, None
         )
         for procedure in write.plan_batches():
             self.run_procedure(procedure)

@@ -1,6 +1,7 @@
 """Registrations and deletions. A batch is validated as a whole before any of it is written."""
 
 import asyncio
+import reprlib
 from collections.abc import Sequence
 
 import msgspec
@@ -18,11 +19,23 @@ from topicring.server.http.decoding import SLICE_ITEM_COUNT, BatchDecoder, decod
 from topicring.server.http.responses import Response, describe_error, encode_json
 from topicring.server.http.routing import Call, Operation
 from topicring.server.metrics import Metrics
+from topicring.trust.tokens import Claims
 
 _REGISTER_DECODER = msgspec.json.Decoder(api.RegisterRequest)
 _BATCH_REGISTER_DECODER = BatchDecoder(api.BatchRegisterRequest, "descriptors")
 _BATCH_DELETE_DECODER = BatchDecoder(api.BatchDeleteRequest, "ids")
 _FORBIDDEN_MESSAGE = "only the descriptor's publisher or an administrator can delete it"
+
+
+def _resolve_publisher(claims: Claims, publisher: str | None) -> str:
+    if publisher is None or publisher == claims.publisher:
+        return claims.publisher
+    if not claims.is_administrator:
+        raise ForbiddenError(
+            f"publisher must be the token's, {claims.publisher!r}, got {reprlib.repr(publisher)}; "
+            "only an administrator can register for another publisher"
+        )
+    return publisher
 
 
 class WriteHandlers:
@@ -119,10 +132,11 @@ class WriteHandlers:
     def _build_batch(
         self, call: Call, items: Sequence[api.RegisterRequest], first_index: int
     ) -> DescriptorBatch:
+        claims = call.get_claims()
         try:
             return build_batch(
                 self._manifest,
-                call.get_claims().publisher,
+                [_resolve_publisher(claims, item.publisher) for item in items],
                 [item.vector for item in items],
                 [item.source for item in items],
                 [item.metadata for item in items],
@@ -137,7 +151,7 @@ class WriteHandlers:
             raise
 
     def _build_row(self, call: Call, item: api.RegisterRequest) -> DescriptorBatch:
-        publisher = call.get_claims().publisher
+        publisher = _resolve_publisher(call.get_claims(), item.publisher)
         return build_row(self._manifest, publisher, item.vector, item.source, item.metadata)
 
     async def _delete_keys(self, call: Call, keys: list[bytes]) -> list[RowResult]:
