@@ -81,6 +81,7 @@ class OutcomeUnknownError(TopicringError):
 
 
 _ERROR_TYPES = {error_type.code: error_type for error_type in TopicringError.__subclasses__()}
+ERROR_CODES = (TopicringError.code, *_ERROR_TYPES)
 
 
 def build_error(code: str, message: str) -> TopicringError:

@@ -12,6 +12,9 @@ _UUID7_PATTERN = re.compile(
     r"[0-9a-f]{8}-?[0-9a-f]{4}-?7[0-9a-f]{3}-?[89ab][0-9a-f]{3}-?[0-9a-f]{12}",
     re.IGNORECASE | re.ASCII,
 )
+_JAVASCRIPT_EXPRESSION = (
+    "Date.now().toString(16).padStart(12, '0') + '7' + crypto.randomUUID().slice(15)"
+)
 
 
 def generate_request_id(wall_time: float, rng: random.Random) -> bytes:
@@ -23,7 +26,11 @@ def generate_request_id(wall_time: float, rng: random.Random) -> bytes:
 
 def parse_request_id(text: str) -> bytes:
     if not _UUID7_PATTERN.fullmatch(text):
-        raise InvalidRequestError(f"Idempotency-Key must be a UUIDv7, got {text[:80]!r}")
+        raise InvalidRequestError(
+            f"Idempotency-Key must be a UUIDv7, got {text[:80]!r}. Peers use its timestamp to "
+            "refuse a retry that is older than their deduplication records, and a UUIDv4, as from "
+            f"crypto.randomUUID(), has none. In JavaScript: {_JAVASCRIPT_EXPRESSION}"
+        )
     return bytes.fromhex(text.replace("-", ""))
 
 

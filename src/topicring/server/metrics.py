@@ -12,6 +12,7 @@ from prometheus_client import (
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
 
 from topicring.model.api import QueryStats
+from topicring.model.errors import ERROR_CODES
 from topicring.runtime.overload import LEVEL_COUNT
 from topicring.server.peer import Peer
 from topicring.server.views import describe_ring
@@ -52,6 +53,9 @@ class Metrics:
             ["code"],
             registry=registry,
         )
+        for code in ERROR_CODES:  # `increase` misses the first error of a series that starts at 1.
+            self._errors.labels(code)
+            self._item_errors.labels(code)
         self._peers_contacted = Histogram(
             "topicring_query_peers_contacted",
             "Peers asked for one query, hedges and retries included.",

@@ -17,6 +17,12 @@ from topicring.runtime.environment import SystemRuntime
 from topicring.transport.address import parse_address
 from topicring.transport.frames import LENGTH, LENGTH_BYTES, FrameReader, ProtocolError
 from topicring.transport.network import KEEPALIVE_IDLE, Receiver, ReceiverFactory
+from topicring.transport.sockets import (
+    bind_sockets,
+    connect_socket,
+    is_ip_address,
+    limit_connection_count,
+)
 
 logger = logging.getLogger(__name__)
 
@@ -27,6 +33,8 @@ COALESCING_WINDOW = 0.0005
 HANDSHAKE_TIMEOUT = 10.0
 MAX_HANDSHAKE_BYTES = 1 << 16
 MAX_QUEUED_HANDSHAKES = 2048
+# For accepted connections that have not presented a certificate yet.
+HANDSHAKE_DESCRIPTOR_SHARE = 1 / 8
 FLUSH_TIMEOUT = 5.0
 KEEPALIVE_INTERVAL = 10  # Between unanswered probes. After 9, the kernel closes the connection.
 
@@ -45,28 +53,34 @@ class TlsNetwork:
         self._server_context = server_context
         self._client_context = client_context
         self._listen_address = listen_address
-        self._server: asyncio.Server | None = None
+        self._servers: list[asyncio.Server] = []
         self._pacer = _HandshakePacer()
 
     async def listen(self, create_receiver: ReceiverFactory) -> None:
         if self._listen_address is None:
             return
-        host, port = parse_address(self._listen_address)
-        self._server = await asyncio.get_running_loop().create_server(
-            lambda: _TlsConnection(self._server_context, self._pacer, create_receiver, None),
-            host,
-            port,
-            backlog=MAX_QUEUED_HANDSHAKES,
-        )
+        for bound in await bind_sockets(*parse_address(self._listen_address)):
+            server = await asyncio.get_running_loop().create_server(
+                lambda: _TlsConnection(self._server_context, self._pacer, create_receiver, None),
+                sock=bound,
+                backlog=MAX_QUEUED_HANDSHAKES,
+            )
+            self._servers.append(server)
 
     async def connect(self, address: str, create_receiver: ReceiverFactory) -> None:
         loop = asyncio.get_running_loop()
         outcome: asyncio.Future[OSError | None] = loop.create_future()
+
+        def create_protocol() -> _TlsConnection:
+            return _TlsConnection(self._client_context, self._pacer, create_receiver, outcome)
+
         try:
-            _, connection = await loop.create_connection(
-                lambda: _TlsConnection(self._client_context, self._pacer, create_receiver, outcome),
-                *parse_address(address),
-            )
+            host, port = parse_address(address)
+            if is_ip_address(host):  # It needs no resolver thread.
+                _, connection = await loop.create_connection(create_protocol, host, port)
+            else:
+                connected = await connect_socket(host, port)
+                _, connection = await loop.create_connection(create_protocol, sock=connected)
         except (InvalidRequestError, ValueError) as error:
             raise OSError(str(error)) from error
         # Not in `connection_made`: uvloop closes a cancelled connection without notifying it.
@@ -79,9 +93,8 @@ class TlsNetwork:
             raise
 
     async def close(self) -> None:
-        if self._server is not None:
-            self._server.close()
-            self._server = None
+        while self._servers:
+            self._servers.pop().close()
 
 
 class _HandshakePacer:
@@ -89,6 +102,16 @@ class _HandshakePacer:
 
     def __init__(self) -> None:
         self._steps: dict[Callable[[], None], None] = {}
+        self._accepted: dict[_TlsConnection, None] = {}  # In their handshake, oldest first.
+
+    def add_accepted(self, connection: "_TlsConnection") -> None:
+        self._accepted[connection] = None
+        limit = limit_connection_count(MAX_QUEUED_HANDSHAKES, HANDSHAKE_DESCRIPTOR_SHARE)
+        if len(self._accepted) > limit:
+            next(iter(self._accepted)).close()
+
+    def remove_accepted(self, connection: "_TlsConnection") -> None:
+        self._accepted.pop(connection, None)
 
     def schedule_step(self, step: Callable[[], None]) -> None:
         if not self._steps:
@@ -186,6 +209,8 @@ class _TlsConnection(asyncio.Protocol):
         tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_IDLE)
         tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, KEEPALIVE_INTERVAL)
         self._close_timer = asyncio.get_running_loop().call_later(HANDSHAKE_TIMEOUT, self.close)
+        if self._outcome is None:
+            self._pacer.add_accepted(self)
 
     def connection_lost(self, exc: Exception | None) -> None:
         self.close()
@@ -281,6 +306,7 @@ class _TlsConnection(asyncio.Protocol):
 
     def _end_handshake(self, failure: OSError | None) -> None:
         self._close_timer.cancel()
+        self._pacer.remove_accepted(self)
         if self._outcome is not None and not self._outcome.done():
             self._outcome.set_result(failure)
 

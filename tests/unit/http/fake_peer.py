@@ -21,6 +21,7 @@ from topicring.model.status import PeerStatus
 from topicring.replica.messages import RowOutcome
 from topicring.runtime.environment import SystemRuntime
 from topicring.runtime.overload import OverloadMonitor
+from topicring.runtime.tasks import cancel_tasks
 from topicring.server.http.server import HttpServer
 
 
@@ -164,4 +165,6 @@ def serve_peer(peer, verifier, ssl_context=None, is_behind_tls_proxy=False):
         asyncio.run_coroutine_threadsafe(server.close(), loop).result()
         loop.call_soon_threadsafe(loop.stop)
         thread.join()
+        # aiohttp waits for the rest of a refused body even after its connection has closed.
+        loop.run_until_complete(cancel_tasks(asyncio.all_tasks(loop)))
         loop.close()

@@ -266,7 +266,9 @@ def test_header_count_is_bounded(open_socket):
 
 def test_compressed_body_is_not_decompressed(server):
     body, headers = gzip.compress(b'{"vector":[0,0,0]}'), {"Content-Encoding": "gzip"}
-    assert server.send_request("POST", "/v1/query", body, headers=headers).status == 400
+    response = server.send_request("POST", "/v1/query", body, headers=headers)
+    assert response.status == 415
+    assert "gzip" in response.body["error"]["message"]
 
 
 @contextlib.asynccontextmanager

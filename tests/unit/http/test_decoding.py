@@ -94,17 +94,19 @@ def test_body_of_tiny_values_is_refused_in_bounded_memory(prefix):
 
 @given(KEYS, st.none() | TEXT)
 def test_cursor_round_trips_only_with_its_filters(key, source):
-    cursor = encode_cursor(key, "alice", source)
-    assert decode_cursor(cursor, "alice", source) == key
+    cursor = encode_cursor(key, ("exchange", "alice", source))
+    assert decode_cursor(cursor, ("exchange", "alice", source)) == key
+    with pytest.raises(InvalidRequestError, match="this exchange"):
+        decode_cursor(cursor, ("other", "alice", source))
     with pytest.raises(InvalidRequestError):
-        decode_cursor(cursor, None, source)
+        decode_cursor(cursor, ("exchange", None, source))
 
 
 @given(KEYS, st.integers(0, 71), st.integers(0, 71), st.text(max_size=3))
 def test_altered_cursor_is_refused(key, offset, length, replacement):
-    cursor = encode_cursor(key, None, None)
+    cursor = encode_cursor(key, ("exchange", None, None))
     for removed_count in (length, len(replacement)):
         altered = cursor[:offset] + replacement + cursor[offset + removed_count :]
         if altered != cursor:
             with pytest.raises(InvalidRequestError):
-                decode_cursor(altered, None, None)
+                decode_cursor(altered, ("exchange", None, None))

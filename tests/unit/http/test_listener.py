@@ -1,11 +1,17 @@
 import asyncio
 import contextlib
+import functools
+import http.client
+import resource
 import socket
+import ssl
 
+import psutil
 import pytest
 import uvloop
 
-from tests.unit.http.fake_peer import FakePeer
+from tests.unit.client.test_clients import write_self_signed_certificate
+from tests.unit.http.fake_peer import FakePeer, serve_peer
 from tests.unit.server.test_tls_contexts import create_anonymous_context
 from topicring.server.http.listener import MAX_ACCEPTS_PER_ITERATION, Listener
 from topicring.server.http.server import HttpServer
@@ -68,3 +74,28 @@ def test_burst_of_https_uploads_is_served_beside_failed_handshakes(
 
     assert uvloop.run(send_burst()) == [b"HTTP/1.1 200 OK\r\n", b""] * 4
     assert caplog.records == []
+
+
+@pytest.mark.parametrize("has_tls", [False, True])
+def test_idle_connections_leave_file_descriptors_and_lock_nobody_out(
+    authority, verifier, tmp_path, monkeypatch, has_tls
+):
+    monkeypatch.setattr(resource, "getrlimit", lambda _: (64, 64))
+    server_context, client_type = None, http.client.HTTPConnection
+    if has_tls:
+        write_self_signed_certificate(path := tmp_path / "localhost.pem")
+        server_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        server_context.load_cert_chain(path)
+        context = ssl.create_default_context(cafile=path)
+        client_type = functools.partial(http.client.HTTPSConnection, context=context)
+    with contextlib.ExitStack() as stack:
+        port = stack.enter_context(
+            serve_peer(FakePeer(authority.manifest), verifier, server_context)
+        )
+        initial_count = psutil.Process().num_fds()
+        for _ in range(200):
+            stack.enter_context(socket.create_connection(("127.0.0.1", port), 60))
+        client = stack.enter_context(contextlib.closing(client_type("localhost", port, timeout=10)))
+        client.request("GET", "/livez")
+        assert client.getresponse().status == 200
+        assert psutil.Process().num_fds() - initial_count - 201 <= 24

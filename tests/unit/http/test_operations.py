@@ -119,7 +119,7 @@ def test_timeout_and_idempotency_key_reach_the_coordinator(server):
     path = f"/v1/descriptors/{server.register_descriptor([1, 2, 3])}"
     server.send_request("GET", path)
     server.send_request("DELETE", f"{path}?timeout_ms=250", headers={"Idempotency-Key": key})
-    assert server.coordinator.timeouts == [15, 2, 0.25]
+    assert server.coordinator.timeouts == [pytest.approx(15, abs=1), 2, 0.25]
     generated_id, given_id = server.coordinator.request_ids
     assert given_id == request_id
     assert start_time - 0.01 <= get_issue_time(generated_id) <= time.time()

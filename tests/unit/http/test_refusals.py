@@ -68,6 +68,8 @@ REFUSALS = [
     ("GET /v1/descriptors?cursor=abc", None, 400, ["cursor", "abc"]),
     ("GET /v1/descriptors?publsher=alice", None, 400, ["publsher"]),
     ("GET /v1/descriptors?publisher=a%22", None, 400, ["publisher", 'a"']),
+    ("GET /v1/descriptors?source=", None, 400, ["source", "empty"]),
+    ("GET /v1/descriptors?publisher&source=s", None, 400, ["publisher", "empty"]),
     ("GET /v1/status?memory=1", None, 400, ["memory", "'1'"]),
     ("GET /v1/query", None, 405, ["POST", "GET"]),
     ("GET /v2/query", None, 404, ["/v2/query"]),
@@ -124,7 +126,12 @@ def test_idempotency_key_must_be_a_uuid7(server):
         response = server.send_request(
             "POST", "/v1/descriptors", ROW, headers={"Idempotency-Key": key}
         )
-        assert response.body["error"]["message"] == f"Idempotency-Key must be a UUIDv7, got {key!r}"
+        message = response.body["error"]["message"]
+        assert message.startswith(f"Idempotency-Key must be a UUIDv7, got {key!r}")
+        assert "timestamp" in message and "crypto.randomUUID().slice(15)" in message
+    key = f"{1_800_000_000_000:012x}7{str(uuid.uuid4())[15:]}"  # As that expression builds it.
+    headers = {"Idempotency-Key": key}
+    assert server.send_request("POST", "/v1/descriptors", ROW, headers=headers).status == 200
 
 
 @pytest.mark.parametrize(("is_behind_tls_proxy", "expected_status"), [(False, 403), (True, 200)])

@@ -14,6 +14,18 @@ from topicring.server.http.responses import Response
 SMALL_BODY_BYTES = 64 << 10
 
 
+class UnsupportedEncodingError(InvalidRequestError):
+    http_status = 415
+
+
+def check_body_encoding(request: web.BaseRequest) -> None:
+    encoding = request.headers.get(hdrs.CONTENT_ENCODING)
+    if encoding and encoding.lower() != "identity":
+        raise UnsupportedEncodingError(
+            f"Content-Encoding must be identity, got {encoding[:80]!r}; send the JSON uncompressed"
+        )
+
+
 def check_body_size(byte_count: int, max_bytes: int) -> None:
     if byte_count > max_bytes:
         raise TooLargeError(f"body must be at most {max_bytes} bytes, got {byte_count}")

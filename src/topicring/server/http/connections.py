@@ -18,8 +18,11 @@ from topicring.model.errors import InvalidRequestError
 from topicring.runtime.environment import Runtime
 from topicring.server.http.responses import build_error_response
 from topicring.server.http.sending import build_web_response
+from topicring.server.http.tcp_state import count_unacknowledged_bytes
+from topicring.transport.sockets import limit_connection_count
 
 MAX_CONNECTIONS = 4096
+CONNECTION_DESCRIPTOR_SHARE = 1 / 4
 # Also bounds the time to send a request's headers. Longer than the 60 s of common proxies.
 KEEPALIVE_TIMEOUT = 120.0
 # For a TLS handshake, and for a request or response body that makes no progress.
@@ -70,12 +73,25 @@ class Connection(web.RequestHandler):
             byte_count -= len(request.raw_path) + sum(map(len, chain(*request.raw_headers)))
         self._queued_bytes = max(byte_count, 0)
 
+    def is_waiting_for_client(self) -> bool:
+        """Return whether the client, rather than this peer, has to act next."""
+        return not self._request_in_progress or not self._last_body.is_eof() or self._paused
+
     def abort(self) -> None:
         self._open_transport.abort()
 
     def pause_writing(self) -> None:
         super().pause_writing()
-        self._stall_timer = asyncio.get_running_loop().call_later(STALL_TIMEOUT, self.abort)
+        self._check_progress(None)
+
+    def _check_progress(self, previous_count: int | None) -> None:
+        # The kernel buffers megabytes, so writing may stay paused for long while the client reads.
+        byte_count = count_unacknowledged_bytes(self._open_transport)
+        if byte_count == previous_count:
+            self.abort()
+        else:
+            loop = asyncio.get_running_loop()
+            self._stall_timer = loop.call_later(STALL_TIMEOUT, self._check_progress, byte_count)
 
     def resume_writing(self) -> None:
         if self._stall_timer is not None:
@@ -98,7 +114,7 @@ class Connection(web.RequestHandler):
 
 
 class ConnectionManager(web.Server):
-    """The protocol factory. Past MAX_CONNECTIONS it closes the least recently used connection."""
+    """The protocol factory. Past its limit it closes the least recently used idle connection."""
 
     def __init__(self, handler: Callable[[web.BaseRequest], Awaitable[web.StreamResponse]]) -> None:
         super().__init__(handler)
@@ -124,8 +140,13 @@ class ConnectionManager(web.Server):
     def connection_made(self, handler: web.RequestHandler, transport: asyncio.Transport) -> None:
         super().connection_made(handler, transport)
         self._by_last_use[handler] = None
-        if len(self._by_last_use) > MAX_CONNECTIONS:
-            cast(Connection, self._by_last_use.popitem(last=False)[0]).abort()
+        limit = limit_connection_count(MAX_CONNECTIONS, CONNECTION_DESCRIPTOR_SHARE)
+        if len(self._by_last_use) > limit:
+            # If a request is in progress on every other connection, this is the new one.
+            candidates = cast(Iterator[Connection], iter(self._by_last_use))
+            evicted = next(filter(Connection.is_waiting_for_client, candidates))
+            del self._by_last_use[evicted]
+            evicted.abort()
 
     def connection_lost(
         self, handler: web.RequestHandler, exc: BaseException | None = None

@@ -10,7 +10,7 @@ from aiohttp import hdrs
 from topicring.model import api
 from topicring.model.errors import UnavailableError
 from topicring.server.http.parameters import parse_boolean
-from topicring.server.http.responses import Response, encode_json
+from topicring.server.http.responses import NO_STORE, Response, encode_json
 from topicring.server.http.routing import Call, Operation
 from topicring.server.metrics import CONTENT_TYPE, Metrics
 from topicring.server.peer import Peer
@@ -87,7 +87,8 @@ class InspectionHandlers:
 
     async def _get_metrics(self, call: Call) -> Response:
         """Return metrics in the Prometheus text format."""
-        return Response(self._metrics.render_text(), headers=((hdrs.CONTENT_TYPE, CONTENT_TYPE),))
+        headers = (hdrs.CONTENT_TYPE, CONTENT_TYPE), NO_STORE
+        return Response(self._metrics.render_text(), headers=headers)
 
 
 def list_asset_operations() -> list[Operation]:

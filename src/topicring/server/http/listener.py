@@ -2,6 +2,7 @@
 
 uvloop accepts one connection per iteration. Under overload an iteration takes tens of milliseconds,
 so requests would wait in the backlog for seconds, where neither admission nor a timeout applies.
+It also has no limit on the connections that are in their TLS handshake.
 """
 
 import asyncio
@@ -12,10 +13,15 @@ from ssl import SSLContext
 
 from topicring.runtime.tasks import TaskSet
 from topicring.server.http.connections import STALL_TIMEOUT
+from topicring.transport.sockets import bind_sockets, limit_connection_count
 
 LISTEN_BACKLOG = 1024
 # Bounds the TLS handshakes of one iteration.
 MAX_ACCEPTS_PER_ITERATION = 64
+# Accepted, but not yet known to the protocol factory, which limits the other connections.
+MAX_OPENING_CONNECTIONS = 2048
+OPENING_DESCRIPTOR_SHARE = 1 / 8
+ACCEPT_RETRY_DELAY = 0.1
 
 
 class Listener:
@@ -25,44 +31,64 @@ class Listener:
         self._create_protocol = create_protocol
         self._ssl_context = ssl_context
         self._handshake_timeout = None if ssl_context is None else STALL_TIMEOUT
-        self._sockets: list[socket.socket] = []  # Duplicates of the server's listening sockets.
+        self._sockets: list[socket.socket] = []
+        self._opening: dict[socket.socket, None] = {}  # Oldest first.
+        self._max_opening_count = limit_connection_count(
+            MAX_OPENING_CONNECTIONS, OPENING_DESCRIPTOR_SHARE
+        )
         self._tasks = TaskSet()
 
     async def start(self, host: str, port: int) -> int:
         """Listen, and return the bound port."""
-        self._server = await asyncio.get_running_loop().create_server(
-            self._accept_connections,
-            host,
-            port,
-            backlog=LISTEN_BACKLOG,
-            ssl=self._ssl_context,
-            ssl_handshake_timeout=self._handshake_timeout,
-        )
-        self._sockets = [listening.dup() for listening in self._server.sockets]
+        self._sockets = await bind_sockets(host, port)
         for listening in self._sockets:
-            listening.setblocking(False)
+            listening.listen(LISTEN_BACKLOG)
+            self._watch_socket(listening)
         return int(self._sockets[0].getsockname()[1])
 
     async def close(self) -> None:
-        self._server.close()
-        for listening in self._sockets:
-            listening.close()
+        while self._sockets:
+            with self._sockets.pop() as listening:
+                asyncio.get_running_loop().remove_reader(listening)
         await self._tasks.close()
+        while self._opening:  # Their tasks were cancelled before they started.
+            self._opening.popitem()[0].close()
 
-    def _accept_connections(self) -> asyncio.Protocol:
-        """Return the protocol of the connection that the loop accepted, and accept more."""
-        for listening in self._sockets:
-            # The backlog is empty, or the loop's next accept handles the same error.
-            with contextlib.suppress(OSError):
-                for _ in range(MAX_ACCEPTS_PER_ITERATION - 1):
-                    self._tasks.spawn(self._open_transport(listening.accept()[0]))
-        return self._create_protocol()
+    def _watch_socket(self, listening: socket.socket) -> None:
+        if listening in self._sockets:
+            asyncio.get_running_loop().add_reader(listening, self._accept_connections, listening)
+
+    def _accept_connections(self, listening: socket.socket) -> None:
+        if len(self._opening) >= self._max_opening_count and self._ssl_context is not None:
+            self._abort_oldest_handshake()
+        free_count = self._max_opening_count - len(self._opening)
+        for _ in range(min(free_count, MAX_ACCEPTS_PER_ITERATION)):
+            try:
+                accepted, _ = listening.accept()
+            except (BlockingIOError, ConnectionAbortedError):
+                return
+            except OSError:  # Such as EMFILE. The socket stays readable, so the loop would spin.
+                loop = asyncio.get_running_loop()
+                loop.remove_reader(listening)
+                loop.call_later(ACCEPT_RETRY_DELAY, self._watch_socket, listening)
+                return
+            self._opening[accepted] = None
+            self._tasks.spawn(self._open_transport(accepted))
+
+    def _abort_oldest_handshake(self) -> None:
+        """Its task then fails, and frees its descriptor for a later iteration."""
+        with contextlib.suppress(OSError):
+            next(iter(self._opening)).shutdown(socket.SHUT_RDWR)
 
     async def _open_transport(self, accepted: socket.socket) -> None:
-        with contextlib.suppress(OSError):  # The client disconnected or failed the TLS handshake.
+        try:
             await asyncio.get_running_loop().connect_accepted_socket(
                 self._create_protocol,
                 accepted,
                 ssl=self._ssl_context,
                 ssl_handshake_timeout=self._handshake_timeout,
             )
+        except OSError:
+            pass  # The client disconnected or failed the TLS handshake.
+        finally:
+            del self._opening[accepted]

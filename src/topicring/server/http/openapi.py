@@ -48,6 +48,7 @@ def build_openapi(operations: Iterable[Operation]) -> dict[str, Any]:
     return {
         "openapi": "3.1.0",
         "info": {"title": "topicring", "version": "1"},
+        "servers": [{"url": "."}],  # Relative to this document, so a proxy's path prefix is kept.
         "paths": paths,
         "components": {
             "schemas": schemas,
@@ -76,6 +77,7 @@ def _describe_operation(operation: Operation) -> dict[str, Any]:
         description["security"] = [{"token": []}]
     if operation.request_type is not None:
         body = _describe_body(f"At most {operation.max_body_bytes} bytes.", operation.request_type)
+        responses["415"] = _describe_body("invalid_request: a compressed body", api.ErrorResponse)
         description["requestBody"] = {**body, "required": True}
     return description
 

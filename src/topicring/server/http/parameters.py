@@ -9,6 +9,8 @@ from topicring.model.api import MAX_PAGE_SIZE, MAX_TIMEOUT
 from topicring.model.errors import ForbiddenError, InvalidRequestError, UnauthenticatedError
 
 MAX_VALUES = {"timeout_ms": int(MAX_TIMEOUT * 1000), "limit": MAX_PAGE_SIZE}
+# An empty value selects their default. Never a filter, whose default is to match everything.
+_MAY_BE_EMPTY = ("timeout_ms", "limit", "cursor", "memory")
 
 
 def parse_parameters(request: web.BaseRequest, names: tuple[str, ...]) -> dict[str, str]:
@@ -23,6 +25,8 @@ def parse_parameters(request: web.BaseRequest, names: tuple[str, ...]) -> dict[s
             raise InvalidRequestError(f"query parameter {name} is repeated")
         if value:
             parameters[name] = value
+        elif name not in _MAY_BE_EMPTY:
+            raise InvalidRequestError(f"query parameter {name} must not be empty")
     return parameters
 
 
@@ -62,4 +66,7 @@ def _is_from_local_host(request: web.BaseRequest) -> bool:
     remote, local = request.get_extra_info("peername"), request.get_extra_info("sockname")
     if not remote or not local:
         return False
-    return remote[0] == local[0] or ipaddress.ip_address(remote[0]).is_loopback
+    # A dual-stack listener reports an IPv4 address as an IPv4-mapped one.
+    return (
+        remote[0] == local[0] or ipaddress.ip_address(remote[0].removeprefix("::ffff:")).is_loopback
+    )

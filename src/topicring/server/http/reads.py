@@ -100,7 +100,8 @@ class ReadHandlers:
         if source is not None:
             validate_source(source)
         limit = parse_integer(call.parameters, "limit", api.DEFAULT_PAGE_SIZE)
-        start = KEY_SPACE_START if cursor is None else decode_cursor(cursor, publisher, source)
+        listing = self._manifest.exchange_id, publisher, source
+        start = KEY_SPACE_START if cursor is None else decode_cursor(cursor, listing)
         self._admission.reserve_rows(limit)
         try:
             rows, next_start = await self._coordinator.list_descriptors(
@@ -116,7 +117,7 @@ class ReadHandlers:
             stop = min(offset + SLICE_ITEM_COUNT, len(rows))
             chunks.append(encode_descriptors(rows.slice(offset, stop)))
             await asyncio.sleep(0)
-        next_cursor = None if next_start is None else encode_cursor(next_start, publisher, source)
+        next_cursor = None if next_start is None else encode_cursor(next_start, listing)
         return Response(
             b'{"descriptors":[%b],"next_cursor":%b}' % (b",".join(chunks), encode_json(next_cursor))
         )

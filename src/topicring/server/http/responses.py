@@ -18,7 +18,9 @@ RETRY_AFTER_SECONDS = 1
 
 Headers = tuple[tuple[str, str], ...]
 
-_JSON_HEADERS: Headers = ((hdrs.CONTENT_TYPE, "application/json"),)
+# Without it, a caching proxy keeps even a 404 for minutes, and then gives stale answers.
+NO_STORE = hdrs.CACHE_CONTROL, "no-store"
+_JSON_HEADERS: Headers = ((hdrs.CONTENT_TYPE, "application/json"), NO_STORE)
 encode_json = msgspec.json.Encoder().encode
 
 

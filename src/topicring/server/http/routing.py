@@ -1,5 +1,6 @@
 """The description of an operation, which both the router and /openapi.json are built from."""
 
+import asyncio
 from collections.abc import Awaitable, Callable, Iterable, Mapping
 from dataclasses import dataclass
 from typing import Literal
@@ -9,6 +10,7 @@ import msgspec
 from topicring.model.api import MAX_ITEM_BYTES
 from topicring.runtime.environment import Runtime
 from topicring.server.http.responses import Response
+from topicring.server.http.tcp_state import has_client_closed
 from topicring.trust.tokens import Claims
 
 
@@ -22,10 +24,15 @@ class Call(msgspec.Struct, gc=False):
     deadline: float
     claims: Claims | None
     request_id: bytes  # Empty for a read.
+    transport: asyncio.Transport | None
+
+    def is_abandoned(self) -> bool:
+        return has_client_closed(self.transport)
 
     def get_timeout(self) -> float:
-        """Return the seconds that remain of `timeout_ms`."""
-        return max(self.deadline - self.runtime.get_time(), 0.001)
+        """Return the seconds that remain of `timeout_ms`. Only a write's can be 0 or less."""
+        remaining = self.deadline - self.runtime.get_time()
+        return remaining if self.request_id else max(remaining, 0.001)
 
     def get_claims(self) -> Claims:
         if self.claims is None:

@@ -41,6 +41,14 @@ def convert_response(
     return build_web_response(response)
 
 
+def build_refusal(request: web.BaseRequest, response: Response) -> web.Response:
+    """After `Expect`, the next bytes may be either the refused body or another request."""
+    refusal = build_web_response(response)
+    if hdrs.EXPECT in request.headers and not request.content.is_eof():
+        refusal.force_close()
+    return refusal
+
+
 def build_web_response(response: Response) -> web.Response:
     return web.Response(body=response.body, status=response.status, headers=response.headers)
 

@@ -18,6 +18,7 @@ from topicring.model.errors import (
 from topicring.model.request_id import generate_request_id, parse_request_id
 from topicring.server.http.bodies import (
     SMALL_BODY_BYTES,
+    check_body_encoding,
     check_body_size,
     receive_body,
     send_large_response,
@@ -30,7 +31,8 @@ from topicring.server.http.parameters import get_bearer_token, parse_integer, pa
 from topicring.server.http.reads import ReadHandlers
 from topicring.server.http.responses import Response, build_error_response, encode_json
 from topicring.server.http.routing import Call, Operation, Router
-from topicring.server.http.sending import build_web_response, convert_response
+from topicring.server.http.sending import build_refusal, convert_response
+from topicring.server.http.tcp_state import measure_receive_age
 from topicring.server.http.writes import WriteHandlers
 from topicring.server.metrics import Metrics
 from topicring.server.peer import Peer
@@ -89,7 +91,7 @@ class HttpServer:
         operations = self._router.find_operations(request.path)
         operation = operations.get(request.method)
         if operation is None:
-            return build_web_response(self._refuse_route(request, ", ".join(operations)))
+            return build_refusal(request, self._refuse_route(request, ", ".join(operations)))
         try:
             response = await self._run_operation(operation, request)
         except TopicringError as error:
@@ -101,6 +103,8 @@ class HttpServer:
         duration = self._runtime.get_time() - start_time
         self._metrics.record_request(operation.name, response.status, duration)
         if isinstance(response, Response):
+            if response.status >= 400 and not request.content.is_eof():
+                return build_refusal(request, response)
             return convert_response(request, response, self._runtime.get_wall_time())
         return response
 
@@ -116,14 +120,25 @@ class HttpServer:
             parameters = parse_parameters(request, operation.parameters)
             timeout = parse_integer(parameters, "timeout_ms", int(timeout * 1000)) / 1000
         body: bytes | bytearray = b""
-        if operation.request_type and request.content.is_eof():  # It arrived with the headers.
-            body = request.content.read_nowait()
-            check_body_size(len(body), operation.max_body_bytes)
-        elif operation.request_type:
-            body = await self._receive_body(operation, request)
-        now = self._runtime.get_time()
+        if operation.request_type:
+            check_body_encoding(request)
+            if request.content.is_eof():  # It arrived with the headers.
+                body = request.content.read_nowait()
+                check_body_size(len(body), operation.max_body_bytes)
+            else:
+                body = await self._receive_body(operation, request)
+        now, transport = self._runtime.get_time(), request.transport
+        if is_write:  # It may have waited in the socket while this process was paused.
+            timeout -= measure_receive_age(transport)
         call = Call(
-            body, parameters, request.path, self._runtime, now + timeout, claims, request_id
+            body,
+            parameters,
+            request.path,
+            self._runtime,
+            now + timeout,
+            claims,
+            request_id,
+            transport,
         )
         if is_write or operation.kind == "read":
             read_start_time = None if is_write else now

@@ -1,0 +1,40 @@
+"""What the kernel knows about a client's connection before the event loop does.
+
+After a pause of the process, a request and the end of its connection both wait in the socket. The
+loop delivers the request first, and as if it had only just arrived.
+"""
+
+import asyncio
+import fcntl
+import socket
+import struct
+import termios
+
+_TCP_ESTABLISHED = 1
+# Linux's `struct tcp_info` up to `tcpi_last_data_recv`, which is in milliseconds.
+_TCP_INFO = struct.Struct("B51xI")
+_COUNT = struct.Struct("i")
+
+
+def has_client_closed(transport: asyncio.Transport | None) -> bool:
+    return _read_tcp_info(transport)[0] != _TCP_ESTABLISHED
+
+
+def measure_receive_age(transport: asyncio.Transport | None) -> float:
+    """Return the seconds since the last byte from the client reached this host."""
+    return _read_tcp_info(transport)[1] / 1000
+
+
+def count_unacknowledged_bytes(transport: asyncio.Transport) -> int:
+    """Return the bytes in the kernel's send queue, which shrinks as the client reads."""
+    if transport.is_closing():
+        return 0
+    descriptor = transport.get_extra_info("socket").fileno()
+    return int(_COUNT.unpack(fcntl.ioctl(descriptor, termios.TIOCOUTQ, bytes(_COUNT.size)))[0])
+
+
+def _read_tcp_info(transport: asyncio.Transport | None) -> tuple[int, int]:
+    if transport is None or transport.is_closing():
+        return 0, 0
+    client = transport.get_extra_info("socket")
+    return _TCP_INFO.unpack(client.getsockopt(socket.IPPROTO_TCP, socket.TCP_INFO, _TCP_INFO.size))

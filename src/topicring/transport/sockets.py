@@ -1,0 +1,74 @@
+"""TCP sockets for host names with several addresses, and the share of file descriptors for them."""
+
+import asyncio
+import errno
+import ipaddress
+import resource
+import socket
+from contextlib import ExitStack
+
+import aiohappyeyeballs
+
+# Between the starts of the attempts at consecutive addresses of one name (RFC 8305).
+CONNECTION_ATTEMPT_DELAY = 0.25
+
+# The host lacks the address or its family, as for `localhost` with IPv6 disabled.
+_UNUSABLE_ADDRESS_ERRORS = (errno.EADDRNOTAVAIL, errno.EAFNOSUPPORT)
+
+
+def limit_connection_count(max_count: int, descriptor_share: float) -> int:
+    """Return `max_count`, or fewer if that exceeds `descriptor_share` of RLIMIT_NOFILE.
+
+    The shares for unauthenticated connections add up to half of the limit. The other half is
+    reserved for links and files.
+    """
+    soft_limit, _ = resource.getrlimit(resource.RLIMIT_NOFILE)
+    return min(max_count, max(1, int(soft_limit * descriptor_share)))
+
+
+async def bind_sockets(host: str, port: int) -> list[socket.socket]:
+    """Bind every usable address of `host` to one port, also if `port` is 0. `::` includes IPv4."""
+    addresses = dict.fromkeys(await _resolve_host(host, port))
+    sockets: list[socket.socket] = []
+    failure = OSError(f"host {host!r} has no address")
+    with ExitStack() as cleanup:
+        for family, _, _, _, address in addresses:
+            try:
+                bound = _bind_socket(family, (address[0], port, *address[2:]), len(addresses) == 1)
+            except OSError as error:
+                if error.errno not in _UNUSABLE_ADDRESS_ERRORS:
+                    raise
+                failure = error
+                continue
+            sockets.append(cleanup.enter_context(bound))
+            port = bound.getsockname()[1]
+        if not sockets:
+            raise failure
+        cleanup.pop_all()
+    return sockets
+
+
+async def connect_socket(host: str, port: int) -> socket.socket:
+    """Connect to whichever address of `host` answers first."""
+    return await aiohappyeyeballs.start_connection(
+        await _resolve_host(host, port), happy_eyeballs_delay=CONNECTION_ATTEMPT_DELAY
+    )
+
+
+def is_ip_address(host: str) -> bool:
+    try:
+        ipaddress.ip_address(host)
+    except ValueError:
+        return False
+    return True
+
+
+async def _resolve_host(host: str, port: int) -> list[aiohappyeyeballs.AddrInfoType]:
+    return list(await asyncio.get_running_loop().getaddrinfo(host, port, type=socket.SOCK_STREAM))
+
+
+def _bind_socket(family: int, address: tuple[object, ...], is_only_address: bool) -> socket.socket:
+    is_dual_stack = family == socket.AF_INET6 and is_only_address and address[0] == "::"
+    bound = socket.create_server(address, family=family, dualstack_ipv6=is_dual_stack)
+    bound.setblocking(False)
+    return bound
