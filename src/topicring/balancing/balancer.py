@@ -21,7 +21,7 @@ from topicring.balancing.members import (
     find_placement_recipients,
     plan_donations,
 )
-from topicring.balancing.placement import find_spreading_learner
+from topicring.balancing.placement import find_spreading_replacement
 from topicring.balancing.ranges import RangeLimits, is_oversized, is_write_hot, plan_ranges
 from topicring.balancing.view import RingView, compute_range_count, get_current_records
 from topicring.gossip.range_map import RangeMap
@@ -262,7 +262,7 @@ def _propose_split(view: RingView, index: int, piece_count: int, is_growing: boo
         # Member counts change quickly, and the more groups compete, the more would split in excess.
         max_delay = MAX_GROWTH_DELAY if is_growing else STABLE_GROWTH_DELAY
         delay = min(max_delay, GROWTH_DELAY_PER_RANGE * (view.range_count - 1))
-    if find_spreading_learner(members, record.leader_id):
+    if find_spreading_replacement(members, record.leader_id):
         delay = DONATION_DELAY  # Only learners leave, so the voters should be spread first.
     is_intermediate = is_oversized(view, view.sizes[index], INTERMEDIATE_SPLIT_RATIO)
     yield Split(Cut("high", *window, "rows"), member_count, is_intermediate), delay

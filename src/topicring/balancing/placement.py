@@ -3,10 +3,12 @@
 import operator
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
+from typing import NamedTuple
 
 from msgspec.structs import replace
 
 from topicring.balancing.spread import Spread
+from topicring.model.impairment import Impairment
 from topicring.model.ring import (
     COPY_COUNT,
     VOTER_COUNT,
@@ -18,6 +20,10 @@ from topicring.model.ring import (
 
 # Seconds of silence after which a member is reported as unreachable, and a voter is replaced.
 UNREACHABLE_AFTER = 5.0
+# Seconds for which a voter that answers heartbeats may be impaired before it is replaced.
+FAILED_AFTER = 10.0
+# A member that was impaired votes again this much later, unless no other learner can.
+PROBATION_DURATION = 60.0
 # After this long, a learner is absent: the rest of the ring treats it as gone.
 ABSENT_AFTER = 30.0
 # It stays a member for longer than a host's reboot takes, so that it returns by replaying the log
@@ -29,18 +35,34 @@ REMOVE_AFTER = 600.0
 class MemberState:
     member: Member
     silence: float  # Seconds since the leader heard from the member.
-    is_caught_up: bool
-    is_leaving: bool
-    needs_snapshot: bool
+    is_leaving: bool = False
+    needs_snapshot: bool = False
+    impairment: Impairment | None = None
+    impaired_duration: float = 0.0
+    is_on_probation: bool = False
+    avoids_leading: bool = False
 
     @property
     def is_reachable(self) -> bool:
         return self.silence < UNREACHABLE_AFTER and not self.member.is_absent
 
     @property
+    def is_healthy(self) -> bool:
+        return self.is_reachable and self.impairment is None
+
+    @property
+    def is_faulty(self) -> bool:
+        """Unlike a member that is catching up, it may not become healthy by itself."""
+        return not self.is_reachable or self.impairment not in (None, Impairment.CATCHING_UP)
+
+    @property
+    def has_failed(self) -> bool:
+        return not self.is_reachable or self.impaired_duration >= FAILED_AFTER
+
+    @property
     def is_absent(self) -> bool:
         """An election resets `silence`, so only a member that has caught up ends its absence."""
-        return self.silence >= ABSENT_AFTER or (self.member.is_absent and not self.is_caught_up)
+        return self.silence >= ABSENT_AFTER or (self.member.is_absent and bool(self.impairment))
 
     @property
     def is_expired(self) -> bool:
@@ -48,54 +70,62 @@ class MemberState:
         return self.silence >= (ABSENT_AFTER if self.needs_snapshot else REMOVE_AFTER)
 
 
+class Replacement(NamedTuple):
+    demoted: Member | None
+    promoted: Member | None
+
+
 def plan_members(
     states: Sequence[MemberState], leader_id: MemberId, can_shrink: bool
 ) -> tuple[Member, ...] | None:
     """Return the next configuration, or None if the current one is right.
 
-    It changes at most one voter and never the leader. A voter is replaced by promoting a learner
-    first, so the quorum shrinks only if `can_shrink`, and only while a voter asks to leave.
+    It adds, replaces or removes one voter at most, and never the leader. No step lowers the number
+    of failures that the group can take, except a leave if `can_shrink`.
     """
     obsolete_ids = _find_superseded_ids(states) | {
         state.member.id for state in states if state.is_leaving or state.is_expired
     }
-    toggled = _choose_demotion(states, leader_id, can_shrink) or _choose_promotion(
-        states, leader_id
-    )
+    obsolete_ids -= _find_returning_ids(states)
+    change = _choose_voter_change(states, leader_id, can_shrink) or ()
     planned = []
     for state in states:
         member = state.member
-        is_voter = not member.is_voter if member is toggled else member.is_voter
+        is_voter = not member.is_voter if member in change else member.is_voter
         if is_voter or member.id not in obsolete_ids:
             is_absent = state.is_absent and not is_voter
             planned.append(replace(member, is_voter=is_voter, is_absent=is_absent))
     return None if planned == [state.member for state in states] else tuple(planned)
 
 
-def find_spreading_learner(members: Sequence[Member], leader_id: MemberId | None) -> Member | None:
-    """Return the learner that most improves the voters' spread by replacing one, if any does."""
-    voters, learners = _partition_members(members)
-    replacements = []
+def find_spreading_replacement(
+    members: Sequence[Member], leader_id: MemberId | None
+) -> Replacement | None:
+    """Return the replacement of a voter that most improves the voters' spread, if any does."""
+    voters = [member for member in members if member.is_voter]
+    learners = [member for member in members if not member.is_voter]
+    gains = {}
     for voter in voters:
         if learners and voter.id != leader_id:
             others = exclude_member(voters, voter)
             learner = _choose_addition(others, learners)
-            spread = Spread(others)
-            before, after = (spread.compute_concentration(each.peer) for each in (voter, learner))
+            before, after = map(Spread(others).compute_concentration, (voter.peer, learner.peer))
             if after < before:
-                replacements.append((tuple(map(operator.sub, after, before)), learner))
-    return min(replacements, key=lambda item: item[0])[1] if replacements else None
+                gains[Replacement(voter, learner)] = tuple(map(operator.sub, before, after))
+    return max(gains, key=gains.__getitem__, default=None)
 
 
 def choose_split_members(states: Sequence[MemberState], count: int) -> tuple[Member, ...] | None:
-    """Return `count` learners as a new group's configuration, voters first; None if too few."""
-    learners = _choose_moved_learners(states, count, destination=())
-    if len(learners) < count:
+    """Return `count` learners as a new group's configuration, voters first; None if too few.
+
+    Here too, a peer becomes a voter only once it has copied a range.
+    """
+    caught_up = [state for state in states if state.member.is_voter or state.is_healthy]
+    voters = _choose_moved_learners(caught_up, min(count, VOTER_COUNT), destination=())
+    remaining = [state for state in states if state.member not in voters]
+    learners = _choose_moved_learners(remaining, count - len(voters), destination=voters)
+    if len(voters) < min(count, VOTER_COUNT) or len(voters) + len(learners) < count:
         return None
-    voters: list[Member] = []
-    while learners and len(voters) < VOTER_COUNT:
-        voters.append(_choose_addition(voters, learners))
-        learners.remove(voters[-1])
     return (*(replace(voter, is_voter=True) for voter in voters), *learners)
 
 
@@ -106,24 +136,19 @@ def choose_donated_members(
     return tuple(_choose_moved_learners(states, count, get_live_members(target)))
 
 
-def choose_successor(states: Sequence[MemberState], leader_id: MemberId) -> MemberId | None:
-    """Return the caught-up voter, other than the leader, that was heard from last."""
+def list_successors(states: Sequence[MemberState], leader_id: MemberId) -> list[MemberId]:
+    """Return the healthy voters other than the leader, the best successor first."""
     candidates = [
         state
-        for state in _get_healthy_states(states)
-        if state.member.is_voter and state.is_caught_up and state.member.id != leader_id
+        for state in _get_staying_states(states)
+        if state.member.is_voter and state.is_healthy and state.member.id != leader_id
     ]
-    return min(candidates, key=lambda state: state.silence).member.id if candidates else None
+    candidates.sort(key=lambda state: (state.avoids_leading, state.silence))
+    return [state.member.id for state in candidates]
 
 
 def exclude_member(members: Iterable[Member], excluded: Member) -> list[Member]:
     return [member for member in members if member.id != excluded.id]
-
-
-def _partition_members(members: Sequence[Member]) -> tuple[list[Member], list[Member]]:
-    """Return the voters and the learners."""
-    voters = [member for member in members if member.is_voter]
-    return voters, [member for member in members if not member.is_voter]
 
 
 def _find_superseded_ids(states: Sequence[MemberState]) -> set[MemberId]:
@@ -132,7 +157,14 @@ def _find_superseded_ids(states: Sequence[MemberState]) -> set[MemberId]:
     return {state.member.id for state in states}.difference(latest_ids.values())
 
 
-def _get_healthy_states(states: Sequence[MemberState]) -> list[MemberState]:
+def _find_returning_ids(states: Sequence[MemberState]) -> set[MemberId]:
+    """Return the learners that are due to take the slot of their peer's earlier membership."""
+    voter_names = {state.member.peer.name for state in states if state.member.is_voter}
+    latest = {state.member.peer.name: state.member for state in states}
+    return {latest[name].id for name in voter_names if not latest[name].is_voter}
+
+
+def _get_staying_states(states: Sequence[MemberState]) -> list[MemberState]:
     superseded_ids = _find_superseded_ids(states)
     return [
         state
@@ -146,57 +178,59 @@ def _choose_addition(voters: Sequence[Member], candidates: Sequence[Member]) -> 
     return min(candidates, key=lambda member: spread.compute_concentration(member.peer))
 
 
-def _choose_promotion(states: Sequence[MemberState], leader_id: MemberId) -> Member | None:
-    healthy = _get_healthy_states(states)
-    voters, _ = _partition_members([state.member for state in healthy])
-    caught_up = [state.member for state in healthy if state.is_caught_up]
-    caught_up_voters, candidates = _partition_members(caught_up)
-    if not candidates or sum(state.member.is_voter for state in states) > VOTER_COUNT:
-        return None
-    if len(voters) < VOTER_COUNT:
-        return _choose_addition(voters, candidates)
-    return find_spreading_learner(caught_up, leader_id) if caught_up_voters == voters else None
-
-
-def _choose_demotion(
+def _choose_voter_change(
     states: Sequence[MemberState], leader_id: MemberId, can_shrink: bool
-) -> Member | None:
+) -> Replacement | None:
+    """Learners may be scarce, so the changes are in the order of their urgency."""
+    superseded_ids, returning_ids = _find_superseded_ids(states), _find_returning_ids(states)
     voters = [state for state in states if state.member.is_voter]
     followers = [state for state in voters if state.member.id != leader_id]
-    superseded_ids = _find_superseded_ids(states)
-    dead = [
-        state.member
-        for state in followers
-        if not state.is_reachable or state.member.id in superseded_ids
-    ]
-    leaving = [state.member for state in followers if state.is_leaving and state.member not in dead]
-    healthy_voters, healthy_learners = _partition_members(
-        [state.member for state in _get_healthy_states(states)]
-    )
-    # A peer's new membership replaces its old one, even in a group with fewer than 5 voters.
-    if replaced := [member for member in dead if member.id in _find_superseded_ids(voters)]:
-        return replaced[0]
-    if len(voters) > VOTER_COUNT and (dead or leaving):
-        return (dead or leaving)[0]
-    if len(healthy_voters) > VOTER_COUNT:
-        return min(followers, key=lambda state: _rank_demotion(healthy_voters, state)).member
-    if can_shrink and leaving and not healthy_learners and len(voters) - len(dead) > COPY_COUNT:
-        # A dead voter goes first: 3 live voters of 4 would survive no further failure.
-        return (dead or leaving)[0]
+    failed = [each for each in followers if each.has_failed or each.member.id in superseded_ids]
+    failed.sort(key=lambda state: state.is_reachable and state.member.id not in superseded_ids)
+    leaving = [state for state in followers if state.is_leaving and state.is_reachable]
+    # Such a voter may turn out to have failed.
+    suspects = [each for each in voters if not (each.is_healthy or each in failed + leaving)]
+    learners = [state for state in _get_staying_states(states) if not state.member.is_voter]
+    healthy = [state for state in learners if state.is_healthy]
+    candidates = [state for state in healthy if state.member.id not in returning_ids]
+    proven = [state.member for state in candidates if not state.is_on_probation]
+
+    if len(voters) > VOTER_COUNT or _find_superseded_ids(voters) - {leader_id}:
+        # Release 0.3 added a replacement before it removed a voter.
+        return Replacement((failed or leaving or followers)[0].member, None)
+    returning = {s.member.peer.name: s.member for s in healthy if s.member.id in returning_ids}
+    for state in failed:
+        if state.member.peer.name in returning:
+            return Replacement(state.member, returning[state.member.peer.name])
+    if candidates:
+        staying = [state.member for state in voters if state not in failed + leaving]
+        addition = _choose_addition(staying, proven or [state.member for state in candidates])
+        if failed:
+            return Replacement(failed[0].member, addition)
+        if len(voters) < VOTER_COUNT:
+            return Replacement(None, addition)
+        if leaving and len(candidates) > len(suspects):
+            return Replacement(leaving[0].member, addition)
+        if not (leaving or suspects):
+            return find_spreading_replacement([*staying, *proven], leader_id)
+    elif can_shrink and leaving and not suspects and all(each.is_faulty for each in learners):
+        healthy_count = sum(s.is_healthy and s not in failed + leaving[:1] for s in voters)
+        if healthy_count >= COPY_COUNT:
+            # A failed voter goes first: 3 healthy voters of 4 would survive no further failure.
+            return Replacement((failed or leaving)[0].member, None)
     return None
-
-
-def _rank_demotion(voters: Sequence[Member], state: MemberState) -> tuple[float, ...]:
-    others = Spread(exclude_member(voters, state.member))
-    concentration = others.compute_concentration(state.member.peer)
-    return (*(-count for count in concentration), state.is_caught_up, -state.silence)
 
 
 def _choose_moved_learners(
     states: Sequence[MemberState], count: int, destination: Sequence[Member]
 ) -> list[Member]:
     """Choose learners from the domains in which this group has most and `destination` least."""
-    remaining = _get_healthy_states(states)
+    returning_ids = _find_returning_ids(states)
+    remaining = [
+        state
+        for state in _get_staying_states(states)
+        if not (state.is_faulty and state.has_failed) and state.member.id not in returning_ids
+    ]
     chosen: list[Member] = []
     for _ in range(count):
         members = [state.member for state in remaining]
@@ -221,5 +255,5 @@ def _rank_move(members: Sequence[Member], target: Spread, state: MemberState) ->
         source.compute_gain(peer) - target.compute_gain(peer),
         target_region_count - source_region_count,
         target_host_count - source_host_count,
-        state.is_caught_up,  # Moving a learner that has not caught up discards no finished copy.
+        state.is_healthy,  # Moving a learner that has not caught up discards no finished copy.
     )

@@ -17,6 +17,7 @@ from topicring.balancing.view import compute_group_size
 from topicring.curve.interval import KEY_SPACE, Interval
 from topicring.gossip.changes import is_significant_change, is_structural_change
 from topicring.gossip.range_map import RangeMap
+from topicring.model.impairment import Impairment
 from topicring.model.manifest import Manifest
 from topicring.model.ring import HandoffSummary, Member, PeerInfo, RangeLoad, RangeRecord
 
@@ -178,7 +179,9 @@ class RingModel:
             placement.MemberState(
                 member,
                 silence=self.now - self._death_times.get(member.peer.name, self.now),
-                is_caught_up=self.now >= group.caught_up_times.get(member.id, 0.0),
+                impairment=Impairment.CATCHING_UP
+                if self.now < group.caught_up_times.get(member.id, 0.0)
+                else None,
                 is_leaving=member.peer.name in self._leaving_names,
                 needs_snapshot=True,  # No peer returns, so the model has no absent members.
             )

@@ -8,17 +8,20 @@ from msgspec.structs import replace
 from tests.unit.builders import build_member, build_record
 from topicring.balancing.placement import (
     ABSENT_AFTER,
+    FAILED_AFTER,
     REMOVE_AFTER,
     UNREACHABLE_AFTER,
     MemberState,
     choose_donated_members,
     choose_split_members,
-    choose_successor,
+    list_successors,
     plan_members,
 )
 from topicring.curve.interval import KEY_SPACE
+from topicring.model.impairment import Impairment
 
 LEADER_ID = 0
+EMPTY_RECORD = build_record(2, KEY_SPACE, member_count=1)
 
 
 def build_states(regions, voter_count=5, silences=None, leaving=(), lagging=(), names=None):
@@ -27,7 +30,7 @@ def build_states(regions, voter_count=5, silences=None, leaving=(), lagging=(), 
         MemberState(
             build_member(index, index < voter_count, region, region, (names or {}).get(index)),
             (silences or {}).get(index, 0.0),
-            is_caught_up=index not in lagging,
+            impairment=Impairment.CATCHING_UP if index in lagging else None,
             is_leaving=index in leaving,
             needs_snapshot=False,
         )
@@ -43,16 +46,35 @@ def count_regions(members):
     return Counter(member.peer.region for member in members)
 
 
+def compute_tolerance(states_by_id, voter_ids):
+    """Return how many more voters can fail before a majority is lost."""
+    return sum(states_by_id[each].is_healthy for each in voter_ids) - (len(voter_ids) // 2 + 1)
+
+
+def impair_members(states, member_ids, duration=FAILED_AFTER):
+    fields = {"impairment": Impairment.SLOW_DISK, "impaired_duration": duration}
+    return [
+        dataclasses.replace(state, **fields) if state.member.id in member_ids else state
+        for state in states
+    ]
+
+
 def plan_all_steps(states, can_shrink=False):
     """Return the current configuration and all later ones, checking the rules of each step."""
     steps = [tuple(state.member for state in states)]
     by_id = {state.member.id: state for state in states}
     while members := plan_members(states, LEADER_ID, can_shrink):
-        assert len(get_voter_ids(members) ^ get_voter_ids(steps[-1])) <= 1
+        old_ids, new_ids = get_voter_ids(steps[-1]), get_voter_ids(members)
+        assert len(old_ids - new_ids) <= 1 and len(new_ids - old_ids) <= 1
+        assert all(by_id[each].is_healthy for each in new_ids - old_ids)
+        assert len({by_id[each].member.peer.name for each in new_ids}) == len(new_ids)
+        if not can_shrink and len(old_ids) <= 5:
+            assert compute_tolerance(by_id, new_ids) >= compute_tolerance(by_id, old_ids)
         assert LEADER_ID in get_voter_ids(members)
         assert members not in steps
         steps.append(members)
         states = [dataclasses.replace(by_id[member.id], member=member) for member in members]
+        by_id |= {state.member.id: state for state in states}
     return steps
 
 
@@ -64,7 +86,7 @@ def test_only_caught_up_learners_are_promoted_up_to_five_voters():
 def test_unreachable_voters_are_replaced_and_stay_as_learners():
     silences = dict.fromkeys([1, 2], UNREACHABLE_AFTER)
     steps = plan_all_steps(build_states("aaaaaaa", silences=silences))
-    assert [len(get_voter_ids(members)) for members in steps] == [5, 6, 5, 6, 5]
+    assert [len(get_voter_ids(members)) for members in steps] == [5, 5, 5]
     assert get_voter_ids(steps[-1]) == {0, 3, 4, 5, 6}
     assert len(steps[-1]) == 7
 
@@ -85,7 +107,7 @@ def test_absent_learner_is_promoted_only_after_it_has_caught_up_and_returned():
     *voters, learner = build_states("aaaaa", voter_count=4, lagging=[4])
     learner = dataclasses.replace(learner, member=replace(learner.member, is_absent=True))
     assert plan_members([*voters, learner], LEADER_ID, can_shrink=False) is None
-    steps = plan_all_steps([*voters, dataclasses.replace(learner, is_caught_up=True)])
+    steps = plan_all_steps([*voters, dataclasses.replace(learner, impairment=None)])
     flags = [(members[4].is_absent, members[4].is_voter) for members in steps]
     assert flags == [(True, False), (False, False), (False, True)]
 
@@ -107,8 +129,39 @@ def test_leaving_voters_shrink_only_the_last_group_and_only_to_three_live_voters
 
 def test_new_membership_of_a_wiped_peer_replaces_its_old_one():
     steps = plan_all_steps(build_states("aaaa", voter_count=3, names={3: "peer-1"}))
-    assert list(map(get_voter_ids, steps)) == [{0, 1, 2}, {0, 1, 2, 3}, {0, 2, 3}]
+    assert list(map(get_voter_ids, steps)) == [{0, 1, 2}, {0, 2, 3}]
     assert len(steps[-1]) == 3
+
+
+def test_returning_peer_takes_its_own_slot_and_is_not_moved():
+    states = build_states("aaaaaaa", silences={2: 10.0}, names={6: "peer-1"})
+    assert get_voter_ids(plan_all_steps(states)[1]) == {0, 2, 3, 4, 6}
+    assert [member.id for member in choose_donated_members(states, 2, EMPTY_RECORD)] == [5]
+
+
+def test_unreachable_voter_gets_the_only_learner_before_an_impaired_or_leaving_one():
+    states = impair_members(build_states("aaaaaa", silences={3: 10.0}, leaving=[1]), [2])
+    assert get_voter_ids(plan_all_steps(states)[-1]) == {0, 1, 2, 4, 5}
+
+
+def test_impaired_voter_is_replaced_only_after_a_delay_and_holds_up_a_leave():
+    states = build_states("aaaaaa", leaving=[1])
+    assert plan_members(impair_members(states, [2], duration=1.0), LEADER_ID, True) is None
+    assert get_voter_ids(plan_all_steps(impair_members(states, [2]))[-1]) == {0, 1, 3, 4, 5}
+
+
+def test_leave_needs_three_other_healthy_voters():
+    states = impair_members(build_states("aaaaa", leaving=[1]), [3, 4])
+    assert plan_members(states, LEADER_ID, can_shrink=True) is None
+    states = impair_members(build_states("aaaaa", leaving=[3]), [3], duration=1.0)
+    assert get_voter_ids(plan_all_steps(states, can_shrink=True)[-1]) == {0, 1, 2, 4}
+
+
+def test_learner_on_probation_replaces_a_failed_voter_but_no_healthy_one():
+    *voters, learner = build_states("aaaaab")
+    learner = dataclasses.replace(learner, is_on_probation=True)
+    assert plan_members([*voters, learner], LEADER_ID, can_shrink=False) is None
+    assert 5 in get_voter_ids(plan_all_steps([*impair_members(voters, [1]), learner])[-1])
 
 
 def test_voters_spread_over_regions():
@@ -164,7 +217,7 @@ def test_random_groups_reach_a_stable_configuration():
         regions = rng.choices("abc", k=len(ids))
         states = build_states(regions, voter_count, silences, leaving, lagging)
         steps = plan_all_steps(states)
-        assert all(min(5, voter_count) <= len(get_voter_ids(members)) <= 6 for members in steps)
+        assert all(min(5, voter_count) <= len(get_voter_ids(members)) <= 5 for members in steps[1:])
         voter_ids = get_voter_ids(steps[-1])
         healthy_ids = {index for index in ids if not silences.get(index) and index not in leaving}
         assert len(voter_ids) <= 5
@@ -180,8 +233,10 @@ def test_split_gives_both_groups_every_region():
     assert len(count_regions(founders[:5])) == 4
 
 
-def test_split_takes_lagging_but_no_unreachable_or_leaving_learners():
-    assert len(choose_split_members(build_states("a" * 10, lagging=range(5, 10)), 5)) == 5
+def test_split_takes_only_healthy_learners_as_voters():
+    assert choose_split_members(build_states("a" * 10, lagging=[9]), 5) is None
+    founders = choose_split_members(build_states("a" * 11, lagging=[7]), 6)
+    assert get_voter_ids(founders) == {5, 6, 8, 9, 10} and len(founders) == 6
     assert choose_split_members(build_states("a" * 10, leaving=[9]), 5) is None
     assert choose_split_members(build_states("a" * 10, silences={9: 10.0}), 5) is None
 
@@ -196,5 +251,7 @@ def test_donation_prefers_a_region_that_the_target_lacks_and_the_donor_keeps():
 
 def test_successor_is_a_healthy_caught_up_voter():
     states = build_states("aaaaaa", silences={1: 10.0, 4: 1.0}, leaving=[2], lagging=[3])
-    assert choose_successor(states, LEADER_ID) == 4
-    assert choose_successor(states[:4], LEADER_ID) is None
+    assert list_successors(states, LEADER_ID) == [4]
+    states = build_states("aaa", silences={2: 1.0})
+    states[1] = dataclasses.replace(states[1], avoids_leading=True)
+    assert list_successors(states, LEADER_ID) == [2, 1]

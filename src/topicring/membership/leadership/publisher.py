@@ -52,7 +52,7 @@ class RecordPublisher:
             # A leaving member counts as gone, so that other groups see the need to replace it.
             if state.is_leaving or not state.is_reachable:
                 unreachable_ids.append(state.member.id)
-            elif not state.is_caught_up:
+            elif not state.is_healthy:
                 lagging_ids.append(state.member.id)
         load = msgspec.structs.replace(
             record.load,

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import math
 from collections.abc import Sequence
 
 import msgspec
@@ -11,7 +10,7 @@ import msgspec
 from topicring.balancing.placement import (
     UNREACHABLE_AFTER,
     MemberState,
-    choose_successor,
+    list_successors,
     plan_members,
 )
 from topicring.balancing.view import compute_group_size
@@ -31,6 +30,7 @@ from topicring.model.errors import (
     TopicringError,
     UnavailableError,
 )
+from topicring.model.impairment import Impairment
 from topicring.model.ring import COPY_COUNT, GroupId, Member, MemberId, PeerInfo
 from topicring.raft.core.state import Configuration
 from topicring.replica.context import ReplicaContext
@@ -45,6 +45,8 @@ CHECK_PERIOD = 1.0
 FIRST_CHECK_DELAY = 0.1
 CHANGE_TIMEOUT = 7.0
 ADDRESS_CHECK_TIMEOUT = 4.0
+CONFIRMATION_TIMEOUT = 2.0
+CONFIRMATION_POLL_INTERVAL = 0.01
 # A member repeats its leave request, which therefore expires if its operator cancels.
 LEAVE_REQUEST_LIFETIME = 8.0
 
@@ -57,7 +59,6 @@ class Reconfigurator:
         self._log = replica.log
         self._joiners: dict[MemberId, Member] = {}
         self._leave_expiries: dict[MemberId, float] = {}
-        self._leave_started_at = -math.inf  # Of the latest member that asked to leave.
         self._has_requests = Signal()
         # Held from reading the configuration until its successor is applied.
         self._change_lock = asyncio.Lock()
@@ -86,10 +87,9 @@ class Reconfigurator:
         for member in self._log.configuration.members:
             health = self._log.get_member_health(member.id)
             is_leaving = member.id in self._leave_expiries
+            impairment = None if health.is_caught_up else Impairment.CATCHING_UP
             states.append(
-                MemberState(
-                    member, health.silence, health.is_caught_up, is_leaving, health.needs_snapshot
-                )
+                MemberState(member, health.silence, is_leaving, health.needs_snapshot, impairment)
             )
         return states
 
@@ -119,12 +119,11 @@ class Reconfigurator:
         if not request.is_leaving:
             return MemberStatus.MEMBER
         now = self._context.runtime.get_time()
-        if member_id not in self._leave_expiries:
-            self._leave_started_at = now
         self._leave_expiries[member_id] = now + LEAVE_REQUEST_LIFETIME
         self._has_requests.notify()
-        live_count = sum(state.is_reachable for state in self.get_states())
-        is_irreplaceable = self._is_only_group() and live_count <= COPY_COUNT
+        others = [state for state in self.get_states() if state.member.id != member_id]
+        names = {state.member.peer.name for state in others if not state.is_faulty}
+        is_irreplaceable = self._is_only_group() and len(names) < COPY_COUNT
         return MemberStatus.IRREPLACEABLE if is_irreplaceable else MemberStatus.MEMBER
 
     async def remove_learners(self, learners: Sequence[Member], command: bytes = b"") -> None:
@@ -146,13 +145,13 @@ class Reconfigurator:
 
     async def transfer_leadership(self) -> None:
         """Avoid an election timeout, if another voter is caught up."""
-        if successor_id := choose_successor(self.get_states(), self._replica.identity.member_id):
-            await self._log.transfer_leadership(successor_id)
+        if successor_ids := list_successors(self.get_states(), self._replica.identity.member_id):
+            await self._log.transfer_leadership(successor_ids[0])
 
     async def _wait_for_next_check(self, delay: float) -> None:
         """A healthy group needs no check until a request, or until a member may be unreachable."""
         states = self.get_states()
-        is_healthy = all(state.is_caught_up for state in states) and not self._leave_expiries
+        is_healthy = all(state.impairment is None for state in states) and not self._leave_expiries
         if is_healthy and delay == CHECK_PERIOD:
             delay = max(delay, UNREACHABLE_AFTER - max(state.silence for state in states))
         await self._has_requests.wait_for(
@@ -176,9 +175,8 @@ class Reconfigurator:
         async with self._change_lock:
             if own_id in self._leave_expiries:
                 await self.transfer_leadership()
-            members, states = self._log.configuration.members, self.get_states()
-            planned = plan_members(states, own_id, self._can_shrink(states)) or members
-            planned = self._add_requested_changes(planned)
+            members = self._log.configuration.members
+            planned = self._add_requested_changes(await self._plan_confirmed_members() or members)
             if planned == members:
                 return False
             await self._change_members(planned)
@@ -208,17 +206,32 @@ class Reconfigurator:
             # With fewer than 5 voters, a learner may have held the third copy of a write.
             await self._replica.propose(None, CHANGE_TIMEOUT)
 
-    def _can_shrink(self, states: Sequence[MemberState]) -> bool:
-        """Require that each voter has answered since the leave request, or counts as dead.
+    async def _plan_confirmed_members(self) -> tuple[Member, ...] | None:
+        """Plan a change of voters only with members that have just proven their health.
 
-        A configuration takes effect when it is appended. With undetected failures, a smaller one
-        may have no live majority, and could then never be undone.
+        A configuration takes effect when it is appended. If it relies on a member whose failure
+        is undetected, it may have no live majority, and could then never be undone.
         """
-        leave_age = self._context.runtime.get_time() - self._leave_started_at
-        return self._is_only_group() and not any(
-            state.member.is_voter and state.is_reachable and state.silence > leave_age
-            for state in states
-        )
+        own_id, runtime = self._replica.identity.member_id, self._context.runtime
+        planned = plan_members(self.get_states(), own_id, self._is_only_group())
+        if planned is None or _get_voter_ids(planned) == _get_voter_ids(
+            self._log.configuration.members
+        ):
+            return planned
+        voter_ids, started_at = _get_voter_ids(planned), runtime.get_time()
+        with contextlib.suppress(UnavailableError):
+            self._log.submit_command(b"").cancel()
+        while (age := runtime.get_time() - started_at) < CONFIRMATION_TIMEOUT:
+            states = self.get_states()
+            if age and all(
+                state.silence < age
+                for state in states
+                if state.member.id in voter_ids and state.is_healthy
+            ):
+                planned = plan_members(states, own_id, self._is_only_group())
+                return planned if planned and _get_voter_ids(planned) == voter_ids else None
+            await asyncio.sleep(CONFIRMATION_POLL_INTERVAL)
+        return None
 
     def _is_only_group(self) -> bool:
         state = self._replica.state
@@ -235,12 +248,13 @@ class Reconfigurator:
     async def _verify_address(self, peer: PeerInfo) -> None:
         endpoint = self._context.endpoint
         try:
-            name = (await endpoint.identify(peer.address, ADDRESS_CHECK_TIMEOUT)).peer.name
-            problem = None if name == peer.name else f"peer {name} answers there"
+            await endpoint.probe_address(peer, ADDRESS_CHECK_TIMEOUT)
         except CallError as error:
-            problem = str(error)
-        if problem:
             raise InvalidRequestError(
                 f"peer {endpoint.local.name} cannot reach the advertised address {peer.address}: "
-                f"{problem}; check --advertise, --peer-listen and the firewall"
-            )
+                f"{error}; check --advertise, --peer-listen, the firewall and the path's MTU"
+            ) from None
+
+
+def _get_voter_ids(members: Sequence[Member]) -> set[MemberId]:
+    return {member.id for member in members if member.is_voter}
