@@ -74,6 +74,8 @@ class SimulatedConnection:
         fabric.frame_count += 1
         fabric.byte_count += size
         self._network.sent_byte_count += size
+        if processor := self._process.processor:
+            self._process.charge_cpu(processor.costs.frame + size * processor.costs.byte)
         if conditions.reset_rate and draw() < conditions.reset_rate:
             self.reset()
             return
@@ -191,7 +193,8 @@ class SimulatedConnection:
         fabric, remote = self._fabric, self._remote
         scheduler, conditions = fabric.scheduler, fabric.conditions
         duration = size / conditions.bytes_per_second
-        time = scheduler.now + self._delay * (1.0 + conditions.jitter * fabric.rng.random())
+        time = max(scheduler.now, self._process.busy_until)
+        time += self._delay * (1.0 + conditions.jitter * fabric.rng.random())
         # Small frames that queue behind another arrive with it, as in one read from a socket.
         if time < self._arrival_time:
             time = self._arrival_time
@@ -227,6 +230,8 @@ class SimulatedConnection:
         self._remote._unread_bytes -= len(frame)
         if not self._is_closed:
             self._fabric.scheduler.trace.update(frame)
+            if processor := self._process.processor:
+                self._process.charge_cpu(processor.costs.frame + len(frame) * processor.costs.byte)
             self._receiver.handle_frame(frame)
 
     def _close_locally(self):

@@ -2,6 +2,7 @@
 
 import bisect
 import contextlib
+import math
 from collections.abc import Callable
 from dataclasses import dataclass, field, replace
 
@@ -10,6 +11,7 @@ import msgspec
 from topicring.raft.storage.disk import CorruptDataError, DiskFailedError, Snapshot, StoredReplica
 
 _READ_OPERATIONS = ("load", "read_value", "close")
+_ENTRY_OVERHEAD_BYTES = 32
 _CONCURRENT_WITH_SNAPSHOT = ("append", "read_value", "write_value")
 
 
@@ -20,6 +22,15 @@ class DiskImage:
     replica: StoredReplica | None = None
     values: dict = field(default_factory=dict)
     is_corrupt: bool = False
+    quarantined: tuple = ()  # The replicas that were set aside, oldest first.
+
+    def count_bytes(self):
+        """Return the size of the segments, commands and values, with the quarantined ones."""
+        size = sum(map(len, self.values.values()))
+        for replica in filter(None, (self.replica, *self.quarantined)):
+            size += sum(map(len, replica.snapshot.segments))
+            size += sum(len(entry.command) + _ENTRY_OVERHEAD_BYTES for entry in replica.entries)
+        return size
 
 
 class Drive:
@@ -28,9 +39,21 @@ class Drive:
         self.image = DiskImage()
         self.mean_latency = mean_latency
         self.is_failing = False  # Writes raise DiskFailedError, and may still take effect.
+        self.capacity_bytes = math.inf  # A write that would grow the image beyond this fails.
+        self.stalled_completions = None  # While writes hang: the callbacks that complete them.
         self.sync_records = []  # (virtual time, bytes) of each durable command and request record.
         self.watermarks = {}  # By the host's boot count, so a reboot loses the current one.
         self.legacy_watermarks = {}  # The same, as 0.3.0 left them.
+
+    def hang_writes(self):
+        """Complete no write, nor any operation behind one, until `resume_writes`."""
+        if self.stalled_completions is None:
+            self.stalled_completions = []
+
+    def resume_writes(self):
+        completions, self.stalled_completions = self.stalled_completions, None
+        for complete_operation in completions or ():
+            complete_operation()
 
     def wipe(self):
         self.image = DiskImage()
@@ -130,7 +153,13 @@ class SimulatedDisk:
         )
 
     async def quarantine(self):
-        await self.delete()
+        def rename_replica():
+            image = self._drive.image
+            if image.replica is not None:
+                quarantined = (*image.quarantined, image.replica)
+                self._drive.update_image(replica=None, is_corrupt=False, quarantined=quarantined)
+
+        await self._submit_operation("quarantine", rename_replica)
 
     def read_watermark(self):
         return self._drive.watermarks.get(self._drive.host.boot_count)
@@ -194,6 +223,10 @@ class SimulatedDisk:
             end_time = self._snapshot_end_time = start_time + 10 * latency
         else:
             end_time = self._queue_end_time = start_time + latency
+        if name not in _READ_OPERATIONS and (processor := self._process.processor):
+            # The disk's thread takes a core, but not the event loop.
+            self._process.cpu_time += processor.costs.sync
+            processor.occupy_core(processor.find_earliest_core(), processor.costs.sync)
         operation = _Operation(end_time, apply, name, future)
         bisect.insort(self._pending, operation, key=lambda pending: pending.completion_time)
         self._scheduler.deliver_at(end_time, self._scheduler.driver, self._complete_next)
@@ -201,6 +234,10 @@ class SimulatedDisk:
 
     def _complete_next(self):
         if not self._process.is_alive:
+            return
+        stalled = self._drive.stalled_completions
+        if stalled is not None and self._pending[0].name not in _READ_OPERATIONS:
+            stalled.append(self._complete_next)
             return
         operation = self._pending.pop(0)
         try:
@@ -213,13 +250,26 @@ class SimulatedDisk:
                 operation.future.set_result(result)
 
     def _apply_operation(self, operation):
-        if self._drive.is_failing and operation.name not in _READ_OPERATIONS:
+        drive = self._drive
+        if operation.name in _READ_OPERATIONS:
+            return operation.apply()
+        if drive.is_failing:
             if self._rng.random() < 0.5:
                 operation.apply()
-            if operation.name != "write_value":
-                self._is_log_open = False
-            raise DiskFailedError("simulated write failure")
-        return operation.apply()
+            self._fail_write(operation, "simulated write failure")
+        image, record_count = drive.image, len(drive.sync_records)
+        result = operation.apply()
+        capacity = drive.capacity_bytes
+        if capacity < math.inf and drive.image.count_bytes() > max(capacity, image.count_bytes()):
+            drive.image = image
+            del drive.sync_records[record_count:]
+            self._fail_write(operation, "database or disk is full")
+        return result
+
+    def _fail_write(self, operation, message):
+        if operation.name != "write_value":
+            self._is_log_open = False
+        raise DiskFailedError(message)
 
     def _resolve_pending_at_crash(self):
         """Keep a random prefix of the operations in flight, and drop the rest."""

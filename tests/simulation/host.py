@@ -17,6 +17,7 @@ class Host:
         self.region = region
         self.institution = institution
         self.interface = HEALTHY_INTERFACE  # Change it with `Fabric.update_interface`.
+        self.processor = None  # Of the processes that start from now on.
         self.processes = []  # The live ones.
         self.boot_count = 0
         self.wall_clock_error = 0.0  # Seconds. Assign to it to make the wall clock jump.

@@ -5,11 +5,15 @@ process discards its callbacks, and pausing it defers them.
 """
 
 import asyncio
+import collections
 import contextlib
 import contextvars
 
+from tests.simulation.cpu import Processor
+
 # A timer fires this long after its deadline, so that rounding never makes it early.
 TIMER_SLACK = 1e-6
+_WORKER_TIME_SLICE = 0.004
 
 
 class ProcessKilledError(Exception):
@@ -48,7 +52,11 @@ class Process(asyncio.AbstractEventLoop):
         self.name = name
         self.scheduler = host.scheduler
         self.is_alive = True
-        self.is_unrestricted = True  # Alive, not paused and not slowed: the scheduler's fast path.
+        self.processor = host.processor  # None: computation takes no time.
+        # Alive, not paused, not slowed and without a processor: the scheduler's fast path.
+        self.is_unrestricted = self.processor is None
+        self.cpu_time = 0.0
+        self.busy_until = 0.0  # The virtual time at which the event loop's work so far ends.
         self.exit_callbacks = []  # Each is called once, just after the process is killed.
         self.after_callback = None  # If set, an invariant check that follows every callback.
         self.context = contextvars.Context()
@@ -57,6 +65,10 @@ class Process(asyncio.AbstractEventLoop):
         self._pause_count = 0
         self._max_lag = 0.0
         self._backlog = []
+        self._cpu_share = 1.0
+        self._core_index = 0
+        self._due_events = collections.deque()  # They wait for the processor.
+        self._worker_cost = None  # Of the worker function that is running, if any.
         # Maps each unfinished task to its waiter in another process, if any. These references
         # outlive a kill, so the garbage collector never runs a dead process's `finally` blocks.
         self._tasks = {}
@@ -110,9 +122,64 @@ class Process(asyncio.AbstractEventLoop):
         self._max_lag = max_lag
         self._release_backlog()
 
+    def set_cpu_share(self, share):
+        """Limit the process to `share` of one core. Its computation has a cost from now on."""
+        self.processor = self.processor or Processor(self.scheduler, core_count=1)
+        self.is_unrestricted = False
+        self._cpu_share = share
+
+    def charge_operation(self, name, count=1):
+        """Add `count` times the field `name` of `Costs` to the running callback."""
+        if self.processor is not None:
+            self.charge_cpu(count * getattr(self.processor.costs, name))
+
+    def charge_cpu(self, cost):
+        self.cpu_time += cost
+        if self._worker_cost is not None:
+            self._worker_cost += cost
+            return
+        self.processor.occupy_core(self._core_index, cost)
+        self.busy_until = max(self.busy_until, self.scheduler.now) + cost / self._cpu_share
+
+    async def call_in_thread(self, function):
+        """Call `function`. Its cost occupies a core, but not the event loop."""
+        self._worker_cost = 0.0
+        try:
+            result = function()
+        finally:
+            cost, self._worker_cost = self._worker_cost, None
+        while cost > 0:
+            duration, processor = min(cost, _WORKER_TIME_SLICE), self.processor
+            end_time = processor.occupy_core(processor.find_earliest_core(), duration)
+            await asyncio.sleep(max(end_time - self.scheduler.now, duration / self._cpu_share))
+            cost -= duration
+        return result
+
+    def run_next_event(self, core_index):
+        """Run the oldest due event on the free core `core_index`. Return whether more are due."""
+        self._core_index, events = core_index, self._due_events
+        while events:
+            handle = events.popleft()
+            if handle.callback is None:
+                continue
+            if self.is_paused or not self.is_alive:
+                self.defer(handle)
+            elif handle.deadline is not None and handle.deadline > self.time():
+                self.schedule_timer(handle)
+            else:
+                self._ready.append(handle)
+                self.charge_cpu(self.processor.costs.event)
+                break
+        return bool(events)
+
     def defer(self, handle):
-        """Hold a due `handle` of a process that is dead, paused or slowed."""
+        """Hold a due `handle` of a process that is not unrestricted."""
         if not self.is_alive:
+            return
+        if self.processor is not None and not self._pause_count and not self._max_lag:
+            self._due_events.append(handle)
+            if len(self._due_events) == 1:
+                self.processor.request_core(self)
             return
         if not self._backlog and not self.is_paused:
             self.scheduler.call_later(self._rng.uniform(0, self._max_lag), self._release_backlog)
@@ -135,7 +202,7 @@ class Process(asyncio.AbstractEventLoop):
     def _release_backlog(self):
         if not self.is_alive or self.is_paused:
             return
-        self.is_unrestricted = not self._max_lag
+        self.is_unrestricted = not self._max_lag and self.processor is None
         backlog, self._backlog = self._backlog, []
         for handle in backlog:
             if handle.deadline is not None and handle.deadline > self.time():

@@ -62,8 +62,9 @@ class Fabric:
         self.partitions = []
         self.blocked_connections = []
         self.frame_count = 0
+        self.handshake_count = 0
         self.byte_count = 0
-        self._wide_area_delays = {}
+        self.wide_area_delays = {}  # By the set of two regions. Missing ones are drawn.
 
     def add_partition(self, partition):
         self.partitions.append(partition)
@@ -95,11 +96,11 @@ class Fabric:
         if source_host.region == destination_host.region:
             return conditions.region_delay
         regions = frozenset((source_host.region, destination_host.region))
-        if regions not in self._wide_area_delays:
-            self._wide_area_delays[regions] = self.rng.uniform(
+        if regions not in self.wide_area_delays:
+            self.wide_area_delays[regions] = self.rng.uniform(
                 conditions.min_wide_area_delay, conditions.max_wide_area_delay
             )
-        return self._wide_area_delays[regions]
+        return self.wide_area_delays[regions]
 
 
 class SimulatedNetwork:
@@ -135,13 +136,30 @@ class SimulatedNetwork:
             raise ConnectionRefusedError(errno.ECONNREFUSED, f"{address} refused the connection")
         while server.process.is_paused and server.process.is_alive:
             await asyncio.sleep(0.1)
+        self.fabric.handshake_count += 1
+        if server.process.processor is not None:
+            await self._wait_for_server_handshake(server.process)
         await self._exchange_handshake(address)  # TLS, which needs the server's process to run.
         if server.create_receiver is None:
             raise ConnectionResetError(errno.ECONNRESET, f"{address} reset the connection")
+        self.process.charge_operation("handshake")
         SimulatedConnection.open_pair(self, server, create_receiver)
 
     async def close(self):
         self.create_receiver = None
+
+    async def _wait_for_server_handshake(self, server_process):
+        """The server's work queues behind its other events, and is done even if the dial ends."""
+        scheduler, completion = self.fabric.scheduler, self.process.create_future()
+
+        def perform_handshake():
+            server_process.charge_operation("handshake")
+            end_time = server_process.busy_until
+            scheduler.deliver_at(end_time, self.process, completion.set_result, None)
+
+        scheduler.deliver_at(scheduler.now, server_process, perform_handshake)
+        while server_process.is_alive and not completion.done():
+            await asyncio.wait([completion], timeout=1.0)
 
     async def _exchange_handshake(self, address):
         """Wait for one round trip to `address`, and return the network that last bound it."""

@@ -7,6 +7,7 @@ import logging
 from collections import Counter
 from dataclasses import dataclass
 
+from tests.simulation.cpu import charge_table_operations
 from tests.simulation.exchange import Exchange
 from tests.simulation.injector import FaultInjector
 from tests.simulation.invariants import check_stored_rows
@@ -40,7 +41,7 @@ def run_scenario(scenario, log_stream=None, script=None):
     """Run `script(exchange)`, by default random faults. Raises `SimulationError` on a failure."""
     scheduler = Scheduler(scenario.seed)
     exchange = Exchange(scheduler, scenario)
-    with capture_logs(scheduler, log_stream):
+    with capture_logs(scheduler, log_stream), charge_table_operations(scheduler):
         logger.info("%s", scenario)
         scheduler.run((script or run_random_faults)(exchange))
     return Report(

@@ -9,13 +9,17 @@ class SimulatedRuntime:
         self.boot_id = process.host.boot_id
         self.get_time = process.host.get_time
         self.get_wall_time = process.host.get_wall_time
+        self._process = process
         self._mean_worker_delay = mean_worker_delay
         self._worker_rng = process.scheduler.create_rng(f"worker {process.name}")
+
+    def get_cpu_time(self):
+        return self._process.cpu_time
 
     async def run_in_worker(self, function):
         # The event loop runs both before and after `function`, as it would beside a thread.
         await self._sleep_half_delay()
-        result = function()
+        result = await self._process.call_in_thread(function)
         await self._sleep_half_delay()
         return result
 

@@ -83,3 +83,28 @@ async def test_drive_faults_reach_the_caller(scheduler):
         await load_entries(drive)
     drive.wipe()
     assert await process.run(disk.load()) is None
+
+
+@run_in_simulator
+async def test_hanging_write_takes_effect_only_after_the_drive_resumes(scheduler):
+    process, drive, disk = await create_replica(scheduler)
+    drive.hang_writes()
+    appending = process.run(append_entries(disk, [Entry(1, 1)]))
+    await asyncio.sleep(100)
+    assert not appending.done() and await load_entries(drive) == []
+    drive.resume_writes()
+    await appending
+    assert await load_entries(drive) == [Entry(1, 1)]
+
+
+@run_in_simulator
+async def test_full_drive_refuses_growth_and_a_quarantine_frees_no_space(scheduler):
+    process, drive, disk = await create_replica(scheduler)
+    replica = drive.image.replica
+    drive.capacity_bytes = drive.image.count_bytes()
+    with pytest.raises(DiskFailedError, match="full"):
+        await process.run(append_entries(disk, [Entry(1, 1, b"command")]))
+    await process.run(disk.quarantine())
+    assert await process.run(disk.load()) is None
+    assert drive.image.quarantined == (replica,)
+    assert drive.image.count_bytes() == drive.capacity_bytes

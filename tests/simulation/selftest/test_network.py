@@ -2,6 +2,7 @@ import asyncio
 
 import pytest
 
+from tests.simulation.interface import Shaper
 from tests.simulation.network import Conditions, Fabric, Partition, SimulatedNetwork
 from tests.simulation.selftest.harness import run_in_simulator, start_process
 
@@ -116,3 +117,46 @@ async def test_black_hole_delivers_neither_frames_nor_the_close(scheduler):
     client.connection.close()
     await asyncio.sleep(100)
     assert (server.frames, server.is_closed) == ([], False)
+
+
+@run_in_simulator
+async def test_thin_uplink_is_shared_equally_by_its_connections(scheduler):
+    fabric, client, server = await connect_pair(scheduler)
+    fabric.update_interface(client.process.host, uplink=Shaper(scheduler, 100_000))
+    large_frame = bytes(1_000_000)
+    client.connection.send_frame(large_frame)
+    await client.connect()
+    client.connection.send_frame(b"small")
+    await asyncio.sleep(9.5)
+    assert server.frames == [b"small"]
+    await asyncio.sleep(1)
+    assert server.frames == [b"small", large_frame]
+
+
+@run_in_simulator
+async def test_large_frame_blocks_its_stream_behind_an_mtu_black_hole(scheduler):
+    fabric, client, server = await connect_pair(scheduler)
+    fabric.update_interface(server.process.host, max_frame_bytes=1400)
+    frames = [b"first", bytes(1401), b"last"]
+    for frame in frames:
+        client.connection.send_frame(frame)
+    await asyncio.sleep(100)
+    assert server.frames == frames[:1]
+    fabric.update_interface(server.process.host, max_frame_bytes=1500)
+    await asyncio.sleep(10)
+    assert server.frames == frames
+
+
+@run_in_simulator
+async def test_firewall_stops_new_and_idle_connections_but_not_active_ones(scheduler):
+    fabric, client, server = await connect_pair(scheduler)
+    fabric.update_interface(server.process.host, inbound_dials="drop", idle_timeout=10.0)
+    with pytest.raises(TimeoutError):
+        await client.connect()
+    fabric.update_interface(server.process.host, inbound_dials="refuse")
+    with pytest.raises(ConnectionRefusedError):
+        await client.connect()
+    for frame, idle_time in ((b"active", 9), (b"still active", 11), (b"idle", 1)):
+        client.connection.send_frame(frame)
+        await asyncio.sleep(idle_time)
+    assert server.frames == [b"active", b"still active"]
