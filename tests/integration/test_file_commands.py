@@ -9,7 +9,22 @@ from click.testing import CliRunner
 from topicring import Client, LocalCluster
 from topicring.cli.main import main
 
-SOURCES = ["=1+1", "+a", "-1", "@a", "'=a", "'a", " a ", 'a,"b";c', "007", "Total", "海\u2028氷"]
+SOURCES = [
+    "=1+1",
+    "+a",
+    "-1",
+    "@a",
+    "'=a",
+    "'a",
+    " a ",
+    'a,"b";c',
+    "007",
+    "Total",
+    "NA",
+    "#REF!",
+    "NULL",
+    "海\u2028氷",
+]
 METADATA = [
     *({"title": title} for title in (*SOURCES, "", None, 5, "a\r\nb\tc\0", ["x"])),
     {},

@@ -5,8 +5,10 @@ from typing import Any
 import click
 import msgspec
 
+from topicring.cli.file_options import add_remove_field_option
 from topicring.cli.options import VECTOR_HELP, add_client_options, parse_vector, read_publisher
 from topicring.cli.terminal import print_json, print_line
+from topicring.client.files.field_removal import FieldRemovals, fetch_metadata
 from topicring.client.sync_client import Client
 from topicring.model.descriptor import parse_id
 
@@ -16,11 +18,20 @@ from topicring.model.descriptor import parse_id
 @click.option("--vector", required=True, help=VECTOR_HELP)
 @click.option("--title", help="Published as the metadata field 'title'.")
 @click.option("--metadata", metavar="JSON", help="A JSON object of up to 1 KiB. It is public.")
+@add_remove_field_option
 @add_client_options
 def register_descriptor(
-    client: Client, as_json: bool, source: str, vector: str, title: str | None, metadata: str | None
+    client: Client,
+    as_json: bool,
+    source: str,
+    vector: str,
+    title: str | None,
+    metadata: str | None,
+    removable_fields: tuple[str, ...],
 ) -> None:
     """Register a source under a topic, and print its id.
+
+    If the descriptor exists, its metadata is replaced, but loses no field without --remove-field.
 
     \b
     Example:
@@ -32,7 +43,14 @@ def register_descriptor(
         raise click.BadParameter(str(error), param_hint="--metadata") from None
     if title is not None:
         fields["title"] = title
-    descriptor_id = client.register(parse_vector(vector, client), source, fields)
+    coordinates = parse_vector(vector, client)
+    removals = FieldRemovals(removable_fields)
+    if not removals.is_any_allowed:
+        publisher = read_publisher(click.get_current_context().params["token"])
+        published_fields = fetch_metadata(client, publisher, source, coordinates)
+        removals.add_replacement(source, published_fields, fields)
+        removals.check_allowed("repeat their values with --title and --metadata")
+    descriptor_id = client.register(coordinates, source, fields)
     if as_json:
         print_json({"id": descriptor_id})
     else:

@@ -1,11 +1,12 @@
 """`topicring export`. It is separate from `import` and `sync`, so that it starts without NumPy."""
 
 import contextlib
+import gzip
 import signal
 import sys
 from collections.abc import Iterator
 from pathlib import Path
-from typing import BinaryIO
+from typing import BinaryIO, cast
 
 import click
 
@@ -19,7 +20,7 @@ from topicring.cli.options import add_client_options
 from topicring.cli.progress import show_progress
 from topicring.cli.terminal import print_json, print_line
 from topicring.client.files.exporting import export_descriptors, open_atomically
-from topicring.client.files.formats import FileFormat
+from topicring.client.files.formats import GZIP_SUFFIXES, FileFormat
 from topicring.client.sync_client import Client
 
 
@@ -29,7 +30,7 @@ from topicring.client.sync_client import Client
     "-o",
     type=click.Path(dir_okay=False, writable=True, allow_dash=True, path_type=Path),
     default="-",
-    help="The file to write. It is replaced only if the export succeeds.",
+    help="The file to write. It is replaced only if the export succeeds. .gz compresses it.",
 )
 @add_format_option
 @click.option("--publisher", metavar="NAME", help="Export only this publisher's descriptors.")
@@ -51,9 +52,16 @@ def run_export(
       topicring export | head -1
       topicring export --publisher polar-institute --output catalog.csv
     """
-    file_format = file_format or infer_format(output)
-    with _open_output(output) as stream, show_progress(not stream.isatty()) as on_progress:
-        if file_format == "parquet" and stream.isatty():
+    file_format = file_format or infer_format(output, is_input=False)
+    if file_format == "parquet" and output.suffix.lower() == ".gz":
+        raise click.UsageError("Parquet is already compressed; remove .gz from --output")
+    is_compressed = file_format != "parquet" and output.suffix.lower() in GZIP_SUFFIXES
+    with (
+        _open_output(output) as file,
+        _compress_output(file) if is_compressed else contextlib.nullcontext(file) as stream,
+        show_progress(not file.isatty()) as on_progress,
+    ):
+        if file_format == "parquet" and file.isatty():
             raise click.UsageError("Parquet is binary; pass --output FILE")
         descriptor_count = export_descriptors(
             client, stream, file_format, publisher=publisher, source=source, on_progress=on_progress
@@ -64,6 +72,11 @@ def run_export(
         print_json({"exported": descriptor_count, "output": str(output), "format": file_format})
     else:
         print_line(f"Descriptors exported to {output}: {descriptor_count:,}.")
+
+
+def _compress_output(file: BinaryIO) -> BinaryIO:
+    # The empty name keeps that of the temporary file out of the header.
+    return cast(BinaryIO, gzip.GzipFile("", "wb", compresslevel=1, fileobj=file))
 
 
 @contextlib.contextmanager

@@ -1,4 +1,4 @@
-"""The options and process settings that `import`, `sync` and `export` share."""
+"""The options and process settings that the publishing commands share."""
 
 import contextlib
 import gc
@@ -9,6 +9,7 @@ from typing import get_args
 import click
 
 from topicring.client.files.formats import FileFormat, get_file_format
+from topicring.client.files.signatures import describe_unsupported_file
 
 STANDARD_STREAM = Path("-")
 
@@ -17,6 +18,13 @@ add_format_option = click.option(
     "file_format",
     type=click.Choice(get_args(FileFormat), case_sensitive=False),
     help="Default: from the file's extension; jsonl for a standard stream.",
+)
+add_remove_field_option = click.option(
+    "--remove-field",
+    "removable_fields",
+    multiple=True,
+    metavar="NAME",
+    help="Let published descriptors lose this metadata field. Repeatable; '*' is any field.",
 )
 
 
@@ -31,11 +39,13 @@ def defer_garbage_collection() -> Iterator[None]:
         gc.set_threshold(*thresholds)
 
 
-def infer_format(path: Path) -> FileFormat:
+def infer_format(path: Path, *, is_input: bool) -> FileFormat:
     file_format = "jsonl" if path == STANDARD_STREAM else get_file_format(path)
     if file_format is None:
+        content_reason = describe_unsupported_file(path) if is_input else None
         raise click.UsageError(
-            f"the extension of {path.name!r} is not .csv, .tsv, .jsonl or .parquet; "
+            content_reason
+            or f"the extension of {path.name!r} is not .csv, .tsv, .jsonl or .parquet; "
             "use one of these formats, and name it with the extension or --format"
         )
     return file_format

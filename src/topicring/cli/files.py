@@ -1,24 +1,35 @@
 """`topicring import` and `topicring sync`."""
 
+import contextlib
 import functools
-from collections.abc import Callable
+import heapq
+import itertools
+from collections.abc import Callable, Iterator
 from pathlib import Path
-from typing import Any, BinaryIO, cast
+from typing import Any, BinaryIO, cast, get_args
 
 import click
 
-from topicring.cli.file_options import add_format_option, defer_garbage_collection, infer_format
-from topicring.cli.options import add_client_options, read_publisher
+from topicring.cli.file_options import (
+    add_format_option,
+    add_remove_field_option,
+    defer_garbage_collection,
+    infer_format,
+)
+from topicring.cli.options import add_client_options, read_claims
 from topicring.cli.progress import show_progress
 from topicring.cli.terminal import escape_text, print_json, print_line
 from topicring.client.files.formats import FileFormat, InvalidFileError, ReadOptions
 from topicring.client.files.importing import import_file
 from topicring.client.files.numbers import SEPARATOR_NAMES
+from topicring.client.files.publishers import PublisherResolver
 from topicring.client.files.reader import DescriptorReader
-from topicring.client.files.syncing import SyncPlan, apply_plan, check_plan, plan_sync
+from topicring.client.files.syncing import Change, SyncOptions, SyncPlan, plan_sync
 from topicring.client.sync_client import Client
 
 _SEPARATORS = {name: separator for separator, name in SEPARATOR_NAMES.items()}
+_CHANGES: tuple[Change, ...] = get_args(Change)
+_MAX_PRINTED_SOURCES = 20
 
 
 def _check_encoding(context: click.Context, parameter: click.Parameter, encoding: str) -> str:
@@ -44,6 +55,20 @@ def _add_input_options(command: Callable[..., None]) -> Callable[..., None]:
         help="Also publish this column as metadata. Repeatable. The index is public.",
     )
     @click.option(
+        "--number-column",
+        "number_columns",
+        multiple=True,
+        metavar="NAME",
+        help="Like --metadata-column, but publish numbers instead of text.",
+    )
+    @click.option(
+        "--truncate",
+        "truncated_fields",
+        multiple=True,
+        metavar="NAME",
+        help="Shorten this field's text where a row's metadata exceeds 1 KiB. Repeatable.",
+    )
+    @click.option(
         "--encoding",
         default=ReadOptions.encoding,
         callback=_check_encoding,
@@ -54,22 +79,37 @@ def _add_input_options(command: Callable[..., None]) -> Callable[..., None]:
         type=click.Choice(list(_SEPARATORS)),
         help="The decimal separator. Needed only if every number is ambiguous, as 1,234 is.",
     )
+    @click.option(
+        "--no-quoting", is_flag=True, help="In CSV and TSV, read quotation marks as ordinary text."
+    )
+    @add_remove_field_option
     @functools.wraps(command)
     def run_command(
         client: Client,
         file: Path,
         file_format: FileFormat | None,
         metadata_columns: tuple[str, ...],
+        number_columns: tuple[str, ...],
+        truncated_fields: tuple[str, ...],
         encoding: str,
         decimal: str | None,
+        no_quoting: bool,
         **arguments: Any,
     ) -> None:
-        file_format = file_format or infer_format(file)
-        separator = _SEPARATORS[decimal] if decimal else None
-        options = ReadOptions(file_format, metadata_columns, encoding, separator)
-        _get_publisher()  # Report a missing token before a long validation.
+        options = ReadOptions(
+            file_format or infer_format(file, is_input=True),
+            metadata_columns,
+            encoding,
+            _SEPARATORS[decimal] if decimal else None,
+            number_columns,
+            truncated_fields,
+            has_quoting=not no_quoting,
+        )
+        claims = read_claims(click.get_current_context().params["token"])
+        publishers = PublisherResolver(claims.publisher, claims.is_administrator)
         with click.open_file(file, "rb") as stream:
-            reader = DescriptorReader(cast(BinaryIO, stream), client.get_exchange(), options)
+            exchange = client.get_exchange()
+            reader = DescriptorReader(cast(BinaryIO, stream), exchange, options, publishers)
             try:
                 command(client=client, reader=reader, **arguments)
             except InvalidFileError as error:
@@ -83,21 +123,35 @@ def _add_input_options(command: Callable[..., None]) -> Callable[..., None]:
 @add_client_options
 @_add_input_options
 @defer_garbage_collection()
-def run_import(client: Client, as_json: bool, reader: DescriptorReader) -> None:
+def run_import(
+    client: Client, as_json: bool, reader: DescriptorReader, removable_fields: tuple[str, ...]
+) -> None:
     """Register the rows of a CSV, TSV, JSON Lines or Parquet file.
 
     A row has a `source`, and a `vector` or one column for each axis (v0, v1, ... or the axis
     labels). `title` and `metadata` are published too. Nothing is written unless every row is
     valid. An interrupted import can be repeated.
 
+    With an administrator token, an export is restored under its own publishers.
+
     \b
     Example:
-      topicring import catalog.csv --metadata-column licence
+      topicring import catalog.csv --metadata-column licence --number-column year
     """
     with show_progress() as on_progress:
-        import_file(client, reader, on_progress)
-    summary = f"Rows imported: {reader.row_count:,}."
-    _print_report(reader, as_json, {"imported": reader.row_count}, [summary])
+        changed_id_count = import_file(client, reader, removable_fields, on_progress)
+    report = _Report(reader)
+    report.add_entry("imported", reader.row_count, f"Rows imported: {reader.row_count:,}.")
+    if reader.publishers.is_restore:
+        count = len(reader.publishers.exported_publishers)
+        report.add_entry("restored_publishers", count, f"Publishers restored: {count:,}.")
+    if changed_id_count:
+        line = (
+            f"Ids that differ from the file's: {changed_id_count:,}. An id depends on the "
+            "publisher, the source, the vector, and the exchange's bounds and grid."
+        )
+        report.add_entry("changed_ids", changed_id_count, line)
+    report.print_entries(as_json)
 
 
 @click.command("sync")
@@ -108,11 +162,22 @@ def run_import(client: Client, as_json: bool, reader: DescriptorReader) -> None:
     "--max-delete",
     type=click.IntRange(0),
     metavar="N",
-    help="Withdraw at most N sources. Default: 10% of them, and an empty file is refused.",
+    help="Withdraw at most N sources. Default: 10% of them, or 1% if they are over 100.",
+)
+@click.option(
+    "--exact-vectors",
+    is_flag=True,
+    help="Replace a descriptor even if its vector differs only by rounding, which changes its id.",
 )
 @defer_garbage_collection()
 def run_sync(
-    client: Client, as_json: bool, reader: DescriptorReader, dry_run: bool, max_delete: int | None
+    client: Client,
+    as_json: bool,
+    reader: DescriptorReader,
+    removable_fields: tuple[str, ...],
+    dry_run: bool,
+    max_delete: int | None,
+    exact_vectors: bool,
 ) -> None:
     """Make the publisher's descriptors equal to a file.
 
@@ -124,46 +189,89 @@ def run_sync(
       topicring sync catalog.csv --dry-run
       topicring sync catalog.parquet --max-delete 500
     """
-    with show_progress() as on_progress:
-        plan = plan_sync(client, _get_publisher(), reader, on_progress)
-        if not dry_run:
-            apply_plan(client, plan, max_delete, on_progress)
-    _print_plan(reader, as_json, plan, dry_run)
-    if dry_run:
-        check_plan(plan, max_delete)
+    options = SyncOptions(max_delete, removable_fields, exact_vectors)
+    with contextlib.ExitStack() as stack:
+        with show_progress() as on_progress:
+            plan = stack.enter_context(plan_sync(client, reader, options, on_progress))
+            if not dry_run:
+                plan.apply_changes(client, on_progress)
+        _describe_plan(reader, plan, dry_run, as_json).print_entries(as_json)
+        if dry_run:
+            plan.check_limits()
 
 
-def _get_publisher() -> str:
-    return read_publisher(click.get_current_context().params["token"])
+class _Report:
+    """A command's result, as JSON fields and as lines of text."""
+
+    def __init__(self, reader: DescriptorReader) -> None:
+        self.fields: dict[str, Any] = {}
+        self.lines: list[str] = []
+        self._reader = reader
+
+    def add_entry(self, name: str, value: object, line: str) -> None:
+        self.fields[name] = value
+        self.lines.append(line)
+
+    def print_entries(self, as_json: bool) -> None:
+        self._describe_file()
+        if as_json:
+            print_json(self.fields)
+        else:
+            for line in self.lines:
+                print_line(line)
+        if self._reader.records.may_end_mid_row:
+            print_line("The last row has no line break; check that it is complete.", is_error=True)
+
+    def _describe_file(self) -> None:
+        reader, publishers = self._reader, self._reader.publishers
+        ignored_columns, title_row_count = reader.ignored_columns, reader.records.title_row_count
+        self.fields |= {"ignored_columns": ignored_columns, "title_rows": title_row_count}
+        other_publishers = publishers.exported_publishers - {publishers.token_publisher}
+        if other_publishers and not publishers.is_restore:
+            (name,) = other_publishers
+            line = (
+                f"The file is an export of {name}, but the rows belong to the token's publisher, "
+                f"{publishers.token_publisher}. Only an administrator can restore {name}'s."
+            )
+            self.add_entry("exported_publisher", name, line)
+        if count := reader.truncated_row_count:
+            self.add_entry("truncated_rows", count, f"Rows with truncated metadata: {count:,}.")
+        if title_row_count:
+            self.lines.append(f"Title rows skipped above the header: {title_row_count}.")
+        if ignored_columns:
+            names = ", ".join(ignored_columns)
+            self.lines.append(f"Ignored columns (see --metadata-column): {names}")
 
 
-def _print_plan(reader: DescriptorReader, as_json: bool, plan: SyncPlan, dry_run: bool) -> None:
-    sources = {
-        "added": plan.added,
-        "changed": plan.changed,
-        "withdrawn": plan.withdrawn,
-        "unchanged": plan.unchanged,
-    }
+def _describe_plan(
+    reader: DescriptorReader, plan: SyncPlan, dry_run: bool, as_json: bool
+) -> _Report:
+    report = _Report(reader)
+    if dry_run and as_json:
+        report.fields["sources"] = {name: sorted(plan.read_sources(name)) for name in _CHANGES}
+    elif dry_run:
+        report.lines += itertools.chain(*(_list_sources(plan, name) for name in _CHANGES))
+    sources: dict[str, int] = {name: plan.count_sources(name) for name in _CHANGES}
+    sources["unchanged"] = plan.unchanged_count
     descriptors = {"registered": len(plan.registrations), "deleted": len(plan.deletions)}
-    lines = [
-        f"{subject}: {', '.join(f'{count:,} {name}' for name, count in counts.items())}."
-        for subject, counts in (("Sources", sources), ("Descriptors", descriptors))
-    ]
+    for subject, counts in (("Sources", sources), ("Descriptors", descriptors)):
+        report.fields |= counts
+        text = ", ".join(f"{count:,} {name}" for name, count in counts.items())
+        report.lines.append(f"{subject}: {text}.")
+    if count := plan.kept_vector_count:
+        line = f"Published vectors kept, because the file's differ only by rounding: {count:,}."
+        report.add_entry("kept_vectors", count, line)
+    if removals := dict(sorted(plan.removals.counts.items())):
+        text = ", ".join(f"{name} from {count:,}" for name, count in removals.items())
+        report.add_entry("removed_fields", removals, f"Fields removed: {text}.")
+    report.fields["dry_run"] = dry_run
     if dry_run:
-        lines.append("This was a dry run: nothing was written.")
-    _print_report(reader, as_json, {**sources, **descriptors, "dry_run": dry_run}, lines)
+        report.lines.append("This was a dry run: nothing was written.")
+    return report
 
 
-def _print_report(
-    reader: DescriptorReader, as_json: bool, fields: dict[str, Any], lines: list[str]
-) -> None:
-    ignored_columns, title_row_count = reader.ignored_columns, reader.records.title_row_count
-    if as_json:
-        print_json({**fields, "ignored_columns": ignored_columns, "title_rows": title_row_count})
-        return
-    for line in lines:
-        print_line(line)
-    if title_row_count:
-        print_line(f"Title rows skipped above the header: {title_row_count}.")
-    if ignored_columns:
-        print_line(f"Ignored columns (see --metadata-column): {', '.join(ignored_columns)}")
+def _list_sources(plan: SyncPlan, change: Change) -> Iterator[str]:
+    for source in heapq.nsmallest(_MAX_PRINTED_SOURCES, plan.read_sources(change)):
+        yield f"{change:9} {source}"
+    if (remaining_count := plan.count_sources(change) - _MAX_PRINTED_SOURCES) > 0:
+        yield f"{change:9} ... and {remaining_count:,} more; --json lists all"

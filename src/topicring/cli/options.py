@@ -114,12 +114,21 @@ def _parse_coordinate(text: str) -> float:
         raise click.UsageError(f"vector must hold numbers, got {text!r}") from None
 
 
+class UnverifiedClaims(msgspec.Struct, frozen=True):
+    publisher: str = msgspec.field(name="sub")
+    is_administrator: bool = msgspec.field(name="admin", default=False)
+
+
 def read_publisher(token: str | None) -> str:
-    """Return the subject of a JWT without verifying it: the peer does that for each write."""
+    return read_claims(token).publisher
+
+
+def read_claims(token: str | None) -> UnverifiedClaims:
+    """Return the claims of a JWT without verifying it: the peer does that for each write."""
     if not token:
         raise UnauthenticatedError("a publisher token is required: set TOPICRING_TOKEN or --token")
     try:
         _, claims, _ = token.split(".")
-        return str(msgspec.json.decode(base64.urlsafe_b64decode(claims + "=="))["sub"])
-    except (ValueError, KeyError, TypeError, msgspec.DecodeError):
+        return msgspec.json.decode(base64.urlsafe_b64decode(claims + "=="), type=UnverifiedClaims)
+    except (ValueError, msgspec.DecodeError):
         raise UnauthenticatedError("--token must be a token from `topicring issue-token`") from None

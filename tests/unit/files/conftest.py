@@ -1,3 +1,19 @@
+import pytest
+from click.testing import CliRunner
+
 from tests.unit.http.conftest import authority, server, verifier
+from topicring.cli.main import main
 
 __all__ = ["authority", "server", "verifier"]
+
+
+@pytest.fixture
+def run_command(server):
+    runner = CliRunner(env={"TOPICRING_URL": server.url, "TOPICRING_TOKEN": server.token})
+
+    def run_command(*arguments, content=None):
+        if content is not None:
+            arguments += ("-", "--format", "csv")
+        return runner.invoke(main, list(map(str, arguments)), content, catch_exceptions=False)
+
+    return run_command

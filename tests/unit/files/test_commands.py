@@ -6,27 +6,13 @@ import json
 import os
 
 import pytest
-from click.testing import CliRunner
 
-from topicring.cli.main import main
 from topicring.client.errors import BulkWriteError
-from topicring.client.files import importing, listing
+from topicring.client.files import listing, writing
 from topicring.client.sync_client import Client
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
 
 HEADER = "source,v0,v1,v2,title\n"
-
-
-@pytest.fixture
-def run_command(server):
-    runner = CliRunner(env={"TOPICRING_URL": server.url, "TOPICRING_TOKEN": server.token})
-
-    def run_command(*arguments, content=None):
-        if content is not None:
-            arguments += ("-", "--format", "csv")
-        return runner.invoke(main, list(map(str, arguments)), content, catch_exceptions=False)
-
-    return run_command
 
 
 def create_catalog(row_count):
@@ -54,7 +40,7 @@ def test_full_temporary_directory_is_named(run_command, monkeypatch):
 
 
 def test_sync_writes_difference_for_one_publisher(run_command, server, authority, monkeypatch):
-    monkeypatch.setattr(importing, "_CALL_ROW_COUNT", 2)
+    monkeypatch.setattr(writing, "_CALL_ROW_COUNT", 2)
     other_id = server.register_descriptor([9, 0, 0], "s9", authority.issue_token("bob"))
     run_command("import", content=create_catalog(10))
     before = export_rows(run_command)
@@ -105,7 +91,7 @@ def test_truncation_at_every_offset_of_last_row_is_refused(run_command, content)
 
 
 def test_failed_registration_prevents_deletion(run_command, monkeypatch):
-    def fail_registration(*arguments):
+    def fail_registration(*arguments, **options):
         raise BulkWriteError({}, {}, {0: OutcomeUnknownError("timeout")})
 
     run_command("import", content=create_catalog(2))

@@ -11,6 +11,7 @@ from hypothesis import given, settings, strategies
 from topicring.client.files.formats import InvalidFileError, ReadOptions
 from topicring.client.files.reader import DescriptorReader
 from topicring.client.files.records import MAX_LINE_LENGTH
+from topicring.client.files.rows import RowTable
 from topicring.client.files.spreadsheet import escape_cell, unescape_cell
 from topicring.model import api
 
@@ -28,8 +29,11 @@ def create_reader(content, file_format="csv", **options):
 
 
 def read_rows(*arguments, **options):
-    batches = create_reader(*arguments, **options).read_batches()
-    return [(*row[:2], json.loads(row[2])) for batch in batches for row in batch]
+    with RowTable() as table:
+        for batch in create_reader(*arguments, **options).read_batches():
+            table.append_rows(batch)
+        rows = table.read_rows(table.find_distinct_rows())
+        return [(row.source, row.vector, json.loads(row.metadata)) for row in rows]
 
 
 def encode_parquet(**columns):
@@ -126,7 +130,7 @@ def test_delimited_error_names_cause(content, message):
         ("jsonl", '{"source": 7, "vector": [1, 2]}', "row 1, column 'source'"),
         ("jsonl", '\n{"vector": [1, 2]}', "row 2: column 'source' is missing"),
         ("jsonl", '{"source": "a", "vector": [NaN, 1]}', "row 1: .*NaN"),
-        ("jsonl", '[{"source": "a"}]', "row 1: .*got an array"),
+        ("jsonl", '[{"source": "a"}]', "a JSON array"),
         ("jsonl", "x\n" * 1000, "row 20: .*\nvalidation stopped"),
         ("jsonl", "x" * (MAX_LINE_LENGTH + 1), "line 1 is longer"),
         ("parquet", encode_parquet(source=["a"], vector=[[1, None]]), "row 1, column 'vector'"),
@@ -158,15 +162,19 @@ def test_other_encoding_requires_option(encoding):
 def test_only_named_columns_are_published():
     content = "source,v0,v1,LICENCE,email,\na,1,2,CC0,a@data.test,x\n"
     reader = create_reader(content, metadata_columns=("licence",))
-    [[(_, _, metadata)]] = reader.read_batches()
-    assert metadata == b'{"licence":"CC0"}'
+    [[row]] = reader.read_batches()
+    assert row.metadata == b'{"licence":"CC0"}'
     assert reader.ignored_columns == ["email", "(unnamed column 6)"]
     with pytest.raises(InvalidFileError, match="'license' is not in the file"):
         read_rows(content, metadata_columns=("license",))
 
 
 @settings(derandomize=True, deadline=None, database=None, max_examples=300)
-@given(strategies.lists(strategies.sampled_from([*"'=+-@ \ta", "Total"]), max_size=4).map("".join))
+@given(
+    strategies.lists(strategies.sampled_from([*"'=+-@ \ta#", "Total", "NA"]), max_size=4).map(
+        "".join
+    )
+)
 def test_escape_is_reversible_and_never_starts_formula(text):
     cell = escape_cell(text)
     assert unescape_cell(cell) == text

@@ -1,42 +1,66 @@
 """Conversion of one row's cells, from any format, to the fields of a descriptor."""
 
-import math
 import reprlib
 from collections.abc import Sequence
 from typing import Any
 
 import msgspec
 
-from topicring.client.files.columns import Layout
+from topicring.client.files.columns import Layout, normalize_name
 from topicring.client.files.formats import CellError
+from topicring.client.files.metadata import is_same_value, truncate_fields
 from topicring.client.files.numbers import NumberParser, parse_json_list, split_list
-from topicring.client.files.spreadsheet import is_escaped, is_total_label, unescape_cell
-from topicring.model.descriptor import encode_metadata, validate_source
+from topicring.client.files.spreadsheet import (
+    describe_placeholder,
+    is_error_value,
+    is_escaped,
+    is_missing_value,
+    unescape_cell,
+)
+from topicring.model.descriptor import MAX_METADATA_BYTES, encode_metadata, validate_source
 from topicring.model.errors import InvalidRequestError
 
 _NUMBER_TYPES = frozenset((int, float))
+# How databases and pandas write an empty cell. Not "NA" or "None": a country and a licence.
+_NULL_CELLS = frozenset(("NULL", "\\N", "NaN", "<NA>"))
+_ESCAPE_HINT = "remove it, or start the cell with an apostrophe to keep it"
 
 
 class CellParser:
-    """Each method raises CellError for an invalid cell."""
+    """Each method raises CellError for an invalid cell.
 
-    def __init__(self, numbers: NumberParser, has_text_cells: bool) -> None:
+    A row that `is_exported` was published before, so text that looks like a placeholder is data.
+    """
+
+    def __init__(
+        self, numbers: NumberParser, has_text_cells: bool, truncated_fields: Sequence[str]
+    ) -> None:
+        self.truncated_row_count = 0
         self._numbers = numbers
         self._has_text_cells = has_text_cells
+        self._truncated_fields = frozenset(map(normalize_name, truncated_fields))
 
-    def parse_source(self, layout: Layout, cells: Sequence[Any]) -> str:
-        cell = cells[layout.source]
+    def parse_source(self, layout: Layout, cells: Sequence[Any], is_exported: bool) -> str:
+        cell, column = cells[layout.source], layout.names[layout.source]
         source: str = unescape_cell(cell) if self._has_text_cells else cell
         try:
             validate_source(source)
         except InvalidRequestError as error:
-            raise CellError(layout.names[layout.source], error) from None
-        if self._has_text_cells and (reason := _describe_ambiguity(cell, source)):
-            raise CellError(
-                layout.names[layout.source],
-                f"{reprlib.repr(cell)} {reason}; "
-                "remove it, or start the cell with an apostrophe to keep it",
-            )
+            raise CellError(column, error) from None
+        if source != cell:
+            # The id depends on the whitespace, so neither keeping nor removing it is safe.
+            reason = None if is_escaped(cell) else "has leading or trailing whitespace"
+        else:
+            reason = describe_placeholder(source)
+        if reason is None:
+            return source
+        if self._has_text_cells:
+            if is_exported and source == cell and not is_error_value(source):
+                return source
+            raise CellError(column, f"{reprlib.repr(cell)} {reason}; {_ESCAPE_HINT}")
+        # A typed format has no comments or footers, but its writer can turn a null into text.
+        if not is_exported and (is_missing_value(source) or is_error_value(source)):
+            raise CellError(column, f"{reprlib.repr(cell)} {reason}; remove the row")
         return source
 
     def parse_vector(self, row_number: int, layout: Layout, cells: Sequence[Any]) -> list[float]:
@@ -55,29 +79,50 @@ class CellParser:
             for index in layout.vector
         ]
 
-    def parse_metadata(self, layout: Layout, cells: Sequence[Any]) -> bytes:
+    def parse_metadata(
+        self, row_number: int, layout: Layout, cells: Sequence[Any], is_exported: bool
+    ) -> bytes:
         """Return the JSON object that merges the `metadata` column and the published columns."""
         metadata: dict[str, Any] = {}
         columns = []
-        if layout.metadata is not None:
+        if layout.metadata is not None and (cell := cells[layout.metadata]) not in (None, ""):
             column = layout.names[layout.metadata]
-            if metadata := _parse_object(cells[layout.metadata], column):
+            if metadata := _parse_object(cell, column):
                 columns.append(column)
         for key, index in layout.metadata_fields.items():
-            value = unescape_cell(cells[index]) if self._has_text_cells else cells[index]
-            if value is None or value == "" or (isinstance(value, float) and math.isnan(value)):
+            value, column = cells[index], layout.names[index]
+            if self._has_text_cells:
+                value = _parse_text(value, column, is_exported)
+            if value is None or value == "":
                 continue
-            columns.append(layout.names[index])
-            if metadata.setdefault(key, value) != value:
+            if index in layout.number_indices:
+                if isinstance(value, str) and is_missing_value(value):
+                    continue
+                value = self._numbers.parse_metadata_number(value, row_number, column)
+            columns.append(column)
+            if metadata.get(key) is None:
+                metadata[key] = value
+            elif not is_same_value(value, metadata[key]):
                 raise CellError(
-                    columns[-1],
+                    column,
                     f"{reprlib.repr(value)} conflicts with {reprlib.repr(metadata[key])}, "
                     f"the value of {key!r} in the metadata column",
                 )
         try:
             return encode_metadata(metadata)
         except InvalidRequestError as error:
-            raise CellError(" + ".join(columns), error) from None
+            return self._truncate_metadata(metadata, " + ".join(columns), error)
+
+    def _truncate_metadata(self, metadata: dict[str, Any], columns: str, error: Exception) -> bytes:
+        texts = {key: value for key, value in metadata.items() if isinstance(value, str)}
+        keys = [key for key in texts if normalize_name(key) in self._truncated_fields]
+        if encoded := truncate_fields(metadata, keys, MAX_METADATA_BYTES):
+            self.truncated_row_count += 1
+            return encoded
+        if others := [key for key in texts if key not in keys]:
+            longest_key = max(others, key=lambda key: len(texts[key]))
+            raise CellError(columns, f"{error}; to shorten it, pass --truncate {longest_key!r}")
+        raise CellError(columns, error)
 
     def _parse_list(self, cell: object, row_number: int, column: str) -> list[float]:
         if isinstance(cell, str):
@@ -91,19 +136,23 @@ class CellParser:
         return [self._numbers.parse_number(value, row_number, column) for value in cell]
 
 
-def _describe_ambiguity(cell: str, source: str) -> str | None:
-    if source == cell:
-        return "marks a row of totals" if is_total_label(source) else None
-    # The id depends on the whitespace, so neither keeping nor removing it is a safe default.
-    return None if is_escaped(cell) else "has leading or trailing whitespace"
+def _parse_text(cell: str, column: str, is_exported: bool) -> str | None:
+    if is_escaped(cell):
+        return unescape_cell(cell)
+    text = cell.strip()
+    if is_error_value(text):
+        raise CellError(column, f"{reprlib.repr(cell)} is a spreadsheet error; {_ESCAPE_HINT}")
+    return None if text in _NULL_CELLS and not is_exported else text
 
 
 def _parse_object(cell: object, column: str) -> dict[str, Any]:
     value = cell
     if isinstance(cell, str):
         try:
-            value = msgspec.json.decode(cell) if cell.strip() else None
+            value = msgspec.json.decode(cell)
         except (msgspec.DecodeError, RecursionError) as error:
+            if cell.strip() in ("", "NA", *_NULL_CELLS):
+                return {}
             raise CellError(
                 column, f"expected a JSON object, got {reprlib.repr(cell)}: {error}"
             ) from None

@@ -6,11 +6,11 @@ from collections.abc import Sequence
 from dataclasses import dataclass
 from typing import Any
 
-from topicring.client.files.formats import InvalidFileError
+from topicring.client.files.formats import InvalidFileError, ReadOptions
 from topicring.model import api
 
 _FIELD_NAMES = ("source", "vector", "title", "metadata")
-_EXPORT_NAMES = ("id", "publisher")
+EXPORT_NAMES = ("id", "publisher")
 _AXIS_PATTERN = re.compile(r"v(0|[1-9][0-9]{0,3})")
 
 
@@ -23,6 +23,7 @@ class Layout:
     vector: Sequence[int]  # One column of lists, or one column for each of at least two axes.
     metadata: int | None
     metadata_fields: dict[str, int]  # By the published key.
+    number_indices: frozenset[int]  # The metadata fields that are published as numbers.
     id_and_publisher: tuple[int, int] | None
     ignored_names: Sequence[str]
     missing_metadata_columns: Sequence[str]
@@ -40,9 +41,7 @@ def normalize_name(name: str) -> str:
     return name.strip().casefold()
 
 
-def resolve_layout(
-    names: Sequence[str], exchange: api.Exchange, metadata_columns: Sequence[str]
-) -> Layout:
+def resolve_layout(names: Sequence[str], exchange: api.Exchange, options: ReadOptions) -> Layout:
     """Match `names` without regard to case or surrounding whitespace."""
     keys = [normalize_name(name) for name in names]
     source, vector, title, metadata = (_find_column(keys, name) for name in _FIELD_NAMES)
@@ -50,21 +49,24 @@ def resolve_layout(
         raise InvalidFileError(f"column 'source' is missing from {reprlib.repr(list(names))}")
     vector_columns = _find_vector_columns(keys, vector, exchange)
     fields = {} if title is None else {"title": title}
+    metadata_columns = (*options.metadata_columns, *options.number_columns)
     for name in metadata_columns:
         index = _find_column(keys, name)
         if index is not None and index not in (metadata, *fields.values()):
             fields[name] = index
+    number_keys = set(map(normalize_name, options.number_columns))
+    numbers = frozenset(index for index in fields.values() if keys[index] in number_keys)
     used = {source, metadata, *vector_columns, *fields.values()}
     ignored = [
         name.strip() or f"(unnamed column {index + 1})"
         for index, name in enumerate(names)
         if index not in used
     ]
-    is_export = all(name in keys for name in _EXPORT_NAMES)
+    is_export = all(name in keys for name in EXPORT_NAMES)
     id_and_publisher = (keys.index("id"), keys.index("publisher")) if is_export else None
     missing = [name for name in metadata_columns if normalize_name(name) not in keys]
     return Layout(
-        names, source, vector_columns, metadata, fields, id_and_publisher, ignored, missing
+        names, source, vector_columns, metadata, fields, numbers, id_and_publisher, ignored, missing
     )
 
 
@@ -81,7 +83,7 @@ def _find_column(keys: list[str], *names: str) -> int | None:
 
 def _find_vector_columns(keys: list[str], vector: int | None, exchange: api.Exchange) -> list[int]:
     axis_names = get_axis_names(exchange.dimensions)
-    reserved = (*_FIELD_NAMES, *_EXPORT_NAMES, *axis_names)
+    reserved = (*_FIELD_NAMES, *EXPORT_NAMES, *axis_names)
     labels = [
         name if normalize_name(label) in reserved else label
         for name, label in zip(axis_names, exchange.axis_labels or axis_names, strict=True)

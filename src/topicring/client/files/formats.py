@@ -12,6 +12,7 @@ FileFormat = Literal["csv", "tsv", "jsonl", "parquet"]
 ProgressCallback = Callable[[str, int, int | None], None]
 
 BATCH_ROW_COUNT = 10_000
+GZIP_SUFFIXES = (".gz", ".gzip")
 
 _FORMATS_BY_SUFFIX: dict[str, FileFormat] = {
     ".csv": "csv",
@@ -30,6 +31,9 @@ class ReadOptions:
     metadata_columns: tuple[str, ...] = ()
     encoding: str = "utf-8-sig"
     decimal_separator: str | None = None
+    number_columns: tuple[str, ...] = ()
+    truncated_fields: tuple[str, ...] = ()
+    has_quoting: bool = True
 
 
 class InvalidFileError(InvalidRequestError):
@@ -44,6 +48,8 @@ class CellError(Exception):
 
 
 def get_file_format(path: Path) -> FileFormat | None:
+    if path.suffix.lower() in GZIP_SUFFIXES:
+        path = Path(path.stem)
     return _FORMATS_BY_SUFFIX.get(path.suffix.lower())
 
 

@@ -1,101 +1,117 @@
 """`import`: validate a whole file, then register its rows."""
 
-import itertools
-import tempfile
-from collections.abc import Callable, Iterable, Iterator
-from typing import IO, TypeVar
+import contextlib
+from collections.abc import Collection
 
 import msgspec
+import numpy as np
 
-from topicring.client.errors import BulkWriteError
+from topicring.client.files.field_removal import FieldRemovals, fetch_metadata
 from topicring.client.files.formats import ProgressCallback, ignore_progress
+from topicring.client.files.published import BackgroundListing
 from topicring.client.files.reader import DescriptorReader
-from topicring.client.files.rows import Row, unpack_vector
+from topicring.client.files.rows import NO_MATCH, Indices, Row, RowTable, unpack_vector
+from topicring.client.files.writing import register_rows
 from topicring.client.sync_client import Client
-from topicring.model.errors import TopicringError
+from topicring.client.threads import run_concurrently
 
-T = TypeVar("T")
+FIELD_REMEDY = "add their values to the file, and name their columns with --metadata-column"
 
-# A bulk call keeps one result for each row, so this bounds its memory.
-_CALL_ROW_COUNT = 200_000
-_PROGRESS_ROW_COUNT = 1_000
-_BATCH_DECODER = msgspec.msgpack.Decoder(list[Row])
-
-
-class IncompleteWriteError(TopicringError):
-    """An import or sync stopped after some of its writes. Repeating it is safe."""
-
-    code = "incomplete_write"
+# The published metadata is read with one query for each row, or with a listing of every range.
+_MAX_QUERY_COUNT = 1_000
+_LISTED_ROWS_PER_QUERY = 300  # The two take about the same time.
+_QUERY_CONCURRENCY = 8
 
 
 def import_file(
-    client: Client, reader: DescriptorReader, on_progress: ProgressCallback = ignore_progress
-) -> None:
-    """Register every row of `reader`, or none if the file is invalid.
+    client: Client,
+    reader: DescriptorReader,
+    removable_fields: Collection[str] = (),
+    on_progress: ProgressCallback = ignore_progress,
+) -> int:
+    """Register every row of `reader`, or none if the file is invalid or would remove a field.
 
-    Validated rows wait in a temporary file. The input is thus parsed once, may be a pipe, and
-    cannot change between validation and registration.
+    Return the number of exported rows whose id has changed. Validated rows wait in a temporary
+    file. The input is thus parsed once, may be a pipe, and cannot change before the registration.
     """
-    # Unbuffered, so that a full disk fails in `_spool_batch` and not in a later flush.
-    with tempfile.TemporaryFile(buffering=0) as spool:
-        batches = reader.read_batches(on_progress)
-        sizes = [_spool_batch(spool, batch) for batch in batches]
-        spool.seek(0)
-        rows = (row for size in sizes for row in _BATCH_DECODER.decode(spool.read(size)))
-        register_rows(client, rows, reader.row_count, on_progress)
-
-
-def _spool_batch(spool: IO[bytes], batch: list[Row]) -> int:
-    data = msgspec.msgpack.encode(batch)
-    offset = 0
-    try:
-        while offset < len(data):
-            offset += spool.write(data[offset:])
-    except OSError as error:
-        raise TopicringError(
-            f"cannot store the validated rows in {tempfile.gettempdir()}: {error.strerror}; "
-            "nothing was written. Set TMPDIR to another directory"
-        ) from error
-    return offset
-
-
-def register_rows(
-    client: Client, rows: Iterable[Row], row_count: int, on_progress: ProgressCallback
-) -> None:
-    def register_chunk(chunk: Iterable[Row]) -> None:
-        sources, vectors, metadata = itertools.tee(chunk, 3)
-        client.register_many(
-            (unpack_vector(vector) for _, vector, _ in vectors),
-            (source for source, _, _ in sources),
-            (msgspec.json.decode(encoded) for _, _, encoded in metadata),
+    removals = FieldRemovals(removable_fields)
+    with RowTable() as rows:
+        with contextlib.closing(_RemovalFinder(client, reader, rows, removals)) as finder:
+            for batch in reader.read_batches(on_progress):
+                rows.append_rows(batch)
+                finder.prefetch_descriptors()
+            indices = rows.find_distinct_rows()
+            finder.find_removals(indices, on_progress)
+        removals.check_allowed(FIELD_REMEDY)
+        # Unchanged rows are written too: a descriptor is readable before it is on 3 disks.
+        return register_rows(
+            client,
+            rows.read_rows(indices),
+            len(indices),
+            on_progress,
+            is_restore=reader.publishers.is_restore,
         )
 
-    write_chunks("Registering", register_chunk, rows, row_count, on_progress)
 
+class _RemovalFinder:
+    """Compares `rows` with the published descriptors that they would replace."""
 
-def write_chunks(
-    phase: str,
-    write_chunk: Callable[[Iterable[T]], object],
-    rows: Iterable[T],
-    row_count: int,
-    on_progress: ProgressCallback,
-) -> None:
-    """Pass `rows` to the bulk call `write_chunk`. Return only if every row was acknowledged."""
+    def __init__(
+        self, client: Client, reader: DescriptorReader, rows: RowTable, removals: FieldRemovals
+    ) -> None:
+        self._client = client
+        self._publishers = reader.publishers
+        self._rows = rows
+        self._removals = removals
+        self._listing: BackgroundListing | None = None
 
-    def track_rows() -> Iterator[T]:
-        for index, row in enumerate(rows):
-            if index % _PROGRESS_ROW_COUNT == 0:
-                on_progress(phase, index, row_count)
-            yield row
+    def close(self) -> None:
+        if self._listing:
+            self._listing.close()
 
-    tracked_rows = track_rows()
-    for start in range(0, row_count, _CALL_ROW_COUNT):
-        try:
-            write_chunk(itertools.islice(tracked_rows, _CALL_ROW_COUNT))
-        except BulkWriteError as error:
-            failures = error.refused | error.unknown
-            raise IncompleteWriteError(
-                f"{phase.lower()} stopped with {start + len(error.saved):,} of {row_count:,} "
-                f"descriptors acknowledged and {len(error.unknown):,} unknown; repeating the "
-                f"command is safe. First error: {failures[min(failures)]}"
-            ) from error
+    def prefetch_descriptors(self) -> None:
+        if len(self._rows) > _MAX_QUERY_COUNT and not self._removals.is_any_allowed:
+            self._start_listing()
+
+    def find_removals(self, indices: Indices, on_progress: ProgressCallback) -> None:
+        if self._removals.is_any_allowed or not len(indices):
+            return
+        if self._listing is None and self._are_queries_cheaper(len(indices)):
+            self._compare_by_queries(indices)
+            return
+        published = self._start_listing().wait_for_table(on_progress)
+        matches = published.find_identical_rows(self._rows, indices)
+        indices, matches = indices[matches != NO_MATCH], matches[matches != NO_MATCH]
+        differing = np.flatnonzero(
+            self._rows.hashes["metadata"][indices] != published.hashes["metadata"][matches]
+        )
+        old_rows = published.read_rows(matches[differing])
+        for row, old_row in zip(self._rows.read_rows(indices[differing]), old_rows, strict=True):
+            self._add_replacement(row, msgspec.json.decode(old_row.metadata))
+
+    def _start_listing(self) -> BackgroundListing:
+        publisher = self._publishers.get_only_publisher()
+        if self._listing is None or self._listing.publisher != publisher:
+            self.close()
+            self._listing = BackgroundListing(self._client, publisher)
+        return self._listing
+
+    def _are_queries_cheaper(self, row_count: int) -> bool:
+        ranges = self._client.get_ring().ranges
+        descriptor_count = sum(item.descriptor_count for item in ranges)
+        return row_count <= len(ranges) + descriptor_count // _LISTED_ROWS_PER_QUERY
+
+    def _compare_by_queries(self, indices: Indices) -> None:
+        replacements = []
+
+        def fetch_replacement(row: Row, cancellation: object) -> None:
+            vector = unpack_vector(row.vector)
+            old = fetch_metadata(self._client, row.publisher, row.source, vector)
+            replacements.append((row, old))
+
+        run_concurrently(fetch_replacement, self._rows.read_rows(indices), _QUERY_CONCURRENCY)
+        for row, old in replacements:
+            self._add_replacement(row, old)
+
+    def _add_replacement(self, row: Row, old: dict[str, object]) -> None:
+        self._removals.add_replacement(row.source, old, msgspec.json.decode(row.metadata))

@@ -31,8 +31,8 @@ class JsonLinesReader(TextRecordReader):
 
 def _describe_error(line: str, error: Exception) -> str:
     requirement = "expected one JSON object on each line"
-    if line.lstrip().startswith("["):
-        return f"{requirement}, got an array; convert it with `jq -c '.[]'`"
+    if line.strip() == "{":
+        return f"{requirement}, got an indented one; convert the file with `jq -c .`"
     match = re.search(r"\(byte (\d+)\)", str(error))
     encoded = line.rstrip().encode()
     offset = int(match[1]) if match else len(encoded)

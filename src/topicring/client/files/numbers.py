@@ -1,7 +1,9 @@
-"""Coordinates written as text, with one decimal separator for the whole file."""
+"""Numbers written as text, with one decimal separator for the whole file."""
 
+import math
 import re
 import reprlib
+from collections.abc import Sequence
 from decimal import Decimal
 
 import msgspec
@@ -9,8 +11,12 @@ import msgspec
 from topicring.client.files.formats import CellError, InvalidFileError
 
 SEPARATOR_NAMES = {".": "point", ",": "comma"}
+# One number in 10 ends in a zero that is not written. That the last one does, and none of this many
+# others, has a probability of 0.0002.
+MIN_REFERENCE_COUNT = 60
 
 _NUMBER_PATTERN = re.compile(r"[+-]?(?=[.,]?[0-9])[0-9]*(?:([.,])[0-9]*)?(?:[eE][+-]?[0-9]+)?")
+_INTEGER_PATTERN = re.compile(r"[+-]?[0-9]{1,100}")
 _GROUPED_INTEGER_PATTERN = re.compile(r"[+-]?[1-9][0-9]{0,2}[.,][0-9]{3}")
 _GROUPING_PATTERN = re.compile(r"[+-]?[1-9][0-9]{0,2}[.,'\s][0-9]{3}")
 _LIST_DECODER = msgspec.json.Decoder(list[float])
@@ -57,6 +63,15 @@ class NumberParser:
             self._check_separator(separator, text, row_number, column)
         return float(text.replace(",", "."))
 
+    def parse_metadata_number(self, cell: object, row_number: int, column: str) -> float:
+        """Like `parse_number`, but an integer stays exact and has no fraction."""
+        if isinstance(cell, str) and _INTEGER_PATTERN.fullmatch(cell):
+            return int(cell)
+        number = self.parse_number(cell, row_number, column)
+        if isinstance(number, float) and not math.isfinite(number):
+            raise CellError(column, f"expected a finite number, got {reprlib.repr(cell)}")
+        return int(number) if abs(number) < 2**53 and number == int(number) else number
+
     def check_ambiguity(self) -> None:
         """Call after the last row."""
         if self._separator is not None and not self._is_confirmed:
@@ -79,6 +94,21 @@ class NumberParser:
             )
         if separator == self._conventional or not _GROUPED_INTEGER_PATTERN.fullmatch(text):
             self._is_confirmed = True
+
+
+def is_truncated_number(text: str, others: Sequence[str]) -> bool:
+    """Return whether `text` has a shorter fraction than `others` make plausible."""
+    if not _NUMBER_PATTERN.fullmatch(text.strip()):
+        return False
+    length, other_lengths = _measure_fraction(text), list(map(_measure_fraction, others))
+    if length == 1:  # Only the separator, as in "0."
+        return 1 not in other_lengths
+    return len(others) >= MIN_REFERENCE_COUNT and length < min(other_lengths)
+
+
+def _measure_fraction(text: str) -> int:
+    """Return the number of characters from the decimal separator on."""
+    return len(text.strip().lstrip("+-\N{MINUS SIGN}").lstrip("0123456789"))
 
 
 def parse_json_list(text: str) -> list[float] | None:

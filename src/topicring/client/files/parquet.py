@@ -7,6 +7,7 @@ from typing import Any
 import pyarrow as pa
 import pyarrow.parquet as pq
 
+from topicring.client.files.arrow_values import convert_column, is_text
 from topicring.client.files.columns import Layout, Record
 from topicring.client.files.formats import BATCH_ROW_COUNT, InvalidFileError
 from topicring.client.files.records import RecordReader
@@ -19,6 +20,7 @@ class ParquetReader(RecordReader):
     def read_records(self) -> Iterator[Record]:
         if not self._stream.seekable():
             raise InvalidFileError("Parquet must be read from a file, not from a pipe")
+        self._check_signature(self._stream)
         try:
             yield from self._read_batches()
         except (pa.ArrowException, OSError, ValueError, KeyError, OverflowError) as error:
@@ -29,16 +31,20 @@ class ParquetReader(RecordReader):
 
     def _read_batches(self) -> Iterator[Record]:
         file = pq.ParquetFile(
-            self._stream, buffer_size=1 << 20, pre_buffer=False, page_checksum_verification=True
+            self._stream,
+            buffer_size=1 << 20,
+            pre_buffer=False,
+            page_checksum_verification=True,
+            coerce_int96_timestamp_unit="us",  # In nanoseconds, the year 9999 overflows silently.
         )
         self._row_count = file.metadata.num_rows
         layout = self._resolve_layout(file.schema_arrow.names)
-        used_names = _get_used_names(layout)
-        for batch in file.iter_batches(BATCH_ROW_COUNT, columns=used_names, use_threads=False):
-            columns: list[Iterable[Any]] = [
-                _convert_column(batch[name]) if name in used_names else itertools.repeat(None)
-                for name in layout.names
-            ]
+        fields = _get_used_fields(layout, file.schema_arrow)
+        names = [field.name for field in fields.values()]
+        for batch in file.iter_batches(BATCH_ROW_COUNT, columns=names, use_threads=False):
+            columns: list[Iterable[Any]] = [itertools.repeat(None)] * len(layout.names)
+            for index, field in fields.items():
+                columns[index] = convert_column(field, batch[field.name], index in layout.vector)
             first_row_number = self._completed_count + 1
             self._completed_count += len(batch)
             for row_number, cells in enumerate(zip(*columns, strict=False), first_row_number):
@@ -46,14 +52,8 @@ class ParquetReader(RecordReader):
                     yield row_number, layout, cells
 
 
-def _get_used_names(layout: Layout) -> list[str]:
+def _get_used_fields(layout: Layout, schema: Any) -> dict[int, Any]:
     indices = {layout.source, layout.metadata, *layout.vector, *layout.metadata_fields.values()}
-    indices.update(layout.id_and_publisher or ())
-    return [name for index, name in enumerate(layout.names) if index in indices]
-
-
-def _convert_column(column: Any) -> Any:
-    # The option disables the fast conversion, so only columns that can contain a map get it.
-    if pa.types.is_map(column.type) or pa.types.is_struct(column.type):
-        return column.to_pylist(maps_as_pydicts="strict")
-    return column.to_pylist()
+    # A catalog's own `id` can have any type. Only text can be that of an export.
+    indices.update(index for index in layout.id_and_publisher or () if is_text(schema[index].type))
+    return {index: field for index, field in enumerate(schema) if index in indices}

@@ -1,11 +1,11 @@
 """Reading and validating a descriptor file of any format, one batch at a time."""
 
 import itertools
-from collections.abc import Iterable, Iterator, Sequence
-from typing import Any, BinaryIO, cast
+from collections.abc import Iterable, Iterator
+from typing import BinaryIO, cast
 
 from topicring.client.files.cells import CellParser
-from topicring.client.files.columns import Layout, Record
+from topicring.client.files.columns import EXPORT_NAMES, Layout, Record, normalize_name
 from topicring.client.files.delimited import DelimitedReader
 from topicring.client.files.formats import (
     CellError,
@@ -16,9 +16,9 @@ from topicring.client.files.formats import (
 )
 from topicring.client.files.json_lines import JsonLinesReader
 from topicring.client.files.numbers import NumberParser
+from topicring.client.files.publishers import PublisherResolver, get_exported_id
 from topicring.client.files.records import RecordReader
-from topicring.client.files.rows import ConflictDetector, Row, pack_vectors
-from topicring.curve.interval import KEY_BYTES
+from topicring.client.files.rows import Row, pack_vectors
 from topicring.model import api
 from topicring.model.errors import InvalidRequestError
 from topicring.model.manifest import Metric
@@ -29,28 +29,39 @@ MAX_REPORTED_ROWS = 20
 # Small enough that a batch's Python objects stay in the CPU cache.
 _VALIDATION_ROW_COUNT = 500
 
-# A row's number, layout, source, unchecked coordinates and metadata.
-_ParsedRow = tuple[int, Layout, str, list[float], bytes]
+# A row without its vector, its layout, and its unchecked coordinates.
+_ParsedRow = tuple[Row, Layout, list[float]]
 
 
 class DescriptorReader:
-    """Reads `stream` once. The attributes describe the file after `read_batches` has ended."""
+    """Reads `stream` once. The attributes describe the file after `read_batches` has ended.
 
-    def __init__(self, stream: BinaryIO, exchange: api.Exchange, options: ReadOptions) -> None:
+    Without `publishers`, the rows have no publisher and can be read, but not registered.
+    """
+
+    def __init__(
+        self,
+        stream: BinaryIO,
+        exchange: api.Exchange,
+        options: ReadOptions,
+        publishers: PublisherResolver | None = None,
+    ) -> None:
         self.row_count = 0
+        self.truncated_row_count = 0
+        self.publishers = publishers or PublisherResolver("")
+        self._has_publishers = publishers is not None
         self.records = _get_reader_type(options)(stream, exchange, options)
         self._options = options
         self._dimensions = exchange.dimensions
         self._metric = cast(Metric, exchange.metric)
         self._ignored_columns: dict[str, None] = {}
-        self._missing_columns = set(options.metadata_columns)
-        self._exported_publisher: object = None
-        self._conflicts = ConflictDetector()
+        self._missing_columns = {*options.metadata_columns, *options.number_columns}
         self._errors: list[tuple[int, str]] = []
 
     @property
     def ignored_columns(self) -> list[str]:
-        return list(self._ignored_columns)
+        used_names = EXPORT_NAMES if self.publishers.is_restore else ()
+        return [name for name in self._ignored_columns if normalize_name(name) not in used_names]
 
     def read_batches(self, on_progress: ProgressCallback = ignore_progress) -> Iterator[list[Row]]:
         """Yield the rows, or raise InvalidFileError.
@@ -61,7 +72,8 @@ class DescriptorReader:
         numbers = NumberParser(
             self._options.decimal_separator, self.records.conventional_decimal_separator
         )
-        parsed_rows = self._parse_records(records, CellParser(numbers, self.records.has_text_cells))
+        parser = CellParser(numbers, self.records.has_text_cells, self._options.truncated_fields)
+        parsed_rows = self._parse_records(records, parser)
         while batch := list(itertools.islice(parsed_rows, _VALIDATION_ROW_COUNT)):
             rows = self._canonicalize_batch(batch)
             self.row_count += len(rows)
@@ -73,10 +85,13 @@ class DescriptorReader:
         if self._errors:
             raise self._build_error()
         numbers.check_ambiguity()
-        self._conflicts.check_conflicts()
+        self.publishers.check_file()
+        self.truncated_row_count = parser.truncated_row_count
         if self._missing_columns and self.row_count:
+            name = min(self._missing_columns)
+            option = "number" if name in self._options.number_columns else "metadata"
             raise InvalidFileError(
-                f"--metadata-column {min(self._missing_columns)!r} is not in the file; "
+                f"--{option}-column {name!r} is not in the file; "
                 f"the unused columns are {self.ignored_columns}"
             )
 
@@ -88,12 +103,16 @@ class DescriptorReader:
                 continue
             if layout is not previous_layout:
                 self._record_layout(previous_layout := layout)
-            if layout.id_and_publisher:
-                self._check_publisher(row_number, cells, *layout.id_and_publisher)
+            exported_id = get_exported_id(layout, cells)
+            is_exported = exported_id is not None
             try:
-                source = parser.parse_source(layout, cells)
+                publisher = self.publishers.resolve_publisher(
+                    row_number, layout, cells, is_exported and self._has_publishers
+                )
+                source = parser.parse_source(layout, cells, is_exported)
                 vector = parser.parse_vector(row_number, layout, cells)
-                yield row_number, layout, source, vector, parser.parse_metadata(layout, cells)
+                metadata = parser.parse_metadata(row_number, layout, cells, is_exported)
+                yield Row(row_number, exported_id, publisher, source, b"", metadata), layout, vector
             except CellError as error:
                 self._add_error(row_number, f"row {row_number}, {error}")
 
@@ -101,34 +120,19 @@ class DescriptorReader:
         self._ignored_columns.update(dict.fromkeys(layout.ignored_names))
         self._missing_columns.intersection_update(layout.missing_metadata_columns)
 
-    def _check_publisher(
-        self, row_number: int, cells: Sequence[Any], id_index: int, publisher_index: int
-    ) -> None:
-        """Refuse an export of several publishers: one token would republish all of their rows."""
-        publisher = cells[publisher_index]
-        if publisher == self._exported_publisher or len(str(cells[id_index])) != 2 * KEY_BYTES:
-            return
-        if self._exported_publisher is not None:
-            raise InvalidFileError(
-                f"row {row_number}, column 'publisher': the file is an export of several "
-                f"publishers ({self._exported_publisher!r}, {publisher!r}); "
-                "create it with `topicring export --publisher NAME`"
-            )
-        self._exported_publisher = publisher
-
     def _canonicalize_batch(self, batch: list[_ParsedRow]) -> list[Row]:
-        row_numbers, _, sources, coordinates, metadata = zip(*batch, strict=True)
+        rows, _, coordinates = zip(*batch, strict=True)
         try:
             vectors = canonicalize_vectors(coordinates, self._dimensions, self._metric)
         except InvalidRequestError:
-            for row_number, layout, _, vector, _ in batch:
-                self._check_vector(row_number, layout, vector)
+            for row, layout, vector in batch:
+                self._check_vector(row.number, layout, vector)
             if not self._errors:
                 raise
             return []
-        rows = list(zip(sources, pack_vectors(vectors), metadata, strict=True))
-        self._conflicts.add_rows(row_numbers, rows)
-        return rows
+        for row, packed_vector in zip(rows, pack_vectors(vectors), strict=True):
+            row.vector = packed_vector
+        return list(rows)
 
     def _check_vector(self, row_number: int, layout: Layout, vector: list[float]) -> None:
         try:

@@ -1,12 +1,15 @@
 """The interface of a format's reader, and the line reading that the text formats share."""
 
+import gzip
 import io
+import zlib
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
-from typing import BinaryIO
+from typing import Any, BinaryIO, cast
 
 from topicring.client.files.columns import Layout, Record, resolve_layout
 from topicring.client.files.formats import InvalidFileError, ReadOptions
+from topicring.client.files.signatures import GZIP_SIGNATURE, HEAD_BYTES, describe_mismatch
 from topicring.model import api
 
 MAX_LINE_LENGTH = 4 << 20
@@ -21,7 +24,7 @@ class RecordReader(ABC):
     may_end_mid_row = False  # Valid once every record has been read.
 
     def __init__(self, stream: BinaryIO, exchange: api.Exchange, options: ReadOptions) -> None:
-        self._stream = stream
+        self._stream: io.BufferedReader = io.BufferedReader(cast(Any, stream))  # For `peek`.
         self._exchange = exchange
         self._options = options
 
@@ -33,15 +36,21 @@ class RecordReader(ABC):
     def get_progress(self) -> tuple[int, int | None]:
         """Return the completed amount and, if it is known, the total."""
 
+    def _check_signature(self, stream: io.BufferedReader | gzip.GzipFile) -> None:
+        if reason := describe_mismatch(stream.peek(HEAD_BYTES), self._options):
+            raise InvalidFileError(reason)
+
     def _resolve_layout(self, names: Sequence[str]) -> Layout:
-        return resolve_layout(names, self._exchange, self._options.metadata_columns)
+        return resolve_layout(names, self._exchange, self._options)
 
 
 class TextRecordReader(RecordReader):
     def __init__(self, stream: BinaryIO, exchange: api.Exchange, options: ReadOptions) -> None:
         super().__init__(stream, exchange, options)
-        self._byte_count = _measure_stream(stream)
-        self._text = io.TextIOWrapper(stream, options.encoding, newline="")
+        self._byte_count = _measure_stream(self._stream)
+        is_gzip = self._stream.peek(HEAD_BYTES).startswith(GZIP_SIGNATURE)
+        self._content = gzip.GzipFile(fileobj=self._stream) if is_gzip else self._stream
+        self._text = io.TextIOWrapper(self._content, options.encoding, newline="")
         self._has_final_line_break = True
 
     def get_progress(self) -> tuple[int, int | None]:
@@ -50,23 +59,33 @@ class TextRecordReader(RecordReader):
     def _read_lines(self) -> Iterator[str]:
         line_number, last_line = 1, "\n"
         try:
-            while line := self._text.readline(MAX_LINE_LENGTH + 1):
+            self._check_signature(self._content)
+            line = self._text.readline(MAX_LINE_LENGTH + 1).removeprefix("\ufeff")
+            while line:
                 if len(line) > MAX_LINE_LENGTH:
                     raise InvalidFileError(
                         f"line {line_number} is longer than {MAX_LINE_LENGTH:,} characters"
                     )
                 yield line
                 line_number, last_line = line_number + 1, line
+                line = self._text.readline(MAX_LINE_LENGTH + 1)
+        except (EOFError, gzip.BadGzipFile, zlib.error) as error:
+            raise InvalidFileError(f"the gzip data is truncated or damaged: {error}") from None
         except UnicodeError as error:
             raise InvalidFileError(
                 f"the text encoding is not {self._options.encoding.removesuffix('-sig')} at or "
                 f"after line {line_number} ({error}); save the file as UTF-8, or pass its "
                 "--encoding, such as cp1252 or utf-16"
+                + ("; or the file is truncated" if "end of data" in str(error) else "")
             ) from None
+        if _measure_stream(self._stream) != self._byte_count:
+            raise InvalidFileError("the file's size changed while it was read; wait for its writer")
+        if last_line.endswith("\0"):
+            raise InvalidFileError("the file ends in zero bytes, so it was not written completely")
         self._has_final_line_break = last_line.endswith(("\n", "\r"))
 
 
-def _measure_stream(stream: BinaryIO) -> int | None:
+def _measure_stream(stream: io.BufferedReader) -> int | None:
     if not stream.seekable():
         return None
     position = stream.tell()

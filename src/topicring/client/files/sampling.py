@@ -7,6 +7,7 @@ import numpy as np
 
 from topicring.client.files.formats import InvalidFileError, ReadOptions, get_file_format
 from topicring.client.files.reader import DescriptorReader
+from topicring.client.files.signatures import describe_unsupported_file
 from topicring.model import api
 from topicring.model.vectors import Vectors
 
@@ -14,7 +15,9 @@ from topicring.model.vectors import Vectors
 def read_sample(path: Path, exchange: api.Exchange, max_row_count: int) -> Vectors:
     file_format = get_file_format(path)
     if file_format is None:
-        raise InvalidFileError(f"sample {path} must be a .csv, .tsv, .jsonl or .parquet file")
+        requirement = f"sample {path} must be a .csv, .tsv, .jsonl or .parquet file"
+        reason = describe_unsupported_file(path)
+        raise InvalidFileError(f"{requirement}: {reason}" if reason else requirement)
     try:
         with path.open("rb") as stream:
             reader = DescriptorReader(stream, exchange, ReadOptions(file_format))
@@ -27,7 +30,7 @@ def read_sample(path: Path, exchange: api.Exchange, max_row_count: int) -> Vecto
 def _fill_reservoir(reader: DescriptorReader, capacity: int) -> list[bytes]:
     """Sample all rows, because a file may be sorted by topic."""
     rng, reservoir = random.Random(0), []
-    vectors = (vector for rows in reader.read_batches() for _, vector, _ in rows)
+    vectors = (row.vector for rows in reader.read_batches() for row in rows)
     for row_count, vector in enumerate(vectors, 1):
         if row_count <= capacity:
             reservoir.append(vector)

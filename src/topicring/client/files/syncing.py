@@ -1,141 +1,236 @@
 """`sync`: make a publisher's descriptors equal to a file, by writing only the difference."""
 
-from collections import Counter
+import contextlib
+import itertools
 from collections.abc import Iterator
-from dataclasses import dataclass, field
+from dataclasses import dataclass
+from typing import Literal
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
-from topicring.client.files.formats import ProgressCallback, ignore_progress
-from topicring.client.files.importing import register_rows, write_chunks
-from topicring.client.files.listing import list_batches
+from topicring.client.files.field_removal import FieldRemovals
+from topicring.client.files.formats import InvalidFileError, ProgressCallback, ignore_progress
+from topicring.client.files.importing import FIELD_REMEDY
+from topicring.client.files.metadata import is_same_json
+from topicring.client.files.noise import find_similar_rows
+from topicring.client.files.published import BackgroundListing
 from topicring.client.files.reader import DescriptorReader
-from topicring.client.files.rows import is_same_metadata, pack_vectors
+from topicring.client.files.rows import NO_MATCH, Indices, Row, RowTable
+from topicring.client.files.writing import delete_rows, register_rows
 from topicring.client.sync_client import Client
-from topicring.model import api
 from topicring.model.errors import InvalidRequestError
 
+# By default, a sync withdraws at most the first share of a catalog. Above the count, at most the
+# second: a large file that loses its last few percent looks like one that withdraws them.
 MAX_WITHDRAWN_PERCENT = 10
-# Sources that stay may lose this many topics, even if that is a large share of a small catalog.
-MIN_GUARDED_DESCRIPTOR_COUNT = 100
+MAX_LARGE_LOSS_PERCENT = 1
+LARGE_LOSS_COUNT = 100
 
-_Identity = tuple[str, bytes]  # A source and a packed vector.
+Change = Literal["added", "changed", "withdrawn"]
 
 
 class SyncRefusedError(InvalidRequestError):
     """The file may be truncated. Nothing was written."""
 
 
-@dataclass
+@dataclass(frozen=True)
+class SyncOptions:
+    max_delete: int | None = None
+    removable_fields: tuple[str, ...] = ()
+    has_exact_vectors: bool = False
+
+
 class SyncPlan:
-    registrations: dict[_Identity, bytes] = field(default_factory=dict)  # The values are metadata.
-    deletions: list[str] = field(default_factory=list)
-    # Counts of sources.
-    added: int = 0
-    changed: int = 0
-    withdrawn: int = 0
-    unchanged: int = 0
-    # Counts of descriptors: before the sync, and deleted without a new one for the same source.
-    published_count: int = 0
-    unreplaced_count: int = 0
-    may_be_truncated: bool = False
+    """The difference between the rows of a file and the published descriptors."""
+
+    def __init__(
+        self, rows: RowTable, published: RowTable, may_end_mid_row: bool, options: SyncOptions
+    ) -> None:
+        self.removals = FieldRemovals(options.removable_fields)
+        self._rows = rows
+        self._published = published
+        self._options = options
+        indices = rows.find_distinct_rows()
+        matches = published.find_identical_rows(rows, indices)
+        is_new = matches == NO_MATCH
+        if not options.has_exact_vectors:
+            unmatched = self._find_unmatched_descriptors(matches)
+            matches[is_new] = find_similar_rows(published, unmatched, rows, indices[is_new])
+        self.kept_vector_count = int(np.count_nonzero(matches[is_new] != NO_MATCH))
+        is_new = matches == NO_MATCH
+        is_registered = is_new | self._compare_metadata(indices, matches)
+        # Indices of `rows`, and of the descriptor in `published` whose metadata each one replaces.
+        self.registrations, self._replaced = indices[is_registered], matches[is_registered]
+        self.deletions = self._find_unmatched_descriptors(matches)
+        self._compare_moved_sources(indices[is_new])
+        self._count_sources(indices)
+        # A row that is truncated inside its last cell still parses, but equals no published row.
+        self._may_be_truncated = (
+            may_end_mid_row
+            and len(rows) - 1 in self.registrations[-1:]
+            and (len(self.deletions) > 0 or rows.hashes["source"][-1] in published.hashes["source"])
+        )
+
+    def count_sources(self, change: Change) -> int:
+        return len(self._source_rows[change])
+
+    def read_sources(self, change: Change) -> Iterator[str]:
+        table = self._published if change == "withdrawn" else self._rows
+        return (row.source for row in table.read_rows(self._source_rows[change]))
+
+    def check_limits(self) -> None:
+        """Raise if the plan is what a truncated file or a forgotten option would produce."""
+        if self._may_be_truncated:
+            raise SyncRefusedError(
+                "the last row is new or changed and has no line break, so it may be truncated; "
+                "nothing was written. If the file is complete, end it with a line break"
+            )
+        if reason := self._describe_excess_deletion():
+            sufficient_limit = self.count_sources("withdrawn")
+            if _is_large_loss(self._omitted_topic_count, len(self._published)):
+                sufficient_limit = max(sufficient_limit, self._omitted_topic_count)
+            raise SyncRefusedError(
+                f"{reason}; nothing was written. "
+                f"If the file is complete, pass --max-delete {sufficient_limit}"
+            )
+        self.removals.check_allowed(FIELD_REMEDY)
+
+    def apply_changes(self, client: Client, on_progress: ProgressCallback) -> None:
+        """Check the limits, register, and delete only after every registration was acknowledged."""
+        self.check_limits()
+        register_rows(client, self._read_registrations(), len(self.registrations), on_progress)
+        deleted_rows = self._published.read_rows(self.deletions)
+        delete_rows(client, deleted_rows, len(self.deletions), on_progress)
+
+    def _read_registrations(self) -> Iterator[Row]:
+        rows = self._rows.read_rows(self.registrations)
+        for row, replaced in zip(rows, self._replaced, strict=True):
+            if replaced != NO_MATCH and self.kept_vector_count:
+                row.vector = self._published.read_row(replaced).vector
+            yield row
+
+    def _find_unmatched_descriptors(self, matches: Indices) -> Indices:
+        is_unmatched = np.ones(len(self._published), np.bool_)
+        is_unmatched[matches[matches != NO_MATCH]] = False
+        return np.flatnonzero(is_unmatched)
+
+    def _compare_metadata(self, indices: Indices, matches: Indices) -> NDArray[np.bool_]:
+        """Return which rows have other metadata than their match, and record removed fields."""
+        positions = np.flatnonzero(matches != NO_MATCH)
+        new_hashes = self._rows.hashes["metadata"][indices[positions]]
+        positions = positions[new_hashes != self._published.hashes["metadata"][matches[positions]]]
+        is_changed = np.zeros(len(indices), np.bool_)
+        rows = self._rows.read_rows(indices[positions])
+        old_rows = self._published.read_rows(matches[positions])
+        for position, row, old_row in zip(positions, rows, old_rows, strict=True):
+            if not is_same_json(row.metadata, old_row.metadata):
+                is_changed[position] = True
+                old, new = map(msgspec.json.decode, (old_row.metadata, row.metadata))
+                self.removals.add_replacement(row.source, old, new)
+        return is_changed
+
+    def _compare_moved_sources(self, new_indices: Indices) -> None:
+        """Record the fields that a source loses when new vectors replace its old ones."""
+        new_sources = self._rows.hashes["source"][new_indices]
+        order = new_sources.argsort()
+        new_indices, new_sources = new_indices[order], new_sources[order]
+        old_sources = self._published.hashes["source"][self.deletions]
+        order = old_sources.argsort()
+        starts = new_sources.searchsorted(old_sources[order])
+        stops = new_sources.searchsorted(old_sources[order], "right")
+        is_moved = starts < stops
+        old_rows = self._published.read_rows(self.deletions[order][is_moved])
+        source, new_names = None, set[str]()
+        for old_row, start, stop in zip(old_rows, starts[is_moved], stops[is_moved], strict=True):
+            if old_row.source != source:
+                source, new_names = old_row.source, set()
+                for index in new_indices[start:stop].tolist():
+                    new_names.update(msgspec.json.decode(self._rows.read_row(index).metadata))
+            old = msgspec.json.decode(old_row.metadata)
+            self.removals.add_replacement(old_row.source, old, new_names)
+
+    def _count_sources(self, indices: Indices) -> None:
+        row_sources, published_sources = (
+            self._rows.hashes["source"],
+            self._published.hashes["source"],
+        )
+        touched = np.union1d(row_sources[self.registrations], published_sources[self.deletions])
+        new_counts, new_rows = _find_sources(row_sources[indices], touched)
+        old_counts, old_rows = _find_sources(published_sources, touched)
+        is_added, is_withdrawn = old_counts == 0, new_counts == 0
+        # One row of each source.
+        self._source_rows: dict[Change, Indices] = {
+            "added": np.sort(indices[new_rows[is_added]]),
+            "changed": np.sort(indices[new_rows[~is_added & ~is_withdrawn]]),
+            "withdrawn": np.sort(old_rows[is_withdrawn]),
+        }
+        # Descriptors that are deleted without a new one for the same source.
+        omitted_counts = np.maximum(old_counts - new_counts, 0)
+        self._omitted_count = int(omitted_counts.sum())
+        self._omitted_topic_count = int(omitted_counts[~is_withdrawn].sum())
+        self._source_count = _count_distinct(published_sources)
+        self.unchanged_count = self._source_count - int(np.count_nonzero(~is_added))
+
+    def _describe_excess_deletion(self) -> str | None:
+        max_delete, published_count = self._options.max_delete, len(self._published)
+        withdrawn_count = self.count_sources("withdrawn")
+        withdrawal = f"the file withdraws {withdrawn_count:,} of {self._source_count:,} sources"
+        omitted_count = self._omitted_count if max_delete is None else self._omitted_topic_count
+        if max_delete is not None:
+            if withdrawn_count > max_delete:
+                return f"{withdrawal}, more than --max-delete {max_delete}"
+        elif not len(self._rows):
+            return "the file is empty"
+        elif 100 * withdrawn_count > MAX_WITHDRAWN_PERCENT * self._source_count:
+            return f"{withdrawal}, more than {MAX_WITHDRAWN_PERCENT}%"
+        elif _is_large_loss(withdrawn_count, self._source_count):
+            return f"{withdrawal}, more than {MAX_LARGE_LOSS_PERCENT}%"
+        if omitted_count > (max_delete or 0) and _is_large_loss(omitted_count, published_count):
+            return (
+                f"the file omits {omitted_count:,} of {published_count:,} descriptors "
+                f"without a replacement, more than {MAX_LARGE_LOSS_PERCENT}%"
+            )
+        return None
 
 
+@contextlib.contextmanager
 def plan_sync(
     client: Client,
-    publisher: str,
     reader: DescriptorReader,
+    options: SyncOptions,
     on_progress: ProgressCallback = ignore_progress,
-) -> SyncPlan:
-    """Validate the whole file and compare it with `publisher`'s descriptors. Write nothing."""
-    plan = SyncPlan()
-    pending = plan.registrations
-    last_identity = None
-    for batch in reader.read_batches(on_progress):
-        pending.update({(source, vector): metadata for source, vector, metadata in batch})
-        last_identity = batch[-1][:2]
-    file_counts = Counter(source for source, _ in pending)
-    published_sources: list[str] = []
-    stale_sources = set()
-    for identity, descriptor in _list_published(client, publisher, on_progress):
-        published_sources.append(descriptor.source)
-        if (metadata := pending.get(identity)) is None:
-            plan.deletions.append(descriptor.id)
-            stale_sources.add(descriptor.source)
-        elif is_same_metadata(metadata, msgspec.json.encode(descriptor.metadata)):
-            del pending[identity]
-    published_counts = Counter(published_sources)
-    _count_changes(plan, file_counts, published_counts, stale_sources)
-    # A row that is truncated inside its last cell still parses, but equals no published row.
-    if reader.records.may_end_mid_row and last_identity in pending:
-        plan.may_be_truncated = bool(plan.deletions) or last_identity[0] in published_counts
-    return plan
+) -> Iterator[SyncPlan]:
+    """Validate the whole file and compare it with the publisher's descriptors. Write nothing."""
+    publishers = reader.publishers
+    batches = reader.read_batches(on_progress)
+    first_batch = next(batches, [])  # The listing would age while a pipe's writer is still working.
+    with RowTable() as rows, BackgroundListing(client, publishers.token_publisher) as listing:
+        for batch in itertools.chain([first_batch], batches):
+            if publishers.is_restore:
+                raise InvalidFileError(
+                    "the file is an export of other publishers, and `sync` changes only the "
+                    f"descriptors of {publishers.token_publisher!r}; restore it with `import`"
+                )
+            rows.append_rows(batch)
+        published = listing.wait_for_table(on_progress)
+        yield SyncPlan(rows, published, reader.records.may_end_mid_row, options)
 
 
-def check_plan(plan: SyncPlan, max_delete: int | None) -> None:
-    """Raise SyncRefusedError if `plan` is what a truncated file would produce."""
-    source_count = plan.changed + plan.unchanged + plan.withdrawn
-    withdrawal = f"the file withdraws {plan.withdrawn:,} of {source_count:,} sources"
-    hint = f"pass --max-delete {plan.withdrawn}"
-    reason = None
-    if plan.may_be_truncated:
-        reason = "the last row is new or changed and has no line break, so it may be truncated"
-        hint = "end it with a line break"
-    elif max_delete is not None:
-        if plan.withdrawn > max_delete:
-            reason = f"{withdrawal}, more than --max-delete {max_delete}"
-    elif not plan.added + plan.changed + plan.unchanged:
-        reason = "the file is empty"
-    elif 100 * plan.withdrawn > MAX_WITHDRAWN_PERCENT * source_count:
-        reason = f"{withdrawal}, more than {MAX_WITHDRAWN_PERCENT}%"
-    elif (
-        plan.unreplaced_count > MIN_GUARDED_DESCRIPTOR_COUNT
-        and 100 * plan.unreplaced_count > MAX_WITHDRAWN_PERCENT * plan.published_count
-    ):
-        reason = (
-            f"the file omits {plan.unreplaced_count:,} of {plan.published_count:,} descriptors "
-            f"without a replacement, more than {MAX_WITHDRAWN_PERCENT}%"
-        )
-    if reason:
-        raise SyncRefusedError(f"{reason}; nothing was written. If the file is complete, {hint}")
+def _is_large_loss(count: int, total: int) -> bool:
+    return count > LARGE_LOSS_COUNT and 100 * count > MAX_LARGE_LOSS_PERCENT * total
 
 
-def apply_plan(
-    client: Client,
-    plan: SyncPlan,
-    max_delete: int | None = None,
-    on_progress: ProgressCallback = ignore_progress,
-) -> None:
-    """Check `plan`, register, and delete only after every registration was acknowledged."""
-    check_plan(plan, max_delete)
-    rows = ((*identity, metadata) for identity, metadata in plan.registrations.items())
-    register_rows(client, rows, len(plan.registrations), on_progress)
-    write_chunks("Deleting", client.delete_many, plan.deletions, len(plan.deletions), on_progress)
+def _find_sources(
+    sources: NDArray[np.uint64], targets: NDArray[np.uint64]
+) -> tuple[Indices, Indices]:
+    """Return how often each of `targets` occurs in `sources`, and, if it does, one index."""
+    order = sources.argsort()
+    starts = sources[order].searchsorted(targets)
+    counts = sources[order].searchsorted(targets, "right") - starts
+    return counts, np.append(order, NO_MATCH)[starts]
 
 
-def _list_published(
-    client: Client, publisher: str, on_progress: ProgressCallback
-) -> Iterator[tuple[_Identity, api.Descriptor]]:
-    for batch in list_batches(client, publisher, None, on_progress):
-        vectors = pack_vectors(np.array([descriptor.vector for descriptor in batch], np.float32))
-        for descriptor, vector in zip(batch, vectors, strict=True):
-            yield (descriptor.source, vector), descriptor
-
-
-def _count_changes(
-    plan: SyncPlan,
-    file_counts: Counter[str],
-    published_counts: Counter[str],
-    stale_sources: set[str],
-) -> None:
-    for source in stale_sources.union(source for source, _ in plan.registrations):
-        if source not in published_counts:
-            plan.added += 1
-        elif source not in file_counts:
-            plan.withdrawn += 1
-        else:
-            plan.changed += 1
-        plan.unreplaced_count += max(0, published_counts[source] - file_counts[source])
-    plan.unchanged = len(published_counts) - plan.changed - plan.withdrawn
-    plan.published_count = published_counts.total()
+def _count_distinct(values: NDArray[np.uint64]) -> int:
+    return len(np.unique_counts(values).counts)

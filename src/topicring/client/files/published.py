@@ -1,0 +1,64 @@
+"""The published descriptors, listed into a table while the caller validates its file."""
+
+import threading
+from concurrent.futures import Future, wait
+from typing import Self
+
+import msgspec
+import numpy as np
+
+from topicring.client.files.formats import ProgressCallback, ignore_progress
+from topicring.client.files.listing import list_batches
+from topicring.client.files.rows import Row, RowTable, pack_vectors
+from topicring.client.sync_client import Client
+from topicring.model import api
+
+_PROGRESS_INTERVAL = 0.1
+
+
+class BackgroundListing:
+    """Lists the descriptors of `publisher`, or of all publishers if it is None."""
+
+    def __init__(self, client: Client, publisher: str | None) -> None:
+        self.publisher = publisher
+        self._table = RowTable()
+        # Without it, a write could reach another file that reuses the closed file descriptor.
+        self._close_lock = threading.Lock()
+        self._completion: Future[None] = Future()
+        # An executor's thread would delay the exit after Ctrl-C until the request's deadline.
+        threading.Thread(target=self._fill_table, args=[client], daemon=True).start()
+
+    def __enter__(self) -> Self:
+        return self
+
+    def __exit__(self, *exception_info: object) -> None:
+        self.close()
+
+    def close(self) -> None:
+        """Close the table. An unfinished listing then ends with an error that nobody reads."""
+        with self._close_lock:
+            self._table.close()
+
+    def wait_for_table(self, on_progress: ProgressCallback) -> RowTable:
+        while not wait([self._completion], _PROGRESS_INTERVAL).done:
+            on_progress("Listing", len(self._table), None)
+        self._completion.result()
+        return self._table
+
+    def _fill_table(self, client: Client) -> None:
+        try:
+            for batch in list_batches(client, self.publisher, None, ignore_progress):
+                with self._close_lock:
+                    self._table.append_rows(_convert_descriptors(batch))
+        except Exception as error:
+            self._completion.set_exception(error)
+        else:
+            self._completion.set_result(None)
+
+
+def _convert_descriptors(descriptors: list[api.Descriptor]) -> list[Row]:
+    vectors = pack_vectors(np.array([item.vector for item in descriptors], np.float32))
+    return [
+        Row(0, item.id, item.publisher, item.source, vector, msgspec.json.encode(item.metadata))
+        for item, vector in zip(descriptors, vectors, strict=True)
+    ]

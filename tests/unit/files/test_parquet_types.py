@@ -1,0 +1,114 @@
+"""Every Parquet type is published as the value that it stands for, or refused by name."""
+
+import datetime
+import io
+import json
+import uuid
+from decimal import Decimal
+
+import numpy as np
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from tests.unit.files.test_reader import encode_parquet, read_rows
+from topicring.client.files.formats import InvalidFileError
+
+NOON = datetime.datetime(2020, 1, 2, 12)
+NOON_TEXT = "2020-01-02T12:00:00"
+STRING_MAP = pa.map_(pa.string(), pa.string())
+
+
+def read_field(array, **write_options):
+    table = pa.table({"source": ["a", "b"], "vector": [[1, 2]] * 2, "field": array})
+    stream = io.BytesIO()
+    pq.write_table(table, stream, **write_options)
+    rows = read_rows(stream.getvalue(), "parquet", metadata_columns=("field",))
+    assert rows[0][2] == {}
+    return rows[1][2]["field"]
+
+
+@pytest.mark.parametrize(
+    ("data_type", "value", "expected"),
+    [
+        *((pa.timestamp(unit), NOON, NOON_TEXT) for unit in ("s", "ms", "us", "ns")),
+        *((pa.timestamp(unit, "UTC"), NOON, f"{NOON_TEXT}Z") for unit in ("us", "ns")),
+        (pa.timestamp("ns", "+01:00"), 1_000_000_001, "1970-01-01T01:00:01.000000001+01:00"),
+        (pa.timestamp("ns"), -1, "1969-12-31T23:59:59.999999999"),
+        (pa.date32(), NOON.date(), "2020-01-02"),
+        (pa.time64("ns"), 1_500, "00:00:00.000001500"),
+        (pa.time32("ms"), NOON.time(), "12:00:00"),
+        (pa.duration("ns"), 90 * 10**9, "PT90S"),
+        (pa.float16(), np.float16(0.1), 0.1),
+        (pa.float32(), 0.1, 0.1),
+        (pa.float64(), 0.1, 0.1),
+        (pa.uint64(), 2**64 - 1, 2**64 - 1),
+        (pa.bool_(), False, False),
+        (pa.decimal128(12, 8), Decimal("1e-8"), "0.00000001"),
+        (pa.binary(), "é".encode(), "é"),
+        (pa.large_string(), "é", "é"),
+        (pa.dictionary(pa.int8(), pa.string()), "CC0", "CC0"),
+        (pa.uuid(), uuid.UUID(int=1).bytes, "00000000-0000-0000-0000-000000000001"),
+        (pa.list_(pa.timestamp("ns")), [NOON, None], [NOON_TEXT, None]),
+        (pa.large_list(pa.float32()), [0.1], [0.1]),
+        (pa.list_(STRING_MAP), [[("a", "b")], [("c", "d")]], [{"a": "b"}, {"c": "d"}]),
+        (pa.map_(pa.int8(), pa.binary()), [(1, b"x")], {"1": "x"}),
+        (pa.struct({"a": pa.float32(), "b": pa.string()}), {"a": 0.1}, {"a": 0.1}),
+    ],
+    ids=lambda value: str(value)[:30],
+)
+def test_metadata_type(data_type, value, expected):
+    assert json.dumps(read_field(pa.array([None, value], data_type))) == json.dumps(expected)
+
+
+@pytest.mark.parametrize("store_schema", [False, True])
+@pytest.mark.parametrize("value", [NOON, datetime.datetime(9999, 12, 31)])
+def test_int96_timestamp(value, store_schema):
+    options = {"use_deprecated_int96_timestamps": True, "store_schema": store_schema}
+    assert read_field(pa.array([None, value]), **options) == value.isoformat()
+
+
+@pytest.mark.parametrize(
+    "array",
+    [
+        pa.array([None, b"\xff"]),
+        pa.array([None, float("inf")]),
+        pa.array([None, 1], pa.duration("ns")),
+        pa.array([None, 2**62], pa.timestamp("us")),
+        pa.array([None, [("a", "b"), ("a", "c")]], STRING_MAP),
+        pa.ExtensionArray.from_storage(
+            pa.opaque(pa.int64(), "period", "test"), pa.array([None, 1])
+        ),
+    ],
+    ids=lambda array: str(array.type)[:30],
+)
+def test_value_without_text_is_refused_only_if_published(array):
+    with pytest.raises(InvalidFileError, match="column 'field' of type"):
+        read_field(array)
+    content = encode_parquet(source=["a", "b"], vector=[[1, 2]] * 2, id=array, publisher=array)
+    assert len(read_rows(content, "parquet")) == 2
+
+
+HALVES = np.float16([0.1, -2])
+
+
+@pytest.mark.parametrize(
+    "columns",
+    [
+        {"v0": HALVES[:1], "v1": HALVES[1:]},
+        {"vector": pa.array([HALVES])},
+        {"vector": pa.FixedSizeListArray.from_arrays(HALVES, 2)},
+        {"vector": pa.FixedShapeTensorArray.from_numpy_ndarray(HALVES.reshape(1, 2))},
+    ],
+)
+def test_float16_vector_is_exact(columns):
+    rows = read_rows(encode_parquet(source=[b"a"], **columns), "parquet")
+    assert rows == [("a", HALVES.astype(np.float32).tobytes(), {})]
+
+
+def test_nested_values_stay_with_their_rows_across_batches(monkeypatch):
+    monkeypatch.setattr("topicring.client.files.parquet.BATCH_ROW_COUNT", 2)
+    expected = [{f"k{key}": str(row) for key in range(row % 3)} for row in range(7)]
+    metadata = pa.array([list(fields.items()) or None for fields in expected], STRING_MAP)
+    content = encode_parquet(source=list("abcdefg"), vector=[[1, 2]] * 7, metadata=metadata)
+    assert [row[2] for row in read_rows(content, "parquet")] == expected
