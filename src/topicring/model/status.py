@@ -24,6 +24,9 @@ class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):
     applied_index: int = 0
     leader_name: str | None = None
     watermark_path: str | None = None
+    is_revoked: bool = False
+    refusals: dict[str, str] = {}  # By address: why a link to a running peer is refused.
+    certificate_expiries: dict[str, int] = {}  # Unix seconds, by "peer" or "https".
     # Totals since the process started.
     search_count: int = 0
     handoff_count: int = 0

@@ -11,15 +11,23 @@ import msgspec
 from topicring.curve.interval import KEY_SPACE
 from topicring.gossip.gossip import Gossip
 from topicring.membership.fences import Fence, FenceSet
-from topicring.model.errors import OutcomeUnknownError, TopicringError, UnavailableError
+from topicring.model.errors import (
+    ForbiddenError,
+    OutcomeUnknownError,
+    TopicringError,
+    UnavailableError,
+)
 from topicring.model.recovery import RecoveryReport, TakeoverReport
 from topicring.model.request_id import ISSUE_TIME_BYTES
+from topicring.model.ring import PeerInfo
 from topicring.raft.core.rules import add_drift
 from topicring.recovery.messages import TAKE_OVER, SurveyRequest, TakeoverRequest
 from topicring.recovery.planner import Assignment, Plan, plan_recovery
 from topicring.recovery.survey import COPY_TIMEOUT, SURVEY_TIMEOUT, Survey, survey_peers
 from topicring.replica.commands import Takeover
 from topicring.replica.context import ReplicaContext
+from topicring.transport.endpoint import Endpoint
+from topicring.transport.hello import describe_revocation
 
 logger = logging.getLogger(__name__)
 
@@ -78,6 +86,8 @@ class RecoveryProcedure:
             *self._gossip.contacts,
         ]
         survey = await survey_peers(endpoint, peers, SurveyRequest(fences.fences, generation))
+        if endpoint.is_revoked:
+            raise ForbiddenError(describe_revocation(endpoint.local.name))
         if endpoint.local.name not in survey.replies:
             raise UnavailableError(f"peer {endpoint.local.name} did not answer its own survey")
         reported = [fence for reply in survey.replies.values() for fence in reply.fences]
@@ -85,7 +95,10 @@ class RecoveryProcedure:
             # Some peers have answered without knowing whether their group is fenced.
             fences.add_fences(dict.fromkeys(reported))
             return await self._create_plan(generation)
-        return survey, plan_recovery(survey, range_map.routes, endpoint.local)
+        plan = plan_recovery(survey, range_map.routes, endpoint.local)
+        if plan.assignments:
+            _check_refusals(survey.find_unaccounted_peers(range_map.get_records()), endpoint)
+        return survey, plan
 
     async def _verify_plan(self, plan_id: str, generation: int | None) -> tuple[Survey, Plan]:
         survey, plan = await self._create_plan(generation)
@@ -116,6 +129,18 @@ class RecoveryProcedure:
                 f"peer {assignment.peer.name} did not confirm its takeover of "
                 f"{assignment.interval}: {error}; run `topicring recover` again to finish"
             ) from error
+
+
+def _check_refusals(unreachable_peers: list[PeerInfo], endpoint: Endpoint) -> None:
+    """A peer that refuses a link is running, and may have a newer copy or belong to a majority."""
+    refusals = endpoint.get_refusals()
+    reasons = {p.name: refusals[p.address] for p in unreachable_peers if p.address in refusals}
+    if reasons:
+        raise UnavailableError(
+            f"nothing was done: these peers are running, not lost: {', '.join(sorted(reasons))}. "
+            f"Their links are refused ({'; '.join(sorted(set(reasons.values()))[:3])}). Correct "
+            "that; only if their data is to be given up, stop or revoke them"
+        )
 
 
 def _draw_generation_increment(rng: random.Random) -> int:

@@ -1,11 +1,12 @@
 """Asks every reachable peer which copy it holds, and finds the state of each group."""
 
 import asyncio
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from topicring.membership.fences import Fence
 from topicring.model.errors import UnavailableError
-from topicring.model.ring import GroupId, PeerInfo
+from topicring.model.ring import GroupId, PeerInfo, RangeRecord
 from topicring.recovery.messages import (
     INSPECT_COPY,
     SURVEY_PEER,
@@ -43,6 +44,12 @@ class Survey:
     unreachable_peers: list[PeerInfo]
     groups: list[SurveyedGroup]
     fences: list[Fence]  # Each peer knew these when it replied.
+
+    def find_unaccounted_peers(self, records: Iterable[RangeRecord]) -> list[PeerInfo]:
+        """Return the unreachable peers, except members of live groups, whose copies are known."""
+        live_ids = {group.id for group in self.groups if group.is_live}
+        names = {m.peer.name for each in records if each.group_id in live_ids for m in each.members}
+        return [peer for peer in self.unreachable_peers if peer.name not in names]
 
 
 async def survey_peers(endpoint: Endpoint, peers: list[PeerInfo], request: SurveyRequest) -> Survey:

@@ -1,5 +1,6 @@
 """Assembles one peer from an injected runtime, network and disk."""
 
+import math
 from collections.abc import Sequence
 
 import msgspec
@@ -24,6 +25,7 @@ from topicring.replica.handoff.service import HandoffService
 from topicring.replica.service import ReplicaService
 from topicring.runtime.environment import Runtime
 from topicring.transport.endpoint import Endpoint
+from topicring.transport.hello import describe_revocation
 from topicring.transport.network import Network
 
 
@@ -41,6 +43,7 @@ class Peer:
     ) -> None:
         self.runtime = runtime
         self.manifest = manifest
+        self.certificate_expiries: dict[str, int] = {}  # Unix seconds, by "peer" or "https".
         self.endpoint = endpoint = Endpoint(runtime, network, local, manifest)
         self.gossip = Gossip(runtime, endpoint, disk, seeds)
         self.coordinator = Coordinator(runtime, endpoint, manifest, self.gossip, read_policy)
@@ -87,6 +90,8 @@ class Peer:
         return await self.membership.wait_for_fatal_error()
 
     def find_leaderless_ids(self) -> set[GroupId]:
+        if self._find_exclusion_reason():
+            return set()  # Every probe is refused, which says nothing about the groups.
         current = self.membership.current
         local_reports = current.liveness.leaderless_groups if current else ()
         return find_leaderless_ids(self.gossip.range_map, local_reports)
@@ -98,6 +103,9 @@ class Peer:
             role=self._get_role(),
             unready_reason=self._find_unready_reason(),
             ring_id=self.endpoint.ring_id,
+            is_revoked=self.endpoint.is_revoked,
+            refusals=self.endpoint.get_refusals(),
+            certificate_expiries=self.certificate_expiries,
             watermark_path=self._context.disk.watermark_path,
             search_count=counters.search_count,
             handoff_count=counters.handoff_count,
@@ -127,7 +135,20 @@ class Peer:
         member = replica.log.configuration.get_member(replica.identity.member_id)
         return "voter" if member and member.is_voter else "learner"
 
+    def _find_exclusion_reason(self) -> str | None:
+        """Return why all other peers refuse this one, or None."""
+        if self.endpoint.is_revoked:
+            return describe_revocation(self.endpoint.local.name)
+        if self.runtime.get_wall_time() >= self.certificate_expiries.get("peer", math.inf):
+            return (
+                "the peer certificate has expired, so other peers refuse it; install new "
+                "credentials from `topicring issue-peer`, and send SIGHUP"
+            )
+        return None
+
     def _find_unready_reason(self) -> str | None:
+        if reason := self._find_exclusion_reason():
+            return reason
         replica = self.membership.replica
         if self.membership.disk_error:
             return f"the disk failed: {self.membership.disk_error}"

@@ -32,6 +32,7 @@ class Endpoint:
         self.incarnation = self._pool.negotiator.incarnation
         # Set when a dial fails, or is late, although another link to that peer is open.
         self.has_diverted = self._pool.has_diverted
+        self._pool.negotiator.on_revocation = self._close_revoked_links
         self._warmer = LinkWarmer(self._pool)
         self._remotes = self._pool.remotes
         self._encode_body = self._pool.dispatcher.encode_body
@@ -121,9 +122,18 @@ class Endpoint:
 
     def set_revoked_names(self, names: frozenset[str]) -> None:
         self._pool.negotiator.revoked_names = names
-        for link in self._pool.get_links():
-            if link.peer.name in names:
-                link.fail("the peer is revoked")
+        if self.local.name in names:
+            self._pool.negotiator.mark_revoked()
+        self._close_revoked_links()
+
+    @property
+    def is_revoked(self) -> bool:
+        """Whether a revocation list or another peer has said that this peer is revoked."""
+        return self._pool.negotiator.is_revoked
+
+    def get_refusals(self) -> dict[str, str]:
+        """Return, by address, why links to running peers that are not revoked were refused."""
+        return self._pool.negotiator.refusals.get_reasons()
 
     def warm_link(self, peer: PeerInfo, serves_reads: bool = True) -> None:
         """Open a link to `peer` soon, and keep it open for the next 5 minutes.
@@ -166,6 +176,11 @@ class Endpoint:
             return 0
         channel = remote.channels[False]
         return len(channel.queue) if channel.link is None else channel.link.pending_count
+
+    def _close_revoked_links(self) -> None:
+        for link in self._pool.get_links():
+            if self.is_revoked or link.peer.name in self._pool.negotiator.revoked_names:
+                link.fail("one side is revoked")
 
     def _send_request(
         self, peer: PeerInfo, method: Method[Any, Any], request: object, call: Call | None

@@ -9,6 +9,7 @@ has had the time to answer a ping, and is refused if it does.
 
 import asyncio
 import functools
+import logging
 from collections.abc import Callable, Iterable
 from typing import Literal
 
@@ -23,7 +24,10 @@ from topicring.transport.clock import CorrectedClock
 from topicring.transport.dispatch import Body
 from topicring.transport.frames import ProtocolError
 from topicring.transport.method import NotSentError
-from topicring.transport.network import Connection, Network, Receiver
+from topicring.transport.network import CertificateDateError, Connection, Network, Receiver
+from topicring.transport.refusals import RefusalTable
+
+logger = logging.getLogger(__name__)
 
 HELLO_TIMEOUT = 10.0
 # More than one jumbo frame, so that a probe fails behind an MTU black hole.
@@ -35,7 +39,11 @@ _LINK_PURPOSES = ("calls", "bulk")
 
 
 class IncompatiblePeerError(NotSentError):
-    """The peer has another manifest, ring id or protocol version, or one side is revoked."""
+    """The sides differ in manifest, ring or version, or one's certificate is revoked or expired."""
+
+
+class RevokedPeerError(IncompatiblePeerError):
+    """The other side is revoked."""
 
 
 class DuplicateNameError(IncompatiblePeerError):
@@ -53,6 +61,14 @@ class Hello(msgspec.Struct, frozen=True):
     min_version: int = frames.MIN_PROTOCOL_VERSION
     duplicate: PeerInfo | None = None  # The process because of which the dialer is refused.
     padding: bytes = b""
+    is_receiver_revoked: bool = False
+
+
+def describe_revocation(name: str) -> str:
+    return (
+        f"peer {name} is revoked, permanently; to take part again, it needs credentials with a "
+        "new name and an empty data directory"
+    )
 
 
 def describe_duplicate(peer: PeerInfo) -> str:
@@ -86,6 +102,9 @@ class Negotiator:
         self.incarnation = generate_id(runtime.rng)
         self.ring_id: RingId | None = None
         self.revoked_names: frozenset[str] = frozenset()
+        self.is_revoked = False  # Of this process. Revocation is permanent.
+        self.on_revocation: Callable[[], None] = lambda: None
+        self.refusals = RefusalTable(runtime.get_time)
         self.is_closed = False
         self._network = network
         self._local = local
@@ -97,6 +116,29 @@ class Negotiator:
 
     async def dial(self, address: str, name: str | None, purpose: Purpose, timeout: float) -> Hello:
         """Connect to the peer `name`, or to any peer if it is None. Raises `NotSentError`."""
+        try:
+            hello = await self._exchange_hellos(address, name, purpose, timeout)
+        except NotSentError as error:
+            # The administrator has decided that a revoked peer is lost.
+            if isinstance(error, IncompatiblePeerError) and not (
+                name in self.revoked_names or isinstance(error, RevokedPeerError)
+            ):
+                self.refusals.add_refusal(address, str(error))
+            else:
+                self.refusals.remove_refusal(address)
+            raise
+        self.refusals.remove_refusal(address)
+        return hello
+
+    def mark_revoked(self) -> None:
+        if not self.is_revoked:
+            self.is_revoked = True
+            logger.error("%s", describe_revocation(self._local.name))
+            self.on_revocation()
+
+    async def _exchange_hellos(
+        self, address: str, name: str | None, purpose: Purpose, timeout: float
+    ) -> Hello:
         answer: asyncio.Future[Hello] = asyncio.get_running_loop().create_future()
 
         def create_receiver(connection: Connection) -> Receiver:
@@ -112,6 +154,8 @@ class Negotiator:
             async with asyncio.timeout(timeout):
                 await self._network.connect(address, create_receiver)
                 return await answer
+        except CertificateDateError as error:
+            raise IncompatiblePeerError(f"{name or 'the peer'} at {address}: {error}") from error
         except OSError as error:
             reason = str(error) or f"no answer within {timeout:g} s"
             raise NotSentError(f"cannot connect to {address}: {reason}") from error
@@ -155,11 +199,15 @@ class Negotiator:
         elif name == self._local.name and hello.purpose in _LINK_PURPOSES:
             problem = "is also the name of the peer that it dialed"
         elif name in self.revoked_names:
-            problem = "is revoked"
+            raise RevokedPeerError(f"{name} is revoked")
         elif hello.manifest_digest != self._digest:
             problem = f"has manifest {hello.manifest_digest.hex()}, not {self._digest.hex()}"
         elif self.is_other_ring(hello.ring_id):
             problem = f"has ring id {hello.ring_id}, not {self.ring_id}"
+        elif hello.is_receiver_revoked or self.is_revoked:
+            # Revoked peers must not form a majority among themselves.
+            self.mark_revoked()
+            raise IncompatiblePeerError(describe_revocation(self._local.name))
         elif hello.duplicate is not None:
             refusal = DuplicateNameError(describe_duplicate(hello.duplicate))
             self.on_duplicate(refusal)
@@ -199,6 +247,8 @@ class Negotiation:
         self, purpose: Purpose, refusal: str | None = None, duplicate: PeerInfo | None = None
     ) -> None:
         hello = self._negotiator.build_hello(purpose, refusal, duplicate)
+        if self.connection.remote_name in self._negotiator.revoked_names:
+            hello = msgspec.structs.replace(hello, is_receiver_revoked=True)
         self.sent_at, self.sent_ring_id = self._negotiator.runtime.get_time(), hello.ring_id
         corrected_time = self.sent_at + self._negotiator.clock.correction
         header = frames.HEADER.pack(frames.HELLO, 0, frames.PROTOCOL_VERSION, corrected_time)
@@ -222,10 +272,13 @@ class Negotiation:
             else:
                 fail_future(self._answer, error)
 
-    def handle_close(self) -> None:
+    def handle_close(self, rejection: str | None = None) -> None:
         self._timer.cancel()
         self._held_frames = None
-        if self._answer is not None:
+        if self._answer is not None and rejection:
+            message = f"{self.connection.remote_name} rejects this peer's certificate: {rejection}"
+            fail_future(self._answer, IncompatiblePeerError(message))
+        elif self._answer is not None:
             message = (
                 f"{self.connection.remote_name} sent no valid hello: it is stopping, or it does "
                 "not accept this peer's certificate"

@@ -201,7 +201,7 @@ class Link:
             logger.warning("closing the link to %s: %s", self.peer.name, error)
             self.fail(str(error))
 
-    def handle_close(self) -> None:
+    def handle_close(self, rejection: str | None = None) -> None:
         if self.is_finishing:
             self.close("the link was idle")
         else:

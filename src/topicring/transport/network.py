@@ -8,6 +8,10 @@ from typing import Protocol
 KEEPALIVE_IDLE = 30
 
 
+class CertificateDateError(OSError):
+    """The other side's certificate is from this exchange, but expired or not yet valid."""
+
+
 class Connection(Protocol):
     @property
     def remote_name(self) -> str:
@@ -37,7 +41,8 @@ class Receiver(Protocol):
     def handle_frame(self, frame: bytes | memoryview) -> None:
         """Process `frame`, which is valid only during this call."""
 
-    def handle_close(self) -> None: ...
+    def handle_close(self, rejection: str | None = None) -> None:
+        """`rejection` is set if the other side has rejected the local certificate."""
 
 
 # Called once for each authenticated connection, before its first frame.

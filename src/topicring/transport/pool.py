@@ -216,6 +216,7 @@ class LinkPool:
         if self._clock_verifier is None and hello.peer.host != self.local.host:
             self._start_clock_verifier(now)
         remote = self.ensure_remote(hello.peer.name)
+        self.negotiator.refusals.remove_refusal(hello.peer.address)
         health = remote.health
         if remote.incarnation != hello.incarnation:
             for stale_link in remote.get_links():

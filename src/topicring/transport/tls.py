@@ -16,7 +16,12 @@ from topicring.model.errors import InvalidRequestError
 from topicring.runtime.environment import SystemRuntime
 from topicring.transport.address import parse_address
 from topicring.transport.frames import LENGTH, LENGTH_BYTES, FrameReader, ProtocolError
-from topicring.transport.network import KEEPALIVE_IDLE, Receiver, ReceiverFactory
+from topicring.transport.network import (
+    KEEPALIVE_IDLE,
+    CertificateDateError,
+    Receiver,
+    ReceiverFactory,
+)
 from topicring.transport.sockets import (
     bind_sockets,
     connect_socket,
@@ -37,6 +42,8 @@ MAX_QUEUED_HANDSHAKES = 2048
 HANDSHAKE_DESCRIPTOR_SHARE = 1 / 8
 FLUSH_TIMEOUT = 5.0
 KEEPALIVE_INTERVAL = 10  # Between unanswered probes. After 9, the kernel closes the connection.
+# OpenSSL's X509_V_ERR_CERT_NOT_YET_VALID and X509_V_ERR_CERT_HAS_EXPIRED.
+_DATE_ERROR_CODES = (9, 10)
 
 
 class TlsNetwork:
@@ -248,7 +255,14 @@ class _TlsConnection(asyncio.Protocol):
         except ssl.SSLWantReadError:
             pass
         except (ssl.SSLError, ProtocolError) as error:
-            logger.warning("closing the connection to %s: %s", self.remote_name, error)
+            # In TLS 1.3, a client's handshake ends before the server checks its certificate.
+            reason = getattr(error, "reason", None) or ""
+            if "_ALERT_" in reason and self._receiver is not None:
+                receiver, self._receiver = self._receiver, None
+                rejection = reason.partition("_ALERT_")[2].replace("_", " ").lower()
+                asyncio.get_running_loop().call_soon(receiver.handle_close, rejection)
+            else:
+                logger.warning("closing the connection to %s: %s", self.remote_name, error)
             self.close()
 
     def _flush_frames(self) -> None:
@@ -290,7 +304,13 @@ class _TlsConnection(asyncio.Protocol):
             return
         except ssl.SSLError as error:
             logger.info("TLS handshake failed: %s", error)
-            self._end_handshake(error)
+            if (
+                isinstance(error, ssl.SSLCertVerificationError)
+                and error.verify_code in _DATE_ERROR_CODES
+            ):
+                self._end_handshake(CertificateDateError(error.verify_message))
+            else:
+                self._end_handshake(error)
             self.close()
             return
         self._end_handshake(None)

@@ -82,11 +82,15 @@ def create_peer_certificate(
     return _sign_certificate(builder, ca_key, exchange_id)
 
 
-def read_institution(certificate: str) -> str:
-    """Return the institution that a peer certificate names, or "" if it names none."""
+def read_subject(certificate: str) -> tuple[str, str]:
+    """Return the peer name and the institution of a certificate; "" for one that is absent."""
     subject = x509.load_pem_x509_certificate(certificate.encode()).subject
-    attributes = subject.get_attributes_for_oid(NameOID.ORGANIZATION_NAME)
-    return str(attributes[0].value) if attributes else ""
+    values = {attribute.oid: str(attribute.value) for attribute in subject}
+    return values.get(NameOID.COMMON_NAME, ""), values.get(NameOID.ORGANIZATION_NAME, "")
+
+
+def read_expiry(certificate: str) -> int:
+    return int(x509.load_pem_x509_certificate(certificate.encode()).not_valid_after_utc.timestamp())
 
 
 def _build_ca_name(exchange_id: str) -> x509.Name:

@@ -1,8 +1,10 @@
 """Everything that one peer needs to take part in an exchange, in one file."""
 
+import contextlib
 import os
 import ssl
 import tempfile
+from collections.abc import Iterator
 from pathlib import Path
 from typing import Literal
 
@@ -11,7 +13,7 @@ import msgspec
 from topicring.model.errors import InvalidRequestError
 from topicring.model.manifest import Manifest
 from topicring.runtime.files import write_private_file
-from topicring.trust.certificates import read_institution
+from topicring.trust.certificates import read_expiry, read_subject
 from topicring.trust.revocation import RevocationList, verify_revocations
 from topicring.trust.tokens import TokenVerifier
 
@@ -29,12 +31,43 @@ class Credentials(msgspec.Struct, frozen=True, kw_only=True):
 
     @property
     def institution(self) -> str:
-        try:
-            return read_institution(self.certificate)
-        except ValueError as error:
-            raise InvalidRequestError(
-                f"the credentials of {self.name!r} hold an invalid certificate: {error}"
-            ) from error
+        with self._convert_certificate_errors():
+            return read_subject(self.certificate)[1]
+
+    def read_certificate_expiry(self) -> int:
+        """Other peers check the certificate itself, not `expires_at`."""
+        with self._convert_certificate_errors():
+            return read_expiry(self.certificate)
+
+    def verify_renewal(self, renewed: "Credentials") -> None:
+        """Raise unless the peers that accept these credentials would accept `renewed` instead."""
+        with renewed._convert_certificate_errors():
+            name, institution = read_subject(renewed.certificate)
+        for field, current, new in (
+            ("exchange", self.manifest.exchange_id, renewed.manifest.exchange_id),
+            ("peer name", self.name, renewed.name),
+            ("certificate's peer name", self.name, name),
+            ("institution", self.institution, institution),
+            (
+                "manifest",
+                self.manifest.compute_digest().hex(),
+                renewed.manifest.compute_digest().hex(),
+            ),
+        ):
+            if new != current:
+                raise InvalidRequestError(
+                    f"a reload cannot change the {field} from {current!r} to {new!r}"
+                )
+        trial = msgspec.structs.replace(renewed, ca_certificate=self.ca_certificate)
+        to_server, to_client = ssl.MemoryBIO(), ssl.MemoryBIO()
+        server = trial.create_server_context().wrap_bio(to_server, to_client, server_side=True)
+        client = trial.create_client_context().wrap_bio(to_client, to_server)
+        with renewed._convert_certificate_errors():
+            for side in (client, server) * 2:
+                with contextlib.suppress(ssl.SSLWantReadError):
+                    side.do_handshake()
+            client.do_handshake()
+            server.do_handshake()
 
     def __repr__(self) -> str:
         return f"Credentials(name={self.name!r})"  # Keeps private_key out of logs.
@@ -86,11 +119,16 @@ class Credentials(msgspec.Struct, frozen=True, kw_only=True):
         context.check_hostname = False
         context.verify_mode = ssl.CERT_REQUIRED
         context.verify_flags |= ssl.VERIFY_X509_STRICT
-        try:
+        with self._convert_certificate_errors():
             context.load_verify_locations(cadata=self.ca_certificate)
             self.install_certificate(context)
+        return context
+
+    @contextlib.contextmanager
+    def _convert_certificate_errors(self) -> Iterator[None]:
+        try:
+            yield
         except (ssl.SSLError, ValueError) as error:
             raise InvalidRequestError(
                 f"the credentials of {self.name!r} hold an invalid certificate or key: {error}"
             ) from error
-        return context

@@ -1,8 +1,12 @@
 import asyncio
 import time
+from datetime import UTC, datetime, timedelta
 
 import msgspec
 import pytest
+from cryptography import x509
+from cryptography.hazmat.primitives import hashes, serialization
+from cryptography.x509.oid import ExtendedKeyUsageOID
 
 from tests.unit.trust.handshake import (
     create_anonymous_context,
@@ -12,6 +16,7 @@ from tests.unit.trust.handshake import (
 from topicring.model.errors import InvalidRequestError
 from topicring.model.manifest import Manifest
 from topicring.server.tls_contexts import HttpsContext, PeerContexts
+from topicring.trust import certificates
 from topicring.trust.authority import Authority
 
 
@@ -34,6 +39,11 @@ def test_peer_certificate_is_replaced_only_by_a_valid_renewal(authority, tmp_pat
         authority.issue_peer("oslo", lifetime=-10),
         Authority.create(tmp_path / "other", Manifest(exchange_id="other")).issue_peer("oslo"),
         msgspec.structs.replace(renewed, private_key=original.private_key),
+        msgspec.structs.replace(renewed, certificate="truncated"),
+        msgspec.structs.replace(authority.issue_peer("bergen"), name="oslo"),
+        msgspec.structs.replace(authority.issue_peer("oslo", lifetime=-10), expires_at=1 << 32),
+        authority.issue_peer("oslo", institution="other"),
+        Authority.create(tmp_path / "same id", Manifest(exchange_id="test")).issue_peer("oslo"),
     ):
         invalid.save(path)
         with pytest.raises(InvalidRequestError):
@@ -55,7 +65,7 @@ async def test_running_peer_reports_the_expiry_of_its_current_certificate(
 
     async def advance_clock(seconds):
         nonlocal now
-        now += seconds
+        now += 360 * seconds
         if now > end:
             raise TimeoutError
 
@@ -66,7 +76,16 @@ async def test_running_peer_reports_the_expiry_of_its_current_certificate(
     assert [record.levelname for record in caplog.records] == ["WARNING"] * 30 + ["ERROR"]
 
 
-def test_https_certificate_is_replaced_only_with_its_key(authority, tmp_path):
+def create_https_certificate(start_day, end_day, purpose):
+    key, name = certificates.generate_key(), x509.Name.from_rfc4514_string("CN=oslo")
+    dates = (datetime.now(UTC) + timedelta(days=day) for day in (start_day, end_day))
+    builder = x509.CertificateBuilder(name, name, key.public_key(), 1, *dates)
+    builder = builder.add_extension(x509.ExtendedKeyUsage([purpose]), critical=False)
+    pem = builder.sign(key, hashes.SHA256()).public_bytes(serialization.Encoding.PEM)
+    return pem.decode(), certificates.encode_private_key(key)
+
+
+def test_https_certificate_is_replaced_only_by_a_valid_one(authority, tmp_path):
     original, renewed = authority.issue_peer("oslo"), authority.issue_peer("oslo")
     (certificate_path := tmp_path / "certificate.pem").write_text(original.certificate)
     (key_path := tmp_path / "key.pem").write_text(original.private_key)
@@ -80,6 +99,18 @@ def test_https_certificate_is_replaced_only_with_its_key(authority, tmp_path):
     with pytest.raises(InvalidRequestError, match="--http-cert"):
         context.reload_certificate()
     assert get_presented_certificate() == original.certificate
+    for message, (certificate, key) in {
+        "expired": create_https_certificate(-2, -1, ExtendedKeyUsageOID.SERVER_AUTH),
+        "not valid before": create_https_certificate(1, 2, ExtendedKeyUsageOID.SERVER_AUTH),
+        "serverAuth": create_https_certificate(-1, 1, ExtendedKeyUsageOID.CLIENT_AUTH),
+        "cannot load": ("", renewed.private_key),
+    }.items():
+        certificate_path.write_text(certificate)
+        key_path.write_text(key)
+        with pytest.raises(InvalidRequestError, match=message):
+            context.reload_certificate()
+        assert get_presented_certificate() == original.certificate
+    certificate_path.write_text(renewed.certificate)
     key_path.write_text(renewed.private_key)
     context.reload_certificate()
     assert get_presented_certificate() == renewed.certificate
