@@ -14,6 +14,7 @@ from topicring.cli.operator_options import (
 )
 from topicring.cluster.manifest import build_manifest
 from topicring.model.errors import InvalidRequestError
+from topicring.runtime.files import path_exists
 from topicring.trust.authority import (
     PEER_LIFETIME_DAYS,
     SECONDS_PER_DAY,
@@ -74,7 +75,7 @@ def issue_peer(
       topicring issue-peer --exchange-dir exchange --name oslo-1 --institution polar-lab
     """
     output = output or Path(f"{name}.credentials.json")
-    if output.exists() and not overwrite:
+    if path_exists(output) and not overwrite:
         raise InvalidRequestError(f"{output} exists; pass --overwrite to replace it")
     credentials = Authority.load(exchange_directory).issue_peer(
         name, institution=institution, lifetime=days * SECONDS_PER_DAY

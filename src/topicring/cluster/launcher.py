@@ -14,6 +14,7 @@ from topicring.cluster.provisioning import TOPICRING_COMMAND, list_ports, provis
 from topicring.cluster.readiness import wait_until_listening, wait_until_ready
 from topicring.cluster.state import ClusterDirectory, ClusterPeer, ClusterState
 from topicring.model.errors import InvalidRequestError, TopicringError
+from topicring.runtime.files import path_exists
 from topicring.server.pid_file import find_process, wait_for_exit
 from topicring.trust.authority import Authority
 
@@ -52,7 +53,7 @@ class Launcher:
         """Create the cluster, or start the stopped peers of an existing one; wait until ready."""
         self._directory.path.mkdir(mode=0o700, parents=True, exist_ok=True)
         with self._directory.hold_lock():
-            if self._directory.state_path.exists():
+            if path_exists(self._directory.state_path):
                 self._load_state()
                 check_options_match(self.state, options)
                 self._start_peers(self.state.peers, timeout)

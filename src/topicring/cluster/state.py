@@ -13,7 +13,7 @@ import msgspec
 from topicring.model.errors import InvalidRequestError, TopicringError
 from topicring.model.read_policy import RadiusPrediction
 from topicring.raft.storage import watermark
-from topicring.runtime.files import write_private_file
+from topicring.runtime.files import list_paths, path_exists, write_private_file
 from topicring.trust.credentials import Credentials
 
 
@@ -64,6 +64,10 @@ class ClusterState(msgspec.Struct, kw_only=True):
     peers: list[ClusterPeer]
 
 
+def _list_files(directory: Path, pattern: str) -> list[Path]:
+    return list_paths(directory, pattern) if path_exists(directory) else []
+
+
 class ClusterDirectory:
     def __init__(self, path: Path) -> None:
         self.path = path.resolve()
@@ -74,7 +78,7 @@ class ClusterDirectory:
         self.log_directory = self.path / "logs"
 
     def check_exists(self) -> None:
-        if not self.state_path.exists():
+        if not path_exists(self.state_path):
             raise InvalidRequestError(
                 f"{self.path} holds no cluster; start one with `topicring cluster up`"
             )
@@ -115,7 +119,7 @@ class ClusterDirectory:
     def check_unused(self, owns_exchange: bool) -> None:
         """Refuse to create a cluster over files that `delete_cluster` would later delete."""
         for path in self._list_owned_directories(owns_exchange):
-            if path.exists():
+            if path_exists(path):
                 raise InvalidRequestError(
                     f"{path} exists but {self.state_path} does not; choose another directory"
                 )
@@ -130,7 +134,7 @@ class ClusterDirectory:
 
     def delete_logs(self) -> None:
         """Delete the log files, and the directories that this leaves empty."""
-        for path in self.log_directory.glob("*.log"):
+        for path in _list_files(self.log_directory, "*.log"):
             path.unlink()
         with suppress(OSError):
             self.log_directory.rmdir()
@@ -147,7 +151,7 @@ class ClusterDirectory:
 
     def _delete_watermarks(self) -> None:
         # Credentials list every peer, also one whose data directory was deleted.
-        for credentials_path in self.credentials_directory.glob("*.json"):
+        for credentials_path in _list_files(self.credentials_directory, "*.json"):
             peer_directory = self.data_directory / credentials_path.stem
             watermark.get_legacy_watermark_path(peer_directory).unlink(missing_ok=True)
             with suppress(InvalidRequestError):  # Damaged credentials must not prevent a deletion.

@@ -3,6 +3,7 @@
 import functools
 import hashlib
 import logging
+import pickle
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar, cast
@@ -14,24 +15,26 @@ F = TypeVar("F", bound=Callable[..., Any])
 
 # Every kernel, and every constant that a kernel reads, is in one of these.
 _KERNEL_PACKAGES = ("curve", "model", "index")
+_DIGEST_BYTES = hashlib.sha256().digest_size
 
 
 def compile_kernel(**options: Any) -> Callable[[F], F]:
     """Return `numba.njit` with an on-disk cache. Arithmetic is IEEE 754 unless `options` differ."""
 
     def decorate(function: F) -> F:
+        kernel = numba.njit(error_model="numpy", **options)(function)
         # The setting is global, and the importing program may have kernels of its own.
         default_locators = numba.config.CACHE_LOCATOR_CLASSES
         numba.config.CACHE_LOCATOR_CLASSES = ",".join(
             f"{__name__}.{locator.__name__}" for locator in _PackageStamp.__subclasses__()
         )
         try:
-            return cast(F, numba.njit(cache=True, error_model="numpy", **options)(function))
+            kernel._cache = _KernelCache(function)
         except RuntimeError:  # No locator has a writable directory.
             _warn_about_missing_cache()
-            return cast(F, numba.njit(error_model="numpy", **options)(function))
         finally:
             numba.config.CACHE_LOCATOR_CLASSES = default_locators
+        return cast(F, kernel)
 
     return decorate
 
@@ -67,6 +70,60 @@ def _warn_about_missing_cache() -> None:
     )
 
 
+@functools.cache
+def _warn_about_failed_write(reason: str | None) -> None:
+    logging.getLogger(__name__).warning(
+        "cannot write the kernel cache (%s), so the next start compiles the kernels again; free "
+        "some space, or set NUMBA_CACHE_DIR to another directory",
+        reason,
+    )
+
+
+class _VerifiedCacheFile(caching.IndexDataCacheFile):  # type: ignore[misc]
+    """Treats a damaged or outdated file as a miss.
+
+    numba syncs no file, writes the index before the data, and reuses the data files' names. So an
+    intact index can lead to an empty file, or to the machine code of another signature or release.
+    """
+
+    def load(self, key: object) -> object:
+        origin, data = super().load(key) or (None, None)
+        return data if origin == (self._version, self._source_stamp, key) else None
+
+    def save(self, key: object, data: object) -> None:
+        super().save(key, ((self._version, self._source_stamp, key), data))
+
+    def _load_index(self) -> object:
+        try:
+            return dict(super()._load_index())
+        except Exception:  # Unpickling can raise anything.
+            return {}
+
+    def _load_data(self, name: str) -> object:
+        content = Path(self._data_path(name)).read_bytes()
+        digest, pickled = content[:_DIGEST_BYTES], content[_DIGEST_BYTES:]
+        return pickle.loads(pickled) if hashlib.sha256(pickled).digest() == digest else None
+
+    def _save_data(self, name: str, data: object) -> None:
+        pickled = self._dump(data)
+        with self._open_for_write(self._data_path(name)) as file:
+            file.write(hashlib.sha256(pickled).digest() + pickled)
+
+
+class _KernelCache(caching.FunctionCache):  # type: ignore[misc]
+    def __init__(self, function: Callable[..., Any]) -> None:
+        super().__init__(function)
+        self._cache_file = _VerifiedCacheFile(
+            self.cache_path, self._impl.filename_base, _PackageStamp.get_source_stamp()
+        )
+
+    def save_overload(self, signature: object, result: object) -> None:
+        try:
+            super().save_overload(signature, result)
+        except OSError as error:
+            _warn_about_failed_write(error.strerror)
+
+
 class _PackageStamp:
     """Invalidates a cached kernel when any kernel source changes.
 
@@ -78,8 +135,9 @@ class _PackageStamp:
     @functools.cache
     def get_source_stamp() -> bytes:
         root = Path(__file__).parent.parent
-        paths = sorted(path for name in _KERNEL_PACKAGES for path in (root / name).glob("*.py"))
-        return hashlib.sha256(b"".join(path.read_bytes() for path in paths)).digest()
+        paths = sorted(path for name in _KERNEL_PACKAGES for path in (root / name).iterdir())
+        sources = (path.read_bytes() for path in paths if path.suffix == ".py")
+        return hashlib.sha256(b"".join(sources)).digest()
 
 
 class _ConfiguredLocator(_PackageStamp, caching.UserProvidedCacheLocator):  # type: ignore[misc]

@@ -1,59 +1,84 @@
-"""Durable file operations. A new or changed name is durable once its directory is synced."""
+"""Durable file operations. A new or changed name is durable once its directory is synced.
+
+An error never reads as absence here. `Path.glob`, `exists`, `is_dir` and `is_file` hide errors,
+depending on the Python version, so the source uses `list_paths` and `path_exists` instead.
+"""
 
 import contextlib
+import fnmatch
 import functools
 import os
 import secrets
 import shutil
+import stat
 from collections.abc import Iterable, Iterator
 from pathlib import Path
 from typing import BinaryIO
 
 # Marks a file or directory that is not yet complete, or is being deleted.
 TEMPORARY_SUFFIX = ".tmp"
+# On ext4, the sync of one file delays that of all others, so a large file is synced in parts.
+_MAX_UNSYNCED_BYTES = 8 << 20
 
 
 def get_temporary_path(path: Path) -> Path:
     return path.with_name(path.name + TEMPORARY_SUFFIX)
 
 
+def find_status(path: Path) -> os.stat_result | None:
+    """Return None only if nothing is at `path`."""
+    try:
+        return path.stat()
+    except (FileNotFoundError, NotADirectoryError):
+        return None
+
+
 def path_exists(path: Path) -> bool:
-    """Unlike `Path.exists`, raise if the answer is unknown, as after an I/O error."""
-    try:
-        path.stat()
-    except (FileNotFoundError, NotADirectoryError):
-        return False
-    return True
+    return find_status(path) is not None
 
 
-def is_file_at_path(descriptor: int, path: Path) -> bool:
-    """Return False if the open file was deleted, moved or replaced, or hidden by a mount."""
-    try:
-        return os.path.samestat(os.fstat(descriptor), path.stat())
-    except (FileNotFoundError, NotADirectoryError):
-        return False
+def is_directory(path: Path) -> bool:
+    return (status := find_status(path)) is not None and stat.S_ISDIR(status.st_mode)
 
 
-def sync_directory(directory: Path) -> None:
+def is_file_at_path(opened: os.stat_result, path: Path) -> bool:
+    """Return False if an open file was deleted, moved, replaced or hidden by a mount."""
+    return (status := find_status(path)) is not None and os.path.samestat(opened, status)
+
+
+def list_paths(directory: Path, pattern: str) -> list[Path]:
+    """Return the entries of `directory` whose names match the shell-style `pattern`."""
+    return sorted(path for path in directory.iterdir() if fnmatch.fnmatchcase(path.name, pattern))
+
+
+@contextlib.contextmanager
+def _sync_afterwards(directory: Path) -> Iterator[None]:
+    """Opens `directory` first, so that a lack of file descriptors leaves nothing half done."""
     descriptor = os.open(directory, os.O_RDONLY | os.O_DIRECTORY)
     try:
+        yield
         os.fsync(descriptor)
     finally:
         os.close(descriptor)
 
 
+def sync_directory(directory: Path) -> None:
+    with _sync_afterwards(directory):
+        pass
+
+
 def create_directory(directory: Path) -> None:
-    if not directory.is_dir():
+    if not is_directory(directory):
         create_directory(directory.parent)
-        directory.mkdir(mode=0o700, exist_ok=True)
-        sync_directory(directory.parent)
+        with _sync_afterwards(directory.parent):
+            directory.mkdir(mode=0o700, exist_ok=True)
 
 
 def rename_path(source: Path, target: Path) -> None:
-    source.replace(target)
-    sync_directory(target.parent)
-    if source.parent != target.parent:
-        sync_directory(source.parent)
+    with contextlib.ExitStack() as syncs:
+        for directory in dict.fromkeys([source.parent, target.parent]):
+            syncs.enter_context(_sync_afterwards(directory))
+        source.replace(target)
 
 
 @contextlib.contextmanager
@@ -80,10 +105,14 @@ def open_replacement(
 
 
 def write_file(path: Path, chunks: Iterable[bytes]) -> None:
-    """Replace the file at `path` atomically."""
-    with open_replacement(path, get_temporary_path(path)) as file:
-        file.writelines(chunks)
-    sync_directory(path.parent)
+    """Replace the file at `path` atomically. Opens nothing once it has read from `chunks`."""
+    with _sync_afterwards(path.parent), open_replacement(path, get_temporary_path(path)) as file:
+        unsynced_bytes = 0
+        for chunk in chunks:
+            unsynced_bytes += file.write(chunk)
+            if unsynced_bytes >= _MAX_UNSYNCED_BYTES:
+                os.fdatasync(file.fileno())
+                unsynced_bytes = 0
 
 
 def write_private_file(path: Path, content: bytes, *, overwrite: bool = True) -> None:
@@ -103,7 +132,7 @@ def delete_directory(directory: Path) -> None:
 
 def list_numbered_paths(directory: Path, prefix: str) -> list[Path]:
     """Return the paths named `<prefix>-<number>`, in ascending order of number."""
-    paths = [path for path in directory.glob(f"{prefix}-*") if _get_suffix(path).isdecimal()]
+    paths = [path for path in list_paths(directory, f"{prefix}-*") if _get_suffix(path).isdecimal()]
     return sorted(paths, key=lambda path: int(_get_suffix(path)))
 
 

@@ -17,7 +17,12 @@ import msgspec
 from topicring.model.descriptor import validate_publisher
 from topicring.model.errors import InvalidRequestError
 from topicring.model.manifest import Manifest
-from topicring.runtime.files import create_directory, sync_directory, write_private_file
+from topicring.runtime.files import (
+    create_directory,
+    path_exists,
+    sync_directory,
+    write_private_file,
+)
 from topicring.trust import certificates
 from topicring.trust.credentials import Credentials
 from topicring.trust.revocation import RevocationList, sign_revocations, verify_revocations
@@ -44,6 +49,16 @@ class Issuance(msgspec.Struct, frozen=True):
     expires_at: int
     token_id: str | None = None  # None for a peer certificate.
     format_version: Literal[1] = 1
+
+
+def _remove_torn_line(lines: bytes) -> bytes:
+    """An interrupted write leaves part of a line, whose token or certificate nobody received."""
+    last_line = lines.rpartition(b"\n")[2]
+    try:
+        msgspec.json.decode(last_line)
+    except ValueError:
+        return lines.removesuffix(last_line)
+    return lines
 
 
 def generate_exchange_id() -> str:
@@ -135,14 +150,15 @@ class Authority:
 
     def read_issuances(self) -> list[Issuance]:
         try:
-            return msgspec.json.Decoder(Issuance).decode_lines(self._issuances_path.read_bytes())
+            lines = _remove_torn_line(self._issuances_path.read_bytes())
+            return msgspec.json.Decoder(Issuance).decode_lines(lines)
         except FileNotFoundError:
             return []
         except ValueError as error:
             raise InvalidRequestError(f"cannot read {self._issuances_path}: {error}") from error
 
     def read_signed_revocations(self) -> bytes:
-        return self._revocations_path.read_bytes() if self._revocations_path.exists() else b""
+        return self._revocations_path.read_bytes() if path_exists(self._revocations_path) else b""
 
     def read_revocations(self) -> RevocationList:
         signed_list = self.read_signed_revocations()
@@ -189,7 +205,14 @@ class Authority:
 
     def _record_issuance(self, issuance: Issuance) -> None:
         """Without its record, a token would escape the revocation of its publisher."""
-        with self._issuances_path.open("ab") as file:
+        with self._issuances_path.open("a+b") as file:
+            fcntl.flock(file, fcntl.LOCK_EX)
+            file.seek(max(0, file.tell() - 1))
+            if file.read() not in (b"", b"\n"):
+                file.seek(0)
+                lines = _remove_torn_line(file.read())
+                file.truncate(len(lines))
+                file.write(b"\n" if lines.rpartition(b"\n")[2] else b"")
             file.write(msgspec.json.encode(issuance) + b"\n")
             file.flush()
             os.fsync(file.fileno())

@@ -23,14 +23,17 @@ def package(tmp_path):
     package = tmp_path / "topicring" / "curve"
     package.mkdir(parents=True)
     (package.parent / "__init__.py").touch()
+    for name in ("model", "index"):
+        (package.parent / name).mkdir()
     shutil.copy(jit.__file__, package)
     (package / "caller.py").write_text(CALLER)
     return package
 
 
-def run_kernel(package, value):
+def run_kernel(package, value, max_file_bytes=-1):
     (package / "constant.py").write_text(f"VALUE = {value}")
-    command = [sys.executable, "-B", "-c", "import topicring.curve.caller"]
+    limit = f"import resource; resource.setrlimit(resource.RLIMIT_FSIZE, ({max_file_bytes}, -1))"
+    command = [sys.executable, "-B", "-c", f"{limit}; import topicring.curve.caller"]
     return subprocess.run(command, cwd=package.parents[1], capture_output=True, text=True)
 
 
@@ -46,3 +49,21 @@ def test_kernel_runs_without_a_writable_cache_directory(package, monkeypatch):
     result = run_kernel(package, 7)
     assert result.stdout == "7 0\n"
     assert "set NUMBA_CACHE_DIR" in result.stderr
+
+
+@pytest.mark.parametrize("suffix", ["nbi", "nbc"])
+def test_empty_cache_file_is_replaced(package, suffix):
+    run_kernel(package, 7)
+    [path] = package.glob(f"__pycache__/*.{suffix}")
+    path.write_bytes(b"")
+    assert [run_kernel(package, 7).stdout for _ in range(2)] == ["7 0\n", "7 1\n"]
+
+
+def test_failed_write_after_an_upgrade_runs_no_old_code(package):
+    run_kernel(package, 7)
+    [index_path] = package.glob("__pycache__/*.nbi")
+    # The index fits in the limit, and the machine code does not.
+    result = run_kernel(package, 8, max_file_bytes=index_path.stat().st_size + 100)
+    assert result.stdout == "8 0\n"
+    assert "cannot write the kernel cache" in result.stderr
+    assert run_kernel(package, 8).stdout == "8 0\n"

@@ -43,6 +43,23 @@ class StoredReplica:
     entries: Sequence[Entry]  # Consecutive, from snapshot.point.index + 1.
 
 
+@dataclass(frozen=True)
+class DiskSpace:
+    free_bytes: int
+    total_bytes: int
+
+
+class Spool(Protocol):
+    """A temporary file for a snapshot that is being received. It ends with the process."""
+
+    async def append(self, data: bytes) -> None: ...
+
+    def read_at(self, offset: int, byte_count: int) -> bytes:
+        """Block until the bytes are read. Any thread may call it."""
+
+    def close(self) -> None: ...
+
+
 class Disk(Protocol):
     """Holds at most one replica. Each operation is atomic, and durable once it completes.
 
@@ -69,6 +86,11 @@ class Disk(Protocol):
 
     async def quarantine(self) -> None:
         """Rename an untrusted replica, for inspection; `load` then returns None."""
+
+    async def open_spool(self) -> Spool: ...
+
+    async def measure_space(self) -> DiskSpace:
+        """Also raises `DiskFailedError` if the replica's files are no longer at their paths."""
 
     def read_watermark(self) -> bytes | None:
         """Return the value that survives a process restart but not a host restart."""

@@ -2,7 +2,8 @@
 
 The trailer holds the identity, the hard state and the snapshot reference. Each append overwrites it
 and writes a new one, so the usual append is one statement that changes one page, and a log that
-has lost its last rows has no trailer.
+has lost its last rows has no trailer. Rows that the snapshot includes are garbage, which is deleted
+in small steps.
 """
 
 import sqlite3
@@ -22,6 +23,7 @@ _SETTINGS = """
     PRAGMA locking_mode = EXCLUSIVE;  -- Before WAL is used: no shared memory, no lock calls.
     PRAGMA synchronous = FULL;        -- In WAL mode, NORMAL does not sync a commit.
     PRAGMA secure_delete = OFF;       -- Some builds default to overwriting every freed page.
+    PRAGMA temp_store = MEMORY;       -- A write must need no new file descriptor.
     PRAGMA cache_size = 64;
     PRAGMA wal_autocheckpoint = 500;
     PRAGMA journal_size_limit = 2097152;
@@ -30,6 +32,15 @@ _SCHEMA = """
     PRAGMA auto_vacuum = FULL;
     PRAGMA journal_mode = WAL;
     CREATE TABLE log (position INTEGER PRIMARY KEY, record BLOB NOT NULL);
+"""
+# The first of the rows up to a position that have about 1 MiB together.
+_FIND_GARBAGE = """
+    SELECT min(position) FROM (
+        SELECT position, sum(size) OVER (ORDER BY position DESC) - size AS later_bytes FROM (
+            SELECT position, length(record) AS size FROM log
+            WHERE position <= ? ORDER BY position DESC LIMIT 2048
+        )
+    ) WHERE later_bytes < 1048576
 """
 _ROWS_PER_STATEMENT = 256
 # SQLite writes each byte twice, and rows compress to half. A smaller entry would save no page.
@@ -68,6 +79,11 @@ class LogFile:
         (check_result,) = self._database.execute("PRAGMA quick_check(1)").fetchone()
         if check_result != "ok":
             raise CorruptDataError(f"the log fails SQLite's integrity check: {check_result}")
+        # The check does not cover the file header's versions, which select these two properties.
+        (journal_mode,) = self._database.execute("PRAGMA journal_mode").fetchone()
+        if journal_mode != "wal":
+            raise CorruptDataError(f"the log has journal_mode {journal_mode}, expected wal")
+        self._database.executescript("BEGIN; DELETE FROM log WHERE position < 0; ROLLBACK;")
         rows = self._database.execute("SELECT position, record FROM log ORDER BY 1 DESC")
         trailer_position, record = rows.fetchone() or (0, None)
         payload = decode_record(f"trailer {trailer_position}", record)
@@ -77,8 +93,8 @@ class LogFile:
         point = self.trailer.snapshot.point
         self._terms = [point.term]
         entries = []
-        query = "SELECT position, record FROM log WHERE position < ? ORDER BY 1"
-        for position, record in self._database.execute(query, [trailer_position]):
+        query = "SELECT position, record FROM log WHERE position > ? AND position < ? ORDER BY 1"
+        for position, record in self._database.execute(query, [point.index, trailer_position]):
             if position != self._next_index:
                 raise CorruptDataError(f"the log has row {position}, expected {self._next_index}")
             payload = decode_record(self._format_next_label(), record)
@@ -108,13 +124,26 @@ class LogFile:
 
     def set_snapshot(self, snapshot: SnapshotFile, *, keep_later_entries: bool) -> None:
         point, old_index = snapshot.point, self.trailer.snapshot.point.index
-        if keep_later_entries and point.index < old_index:
-            raise ValueError(f"snapshot index must be at least {old_index}, got {point.index}")
+        if keep_later_entries and not old_index <= point.index < self._next_index:
+            raise ValueError(
+                f"snapshot index must be in {old_index}..{self._next_index - 1}, got {point.index}"
+            )
         last_deleted = point.index if keep_later_entries else self._next_index
         self._terms = [point.term, *self._terms[last_deleted - old_index + 1 :]]
         self.trailer = replace(self.trailer, snapshot=snapshot, last_term=self._terms[-1])
-        self._commit_rows([("DELETE FROM log WHERE position <= ?", [last_deleted])], [])
+        deletion = ("DELETE FROM log WHERE position > ?", [point.index])
+        self._commit_rows([] if keep_later_entries else [deletion], [])
+
+    def delete_some_garbage(self) -> bool:
+        """Return False if there was none. The newest rows go first, because they end the file."""
+        last_index = self.trailer.snapshot.point.index
+        (first_index,) = self._database.execute(_FIND_GARBAGE, [last_index]).fetchone()
+        if first_index is None:
+            return False
+        statement = "DELETE FROM log WHERE position BETWEEN ? AND ?"
+        self._database.execute(statement, [first_index, last_index])
         self.checkpoint_wal()
+        return True
 
     def checkpoint_wal(self) -> None:
         """Copy the WAL into the database file, sync both, and release the space of deleted rows."""

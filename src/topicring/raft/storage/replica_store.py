@@ -8,11 +8,14 @@ import os
 import shutil
 import sqlite3
 import threading
+import time
 from collections.abc import Callable, Sequence
 from contextlib import closing
 from pathlib import Path
+from typing import TypeVar
 
 from topicring.raft.core.state import Entry, HardState
+from topicring.raft.storage.descriptors import retry_without_descriptors
 from topicring.raft.storage.disk import (
     CorruptDataError,
     DiskFailedError,
@@ -28,8 +31,11 @@ from topicring.raft.storage.snapshot_file import (
 )
 from topicring.runtime import files
 
+T = TypeVar("T")
+
 MAX_QUARANTINED_COPIES = 3
 LOG_NAME = "log.sqlite"
+_WAL_NAME = f"{LOG_NAME}-wal"
 
 # These say nothing about the stored bytes, so they must not cause a quarantine.
 _ENVIRONMENT_ERROR_CODES = (
@@ -42,89 +48,126 @@ _ENVIRONMENT_ERROR_CODES = (
 
 
 class ReplicaStore:
-    """`append` may run during `save_snapshot`. No other two operations may overlap."""
+    """`append` and `check_files` may run during `save_snapshot`. Nothing else may overlap.
+
+    A step that finds no free file descriptor is repeated, so each one that opens a file can be.
+    """
 
     def __init__(self, data_directory: Path) -> None:
         self._data_directory = data_directory
         self._log: LogFile | None = None
         self._log_lock = threading.Lock()
+        self._directory = data_directory  # Of the open replica.
+        self._files: dict[Path, os.stat_result] = {}  # All that a restart would need.
 
     def load(self) -> StoredReplica | None:
         self.close()
         directory = self._delete_obsolete_replicas()
         # A killed process may have left changes that are visible but not yet durable.
-        files.sync_directory(self._data_directory)
+        retry_without_descriptors(lambda: files.sync_directory(self._data_directory))
         if directory is None:
             return None
         try:
-            return self._open_replica(directory)
+            return self._open_replica(directory, _read_replica)
         except CorruptDataError:
             # SQLite reports a failed read as corruption. A lasting read error raises OSError here,
             # and a transient one does not repeat.
-            for path in directory.glob(f"{LOG_NAME}*"):
-                path.read_bytes()
-        return self._open_replica(directory)
+            retry_without_descriptors(lambda: _read_log_files(directory))
+        return self._open_replica(directory, _read_replica)
 
     def create(self, identity: Identity, hard_state: HardState, snapshot: Snapshot) -> None:
         self.close()
         self._delete_obsolete_replicas()
-        directory = files.get_next_numbered_path(self._data_directory, "replica")
+        directory = self._find_next_path("replica")
         temporary_directory = files.get_temporary_path(directory)
         temporary_directory.mkdir()
-        reference = write_snapshot(temporary_directory, identity.member_id, snapshot)
-        with closing(LogFile(temporary_directory / LOG_NAME)) as log:
-            log.initialize(identity, hard_state, reference)
-        files.sync_directory(temporary_directory)
-        files.rename_path(temporary_directory, directory)
+        reference = retry_without_descriptors(
+            lambda: write_snapshot(temporary_directory, identity.member_id, snapshot)
+        )
+
+        def create_log() -> None:
+            for path in files.list_paths(temporary_directory, f"{LOG_NAME}*"):
+                path.unlink()
+            with closing(LogFile(temporary_directory / LOG_NAME)) as log:
+                log.initialize(identity, hard_state, reference)
+            files.sync_directory(temporary_directory)
+
+        retry_without_descriptors(create_log, temporary_directory)
+        retry_without_descriptors(lambda: files.rename_path(temporary_directory, directory))
         self._delete_obsolete_replicas()
-        self._log = LogFile(directory / LOG_NAME)
-        self._use_log(LogFile.load_entries)
+        self._open_replica(directory, lambda _, log: log.load_entries())
 
     def append(self, hard_state: HardState, entries: Sequence[Entry]) -> None:
-        self._use_log(lambda log: log.append_entries(hard_state, entries))
+        self._write_log(lambda log: log.append_entries(hard_state, entries))
 
     def save_snapshot(self, snapshot: Snapshot, keep_later_entries: bool) -> None:
-        member_id = self._get_log().trailer.identity.member_id
-        directory = self._delete_obsolete_replicas()
-        if directory is None:
-            raise DiskFailedError(f"the replica in {self._data_directory} has disappeared")
-        file = write_snapshot(directory, member_id, snapshot)
-        self._use_log(lambda log: log.set_snapshot(file, keep_later_entries=keep_later_entries))
-        delete_other_snapshots(directory, file)
+        member_id, directory = self._get_log().trailer.identity.member_id, self._directory
+        self.check_files()
+        file = retry_without_descriptors(lambda: write_snapshot(directory, member_id, snapshot))
+
+        def refer_to_snapshot(log: LogFile) -> None:
+            del self._files[directory / log.trailer.snapshot.name]
+            self._files[directory / file.name] = (directory / file.name).stat()
+            log.set_snapshot(file, keep_later_entries=keep_later_entries)
+
+        self._write_log(refer_to_snapshot)
+        retry_without_descriptors(lambda: delete_other_snapshots(directory, file))
+        started_at = time.monotonic()
+        while self._write_log(LogFile.delete_some_garbage):
+            time.sleep(time.monotonic() - started_at)  # The lock is not fair to waiting appends.
+            started_at = time.monotonic()
+
+    def check_files(self) -> None:
+        if self._log is not None:
+            self._write_log(lambda _: None)
 
     def delete(self) -> None:
         self.close()
         if directory := self._delete_obsolete_replicas():
-            files.delete_directory(directory)
+            target = files.get_temporary_path(directory)
+            retry_without_descriptors(lambda: files.rename_path(directory, target))
+            self._delete_obsolete_replicas()
 
     def quarantine(self) -> None:
         self.close()
         if directory := self._delete_obsolete_replicas():
-            target = files.get_next_numbered_path(self._data_directory, "quarantine")
-            files.rename_path(directory, target)
-        copies = files.list_numbered_paths(self._data_directory, "quarantine")
-        for copy in copies[:-MAX_QUARANTINED_COPIES]:
-            shutil.rmtree(copy)
+            target = self._find_next_path("quarantine")
+            retry_without_descriptors(lambda: files.rename_path(directory, target))
+
+        def delete_old_copies() -> None:
+            copies = files.list_numbered_paths(self._data_directory, "quarantine")
+            for copy in copies[:-MAX_QUARANTINED_COPIES]:
+                shutil.rmtree(copy)
+
+        retry_without_descriptors(delete_old_copies)
 
     def close(self) -> None:
         log, self._log = self._log, None
         if log is not None:
             log.close()
 
-    def _open_replica(self, directory: Path) -> StoredReplica:
+    def _open_replica(self, directory: Path, read_log: Callable[[Path, LogFile], T]) -> T:
         path = directory / LOG_NAME
-        if not path.exists():
+        if not files.path_exists(path):
             raise CorruptDataError(f"{path} is missing")
-        log = LogFile(path)
-        try:
-            replica = _read_replica(directory, log)
-        except Exception as error:
-            log.close()
-            if _is_corruption(error, path):
-                raise CorruptDataError(f"{path} is damaged: {error}") from error
-            raise
-        self._log = log
-        return replica
+
+        def open_log() -> T:
+            log = LogFile(path)
+            try:
+                result = read_log(directory, log)
+                # The WAL may be new, and SQLite ignores a failure to sync its directory.
+                files.sync_directory(directory)
+                paths = [path, directory / _WAL_NAME, directory / log.trailer.snapshot.name]
+                self._files = {each: each.stat() for each in paths}
+            except Exception as error:
+                log.close()
+                if _is_corruption(error, path):
+                    raise CorruptDataError(f"{path} is damaged: {error}") from error
+                raise
+            self._log, self._directory = log, directory
+            return result
+
+        return retry_without_descriptors(open_log, directory)
 
     def _get_log(self) -> LogFile:
         if (log := self._log) is None:
@@ -133,23 +176,44 @@ class ReplicaStore:
             )
         return log
 
-    def _use_log(self, operation: Callable[[LogFile], object]) -> None:
+    def _write_log(self, operation: Callable[[LogFile], T]) -> T:
         with self._log_lock:
             try:
-                operation(self._get_log())
+                result = operation(self._get_log())
+                # The sync of a deleted file succeeds, but is no copy.
+                for path, status in self._files.items():
+                    if not files.is_file_at_path(status, path):
+                        raise DiskFailedError(f"{path} was deleted, replaced or unmounted")
             except Exception:
                 # After a failed fsync, a later one may succeed without writing the lost pages.
                 self.close()
                 raise
+            return result
+
+    def _find_next_path(self, prefix: str) -> Path:
+        return retry_without_descriptors(
+            lambda: files.get_next_numbered_path(self._data_directory, prefix)
+        )
 
     def _delete_obsolete_replicas(self) -> Path | None:
         """Return the directory of the current replica."""
-        for path in self._data_directory.glob(f"replica-*{files.TEMPORARY_SUFFIX}"):
-            shutil.rmtree(path)
-        directories = files.list_numbered_paths(self._data_directory, "replica")
-        for path in directories[:-1]:
-            files.delete_directory(path)
-        return directories[-1] if directories else None
+
+        def delete_directories() -> Path | None:
+            for path in files.list_paths(
+                self._data_directory, f"replica-*{files.TEMPORARY_SUFFIX}"
+            ):
+                shutil.rmtree(path)
+            directories = files.list_numbered_paths(self._data_directory, "replica")
+            for path in directories[:-1]:
+                files.delete_directory(path)
+            return directories[-1] if directories else None
+
+        return retry_without_descriptors(delete_directories)
+
+
+def _read_log_files(directory: Path) -> None:
+    for path in files.list_paths(directory, f"{LOG_NAME}*"):
+        path.read_bytes()
 
 
 def _read_replica(directory: Path, log: LogFile) -> StoredReplica:

@@ -1,8 +1,11 @@
-"""A snapshot on disk: an immutable file of length-prefixed, compressed records."""
+"""A snapshot on disk: an immutable file of length-prefixed, compressed records.
+
+A transfer sends the same encoding.
+"""
 
 import struct
 from collections import deque
-from collections.abc import Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 
 import msgspec
@@ -12,13 +15,15 @@ from topicring.model.ring import MemberId
 from topicring.raft.core.state import SnapshotPoint
 from topicring.raft.storage.disk import CorruptDataError, Snapshot
 from topicring.raft.storage.records import decode_record, encode_record
-from topicring.runtime.files import get_next_numbered_path, write_file
+from topicring.runtime.files import find_status, get_next_numbered_path, list_paths, write_file
 
 # Level 1 adds entropy coding, which doubles the time and saves under a tenth of keys and vectors.
 COMPRESSION_LEVEL = -1
 
 _PREFIX = "snapshot"
 _LENGTH = struct.Struct("<I")
+
+ByteReader = Callable[[int, int], bytes]  # Takes an offset and a byte count.
 
 
 class SnapshotFile(msgspec.Struct, frozen=True, array_like=True):
@@ -29,37 +34,38 @@ class SnapshotFile(msgspec.Struct, frozen=True, array_like=True):
     byte_count: int
 
 
+def encode_segments(label: str, segments: Iterable[bytes]) -> Iterator[bytes]:
+    """Yield one length-prefixed record for each segment."""
+    compressor = zstandard.ZstdCompressor(COMPRESSION_LEVEL)
+    for number, segment in enumerate(segments):
+        record = encode_record(f"{label} segment {number}", compressor.compress(segment))
+        yield _LENGTH.pack(len(record)) + record
+
+
+def decode_segments(label: str, read_at: ByteReader, byte_count: int) -> Iterator[bytes]:
+    """Read, verify and decompress one segment at a time."""
+    return map(zstandard.decompress, _read_payloads(label, read_at, byte_count))
+
+
 def write_snapshot(directory: Path, member_id: MemberId, snapshot: Snapshot) -> SnapshotFile:
     path = get_next_numbered_path(directory, _PREFIX)
-
-    def encode_segments() -> Iterator[bytes]:
-        compressor = zstandard.ZstdCompressor(COMPRESSION_LEVEL)
-        for number, segment in enumerate(snapshot.segments):
-            label = _format_label(member_id, snapshot.point, number)
-            record = encode_record(label, compressor.compress(segment))
-            yield _LENGTH.pack(len(record))
-            yield record
-
-    write_file(path, encode_segments())
+    write_file(path, encode_segments(_format_label(member_id, snapshot.point), snapshot.segments))
     return SnapshotFile(path.name, snapshot.point, path.stat().st_size)
 
 
 def read_snapshot(directory: Path, member_id: MemberId, reference: SnapshotFile) -> Snapshot:
     """Verify every segment now; decompress each one when the caller iterates."""
     path = directory / reference.name
-    if not path.exists() or path.stat().st_size != reference.byte_count:
+    if (status := find_status(path)) is None or status.st_size != reference.byte_count:
         raise CorruptDataError(f"{path} is missing, or does not have {reference.byte_count} bytes")
-    payloads: deque[memoryview] = deque()
+    label = _format_label(member_id, reference.point)
     with path.open("rb") as file:
-        while prefix := file.read(_LENGTH.size):
-            length = min(int.from_bytes(prefix, "little"), reference.byte_count)
-            label = _format_label(member_id, reference.point, len(payloads))
-            payloads.append(decode_record(label, file.read(length)))
+        payloads = deque(_read_payloads(label, lambda _, count: file.read(count), status.st_size))
     return Snapshot(reference.point, _decompress_segments(payloads))
 
 
 def delete_other_snapshots(directory: Path, current: SnapshotFile) -> None:
-    for path in directory.glob(f"{_PREFIX}-*"):
+    for path in list_paths(directory, f"{_PREFIX}-*"):
         if path.name != current.name:
             path.unlink()
 
@@ -70,5 +76,14 @@ def _decompress_segments(payloads: deque[memoryview]) -> Iterator[bytes]:
         yield decompressor.decompress(payloads.popleft())
 
 
-def _format_label(member_id: MemberId, point: SnapshotPoint, number: int) -> str:
-    return f"member {member_id} snapshot {point.index} segment {number}"
+def _read_payloads(label: str, read_at: ByteReader, byte_count: int) -> Iterator[memoryview]:
+    offset = number = 0
+    while offset < byte_count:
+        length = min(int.from_bytes(read_at(offset, _LENGTH.size), "little"), byte_count)
+        yield decode_record(f"{label} segment {number}", read_at(offset + _LENGTH.size, length))
+        offset += _LENGTH.size + length
+        number += 1
+
+
+def _format_label(member_id: MemberId, point: SnapshotPoint) -> str:
+    return f"member {member_id} snapshot {point.index}"

@@ -4,22 +4,27 @@ import asyncio
 import fcntl
 import os
 import queue
+import shutil
 import sqlite3
+import tempfile
 import threading
 from collections.abc import Callable, Sequence
-from contextlib import ExitStack
+from contextlib import ExitStack, suppress
 from functools import partial
 from pathlib import Path
-from typing import Any, TypeVar
+from typing import IO, Any, TypeVar
 from urllib.parse import quote
 
 from topicring.model.errors import TopicringError
 from topicring.raft.core.state import Entry, HardState
+from topicring.raft.storage.descriptors import retry_without_descriptors
 from topicring.raft.storage.disk import (
     CorruptDataError,
     DiskFailedError,
+    DiskSpace,
     Identity,
     Snapshot,
+    Spool,
     StoredReplica,
 )
 from topicring.raft.storage.records import FORMAT_VERSION, decode_record, encode_record
@@ -69,7 +74,7 @@ class SqliteDisk:
         await self._submit_exclusive(lambda: self._store.create(identity, hard_state, snapshot))
 
     def append(self, hard_state: HardState, entries: Sequence[Entry]) -> asyncio.Future[None]:
-        return self._submit_operation(partial(self._store.append, hard_state, tuple(entries)))
+        return self._submit_job(partial(self._store.append, hard_state, tuple(entries)))
 
     async def save_snapshot(self, snapshot: Snapshot, *, keep_later_entries: bool) -> None:
         future = self._create_future()
@@ -93,6 +98,21 @@ class SqliteDisk:
 
     async def quarantine(self) -> None:
         await self._submit_exclusive(self._store.quarantine)
+
+    async def open_spool(self) -> Spool:
+        def create_file() -> IO[bytes]:
+            return tempfile.TemporaryFile(suffix=files.TEMPORARY_SUFFIX, dir=self._directory)
+
+        file = await self._submit_operation(lambda: retry_without_descriptors(create_file))
+        return _SpoolFile(file, self._submit_job)
+
+    async def measure_space(self) -> DiskSpace:
+        def measure() -> DiskSpace:
+            self._store.check_files()
+            usage = shutil.disk_usage(self._directory)
+            return DiskSpace(usage.free, usage.total)
+
+        return await self._submit_operation(measure)
 
     def read_watermark(self) -> bytes | None:
         return self._watermark.read()
@@ -130,7 +150,8 @@ class SqliteDisk:
     async def close(self) -> None:
         if self._is_closed:
             return
-        closed = self._submit_exclusive(self._store.close)
+        self._jobs.put(self._wait_for_snapshots)
+        closed = self._submit_job(self._store.close)
         closed.add_done_callback(lambda _: self._resources.close())
         self._is_closed = True
         self._jobs.put(None)
@@ -140,43 +161,64 @@ class SqliteDisk:
         files.create_directory(self._directory)
         descriptor = os.open(self._directory, os.O_RDONLY | os.O_DIRECTORY)
         resources.callback(os.close, descriptor)
+        self._directory_status = os.fstat(descriptor)
         try:
             fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
         except BlockingIOError:
             message = f"the data directory {self._directory} is in use by another process"
             raise DirectoryLockedError(message) from None
 
+    def _check_directory(self) -> None:
+        """Whatever is at the path instead is not locked, and may be a bare mount point."""
+        if not files.is_file_at_path(self._directory_status, self._directory):
+            raise DiskFailedError(
+                f"the data directory {self._directory} was deleted, replaced or unmounted; "
+                "restore its volume, and restart the peer"
+            )
+
     def _get_value_path(self, name: str) -> Path:
         return self._directory / f"{quote(name, safe='')}.value"
 
     def _read_value(self, name: str) -> bytes | None:
         try:
-            return bytes(decode_record(f"value {name}", self._get_value_path(name).read_bytes()))
+            record = retry_without_descriptors(self._get_value_path(name).read_bytes)
+            return bytes(decode_record(f"value {name}", record))
         except (FileNotFoundError, CorruptDataError):
             return None
 
     def _write_value(self, name: str, value: bytes) -> None:
-        files.write_file(self._get_value_path(name), [encode_record(f"value {name}", value)])
+        record = encode_record(f"value {name}", value)
+        retry_without_descriptors(lambda: files.write_file(self._get_value_path(name), [record]))
 
     def _create_future(self) -> asyncio.Future[Any]:
         if self._is_closed:
             raise DiskFailedError(f"the data directory {self._directory} is closed")
         return asyncio.get_running_loop().create_future()
 
-    def _submit_operation(self, operation: Callable[[], T]) -> asyncio.Future[T]:
+    def _submit_job(self, operation: Callable[[], T]) -> asyncio.Future[T]:
         future = self._create_future()
         self._jobs.put(partial(self._run_job, operation, future))
         return future
 
+    def _submit_operation(self, operation: Callable[[], T]) -> asyncio.Future[T]:
+        """Like `_submit_job`, for an `operation` that finds its files by their paths."""
+
+        def run_in_directory() -> T:
+            self._check_directory()
+            result = operation()
+            self._check_directory()
+            return result
+
+        return self._submit_job(run_in_directory)
+
     def _submit_exclusive(self, operation: Callable[[], T]) -> asyncio.Future[T]:
         """Like `_submit_operation`, but `operation` also waits for the snapshots being saved."""
+        self._jobs.put(self._wait_for_snapshots)
+        return self._submit_operation(operation)
 
-        def run_after_snapshots() -> T:
-            if self._snapshot_thread is not None:
-                self._snapshot_thread.join()
-            return operation()
-
-        return self._submit_operation(run_after_snapshots)
+    def _wait_for_snapshots(self) -> None:
+        if self._snapshot_thread is not None:
+            self._snapshot_thread.join()
 
     def _run_jobs(self) -> None:
         while job := self._jobs.get():
@@ -197,6 +239,32 @@ class SqliteDisk:
 
     def _build_failure(self, error: Exception) -> DiskFailedError:
         return DiskFailedError(f"disk operation failed in {self._directory}: {error}")
+
+
+class _SpoolFile:
+    def __init__(
+        self, file: IO[bytes], submit_job: Callable[[Callable[[], None]], asyncio.Future[None]]
+    ) -> None:
+        self._file = file
+        self._submit_job = submit_job
+
+    async def append(self, data: bytes) -> None:
+        def write_data() -> None:
+            self._file.write(data)
+            self._file.flush()
+
+        await self._submit_job(write_data)
+
+    def read_at(self, offset: int, byte_count: int) -> bytes:
+        try:
+            return os.pread(self._file.fileno(), byte_count, offset)
+        except (OSError, ValueError) as error:
+            raise DiskFailedError(f"cannot read the received snapshot: {error}") from error
+
+    def close(self) -> None:
+        # On the disk thread: a write may be in progress, and freeing a large file takes time.
+        with suppress(DiskFailedError):
+            self._submit_job(self._file.close).cancel()  # The job runs nonetheless.
 
 
 def _resolve_future(future: asyncio.Future[Any], result: object, failure: Exception | None) -> None:

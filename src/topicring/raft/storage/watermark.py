@@ -83,7 +83,7 @@ class WatermarkFile:
             raise OSError("the write of the watermark was incomplete")
 
     def delete(self) -> None:
-        if files.is_file_at_path(self._descriptor, self.path):
+        if files.is_file_at_path(os.fstat(self._descriptor), self.path):
             self.path.unlink()
 
     def close(self) -> None:
@@ -115,7 +115,8 @@ def _open_locked_file(path: Path) -> int:
                     f"another process on this host runs with the same credentials, and has locked "
                     f"{path}; stop it, or give this process credentials of its own"
                 ) from None
-            if files.is_file_at_path(descriptor, path):  # The last holder may have deleted it.
+            # The last holder may have deleted the file.
+            if files.is_file_at_path(os.fstat(descriptor), path):
                 cleanup.pop_all()
                 return descriptor
 
