@@ -18,6 +18,8 @@ class LeaderLocator:
         self._tried_names: set[str] = set()
         self._unconnectable: set[PeerInfo] = set()
         self._silent_until: dict[str, float] = {}
+        self._undialable_names: set[str] = set()
+        self._relay_names: set[str] = set()
 
     def choose_peer(self, record: RangeRecord) -> PeerInfo | None:
         """Return the presumed leader, or else a member that can name it; None to back off."""
@@ -40,6 +42,10 @@ class LeaderLocator:
 
     def record_redirect(self, peer: PeerInfo, leader: PeerInfo | None) -> None:
         self._hint = leader
+        if leader and self._is_undialable(leader) and peer.name not in self._relay_names:
+            # A firewall may admit no new link to the leader, while `peer` has an open one.
+            self._hint = peer
+            self._relay_names.add(peer.name)
         self._tried_names.add(peer.name)
         self._unconnectable.clear()
 
@@ -47,12 +53,16 @@ class LeaderLocator:
         self._tried_names.add(peer.name)
         if isinstance(error, NotSentError):
             self._unconnectable.add(peer)
+            self._undialable_names.add(peer.name)
             return
         self._unconnectable.clear()
         if isinstance(error, NoReplyError):
             self._silent_until[peer.name] = self._context.runtime.get_time() + SILENT_LEADER_DELAY
         elif isinstance(error, OverloadedError):
             self._hint = peer
+
+    def is_relay(self, peer: PeerInfo) -> bool:
+        return peer.name in self._relay_names
 
     def is_last_attempt_unsent(self) -> bool:
         return bool(self._unconnectable)
@@ -62,6 +72,11 @@ class LeaderLocator:
         return bool(self._unconnectable) and all(
             member.peer in self._unconnectable for member in record.members
         )
+
+    def _is_undialable(self, peer: PeerInfo) -> bool:
+        endpoint = self._context.endpoint
+        has_failed = peer.name in self._undialable_names or endpoint.is_suspected(peer)
+        return has_failed and not endpoint.is_connected(peer)
 
     def _is_silent(self, peer: PeerInfo, now: float) -> bool:
         is_recent = now < self._silent_until.get(peer.name, -math.inf)

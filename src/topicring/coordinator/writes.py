@@ -195,7 +195,8 @@ class _SpanWrite:
                 break
             elif peer := self._locator.choose_peer(route.record):
                 relay = self._choose_relay(route, peer, is_retry=retry_count > 0)
-                if await self._send_attempt(relay or peer, may_relay=bool(relay)):
+                may_relay = relay is not None or self._locator.is_relay(peer)
+                if await self._send_attempt(relay or peer, may_relay=may_relay):
                     return
                 if self._locator.is_group_down(route.record):
                     await self._wait_for_refresh()

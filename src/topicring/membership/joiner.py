@@ -1,6 +1,7 @@
 """Gets a peer without a group admitted to one."""
 
 import asyncio
+import contextlib
 import logging
 from collections import deque
 from collections.abc import Callable, Iterable
@@ -10,15 +11,18 @@ from topicring.gossip.range_map import RangeMap
 from topicring.membership.leadership.reconfigurator import ADDRESS_CHECK_TIMEOUT
 from topicring.membership.messages import JOIN_GROUP, JoinRequest
 from topicring.model.errors import InvalidRequestError, TopicringError
-from topicring.model.ring import GroupId, Member, RangeRecord, generate_id
+from topicring.model.ring import GroupId, Member, PeerInfo, RangeRecord, generate_id
 from topicring.raft.driver.startup import create_learner
 from topicring.raft.storage.disk import Identity, StoredReplica
 from topicring.replica.context import ReplicaContext
 from topicring.replica.group_caller import GroupCaller
+from topicring.transport.hello import DuplicateNameError, describe_duplicate
+from topicring.transport.method import CallError
 
 logger = logging.getLogger(__name__)
 
 JOIN_TIMEOUT = 12.0
+DUPLICATE_CHECK_TIMEOUT = 1.0
 MAX_AVOIDED_GROUPS = 4
 RECORD_POLL_COUNT = 15
 RECORD_POLL_INTERVAL = 0.1
@@ -34,7 +38,7 @@ class Joiner:
         self,
         context: ReplicaContext,
         range_map: RangeMap,
-        on_unreachable_address: Callable[[TopicringError], None],
+        on_fatal_error: Callable[[TopicringError], None],
     ) -> None:
         self.next_group_id: GroupId | None = None  # Tried once, before `choose_group`.
         self.is_address_verified = False
@@ -42,7 +46,7 @@ class Joiner:
         self._avoided_ids: deque[GroupId] = deque(maxlen=MAX_AVOIDED_GROUPS)
         self._context = context
         self._range_map = range_map
-        self._on_unreachable_address = on_unreachable_address
+        self._on_fatal_error = on_fatal_error
         self._address_failure_count = 0
         self._address_timeout_count = 0
 
@@ -56,6 +60,9 @@ class Joiner:
             context.manifest, self._range_map, endpoint.local, context.runtime.rng, avoided_ids
         )
         if record is None or endpoint.ring_id is None:
+            return None
+        if not self.is_address_verified and (duplicate := await self._find_duplicate()):
+            self._on_fatal_error(DuplicateNameError(describe_duplicate(duplicate)))
             return None
         member = Member(generate_id(context.runtime.rng), endpoint.local, is_voter=False)
         request = JoinRequest(record.group_id, member, not self.is_address_verified)
@@ -76,6 +83,18 @@ class Joiner:
         identity = Identity(endpoint.ring_id, record.group_id, member.id)
         return await create_learner(context.disk, identity, reply.configuration)
 
+    async def _find_duplicate(self) -> PeerInfo | None:
+        """A leader without a link to the other process of this name would admit this one too."""
+        endpoint = self._context.endpoint
+        for record in self._range_map.get_records():
+            for member in record.members:
+                if member.peer.name == endpoint.local.name:
+                    with contextlib.suppress(CallError):
+                        hello = await endpoint.probe_address(member.peer, DUPLICATE_CHECK_TIMEOUT)
+                        if hello.incarnation != endpoint.incarnation:
+                            return hello.peer
+        return None
+
     async def _wait_for_record(self, group_id: GroupId) -> RangeRecord | None:
         """The new group of a split may not be in this peer's map yet."""
         for _ in range(RECORD_POLL_COUNT):
@@ -93,4 +112,4 @@ class Joiner:
             self._address_failure_count >= MAX_ADDRESS_FAILURES
             or self._address_timeout_count >= MAX_CONSECUTIVE_ADDRESS_TIMEOUTS
         ):
-            self._on_unreachable_address(error)
+            self._on_fatal_error(error)

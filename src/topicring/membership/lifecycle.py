@@ -2,6 +2,7 @@
 
 import asyncio
 import logging
+import math
 from collections import deque
 
 from topicring.curve.interval import KEY_SPACE
@@ -20,6 +21,7 @@ from topicring.replica.replica import Replica
 from topicring.replica.service import ReplicaService
 from topicring.replica.state import RangeState
 from topicring.runtime.tasks import Signal, TaskSet
+from topicring.transport.hello import DuplicateNameError
 
 logger = logging.getLogger(__name__)
 
@@ -27,6 +29,7 @@ OFFER_LIFETIME = 20.0
 FIRST_JOIN_DELAY = 0.1
 MAX_JOIN_DELAY = 2.0
 DISK_RETRY_DELAY = 20.0
+DUPLICATE_REPORT_DURATION = 30.0
 RECOVERY_CHECK_PERIOD = 0.5
 # A disk that cannot take this much more would fail again at the next write.
 DISK_PROBE_BYTES = 2 << 20
@@ -55,6 +58,15 @@ class MembershipLifecycle:
         self._recovered_state: RangeState | None = None
         self._is_leaving = False
         self._has_left = False
+        self._has_been_member = False  # Under an id that a configuration lists.
+        self._duplicate: DuplicateNameError | None = None
+        self._duplicate_seen_at = -math.inf
+        context.endpoint.watch_duplicates(self._handle_duplicate)
+
+    def get_duplicate_error(self) -> DuplicateNameError | None:
+        """Return why peers have lately refused this process, if another one has its name."""
+        age = self._context.runtime.get_time() - self._duplicate_seen_at
+        return self._duplicate if age < DUPLICATE_REPORT_DURATION else None
 
     @property
     def replica(self) -> Replica | None:
@@ -91,7 +103,9 @@ class MembershipLifecycle:
                 if self.disk_error:
                     raise UnavailableError("the disk failed: stop the peer, and it is replaced")
                 if self.current and not await self.current.request_removal():
-                    raise UnavailableError(f"the exchange would have fewer than {COPY_COUNT} peers")
+                    raise UnavailableError(
+                        f"the exchange would have fewer than {COPY_COUNT} healthy peers"
+                    )
                 await asyncio.sleep(FIRST_JOIN_DELAY)
         finally:
             self._is_leaving = False
@@ -180,6 +194,14 @@ class MembershipLifecycle:
     def _report_fatal_error(self, error: TopicringError) -> None:
         if not self._fatal_error.done():
             self._fatal_error.set_result(error)
+
+    def _handle_duplicate(self, error: DuplicateNameError) -> None:
+        """A member keeps running: its group may need its copy, and the other process has none."""
+        if not self._has_been_member:
+            self._report_fatal_error(error)
+        elif self.get_duplicate_error() is None:
+            logger.warning("other peers refuse this process: %s", error)
+        self._duplicate, self._duplicate_seen_at = error, self._context.runtime.get_time()
 
     def _handle_new_fence(self) -> None:
         if self.current:
@@ -282,6 +304,8 @@ class MembershipLifecycle:
             return
         self.current, self._service.replica = membership, membership.replica
         self._joiner.is_address_verified = True
+        configuration = membership.replica.log.latest_configuration
+        self._has_been_member |= configuration.get_member(stored.identity.member_id) is not None
         logger.info("member %x of group %x", stored.identity.member_id, stored.identity.group_id)
 
     async def _close_replica(self) -> None:

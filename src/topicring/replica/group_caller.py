@@ -32,10 +32,15 @@ class GroupCaller:
         self._preferred: PeerInfo | None = None
 
     async def call(
-        self, method: Method[Request, Reply | Redirect], request: Request, timeout: float
+        self,
+        method: Method[Request, Reply | Redirect],
+        request: Request,
+        timeout: float,
+        attempt_timeout: float = ATTEMPT_TIMEOUT,
     ) -> Reply:
         """Send the idempotent `request` to one member after another, until one handles it.
 
+        `attempt_timeout` doubles after each attempt without a reply, up to ATTEMPT_TIMEOUT.
         Raises `NoReplyError` if none does: an attempt may have taken effect nonetheless.
         """
         deadline = self._runtime.get_time() + timeout
@@ -51,10 +56,12 @@ class GroupCaller:
                 asked.append(peer)
                 self._preferred = None
                 try:
-                    attempt_timeout = min(remaining, ATTEMPT_TIMEOUT)
-                    reply = await self._endpoint.call(peer, method, request, attempt_timeout)
+                    call_timeout = min(remaining, attempt_timeout)
+                    reply = await self._endpoint.call(peer, method, request, call_timeout)
                 except (CallError, UnavailableError, OutcomeUnknownError) as error:
                     failure = f"{peer.name}: {error}"
+                    if isinstance(error, NoReplyError):
+                        attempt_timeout = min(2 * attempt_timeout, ATTEMPT_TIMEOUT)
                     continue
                 if not isinstance(reply, Redirect):
                     self._preferred = peer

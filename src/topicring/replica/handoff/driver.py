@@ -9,7 +9,7 @@ import logging
 
 from topicring.model.ring import RangeRecord
 from topicring.replica.context import ReplicaContext
-from topicring.replica.group_caller import GroupCaller
+from topicring.replica.group_caller import ATTEMPT_TIMEOUT, GroupCaller
 from topicring.replica.handoff import steps
 from topicring.replica.handoff.copier import ROWS_PER_STAGE, Copier
 from topicring.replica.handoff.messages import (
@@ -29,6 +29,8 @@ logger = logging.getLogger(__name__)
 MAX_CATCH_UP_PASSES = 2
 # The target also polls for an abort, so telling it is worth only a short wait.
 CANCEL_TIMEOUT = 1.0
+# Writes may be frozen, so a step without rows is soon repeated through another member.
+SMALL_STEP_TIMEOUT = 2.0
 
 
 class HandoffDriver:
@@ -133,7 +135,9 @@ class HandoffDriver:
     async def _send_step(
         self, target: GroupCaller, step: steps.TargetStep, timeout: float = STEP_TIMEOUT
     ) -> RangeRecord | None:
-        reply = await target.call(PROPOSE_STEP, StepRequest(target.group_id, step), timeout)
+        request = StepRequest(target.group_id, step)
+        first_timeout = ATTEMPT_TIMEOUT if isinstance(step, steps.Stage) else SMALL_STEP_TIMEOUT
+        reply = await target.call(PROPOSE_STEP, request, timeout, first_timeout)
         if reply.record is not None:
             self._context.directory.merge_records([reply.record])
         if not reply.is_accepted:

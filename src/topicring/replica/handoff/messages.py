@@ -19,6 +19,7 @@ class HandoffRefusedError(TopicringError):
 class StepRequest(msgspec.Struct, array_like=True):
     group_id: GroupId
     step: TargetStep
+    may_relay: bool = True  # A follower passes it to its leader, which the source may not reach.
 
 
 class StepReply(msgspec.Struct, array_like=True, tag=1):

@@ -1,9 +1,10 @@
 """Answers the other group of a handoff."""
 
+import contextlib
 from collections.abc import Callable
 
 from topicring.curve.interval import Interval
-from topicring.model.ring import VOTER_COUNT, GroupId
+from topicring.model.ring import VOTER_COUNT, GroupId, PeerInfo
 from topicring.replica.handoff.messages import (
     GET_PHASE,
     PROPOSE_STEP,
@@ -15,9 +16,13 @@ from topicring.replica.handoff.messages import (
 )
 from topicring.replica.handoff.steps import Reserve, Seal
 from topicring.replica.messages import Redirect
+from topicring.replica.replica import Replica
 from topicring.replica.service import ReplicaService
 from topicring.transport.endpoint import Endpoint
-from topicring.transport.method import Sender
+from topicring.transport.method import CallError, Sender
+
+# After this many seconds without a heartbeat, the leader may be dead.
+MAX_LEADER_SILENCE = 1.0
 
 
 class HandoffService:
@@ -27,6 +32,7 @@ class HandoffService:
         service: ReplicaService,
         is_fenced: Callable[[GroupId, int, Interval], bool],
     ) -> None:
+        self._endpoint = endpoint
         self._is_fenced = is_fenced
         self._service = service
         endpoint.register(PROPOSE_STEP, self._handle_step)
@@ -34,6 +40,10 @@ class HandoffService:
 
     async def _handle_step(self, request: StepRequest, _: Sender) -> StepReply | Redirect:
         replica = self._service.get_replica(request.group_id)
+        if replica and request.may_relay and (leader := _find_relay_target(replica)):
+            relayed = StepRequest(request.group_id, request.step, may_relay=False)
+            with contextlib.suppress(CallError):
+                return await self._endpoint.call(leader, PROPOSE_STEP, relayed, STEP_TIMEOUT)
         if replica is None or not replica.log.is_leader:
             return self._service.redirect_to_leader(request.group_id)
         if isinstance(request.step, Reserve):
@@ -57,3 +67,10 @@ class HandoffService:
         if outgoing is None or outgoing.handoff.id != request.handoff_id:
             return PhaseReply(None)
         return PhaseReply(outgoing.phase)
+
+
+def _find_relay_target(replica: Replica) -> PeerInfo | None:
+    leader = replica.log.leader
+    if leader is None or leader.id == replica.identity.member_id:
+        return None
+    return leader.peer if replica.log.get_leader_silence() < MAX_LEADER_SILENCE else None
