@@ -7,6 +7,8 @@ from topicring.bench.http_client import HttpClient, Server
 from topicring.runtime.tasks import TaskSet
 
 PROBE_INTERVAL = 1.0
+# With fewer, concurrent requests to one peer open connections, whose handshakes set the p99.
+INITIAL_CONNECTION_COUNT = 3
 
 
 class EntryPool:
@@ -23,7 +25,7 @@ class EntryPool:
             if not await self._probe_server(server, "/livez"):
                 self.suspend_server(server)
 
-        await asyncio.gather(*map(open_connection, self._client.servers))
+        await asyncio.gather(*map(open_connection, self._client.servers * INITIAL_CONNECTION_COUNT))
 
     def choose_server(self) -> Server:
         return self._rng.choice(self._available or self._client.servers)

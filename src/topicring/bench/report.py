@@ -99,6 +99,7 @@ def _summarize_stage(stage: Stage, measurements: Measurements) -> Figures:
         "query_count": query_count,
         "query_p50_ms": _compute_milliseconds(latencies, 0.5),
         "query_p99_ms": _compute_milliseconds(latencies, 0.99),
+        "query_p999_ms": _compute_milliseconds(latencies, 0.999),
         "query_max_ms": _compute_milliseconds(latencies, 1.0),
         "worst_10_s_p99_ms": _compute_worst_window(traffic.query_latencies),
         "rate_answered_in_300_ms": traffic.answered_in_time_count / duration,
