@@ -6,7 +6,7 @@ import sys
 import click
 
 from tests.simulation.campaign import run_campaign
-from tests.simulation.faults import FAULT_NAMES
+from tests.simulation.faults import FAULT_NAMES, ISOLATED_FAULTS
 from tests.simulation.run import run_scenario
 from tests.simulation.scenario import generate_scenario
 
@@ -22,9 +22,10 @@ def parse_seeds(context, parameter, text):
 def parse_faults(context, parameter, text):
     if text is None:
         return None
+    known = ISOLATED_FAULTS if parameter.name == "isolated_faults" else FAULT_NAMES
     names = () if text == "none" else tuple(text.split(","))
-    if unknown := [name for name in names if name not in FAULT_NAMES]:
-        raise click.BadParameter(f"expected names among {', '.join(FAULT_NAMES)}, got {unknown}")
+    if unknown := [name for name in names if name not in known]:
+        raise click.BadParameter(f"expected names among {', '.join(known)}, got {unknown}")
     return names
 
 
@@ -45,6 +46,7 @@ def run_seed(overrides, is_logging, seed):
 @click.option("--rate", "request_rate", type=click.FloatRange(0.001), help="Requests a second.")
 @click.option("--faults", callback=parse_faults, help="Comma-separated fault names, or 'none'.")
 @click.option("--extra-faults", callback=parse_faults, help="Faults to add to the seed's own.")
+@click.option("--isolated-faults", callback=parse_faults, help="One runs alone, at the end.")
 def main(seeds, job_count, is_logging, **options):
     """Simulate an exchange under faults. The seed determines each option that is not given."""
     overrides = {name: value for name, value in options.items() if value is not None}

@@ -17,6 +17,7 @@ logger = logging.getLogger(__name__)
 
 READ_TIMEOUT = 2.0
 WRITE_TIMEOUT = 15.0
+_BODY_BYTES_PER_ROW = 300
 
 _REFUSALS = (
     errors.UnavailableError,
@@ -79,7 +80,11 @@ class CheckedClient:
         tick = self.history.begin_attempt(request.writes)
         label = f"write {request.id[-4:].hex()}"
         reply = await self._call_coordinator(
-            label, tick, node, lambda target: request.send(target, timeout)
+            label,
+            tick,
+            node,
+            lambda target: request.send(target, timeout),
+            body_bytes=_BODY_BYTES_PER_ROW * len(request.writes),
         )
         results = [reply] * len(request.writes) if isinstance(reply, Exception) else reply
         acknowledged = []
@@ -106,6 +111,7 @@ class CheckedClient:
             self.history.take_tick(),
             None,
             lambda target: target.delete([key], "other", request_id, WRITE_TIMEOUT),
+            body_bytes=_BODY_BYTES_PER_ROW,
         )
         if reply == [RowOutcome.APPLIED]:
             raise ViolationError(f"key {format_key(key)} was deleted by another publisher")
@@ -156,14 +162,14 @@ class CheckedClient:
         self.history.check_listing(interval, rows, tick, is_match)
         return next_start
 
-    async def _call_coordinator(self, label, tick, node, send):
+    async def _call_coordinator(self, label, tick, node, send, body_bytes=None):
         """Run `send(coordinator)` on `node` or a random one. Returns an expected error too."""
         node = node or self._choose_node()
         if node.peer is None:
             return errors.UnavailableError(f"peer {node.name} refused the connection")
         logger.debug("tick %d: %s through %s", tick, label, node.name)
         try:
-            reply = await node.process.run(send(node.peer.coordinator))
+            reply = await node.process.run(serve_request(node, send, body_bytes))
         except _EXPECTED_ERRORS as error:
             logger.debug("tick %d: %s failed: %r", tick, label, error)
             return error
@@ -178,6 +184,26 @@ class CheckedClient:
         # Clients' clocks differ, so issue times do not order requests.
         wall_time = self._exchange.scheduler.driver.host.get_wall_time() + self._rng.uniform(-2, 2)
         return generate_request_id(wall_time, self._rng)
+
+
+def serve_request(node, send, body_bytes=None):
+    """Return a coroutine that admits a request as the HTTP server does, and then awaits `send`.
+
+    `body_bytes` is None for a read.
+    """
+    process, coordinator = node.process, node.peer.coordinator
+
+    async def admit_and_send():
+        process.charge_operation("http_request")
+        arguments = (0, process.time()) if body_bytes is None else (body_bytes, None)
+        coordinator.admission.admit_request(*arguments)
+        try:
+            process.charge_operation("coordination")
+            return await send(coordinator)
+        finally:
+            coordinator.admission.release_request(*arguments)
+
+    return admit_and_send()
 
 
 def _classify_result(write, result):

@@ -20,8 +20,8 @@ class Costs:
     frame: float = 50e-6  # On each side. A call with TLS measured 90 to 155 µs a side.
     byte: float = 3e-9  # Of a frame, on each side.
     handshake: float = 4e-3  # On each side. Mutual TLS measured 3 to 6 ms with OpenSSL 3.0.
-    request: float = 500e-6  # At the entry peer: HTTP (150 µs), and planning.
-    refusal: float = 150e-6  # The part of `request` that precedes admission.
+    http_request: float = 150e-6  # At the entry peer, even if admission refuses it.
+    coordination: float = 350e-6  # Of an admitted request: planning, merging and encoding.
     search: float = 250e-6  # Of 250,000 rows.
     sync: float = 180e-6  # One SQLite commit.
     stored_row: float = 3e-6  # Each row that a replica inserts.

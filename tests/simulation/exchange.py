@@ -47,6 +47,7 @@ class Exchange:
         self.nodes = {}  # By name, without the decommissioned ones.
         self.drives = []  # With those of decommissioned nodes.
         self.watermarks = {}  # By peer name and host, for the nodes whose drives were copied.
+        self.has_seeds = True  # Whether the nodes that start from now on get `--join` addresses.
         self._clones = []
         self._newest_host = None
         self._node_indices = itertools.count()
@@ -141,7 +142,7 @@ class Exchange:
                 node.start()
 
     def choose_seeds(self, node):
-        addresses = self._get_member_addresses(node)
+        addresses = self._get_member_addresses(node) if self.has_seeds else []
         return self._rng.sample(addresses, min(_SEED_COUNT, len(addresses)))
 
     def replace_stale_seeds(self):

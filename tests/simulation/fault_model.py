@@ -1,80 +1,213 @@
-"""Keeps destructive faults within what a group is promised to survive without an operator.
+"""The fault model of docs/promises.md. A random fault that would exceed it is skipped.
 
-A member is *lost* if its disk is gone or untrustworthy, and *recovering* after its host rebooted.
-A group survives while a minority of its voters is lost or recovering, and also while none is lost,
-because all voters together can hold an election. Learners count too: any may be promoted next.
+| Fault | Limit |
+| Crash, pause, reboot, partition | None. |
+| Lost, corrupt, old, moved or cloned directory | In each configuration since the oldest restored
+    copy: 2 of 4 or more voters, 1 of 3, none of fewer. 3 voters also survive 2 lost disks, unless
+    the voters changed without the third. |
+| Clock stopped, drifting or wrong | 2 institutions, or any wall clocks alone. |
+
+Service needs a majority of voters unaffected, or all running. Every run must end in service, so a
+group with a destroyed peer keeps an unaffected majority.
 """
 
 import collections
+import math
+from dataclasses import dataclass
 
-from topicring.model.ring import VOTER_COUNT
+from topicring.model.ring import COPY_COUNT
+
+MAX_FAULTY_INSTITUTIONS = 2
+
+
+@dataclass(eq=False)
+class Damage:
+    """A fault of one peer's directory. It affects each id that the peer had before `end_time`."""
+
+    name: str
+    end_time: float  # Infinite while the fault lasts.
+    # Of the restored copy, until the peer has caught up. Otherwise infinite.
+    copy_time: float = math.inf
+    is_loss: bool = False
+
+
+@dataclass(eq=False)
+class _ConfigurationPeriod:
+    index: int
+    members: tuple
+    end_time: float = math.inf
+
+
+@dataclass(frozen=True, eq=False)
+class ClockFault:
+    institutions: frozenset
+    is_wall_only: bool
 
 
 class FaultModel:
-    def __init__(self, nodes, groups):
+    """Each `admit_` method records a fault and returns a true value, unless it exceeds a limit."""
+
+    def __init__(self, scheduler, nodes, allows_lost_majority=True):
+        self._allows_lost_majority = allows_lost_majority
+        self._scheduler = scheduler
         self._nodes = nodes
-        self._groups = groups
-        # Node names. Each stays until the node is next seen ready.
-        self._untrusted = set()
-        self._recovering = set()
+        self._periods = collections.defaultdict(list)  # By group id: its applied configurations.
+        self._admission_times = {}  # By member id.
+        self._damages = []
+        self._reboot_times = {}  # By peer name: the last one.
+        self._destroyed_names = set()
+        self._clock_faults = []
 
-    def record_disk_damage(self, node):
-        self._untrusted.add(node.name)
+    def record_configuration(self, group_id, configuration):
+        now, periods = self._scheduler.now, self._periods[group_id]
+        # A joint configuration also needs the voters of the one before it.
+        if not getattr(configuration, "is_joint", False):
+            for period in periods:
+                period.end_time = min(period.end_time, now)
+        periods.append(_ConfigurationPeriod(configuration.index, configuration.members))
+        for member in configuration.members:
+            self._admission_times.setdefault(member.id, now)
 
-    def record_power_loss(self, node):
-        self._recovering.add(node.name)
+    def admit_damage(self, nodes, *, copy_time=math.inf, is_loss=False, is_lasting=False):
+        """Return a `Damage` for each of `nodes`, or none. End a lasting one with `end_damage`."""
+        end_time = math.inf if is_lasting else self._scheduler.now
+        self._forget_repaired_copies()
+        damages = [Damage(node.name, end_time, copy_time, is_loss) for node in nodes]
+        self._damages += damages
+        if self._is_within_limits(nodes):
+            return damages
+        del self._damages[-len(damages) :]
+        return []
 
-    def can_lose_disks(self, nodes):
-        return self._can_survive(nodes, is_disk_lost=True)
+    def end_damage(self, damage):
+        damage.end_time = self._scheduler.now
 
-    def can_lose_power(self, nodes):
-        return self._can_survive(nodes, is_disk_lost=False)
+    def admit_destruction(self, node):
+        previous = self._destroyed_names
+        self._destroyed_names = previous | {node.name}
+        if self.admit_damage([node], is_lasting=True):
+            return True
+        self._destroyed_names = previous
+        return False
 
-    def _can_survive(self, nodes, *, is_disk_lost):
-        targets = collections.defaultdict(set)
-        for node in nodes:
-            if identity := node.stored_identity:
-                targets[identity.group_id].add(identity.member_id)
+    def admit_reboot(self, nodes):
+        previous = self._reboot_times
+        self._reboot_times = previous | {node.name: self._scheduler.now for node in nodes}
+        if all(self._can_serve(group_id) for group_id in self._find_group_ids(nodes)):
+            return True
+        self._reboot_times = previous
+        return False
+
+    def admit_clock_fault(self, hosts, *, is_wall_only):
+        """Return a `ClockFault` to pass to `end_clock_fault`, or None."""
+        fault = ClockFault(frozenset(host.institution for host in hosts), is_wall_only)
+        faults = [*self._clock_faults, fault]
+        institutions = frozenset().union(*(each.institutions for each in faults))
+        if len(institutions) > MAX_FAULTY_INSTITUTIONS and not all(f.is_wall_only for f in faults):
+            return None
+        self._clock_faults = faults
+        return fault
+
+    def end_clock_fault(self, fault):
+        self._clock_faults.remove(fault)
+
+    def _is_within_limits(self, nodes):
+        group_ids = self._find_group_ids(nodes)
+        return all(self._is_data_safe(key) and self._can_serve(key) for key in group_ids)
+
+    def _find_group_ids(self, nodes):
+        names = {node.name for node in nodes}
+        stored = [node.stored_identity for node in self._nodes.values()]
+        stored_ids = {identity.group_id for identity in stored if identity}
+        group_ids = []
+        for group_id, periods in self._periods.items():
+            if group_id not in stored_ids:  # The group has dissolved.
+                for period in periods:
+                    period.end_time = min(period.end_time, self._scheduler.now)
+            if any(member.peer.name in names for period in periods for member in period.members):
+                group_ids.append(group_id)
+        return group_ids
+
+    def _is_data_safe(self, group_id):
+        periods = self._periods[group_id]
+        names = {member.peer.name for period in periods for member in period.members}
+        copy_times = (damage.copy_time for damage in self._damages if damage.name in names)
+        oldest_copy_time = min(copy_times, default=math.inf)
+        for period in periods:
+            is_relevant = oldest_copy_time <= period.end_time < math.inf
+            if is_relevant and not self._has_tolerable_damage(period.members, ()):
+                return False
+        periods = self._get_current_periods(group_id)
         return all(
-            self._can_group_survive(group_id, member_ids, is_disk_lost)
-            for group_id, member_ids in targets.items()
+            self._has_tolerable_damage(period.members, self._get_learners(period))
+            or self._has_intact_third_voter(group_id, periods)
+            for period in periods
         )
 
-    def _can_group_survive(self, group_id, target_ids, is_disk_lost):
-        members = self._groups[group_id].members if group_id in self._groups else ()
-        if not target_ids <= {member.id for member in members}:
-            return False  # A target is between groups, and may be a founder of the next one.
-        self._clear_ready_nodes(members)
-        lost = {member.id for member in members if self._is_lost(group_id, member)}
-        if not lost and not is_disk_lost:
-            return True
-        recovering = {member.id for member in members if member.peer.name in self._recovering}
-        return len(lost | recovering | target_ids) <= (self._count_voters(group_id) - 1) // 2
+    def _has_tolerable_damage(self, members, learners):
+        """One of `learners` counts too: its promotion may already be on its way."""
+        voters = [member for member in members if member.is_voter]
+        damaged_count = sum(bool(self._find_damages(voter)) for voter in voters)
+        learner_count = min(1, sum(bool(self._find_damages(learner)) for learner in learners))
+        return damaged_count + learner_count <= min(2, max(0, len(voters) - 2))
 
-    def _count_voters(self, group_id):
-        """Return the lowest voter count in force: a configuration counts from its append."""
-        view = self._groups[group_id]
-        configurations = [view.members]
-        for member in view.members:
+    def _has_intact_third_voter(self, group_id, periods):
+        """Return whether 2 of 3 voters only lost their disks, and the third knows the voters."""
+        members = periods[0].members
+        if len(periods) > 1 or len(members) != COPY_COUNT or self._get_learners(periods[0]):
+            return False
+        intact = [member for member in members if not self._find_damages(member)]
+        is_lost = all(damage.is_loss for m in members for damage in self._find_damages(m))
+        if not (is_lost and intact) or (node := self._nodes.get(intact[0].peer.name)) is None:
+            return False
+        replica = node.drive.image.replica
+        if replica is None or replica.identity.group_id != group_id:
+            return False
+        return replica.snapshot.point.index + len(replica.entries) >= periods[0].index
+
+    def _can_serve(self, group_id):
+        for period in self._get_current_periods(group_id):
+            is_restricted = not self._allows_lost_majority and any(
+                map(self._find_damages, period.members)
+            )
+            names = (member.peer.name for member in period.members)
+            if not is_restricted and self._destroyed_names.isdisjoint(names):
+                continue
+            voters = [member for member in period.members if member.is_voter]
+            learners = self._get_learners(period)
+            affected_count = sum(map(self._is_affected, voters))
+            affected_count += any(map(self._is_affected, learners))
+            if affected_count > (len(voters) - 1) // 2:
+                return False
+        return True
+
+    def _get_current_periods(self, group_id):
+        """Return the configurations in force, with those that are appended but not applied."""
+        periods = [period for period in self._periods[group_id] if period.end_time == math.inf]
+        pending = {}
+        for member in periods[-1].members if periods else ():
             node = self._nodes.get(member.peer.name)
             if node and node.stored_identity and node.stored_identity.group_id == group_id:
-                configurations += [
-                    entry.members
-                    for entry in node.drive.image.replica.entries
-                    if entry.members and entry.index > view.applied_index
-                ]
-        return min(VOTER_COUNT, *(sum(m.is_voter for m in members) for members in configurations))
+                for entry in node.drive.image.replica.entries:
+                    if entry.members and entry.index > periods[-1].index:
+                        pending[entry.index, entry.term] = entry.members
+        return periods + [_ConfigurationPeriod(key[0], each) for key, each in pending.items()]
 
-    def _clear_ready_nodes(self, members):
-        for member in members:
-            node = self._nodes.get(member.peer.name)
-            if node is not None and node.is_ready:
-                self._untrusted.discard(node.name)
-                self._recovering.discard(node.name)
+    def _get_learners(self, period):
+        return [m for m in period.members if not m.is_voter and not m.is_absent]
 
-    def _is_lost(self, group_id, member):
-        node = self._nodes.get(member.peer.name)
-        if node is None or node.is_leaving or node.drive.is_failing or node.name in self._untrusted:
-            return True
-        identity = node.stored_identity
-        return identity is None or (identity.group_id, identity.member_id) != (group_id, member.id)
+    def _find_damages(self, member):
+        admission_time = self._admission_times.get(member.id, self._scheduler.now)
+        name = member.peer.name
+        return [d for d in self._damages if d.name == name and admission_time <= d.end_time]
+
+    def _is_affected(self, member):
+        admission_time = self._admission_times.get(member.id, self._scheduler.now)
+        is_rebooted = admission_time <= self._reboot_times.get(member.peer.name, -math.inf)
+        return is_rebooted or bool(self._find_damages(member))
+
+    def _forget_repaired_copies(self):
+        for damage in self._damages:
+            node = self._nodes.get(damage.name)
+            if damage.end_time < self._scheduler.now and node is not None and node.is_ready:
+                damage.copy_time = math.inf

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+from dataclasses import dataclass
 
 from tests.simulation.fault_model import FaultModel
 from tests.simulation.faults import FAULTS, HANDOFF_FAULTS
@@ -12,15 +13,27 @@ logger = logging.getLogger(__name__)
 
 _HANDOFF_FAULT_PROBABILITY = 0.25
 _CHURN_FAULTS = ("join", "leave", "replace")
+_BACKUP_INTERVAL = 10.0
+
+
+@dataclass(frozen=True)
+class Backup:
+    time: float
+    images: dict  # By node label.
 
 
 class FaultInjector:
     def __init__(self, exchange):
         self.exchange = exchange
         self.rng = exchange.scheduler.create_rng("faults")
-        self.model = FaultModel(exchange.nodes, exchange.monitor.groups)
+        self.model = FaultModel(
+            exchange.scheduler, exchange.nodes, "lost_majority" in exchange.scenario.faults
+        )
+        for group_id, view in exchange.monitor.groups.items():
+            self.model.record_configuration(group_id, view.configuration)
+        exchange.monitor.configuration_listeners.append(self.model.record_configuration)
         self.is_stopping = False
-        self.paused_host = None
+        self.backups = [self.take_backup()]
         self._stop_signal = Signal()
         self._tasks = TaskSet()
         self._active_faults = []
@@ -29,6 +42,8 @@ class FaultInjector:
         scenario = self.exchange.scenario
         if names := [name for name in scenario.faults if name in FAULTS]:
             self._tasks.spawn(self._draw_faults(names, 1 / scenario.mean_fault_gap))
+        if "old_backup" in scenario.faults:
+            self._tasks.spawn(self._take_backups())
         if scenario.hourly_churn:
             rate = scenario.hourly_churn * scenario.peer_count / 3600
             self._tasks.spawn(self._draw_faults(_CHURN_FAULTS, rate))
@@ -61,6 +76,26 @@ class FaultInjector:
         with contextlib.suppress(TimeoutError):
             async with asyncio.timeout(duration):
                 await self._stop_signal.wait_until(lambda: self.is_stopping)
+
+    async def restart_later(self, nodes):
+        await self.hold_fault()
+        for node in nodes:
+            node.start()
+
+    def take_backup(self):
+        images = {label: node.drive.image for label, node in self.exchange.nodes.items()}
+        return Backup(self.exchange.scheduler.now, images)
+
+    def get_members(self, node):
+        """Return the members of the group that `node` has stored, if any."""
+        identity = node.stored_identity
+        view = identity and self.exchange.monitor.groups.get(identity.group_id)
+        return view.members if view else ()
+
+    async def _take_backups(self):
+        while not self.is_stopping:
+            await asyncio.sleep(_BACKUP_INTERVAL)
+            self.backups.append(self.take_backup())
 
     async def _run_fault(self, name, nodes):
         await FAULTS[name](self, nodes)

@@ -12,7 +12,8 @@ class GroupView:
     """The most advanced state that any replica of one group has applied."""
 
     applied_index: int
-    members: tuple
+    configuration: object
+    members: tuple  # Without the absent ones.
     state: object  # The `RangeState` of that replica, which may since have died.
     ownership: tuple  # (interval, writable_interval, generation)
     handoff_phases: tuple  # (outgoing, incoming)
@@ -29,6 +30,7 @@ class OwnershipMonitor:
     def __init__(self):
         self.groups = {}
         self.handoff_listeners = []  # Called with the group id at each step of a handoff.
+        self.configuration_listeners = []  # Called with the group id and each new configuration.
 
     def observe_replica(self, replica):
         log, state = replica.log, replica.state
@@ -46,7 +48,12 @@ class OwnershipMonitor:
             return
         phases = tuple(handoff and handoff.phase for handoff in (state.outgoing, state.incoming))
         members = tuple(member for member in log.configuration.members if not member.is_absent)
-        self.groups[group_id] = GroupView(log.applied_index, members, state, ownership, phases)
+        self.groups[group_id] = GroupView(
+            log.applied_index, log.configuration, members, state, ownership, phases
+        )
+        if previous is None or log.configuration.index != previous.configuration.index:
+            for listener in self.configuration_listeners:
+                listener(group_id, log.configuration)
         if previous is None or ownership != previous.ownership:
             self._check_single_writer(group_id, state.writable_interval)
         if phases != (previous.handoff_phases if previous else (None, None)):

@@ -7,6 +7,8 @@ import logging
 from collections import Counter
 from dataclasses import dataclass
 
+from tests.simulation.availability import IsolatedInjector
+from tests.simulation.bootstrap import found_ring_with_crashes
 from tests.simulation.cpu import charge_table_operations
 from tests.simulation.exchange import Exchange
 from tests.simulation.injector import FaultInjector
@@ -63,7 +65,10 @@ async def start_ring(exchange):
         return
     founder_count = round(scenario.founder_fraction * min(scenario.peer_count, _MAX_FOUNDERS))
     founder_count = max(founder_count, COPY_COUNT)
-    await exchange.found_ring(founder_count)
+    if "bootstrap_crash" in scenario.faults:
+        await found_ring_with_crashes(exchange, founder_count)
+    else:
+        await exchange.found_ring(founder_count)
     for _ in range(scenario.peer_count - founder_count):
         exchange.add_node()
 
@@ -90,6 +95,10 @@ async def apply_load(exchange):
 
     await exchange.wait_until_converged()
     logger.info("converged")
+    if names := exchange.scenario.isolated_faults:
+        await IsolatedInjector(exchange, workload).run_fault(injector.rng.choice(names))
+        exchange.replace_stale_seeds()
+        await exchange.wait_until_converged()
     await workload.check_service()
     for state in exchange.monitor.get_owning_states():
         check_stored_rows(history, state)

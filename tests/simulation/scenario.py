@@ -3,7 +3,7 @@
 import random
 from dataclasses import dataclass, replace
 
-from tests.simulation.faults import DEFAULT_FAULTS
+from tests.simulation.faults import DEFAULT_FAULTS, DEFAULT_ISOLATED_FAULTS
 
 
 @dataclass(frozen=True)
@@ -29,6 +29,7 @@ class Scenario:
     uniform_fraction: float = 0.0  # Of the vectors. The others are skewed.
     convergence_timeout: float = 600.0
     institution_count: int = 0  # Hosts belong to them in turn. 0 gives each host its own.
+    isolated_faults: tuple = ()  # One of them runs alone, after the ring has converged.
 
     def get_institution(self, host_index):
         if self.institution_count == 1:
@@ -55,7 +56,10 @@ def generate_scenario(seed, extra_faults=(), **overrides):
         faults=tuple(name for name in DEFAULT_FAULTS if rng.random() < fault_probability),
         mean_fault_gap=rng.choice((1.0, 3.0, 8.0)),
         institution_count=rng.choice((0, 0, 0, 6, 3, 1)),
+        isolated_faults=DEFAULT_ISOLATED_FAULTS,
     )
+    if "faults" in overrides:
+        scenario = replace(scenario, isolated_faults=())
     scenario = replace(scenario, **overrides)
     return replace(scenario, faults=(*scenario.faults, *extra_faults))
 

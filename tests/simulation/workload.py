@@ -1,6 +1,7 @@
 """An open-loop mix of reads and writes, concentrated on the keys that changed last."""
 
 import asyncio
+import bisect
 import collections
 import itertools
 
@@ -13,6 +14,7 @@ from topicring.runtime.tasks import TaskSet
 _PUBLISHERS = ("alpha", "alpha2", "beta")
 _MAX_BATCH_ROWS = 1000
 _MAX_ATTEMPTS = 4
+_LARGE_DELETION_KEY_COUNTS = (65, 300)
 _FINAL_REQUEST_COUNT = 5
 _FINAL_TIMEOUT = 60.0
 
@@ -51,7 +53,7 @@ class Workload:
     async def check_service(self):
         """Check that a converged exchange takes writes, answers in full and lists every row."""
         for _ in range(_FINAL_REQUEST_COUNT):
-            if not await self.client.send_write(self._create_new_rows(5), _FINAL_TIMEOUT):
+            if not await self.client.send_write(self.create_new_rows(5), _FINAL_TIMEOUT):
                 raise ViolationError("a write failed after convergence")
             if not await self.client.query(self._vectors.draw_vector(), 20, _FINAL_TIMEOUT):
                 raise ViolationError("a query failed or was partial after convergence")
@@ -68,6 +70,7 @@ class Workload:
             **({} if self._exchange.scenario.is_key_set_fixed else insertions),
             self._register_again: 12,
             self._delete_rows: 10,
+            self._delete_and_restore_many_rows: 0.5,
             self._delete_as_other_publisher: 1,
             self._repeat_old_request: 6,
             self._query_topic: 15,
@@ -91,17 +94,17 @@ class Workload:
 
     async def _load_initial_rows(self):
         for remaining in range(self._exchange.scenario.initial_row_count, 0, -_MAX_BATCH_ROWS):
-            await self._send_write(self._create_new_rows(min(remaining, _MAX_BATCH_ROWS)))
+            await self._send_write(self.create_new_rows(min(remaining, _MAX_BATCH_ROWS)))
 
     async def _register_row(self):
-        await self._send_write(self._create_new_rows(1))
+        await self._send_write(self.create_new_rows(1))
 
     async def _register_batch(self):
-        await self._send_write(self._create_new_rows(self._rng.randint(2, 40)))
+        await self._send_write(self.create_new_rows(self._rng.randint(2, 40)))
 
     async def _register_surge(self):
         self._vectors.move_hot_topic()
-        await self._send_write(self._create_new_rows(self._rng.randint(100, _MAX_BATCH_ROWS)))
+        await self._send_write(self.create_new_rows(self._rng.randint(100, _MAX_BATCH_ROWS)))
 
     async def _register_again(self):
         await self._send_write(self.client.create_update(self._choose_key()))
@@ -111,6 +114,18 @@ class Workload:
         keys = list(dict.fromkeys(self._choose_key() for _ in range(key_count)))
         publisher = self.client.origins[keys[0]][0] if len(keys) == 1 else None
         await self._send_write(self.client.create_deletion(keys, publisher))
+
+    async def _delete_and_restore_many_rows(self):
+        """Take adjacent keys, so that most go to one range, in one command."""
+        keys = sorted(self._history.keys)
+        start = bisect.bisect_left(keys, self._choose_key())
+        keys = keys[start : start + self._rng.randint(*_LARGE_DELETION_KEY_COUNTS)]
+        await self._send_write(self.client.create_deletion(keys, None), read_count=4)
+        publisher = self.client.origins[keys[0]][0]
+        keys = [key for key in keys if self.client.origins[key][0] == publisher]
+        vectors = [self._history.get_vector(key) for key in keys]
+        sources = [self.client.origins[key][1] for key in keys]
+        await self._send_write(self.client.create_registration(publisher, vectors, sources))
 
     async def _delete_as_other_publisher(self):
         await self.client.delete_as_other_publisher(self._choose_key())
@@ -137,9 +152,10 @@ class Workload:
             self._rng.choice((None, None, None, source)),
         )
 
-    async def _send_write(self, request):
-        """Send `request` with retries under one id, then read one of its keys at once."""
-        key = self._rng.choice(request.writes).key
+    async def _send_write(self, request, read_count=1):
+        """Send `request` with retries under one id, then read `read_count` of its keys at once."""
+        keys = [write.key for write in self._rng.choices(request.writes, k=read_count)]
+        key = keys[0]
         self._requests.append(request)
         self._recent_keys.append(key)
         for _ in range(self._rng.randint(1, _MAX_ATTEMPTS)):
@@ -148,7 +164,7 @@ class Workload:
                 break
             await asyncio.sleep(self._rng.expovariate(2.0))
         self._recent_keys.append(key)
-        await self._read_key(key)
+        await asyncio.gather(*map(self._read_key, keys))
 
     async def _read_key(self, key):
         if self._rng.random() < 0.25:
@@ -156,7 +172,7 @@ class Workload:
         else:
             await self.client.query(self._history.get_vector(key), self._rng.choice((1, 3, 20)))
 
-    def _create_new_rows(self, row_count):
+    def create_new_rows(self, row_count):
         vectors = [self._vectors.draw_vector() for _ in range(row_count)]
         sources = [f"source-{next(self._source_numbers)}" for _ in range(row_count)]
         return self.client.create_registration(self._rng.choice(_PUBLISHERS), vectors, sources)

@@ -3,8 +3,6 @@ from types import SimpleNamespace
 import pytest
 
 from tests.simulation.convergence import find_unconverged_reason
-from tests.simulation.disk import DiskImage
-from tests.simulation.fault_model import FaultModel
 from tests.simulation.history import ViolationError, Write
 from tests.simulation.invariants import OwnershipMonitor, check_durability
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE, Interval
@@ -128,29 +126,3 @@ def test_unequal_replicas_are_a_violation(peers):
     peers["p1"].membership.replica.state.table.compute_checksum = lambda interval: 1
     with pytest.raises(ViolationError, match="different rows"):
         find_unconverged_reason(peers)
-
-
-def test_fault_model_counts_lost_and_recovering_members_together():
-    nodes = [
-        SimpleNamespace(
-            name=f"p{index}",
-            stored_identity=Identity(1, 1, index),
-            drive=SimpleNamespace(is_failing=False, image=DiskImage(SimpleNamespace(entries=[]))),
-            is_ready=False,
-            is_leaving=False,
-        )
-        for index in range(5)
-    ]
-    groups = {1: SimpleNamespace(members=build_members(5), applied_index=1)}
-    model = FaultModel({node.name: node for node in nodes}, groups)
-    assert model.can_lose_power(nodes)
-    assert model.can_lose_disks(nodes[:2]) and not model.can_lose_disks(nodes[:3])
-    model.record_disk_damage(nodes[0])
-    assert model.can_lose_power(nodes[1:2]) and not model.can_lose_power(nodes[1:3])
-    model.record_power_loss(nodes[1])
-    assert not model.can_lose_disks(nodes[2:3])
-    nodes[1].is_ready = True
-    assert model.can_lose_disks(nodes[2:3])
-    unapplied_shrink = SimpleNamespace(index=2, members=build_members(4))
-    nodes[3].drive.image.replica.entries.append(unapplied_shrink)
-    assert not model.can_lose_disks(nodes[2:3])

@@ -1,0 +1,47 @@
+"""Kills founders while `bootstrap` runs. The ring must still form."""
+
+import asyncio
+import contextlib
+import logging
+
+from topicring.model.errors import TopicringError
+
+logger = logging.getLogger(__name__)
+
+_BOOTSTRAP_TIMEOUT = 20.0
+_POLL_INTERVAL = 0.0002
+
+
+async def found_ring_with_crashes(exchange, founder_count):
+    rng = exchange.scheduler.create_rng("bootstrap")
+    founders = await exchange.start_founders(founder_count)
+    victims = rng.sample(founders, rng.randint(1, founder_count))
+    exchange.has_seeds = False  # Founders run without `--join`.
+    bootstrap = exchange.scheduler.driver.spawn(_attempt_bootstrap(exchange, founders))
+    if rng.random() < 0.7:
+        await exchange.wait_until(lambda: _has_stored_founder(founders), _POLL_INTERVAL)
+    else:
+        await asyncio.sleep(10 ** rng.uniform(-3, 0))
+    logger.info("fault bootstrap_crash: %s", " ".join(node.name for node in victims))
+    exchange.counters["fault.bootstrap_crash"] += 1
+    for node in victims:
+        node.kill()
+    await asyncio.sleep(rng.choice((0.1, 2.0, 30.0)))
+    for node in victims:
+        node.start()
+    await bootstrap
+    await exchange.wait_until(lambda: all(node.peer for node in founders))
+    if not _has_stored_founder(founders):
+        await exchange.run_bootstrap(founders)
+    await exchange.wait_until_converged()
+    exchange.has_seeds = True
+
+
+def _has_stored_founder(founders):
+    return any(node.stored_identity for node in founders)
+
+
+async def _attempt_bootstrap(exchange, founders):
+    with contextlib.suppress(TopicringError, TimeoutError):
+        async with asyncio.timeout(_BOOTSTRAP_TIMEOUT):
+            await exchange.run_bootstrap(founders)

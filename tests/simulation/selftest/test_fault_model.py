@@ -1,0 +1,94 @@
+from types import SimpleNamespace
+
+import pytest
+
+from tests.simulation.disk import DiskImage
+from tests.simulation.fault_model import FaultModel
+from topicring.model.ring import Member, PeerInfo
+from topicring.raft.core.state import Configuration, Entry, HardState, SnapshotPoint
+from topicring.raft.storage.disk import Identity, Snapshot, StoredReplica
+
+
+class Group:
+    def __init__(self, voter_count):
+        self.clock = SimpleNamespace(now=0.0)
+        self.nodes = [create_node(index) for index in range(7)]
+        self.model = FaultModel(self.clock, {node.name: node for node in self.nodes})
+        self.apply_configuration(range(voter_count))
+
+    def apply_configuration(self, voter_ids, learner_ids=()):
+        self.clock.now += 1
+        configuration = Configuration(int(self.clock.now), build_members(voter_ids, learner_ids))
+        self.model.record_configuration(1, configuration)
+
+
+def create_node(index):
+    snapshot = Snapshot(SnapshotPoint(1, 1, Configuration(1, ())), ())
+    replica = StoredReplica(Identity(1, 1, index), HardState(), snapshot, [])
+    drive = SimpleNamespace(image=DiskImage(replica))
+    return SimpleNamespace(
+        name=f"p{index}", stored_identity=replica.identity, drive=drive, is_ready=False
+    )
+
+
+def build_members(voter_ids, learner_ids=()):
+    """The last digit of a member's id is the index of its peer."""
+    return tuple(
+        Member(each, PeerInfo(f"p{each % 10}", "", "", ""), each in voter_ids)
+        for each in (*voter_ids, *learner_ids)
+    )
+
+
+@pytest.mark.parametrize(("voter_count", "limit"), [(5, 2), (4, 2), (3, 1), (2, 0)])
+def test_damage_is_limited_by_the_voter_count_and_reboots_are_not(voter_count, limit):
+    group = Group(voter_count)
+    admitted = [bool(group.model.admit_damage([node])) for node in group.nodes[: limit + 1]]
+    assert admitted == [True] * limit + [False]
+    assert group.model.admit_reboot(group.nodes)
+
+
+def test_three_voters_survive_two_lost_disks_unless_the_third_missed_a_change():
+    group = Group(3)
+    assert not group.model.admit_damage(group.nodes[:3], is_loss=True)
+    assert group.model.admit_damage(group.nodes[:2], is_loss=True)
+    group = Group(3)
+    group.apply_configuration([10, 1, 2])
+    assert not group.model.admit_damage(group.nodes[:2], is_loss=True)
+
+
+def test_damage_ends_with_its_id_but_counts_again_for_an_older_copy():
+    group = Group(5)
+    assert group.model.admit_damage(group.nodes[:2])
+    group.apply_configuration([10, 11, 2, 3, 4])
+    assert not group.model.admit_damage(group.nodes[2:3], copy_time=1.5)
+    assert group.model.admit_damage(group.nodes[2:4], copy_time=2.5)
+
+
+def test_unapplied_configuration_and_one_learner_count():
+    group = Group(5)
+    group.apply_configuration(range(5), [5, 6])
+    assert group.model.admit_damage(group.nodes[4:])
+    assert not group.model.admit_damage(group.nodes[:1])
+    group = Group(4)
+    group.nodes[0].drive.image.replica.entries.append(Entry(2, 1, b"", build_members(range(3))))
+    assert not group.model.admit_damage(group.nodes[:2])
+
+
+def test_group_with_a_destroyed_voter_keeps_an_unaffected_majority():
+    group = Group(5)
+    assert group.model.admit_destruction(group.nodes[0])
+    assert group.model.admit_reboot(group.nodes[1:2])
+    assert not group.model.admit_reboot(group.nodes[2:3])
+    assert not group.model.admit_destruction(group.nodes[2])
+    group.apply_configuration([5, 11, 2, 3, 4])
+    assert group.model.admit_reboot(group.nodes[1:])
+
+
+def test_clock_faults_are_limited_to_two_institutions_or_to_wall_clocks():
+    model = Group(5).model
+    hosts = [SimpleNamespace(institution=name) for name in "aaabc"]
+    stop = model.admit_clock_fault(hosts[:4], is_wall_only=False)
+    assert not model.admit_clock_fault(hosts[4:], is_wall_only=True)
+    model.end_clock_fault(stop)
+    assert model.admit_clock_fault(hosts, is_wall_only=True)
+    assert not model.admit_clock_fault(hosts[:1], is_wall_only=False)
