@@ -1,5 +1,6 @@
 """Faults of data directories: lost, corrupt, old, moved, cloned, failing and slow."""
 
+import contextlib
 import functools
 
 from tests.simulation.faults.processes import cut_power, get_hosts
@@ -43,8 +44,8 @@ async def corrupt_disk(injector, nodes):
 
 async def roll_back_disks(injector, nodes):
     backup = injector.take_backup()
-    await injector.hold_fault()
-    await _restore_backup(injector, "rollback", nodes[:2], backup)
+    async with _favor_old_copies(injector, nodes[:2]):
+        await _restore_backup(injector, "rollback", nodes[:2], backup)
 
 
 async def restore_old_backup(injector, nodes):
@@ -59,11 +60,11 @@ async def move_directory(injector, nodes):
         return
     original, node.drive = node.drive, node.copy_drive(_choose_host(injector, node))
     node.start()
-    await injector.hold_fault()
-    is_returning = injector.rng.random() < 0.8
-    if is_returning and _kill_for_damage(injector, "move_back", [node], copy_time=copy_time):
-        node.drive = original
-        await injector.restart_later([node])
+    async with _favor_old_copies(injector, [node]):
+        is_returning = injector.rng.random() < 0.8
+        if is_returning and _kill_for_damage(injector, "move_back", [node], copy_time=copy_time):
+            node.drive = original
+            await injector.restart_later([node])
 
 
 async def run_clone(name, injector, nodes):
@@ -110,6 +111,37 @@ async def slow_disks(injector, nodes):
     await injector.hold_fault()
     for drive in drives:
         drive.mean_latency -= extra_latency
+
+
+@contextlib.asynccontextmanager
+async def _favor_old_copies(injector, nodes):
+    """Wait for writes, and then run the block, which returns `nodes` to old copies.
+
+    Half of the time two other members miss those writes, and then run without the members that
+    have them. That is the only way for an old copy to form a majority that lacks a write.
+    """
+    if injector.rng.random() < 0.5:
+        await injector.hold_fault()
+        yield
+        return
+    members = sorted(injector.get_members(nodes[0]), key=lambda member: not member.is_voter)
+    others = [injector.exchange.nodes.get(member.peer.name) for member in members]
+    others = [node for node in dict.fromkeys(others) if node and node not in nodes]
+    lagging, current = others[: 3 - len(nodes)], others[3 - len(nodes) :]
+    await injector.hold_fault(injector.rng.uniform(0.1, 5.0))
+    injector.record_fault("crash", lagging)
+    for node in lagging:
+        node.kill()
+    await injector.hold_fault(injector.rng.uniform(0.1, 8.0))
+    injector.record_fault("crash", current + nodes)
+    for node in current + nodes:
+        node.kill()
+    for node in lagging:
+        node.start()
+    yield
+    for node in nodes:
+        node.start()
+    await injector.restart_later(current)
 
 
 def _choose_host(injector, node):
