@@ -60,8 +60,9 @@ class Exchange:
         self.run_command("init", "--dimensions", "16")
         self._token = self.run_command("issue-token", "--publisher", "lab").stdout.strip()
 
-    def run_command(self, *arguments):
-        command = [self._python, "-m", "topicring", *arguments]
+    def run_command(self, *arguments, host=None):
+        namespace = ["ip", "netns", "exec", f"h{host}"] if host else []
+        command = [*namespace, self._python, "-m", "topicring", *arguments]
         options = {"env": self._environment, "cwd": self.directory, "timeout": 60}
         return subprocess.run(command, capture_output=True, text=True, **options)
 
@@ -199,7 +200,12 @@ def run_hanging_disks(exchange):
         url = f"http://10.0.0.{healthy}:7400"
         print(" ", exchange.run_command("status", "--safe-to-stop", "--url", url).stdout.strip())
         result = exchange.run_command(
-            "leave", "--data-dir", str(exchange.directory / f"data{healthy}"), "--timeout", "10"
+            "leave",
+            "--data-dir",
+            str(exchange.directory / f"data{healthy}"),
+            "--timeout",
+            "15",
+            host=healthy,
         )
         print("  leave:", (result.stdout or result.stderr).strip())
     exchange.print_diagnosis(*faulty)

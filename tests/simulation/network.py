@@ -2,11 +2,11 @@
 
 import asyncio
 import errno
-import math
 from dataclasses import dataclass, replace
 
 from tests.simulation.connection import SimulatedConnection
 from tests.simulation.interface import HEALTHY_INTERFACE
+from topicring.transport.network import KEEPALIVE_IDLE
 
 _CONNECT_RETRY_DELAYS = (1, 2, 4, 8, 16, 32, 64)  # Linux's SYN retransmission schedule.
 
@@ -107,7 +107,7 @@ class SimulatedNetwork:
     """The `Network` of `process`, whose certificate bears `name`, or else the process's name."""
 
     # The period of the kernel's TCP keepalive, which keeps a connection through a firewall.
-    keepalive_interval = math.inf
+    keepalive_interval = KEEPALIVE_IDLE
 
     def __init__(self, fabric, process, listen_address=None, institution="", name=None):
         self.fabric = fabric

@@ -45,6 +45,9 @@ RowResult = RowOutcome | TopicringError
 AbandonmentCheck = Callable[[], bool] | None
 
 MAX_CONCURRENT_CHUNKS = 4
+# An attempt with this many rows waits until earlier ones have left this peer.
+MIN_PACED_ROWS = 64
+BACKLOG_POLL_INTERVAL = 0.005
 FIRST_ATTEMPT_TIMEOUT = 2.5
 ATTEMPT_TIMEOUT_PER_ROW = 0.001
 ATTEMPT_TIMEOUT_GROWTH = 1.5
@@ -194,6 +197,12 @@ class _SpanWrite:
                 self._failure = "no member of its group accepts a connection"
                 break
             elif peer := self._locator.choose_peer(route.record):
+                if len(self._rows) >= MIN_PACED_ROWS and context.endpoint.has_backlog(peer):
+                    # On a slow link, it would time out in the queue, and be queued again.
+                    self._failure = f"earlier writes fill the link to {peer.name}"
+                    self._locator.record_redirect(peer, peer)
+                    await asyncio.sleep(BACKLOG_POLL_INTERVAL)
+                    continue
                 relay = self._choose_relay(route, peer, is_retry=retry_count > 0)
                 may_relay = relay is not None or self._locator.is_relay(peer)
                 if await self._send_attempt(relay or peer, may_relay=may_relay):

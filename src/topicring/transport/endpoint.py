@@ -19,6 +19,8 @@ from topicring.transport.warmer import LinkWarmer
 
 Argument = TypeVar("Argument")
 
+BACKLOG_BYTES = 64 << 10
+
 
 class Endpoint:
     def __init__(
@@ -100,6 +102,12 @@ class Endpoint:
     def watch_duplicates(self, callback: Callable[[DuplicateNameError], None]) -> None:
         """Call `callback` whenever a peer refuses a link, because another process has this name."""
         self._pool.negotiator.on_duplicate = callback
+
+    def has_backlog(self, peer: PeerInfo) -> bool:
+        """Return whether a call to `peer` would wait behind BACKLOG_BYTES on a working link."""
+        link = self.get_link(peer.name)
+        is_full = link is not None and link.get_queued_bytes() > BACKLOG_BYTES
+        return is_full and not self.is_suspected(peer)
 
     def close_bulk_links(self) -> None:
         """Discard the bulk messages that have not been sent yet."""

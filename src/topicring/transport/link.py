@@ -121,6 +121,9 @@ class Link:
     def bound_age(self, local_time: float) -> float | None:
         return self.health.clock.bound_age(local_time, self._request_sent_at)
 
+    def get_queued_bytes(self) -> int:
+        return self._connection.get_queued_bytes()
+
     def send_request(self, method: Method[Any, Any], body: bytes, call: Call | None) -> None:
         """Start `call`, or send a one-way message if it is None."""
         connection = self._connection

@@ -115,6 +115,9 @@ class FakeEndpoint:
             lambda future: callback(argument, future.exception() or future.result())
         )
 
+    def has_backlog(self, peer):
+        return False
+
     def get_link(self, name):
         if name in self.cold_names:
             return None
