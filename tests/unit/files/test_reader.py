@@ -129,7 +129,7 @@ def test_delimited_error_names_cause(content, message):
         ("jsonl", '{"source": "a", "vector": [true, 0.5]}', "row 1, column 'vector': .*True"),
         ("jsonl", '{"source": 7, "vector": [1, 2]}', "row 1, column 'source'"),
         ("jsonl", '\n{"vector": [1, 2]}', "row 2: column 'source' is missing"),
-        ("jsonl", '{"source": "a", "vector": [NaN, 1]}', "row 1: .*NaN"),
+        ("jsonl", '{"source": "a", "vector": [NaN, 1]}', "row 1: JSON has no NaN"),
         ("jsonl", '[{"source": "a"}]', "a JSON array"),
         ("jsonl", "x\n" * 1000, "row 20: .*\nvalidation stopped"),
         ("jsonl", "x" * (MAX_LINE_LENGTH + 1), "line 1 is longer"),

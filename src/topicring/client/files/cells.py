@@ -23,6 +23,8 @@ from topicring.model.errors import InvalidRequestError
 _NUMBER_TYPES = frozenset((int, float))
 # How databases and pandas write an empty cell. Not "NA" or "None": a country and a licence.
 _NULL_CELLS = frozenset(("NULL", "\\N", "NaN", "<NA>"))
+# The first characters of these, of spreadsheet errors and of an escape.
+_MARKER_INITIALS = "N\\<#E'"
 _ESCAPE_HINT = "remove it, or start the cell with an apostrophe to keep it"
 
 
@@ -137,9 +139,11 @@ class CellParser:
 
 
 def _parse_text(cell: str, column: str, is_exported: bool) -> str | None:
+    text = cell.strip()
+    if text[:1] not in _MARKER_INITIALS:
+        return text
     if is_escaped(cell):
         return unescape_cell(cell)
-    text = cell.strip()
     if is_error_value(text):
         raise CellError(column, f"{reprlib.repr(cell)} is a spreadsheet error; {_ESCAPE_HINT}")
     return None if text in _NULL_CELLS and not is_exported else text

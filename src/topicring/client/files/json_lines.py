@@ -37,4 +37,6 @@ def _describe_error(line: str, error: Exception) -> str:
     encoded = line.rstrip().encode()
     offset = int(match[1]) if match else len(encoded)
     excerpt = encoded[max(0, offset - 20) : offset + 12].decode(errors="ignore")
+    if encoded[offset:].removeprefix(b"-").startswith((b"NaN", b"Infinity")):
+        return f"JSON has no NaN or Infinity, near {excerpt!r}; write null for a missing value"
     return f"{requirement}: {error} near {excerpt!r}"

@@ -1,4 +1,4 @@
-"""The published descriptors, in batches for `export` and `sync`."""
+"""The published descriptors, in batches for `export`."""
 
 import itertools
 import threading

@@ -1,18 +1,19 @@
 """The published descriptors, listed into a table while the caller validates its file."""
 
+import itertools
+import struct
 import threading
 from concurrent.futures import Future, wait
 from typing import Self
 
 import msgspec
-import numpy as np
 
-from topicring.client.files.formats import ProgressCallback, ignore_progress
-from topicring.client.files.listing import list_batches
-from topicring.client.files.rows import Row, RowTable, pack_vectors
+from topicring.client.files.formats import ProgressCallback
+from topicring.client.files.rows import Row, RowTable
 from topicring.client.sync_client import Client
 from topicring.model import api
 
+_BATCH_ROW_COUNT = 500
 _PROGRESS_INTERVAL = 0.1
 
 
@@ -47,18 +48,16 @@ class BackgroundListing:
 
     def _fill_table(self, client: Client) -> None:
         try:
-            for batch in list_batches(client, self.publisher, None, ignore_progress):
+            rows = map(_convert_descriptor, client.list_descriptors(publisher=self.publisher))
+            while batch := list(itertools.islice(rows, _BATCH_ROW_COUNT)):
                 with self._close_lock:
-                    self._table.append_rows(_convert_descriptors(batch))
+                    self._table.append_rows(batch)
         except Exception as error:
             self._completion.set_exception(error)
         else:
             self._completion.set_result(None)
 
 
-def _convert_descriptors(descriptors: list[api.Descriptor]) -> list[Row]:
-    vectors = pack_vectors(np.array([item.vector for item in descriptors], np.float32))
-    return [
-        Row(0, item.id, item.publisher, item.source, vector, msgspec.json.encode(item.metadata))
-        for item, vector in zip(descriptors, vectors, strict=True)
-    ]
+def _convert_descriptor(item: api.Descriptor) -> Row:
+    vector = struct.pack(f"{len(item.vector)}f", *item.vector)
+    return Row(0, item.id, item.publisher, item.source, vector, msgspec.json.encode(item.metadata))
