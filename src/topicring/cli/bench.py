@@ -18,6 +18,7 @@ from topicring.bench.measurements import Measurements, merge_measurements
 from topicring.bench.report import Report, build_report, build_table
 from topicring.bench.runner import run_benchmark
 from topicring.bench.settings import BenchmarkError, Settings, Target
+from topicring.cli.interruption import report_interruption
 from topicring.cli.operator_options import EXISTING_FILE, FiniteRange
 from topicring.cluster.local import LocalCluster
 from topicring.model.api import MAX_BATCH_SIZE, MAX_K
@@ -172,6 +173,10 @@ def _measure_exchange(
             stack.enter_context(cluster)
             startup_seconds = time.monotonic() - started_at
             peer_urls, token = cluster.urls, cluster.token
+        else:
+            stack.enter_context(
+                report_interruption("The descriptors that it has written remain in the exchange.")
+            )
         target = Target(peer_urls, entries or peer_urls, token.strip())
         measurements = uvloop.run(run_benchmark(target, settings, _report_progress))
     measurements.startup_seconds = startup_seconds

@@ -7,6 +7,7 @@ from pathlib import Path
 
 import click
 
+from topicring.cli.interruption import report_interruption
 from topicring.cli.operator_options import ADDRESS, SECONDS, add_exchange_directory_option
 from topicring.cli.peer_connection import open_endpoint
 from topicring.model.ring import COPY_COUNT, RingId
@@ -24,6 +25,10 @@ _RETRY_DELAY = 0.5
 @click.argument("addresses", type=ADDRESS, nargs=-1, metavar="ADDRESS ADDRESS ADDRESS...")
 @add_exchange_directory_option
 @click.option("--timeout", type=SECONDS, default=120.0, help="In seconds.")
+@report_interruption(
+    "Peers that have received the request continue, so the ring may still form. "
+    "If `topicring status` shows no ring, run the command again."
+)
 def bootstrap_ring(addresses: tuple[str, ...], exchange_directory: Path, timeout: float) -> None:
     """Found the ring, once, on 3 or more running peers.
 

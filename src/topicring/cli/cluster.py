@@ -11,6 +11,7 @@ from typing import Any, get_args
 
 import click
 
+from topicring.cli.interruption import report_interruption
 from topicring.cli.operator_options import (
     ADDRESS,
     DIRECTORY,
@@ -153,6 +154,10 @@ def add_peers(peer_count: int, directory: ClusterDirectory, timeout: float) -> N
 @manage_cluster.command("down")
 @_add_directory_option
 @click.option("--delete", is_flag=True, help="Also delete all data, keys and logs of the cluster.")
+@report_interruption(
+    "The peers that were signalled continue to stop, and --delete may have deleted some files. "
+    "Run the command again to finish."
+)
 def stop_cluster(directory: ClusterDirectory, delete: bool) -> None:
     """Stop all peers of a cluster. `cluster up` restarts them.
 

@@ -6,6 +6,7 @@ import click
 import msgspec
 
 from topicring.cli.file_options import add_remove_field_option
+from topicring.cli.interruption import report_interruption
 from topicring.cli.options import VECTOR_HELP, add_client_options, parse_vector, read_publisher
 from topicring.cli.terminal import print_json, print_line
 from topicring.client.files.field_removal import FieldRemovals, fetch_metadata
@@ -20,6 +21,7 @@ from topicring.model.descriptor import parse_id
 @click.option("--metadata", metavar="JSON", help="A JSON object of up to 1 KiB. It is public.")
 @add_remove_field_option
 @add_client_options
+@report_interruption("A registration that was already sent may still take effect.")
 def register_descriptor(
     client: Client,
     as_json: bool,
@@ -66,6 +68,9 @@ def register_descriptor(
     help="With --source, for an administrator. Default: the token's publisher.",
 )
 @add_client_options
+@report_interruption(
+    "The deletions that were already sent are applied, or may still be. Run it again to finish."
+)
 def delete_descriptors(
     client: Client, as_json: bool, ids: tuple[str, ...], source: str | None, publisher: str | None
 ) -> None:

@@ -16,6 +16,7 @@ from topicring.cli.file_options import (
     defer_garbage_collection,
     infer_format,
 )
+from topicring.cli.interruption import report_interruption
 from topicring.cli.options import add_client_options, read_claims
 from topicring.cli.progress import show_progress
 from topicring.cli.terminal import escape_text, print_json, print_line
@@ -123,6 +124,9 @@ def _add_input_options(command: Callable[..., None]) -> Callable[..., None]:
 @add_client_options
 @_add_input_options
 @defer_garbage_collection()
+@report_interruption(
+    "The rows that were already sent are registered, or may still be. Run it again to finish."
+)
 def run_import(
     client: Client, as_json: bool, reader: DescriptorReader, removable_fields: tuple[str, ...]
 ) -> None:
@@ -170,6 +174,9 @@ def run_import(
     help="Replace a descriptor even if its vector differs only by rounding, which changes its id.",
 )
 @defer_garbage_collection()
+@report_interruption(
+    "The changes that were already sent are applied, or may still be. Run it again to finish."
+)
 def run_sync(
     client: Client,
     as_json: bool,

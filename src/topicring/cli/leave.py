@@ -6,9 +6,10 @@ from pathlib import Path
 import click
 import psutil
 
+from topicring.cli.interruption import report_interruption
 from topicring.cli.operator_options import DIRECTORY, SECONDS
 from topicring.model.errors import TopicringError
-from topicring.server.control import send_command
+from topicring.server.control import CommandCancelledError, send_command
 from topicring.server.pid_file import wait_for_exit
 
 
@@ -22,13 +23,23 @@ def leave_exchange(data_directory: Path, timeout: float) -> None:
 
     Other peers replace it in its group, and the command returns once it has exited. Run it on
     the peer's host, as the peer's user. To stop a peer that will return, send SIGTERM instead.
+    Ctrl-C and --timeout cancel it.
 
     \b
     Example:
       topicring leave --data-dir /var/lib/topicring
     """
-    pid = send_command(data_directory, "leave", timeout)
-    with suppress(psutil.NoSuchProcess):
+    try:
+        with report_interruption(
+            "The peer did not confirm the cancellation, and may still leave. "
+            "`topicring status` shows whether it has."
+        ):
+            pid = send_command(data_directory, "leave", timeout)
+    except CommandCancelledError as error:
+        raise TopicringError(
+            f"{error}. The peer keeps running. If its group still removes it, it joins again."
+        ) from None
+    with suppress(psutil.NoSuchProcess), report_interruption("The peer has left, and is exiting."):
         if wait_for_exit([psutil.Process(pid)], timeout):
             raise TopicringError(f"the peer has left, but its process {pid} has not exited")
     click.echo(f"The peer on {data_directory} has left the exchange.")

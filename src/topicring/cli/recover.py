@@ -7,6 +7,7 @@ from pathlib import Path
 import click
 import msgspec
 
+from topicring.cli.interruption import report_interruption
 from topicring.cli.operator_options import DIRECTORY, SECONDS
 from topicring.cli.terminal import print_json, print_line
 from topicring.model.errors import InvalidRequestError
@@ -64,7 +65,11 @@ def recover_ranges(
         _check_empty_ranges(report, is_empty_allowed)
         if not is_confirmed:
             click.confirm("Are the unreachable peers permanently lost? Recover", abort=True)
-        send_command(data_directory, "recover", timeout, plan_id=report.plan_id)
+        with report_interruption(
+            "The recovery continues in the peer, and cannot be cancelled. "
+            "`topicring status` shows the result, and the peer's log any error."
+        ):
+            send_command(data_directory, "recover", timeout, plan_id=report.plan_id)
     if as_json:
         print_json({**reply, "is_executed": not is_dry_run})
     elif is_dry_run:

@@ -7,6 +7,7 @@ from pathlib import Path
 import click
 import msgspec
 
+from topicring.cli.interruption import report_interruption
 from topicring.cli.operator_options import ADDRESS, add_exchange_directory_option
 from topicring.cli.peer_connection import open_endpoint
 from topicring.model.errors import InvalidRequestError, TopicringError, UnavailableError
@@ -27,6 +28,10 @@ _DELIVERY_TIMEOUT = 60.0
 @click.option("--peer", "peer_names", multiple=True, help="A peer's name, permanently.")
 @click.option("--force", is_flag=True, help="Accept a --peer or --token-id with no issue record.")
 @click.option("--via", "address", type=ADDRESS, help="Any peer's advertised address.")
+@report_interruption(
+    "The revocation may be saved, and may already be spreading. "
+    "Run the command again to put it in force."
+)
 def revoke_access(
     exchange_directory: Path,
     tokens: tuple[str, ...],

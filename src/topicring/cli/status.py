@@ -1,5 +1,7 @@
 """`topicring status`."""
 
+from datetime import UTC, datetime
+
 import click
 import msgspec
 
@@ -8,6 +10,8 @@ from topicring.cli.terminal import format_range, print_json, print_line, print_t
 from topicring.client.sync_client import Client
 from topicring.model.api import Ring, RingRange, Status
 from topicring.model.ring import COPY_COUNT
+
+_MAX_PRINTED_REFUSALS = 10
 
 
 class RingSummary(msgspec.Struct, frozen=True):
@@ -56,7 +60,9 @@ def show_status(client: Client, as_json: bool, show_ranges: bool, safe_to_stop: 
     else:
         _print_summary(peer, ring, summary)
         _print_ranges([entry for entry in ring.ranges if show_ranges or _list_conditions(entry)])
-        if summary.leaderless_count:
+        if peer.refused_links:
+            _print_refusals(peer.refused_links)
+        elif summary.leaderless_count:
             _print_recovery_hint()
     if safe_to_stop and unsafe_reason:
         raise click.exceptions.Exit(1)
@@ -108,6 +114,7 @@ def _print_summary(peer: Status, ring: Ring, summary: RingSummary) -> None:
     readiness = "ready" if peer.ready else f"not ready: {peer.unready_reason}"
     for label, value in {
         "Peer": f"{peer.name}, {peer.role}{position}, {readiness}",
+        **_describe_certificates(peer),
         "Ranges": f"{summary.range_count:,}{'' if ring.complete else ' (the map has gaps)'}",
         "Peers": f"{summary.peer_count:,}",
         "Descriptors": f"{summary.descriptor_count:,} ({peer.descriptor_count:,} on this peer)",
@@ -139,6 +146,27 @@ def _print_ranges(ranges: list[RingRange]) -> None:
     ]
     print_line()
     print_table(("Range", *numeric_headers, "Leader", "Conditions"), rows, numeric_headers)
+
+
+def _describe_certificates(peer: Status) -> dict[str, str]:
+    descriptions = {}
+    for label, expires_at in (
+        ("Certificate", peer.certificate_expires_at),
+        ("HTTPS certificate", peer.https_certificate_expires_at),
+    ):
+        if expires_at is not None:
+            expiry = datetime.fromtimestamp(expires_at, UTC)
+            days = (expiry - datetime.now(UTC)).days
+            state = "EXPIRED" if days < 0 else f"expires in {days:,} days,"
+            descriptions[label] = f"{state} on {expiry:%Y-%m-%d %H:%M} UTC"
+    return descriptions
+
+
+def _print_refusals(refusals: dict[str, str]) -> None:
+    print_line()
+    print_line(f"Links to {len(refusals):,} running peers are refused. Their data is not lost.")
+    for address, reason in sorted(refusals.items())[:_MAX_PRINTED_REFUSALS]:
+        print_line(f"  {address}: {reason}")
 
 
 def _print_recovery_hint() -> None:

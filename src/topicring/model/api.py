@@ -214,6 +214,10 @@ class Status(Struct, frozen=True, omit_defaults=True):
     pss_bytes: int | None = None
     institution: str | None = None
     version: str | None = None  # Of the release.
+    revoked: bool = False
+    refused_links: dict[str, str] = {}  # The reason, by the address of a running peer.
+    certificate_expires_at: int | None = None  # Unix seconds.
+    https_certificate_expires_at: int | None = None
     watermark_path: str | None = None
 
 

@@ -6,11 +6,12 @@ kernel's record of the connecting user decides access: the peer's own user, or r
 """
 
 import asyncio
+import logging
 import os
 import secrets
 import socket
 import struct
-from collections.abc import Awaitable, Callable, Mapping
+from collections.abc import Awaitable, Callable, Container, Mapping
 from contextlib import closing, suppress
 from pathlib import Path
 from typing import Any
@@ -28,12 +29,19 @@ from topicring.model.errors import (
 from topicring.runtime.files import write_private_file
 from topicring.runtime.tasks import TaskSet
 
+logger = logging.getLogger(__name__)
+
 # Takes the command's arguments, and returns a JSON-serialisable result.
 CommandHandler = Callable[[dict[str, Any]], Awaitable[Any]]
 
 _NAME_FILE = "control-socket"
 _UCRED = struct.Struct("iII")  # pid, uid, gid
 _REQUEST_TIMEOUT = 10.0
+_CANCELLATION_TIMEOUT = 3.0
+
+
+class CommandCancelledError(TopicringError):
+    """The peer has confirmed that it stopped the command before its end."""
 
 
 class _Request(msgspec.Struct):
@@ -44,14 +52,25 @@ class _Request(msgspec.Struct):
 class _Reply(msgspec.Struct):
     result: Any = None
     error: tuple[str, str] | None = None  # The code and the message.
+    is_cancelled: bool = False
 
 
 class ControlServer:
-    """Start it only while holding the data directory's lock."""
+    """Start it only while holding the data directory's lock.
 
-    def __init__(self, data_directory: Path, handlers: Mapping[str, CommandHandler]) -> None:
+    A command in `cancellable_commands` is cancelled when its client closes the connection or exits.
+    Every other command runs to its end.
+    """
+
+    def __init__(
+        self,
+        data_directory: Path,
+        handlers: Mapping[str, CommandHandler],
+        cancellable_commands: Container[str] = (),
+    ) -> None:
         self._data_directory = data_directory
         self._handlers = handlers
+        self._cancellable_commands = cancellable_commands
         self._tasks = TaskSet()
         self._server: asyncio.Server | None = None
 
@@ -80,11 +99,36 @@ class ControlServer:
                 # Closing before the request is read would reset the connection, and lose the reply.
                 request = await self._read_request(reader)
                 _check_access(user_id, os.geteuid())
-                reply = _Reply(await self._handlers[request.command](request.arguments))
+                reply = await self._run_command(request, reader)
             except TopicringError as error:
                 reply = _Reply(error=(error.code, str(error)))
             if not writer.is_closing():
                 writer.write(msgspec.json.encode(reply) + b"\n")
+
+    async def _run_command(self, request: _Request, reader: asyncio.StreamReader) -> _Reply:
+        try:
+            async with asyncio.timeout(None) as scope:
+                watcher = self._tasks.spawn(self._watch_client(request, reader, scope))
+                try:
+                    return _Reply(await self._handlers[request.command](request.arguments))
+                finally:
+                    watcher.cancel()
+        except TimeoutError:
+            if not scope.expired():
+                raise
+            logger.warning("cancelled the command %s, because its client has gone", request.command)
+            return _Reply(is_cancelled=True)
+        except TopicringError as error:
+            logger.warning("the command %s failed: %s", request.command, error)
+            raise
+
+    async def _watch_client(
+        self, request: _Request, reader: asyncio.StreamReader, scope: asyncio.Timeout
+    ) -> None:
+        with suppress(OSError):
+            await reader.read(1)
+        if request.command in self._cancellable_commands:
+            scope.reschedule(0)
 
     async def _read_request(self, reader: asyncio.StreamReader) -> _Request:
         try:
@@ -98,7 +142,11 @@ class ControlServer:
 
 
 def send_command(data_directory: Path, command: str, timeout: float, **arguments: Any) -> Any:
-    """Run `command` in the peer that serves `data_directory`, and return its result."""
+    """Run `command` in the peer that serves `data_directory`, and return its result.
+
+    After a `KeyboardInterrupt` or `timeout` seconds, it asks the peer to cancel the command. It
+    raises `CommandCancelledError` if the peer confirms that, or returns a result that came first.
+    """
     with socket.socket(socket.AF_UNIX) as connection:
         connection.settimeout(timeout)
         try:
@@ -108,19 +156,40 @@ def send_command(data_directory: Path, command: str, timeout: float, **arguments
         # Anyone can bind a stopped peer's abstract name, so check the other side too.
         owner = (data_directory / _NAME_FILE).stat().st_uid
         _check_access(_get_remote_user(connection), owner)
-        line = b""
-        with suppress(OSError), connection.makefile("rb") as replies:
-            connection.sendall(msgspec.json.encode(_Request(command, arguments)) + b"\n")
-            line = replies.readline()
-    if not line.endswith(b"\n"):
-        raise OutcomeUnknownError(
-            f"the peer on {data_directory} exited or did not answer {command!r} within "
-            f"{timeout:g} seconds; the command may still take effect"
-        )
-    reply = msgspec.json.decode(line, type=_Reply)
+        data = bytearray()
+        try:
+            with suppress(OSError):
+                connection.sendall(msgspec.json.encode(_Request(command, arguments)) + b"\n")
+            _receive_line(connection, data)
+        except KeyboardInterrupt:
+            if not _request_cancellation(connection, data):
+                raise
+        if not _request_cancellation(connection, data):
+            raise OutcomeUnknownError(
+                f"the peer on {data_directory} exited or did not answer {command!r} within "
+                f"{timeout:g} seconds; the command may still take effect"
+            )
+    reply = msgspec.json.decode(data, type=_Reply)
+    if reply.is_cancelled:
+        raise CommandCancelledError(f"{command} was interrupted or timed out, and is cancelled")
     if reply.error is not None:
         raise build_error(*reply.error)
     return reply.result
+
+
+def _receive_line(connection: socket.socket, data: bytearray) -> None:
+    with suppress(OSError):
+        while not data.endswith(b"\n") and (chunk := connection.recv(1 << 16)):
+            data += chunk
+
+
+def _request_cancellation(connection: socket.socket, data: bytearray) -> bool:
+    """Return whether `data` then holds a reply. Has no effect on a command that has ended."""
+    with suppress(OSError):
+        connection.shutdown(socket.SHUT_WR)
+    connection.settimeout(_CANCELLATION_TIMEOUT)
+    _receive_line(connection, data)
+    return data.endswith(b"\n")
 
 
 def _read_address(data_directory: Path) -> bytes:

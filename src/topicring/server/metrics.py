@@ -116,6 +116,7 @@ class Metrics:
         for name, description, value in (
             ("ready", "1 if /readyz succeeds.", status.unready_reason is None),
             ("leader", "1 if this peer leads its group.", status.role == "leader"),
+            ("refused_links", "Running peers with which no link may open.", len(status.refusals)),
             ("term", "The election term of this peer's group.", status.term),
             ("applied_index", "The last log index that this peer applied.", status.applied_index),
             ("descriptors", "Descriptors in this peer's range.", status.descriptor_count),
@@ -149,6 +150,14 @@ class Metrics:
             ),
         ):
             yield GaugeMetricFamily(f"topicring_{name}", description, value)
+        expiries = GaugeMetricFamily(
+            "topicring_certificate_expiry_timestamp_seconds",
+            "Unix time at which a certificate in use expires.",
+            labels=["certificate"],
+        )
+        for kind, expires_at in status.certificate_expiries.items():
+            expiries.add_metric([kind], expires_at)
+        yield expiries
         for name, description, value in (
             ("searches", "Searches of this peer's range.", status.search_count),
             ("handoffs", "Handoffs that this peer led as their source.", status.handoff_count),

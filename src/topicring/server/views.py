@@ -52,6 +52,10 @@ def describe_status(status: PeerStatus, pss_bytes: int | None) -> api.Status:
         pss_bytes=pss_bytes,
         institution=status.peer.institution,
         version=RELEASE_VERSION,
+        revoked=status.is_revoked,
+        refused_links=status.refusals,
+        certificate_expires_at=status.certificate_expiries.get("peer"),
+        https_certificate_expires_at=status.certificate_expiries.get("https"),
         watermark_path=status.watermark_path,
     )
 

@@ -1,12 +1,14 @@
 import asyncio
 import os
 import shutil
+import signal
+import threading
 
 import pytest
 
 from topicring.model.errors import ForbiddenError, InvalidRequestError, UnavailableError
 from topicring.server import control
-from topicring.server.control import ControlServer, send_command
+from topicring.server.control import CommandCancelledError, ControlServer, send_command
 
 
 @pytest.fixture
@@ -45,3 +47,33 @@ async def test_other_user_is_refused(data_directory, monkeypatch):
     monkeypatch.setattr(control, "_get_remote_user", get_remote_user)
     with pytest.raises(ForbiddenError):
         await asyncio.to_thread(send_command, data_directory, "echo", 30)
+
+
+@pytest.mark.parametrize("command", ["cancellable", "continuing"])
+def test_interrupted_command_is_cancelled_only_if_the_peer_confirms_it(
+    tmp_path, monkeypatch, command
+):
+    monkeypatch.setattr(control, "_CANCELLATION_TIMEOUT", 30 if command == "cancellable" else 0.1)
+    previous_handler = signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    loop, tasks = asyncio.new_event_loop(), []
+
+    async def interrupt_client(_):
+        tasks.append(asyncio.current_task())
+        signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
+        await asyncio.Future()
+
+    server = ControlServer(tmp_path, {command: interrupt_client}, {"cancellable"})
+    loop.run_until_complete(server.start())
+    (thread := threading.Thread(target=loop.run_forever)).start()
+    try:
+        with pytest.raises(
+            CommandCancelledError if command == "cancellable" else KeyboardInterrupt
+        ):
+            send_command(tmp_path, command, 30)
+        assert tasks[0].done() == (command == "cancellable")
+    finally:
+        signal.signal(signal.SIGUSR1, previous_handler)
+        asyncio.run_coroutine_threadsafe(server.close(), loop).result()
+        loop.call_soon_threadsafe(loop.stop)
+        thread.join()
+        loop.close()

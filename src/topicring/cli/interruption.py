@@ -1,0 +1,28 @@
+"""Tells the user what an interrupted command has done, and what continues without it."""
+
+import signal
+import threading
+from collections.abc import Iterator
+from contextlib import contextmanager
+
+import click
+
+
+@contextmanager
+def report_interruption(consequence: str) -> Iterator[None]:
+    """Print `consequence` and exit with 1 after Ctrl-C, SIGTERM or SIGHUP. Also a decorator."""
+    is_main_thread = threading.current_thread() is threading.main_thread()
+    numbers = [
+        number
+        for number in (signal.SIGTERM, signal.SIGHUP)
+        if is_main_thread and signal.getsignal(number) == signal.SIG_DFL  # nohup ignores SIGHUP.
+    ]
+    for number in numbers:
+        signal.signal(number, signal.default_int_handler)
+    try:
+        yield
+    except KeyboardInterrupt:
+        raise click.ClickException(f"interrupted. {consequence}") from None
+    finally:
+        for number in numbers:
+            signal.signal(number, signal.SIG_DFL)
