@@ -44,7 +44,7 @@ async def answer_query(vector, k, timeout):
     return QueryAnswer(HITS, [], 6, 6, 2, [])
 
 
-async def accept_batch(batch, request_id, timeout):
+async def accept_batch(batch, request_id, timeout, is_abandoned):
     return [RowOutcome.APPLIED] * len(batch)
 
 

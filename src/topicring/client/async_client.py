@@ -5,7 +5,7 @@ from collections.abc import AsyncIterator, Iterable
 from ssl import SSLContext
 from typing import Self, TypeVar, cast
 
-from topicring.client import bulk, procedures
+from topicring.client import bulk, procedures, settlement
 from topicring.client.async_transport import AsyncTransport
 from topicring.client.effects import HttpRequest, Procedure, Reply
 from topicring.client.encoding import Metadata, Vector
@@ -109,6 +109,14 @@ class AsyncClient:
         write = bulk.plan_deletion(self._session, ids, batch_size, timeout)
         return [bool(result.deleted) for result in await self._run_batches(write, concurrency)]
 
+    async def settle_writes(self, *, timeout: float | None = None) -> None:
+        """Cancel this client's writes with an unknown outcome, or raise OutcomeUnknownError.
+
+        They may have taken effect already, but cannot after this returns. A later write of this
+        client does the same by itself for its own descriptors.
+        """
+        await self._run_procedure(settlement.settle_writes(self._session, timeout))
+
     async def get(self, descriptor_id: str, *, timeout: float | None = None) -> api.Descriptor:
         """Return a descriptor, or raise NotFoundError."""
         return await self._run_procedure(
@@ -152,16 +160,19 @@ class AsyncClient:
 
     async def _run_procedure(self, procedure: Procedure[T]) -> T:
         reply: Reply | None = None
-        while True:
-            try:
-                effect = procedure.send(reply)
-            except StopIteration as stop:
-                return cast(T, stop.value)
-            if isinstance(effect, HttpRequest):
-                reply = await self._transport.send_request(effect)
-            else:
-                reply = None
-                await asyncio.sleep(effect)
+        try:
+            while True:
+                try:
+                    effect = procedure.send(reply)
+                except StopIteration as stop:
+                    return cast(T, stop.value)
+                if isinstance(effect, HttpRequest):
+                    reply = await self._transport.send_request(effect)
+                else:
+                    reply = None
+                    await asyncio.sleep(effect)
+        finally:
+            procedure.close()  # An interrupted write records its unknown outcome.
 
     async def _run_batches(self, write: bulk.BulkWrite, concurrency: int) -> list[api.BatchResult]:
         bulk.check_concurrency(concurrency)
@@ -176,6 +187,7 @@ class AsyncClient:
                     await asyncio.gather(*finished)
             await asyncio.gather(*running)
         finally:
+            write.abandon_batches()
             for task in running:
                 task.cancel()
         return write.collect_results()

@@ -1,9 +1,12 @@
 """Asynchronous HTTP on aiohttp."""
 
 import asyncio
+import math
 from ssl import SSLContext
+from typing import cast
 
 import aiohttp
+from aiohttp.connector import Connection
 
 from topicring.client.effects import (
     CONNECT_TIMEOUT,
@@ -13,6 +16,9 @@ from topicring.client.effects import (
     TransportFailure,
 )
 from topicring.model.errors import InvalidRequestError
+
+# Further requests wait for a connection. For each peer, so that a silent one cannot block failover.
+MAX_CONNECTIONS_PER_PEER = 256
 
 
 class AsyncTransport:
@@ -27,17 +33,22 @@ class AsyncTransport:
         if self._session is None:
             self._loop = loop
             self._session = aiohttp.ClientSession(
-                connector=aiohttp.TCPConnector(ssl=self._ssl_context or True),
+                connector=aiohttp.TCPConnector(
+                    ssl=self._ssl_context or True, limit=0, limit_per_host=MAX_CONNECTIONS_PER_PEER
+                ),
                 cookie_jar=aiohttp.DummyCookieJar(),
-                middlewares=(_prevent_resend,),
+                request_class=_TrackedRequest,
             )
         elif loop is not self._loop:
             raise InvalidRequestError(
                 "this AsyncClient is open in another event loop; "
                 "use `async with` inside each `asyncio.run`"
             )
-        # Below the total, so that a failure to connect is never reported as an unknown outcome.
-        connect_timeout = min(CONNECT_TIMEOUT, 0.9 * request.timeout)
+        # Half, so that a request that has waited for a connection still has time for its reply.
+        timeout = aiohttp.ClientTimeout(
+            connect=request.timeout / 2, sock_connect=CONNECT_TIMEOUT, ceil_threshold=math.inf
+        )
+        attempt = _Attempt()
         try:
             async with (
                 asyncio.timeout(request.timeout),
@@ -47,15 +58,14 @@ class AsyncTransport:
                     data=request.body,
                     headers=request.headers,
                     allow_redirects=False,
-                    timeout=aiohttp.ClientTimeout(sock_connect=connect_timeout),
+                    timeout=timeout,
+                    middlewares=(attempt.send_once,),
                 ) as response,
             ):
                 retry_after = response.headers.get("Retry-After", "")
                 return HttpResponse(response.status, await response.read(), retry_after)
-        except (aiohttp.ClientConnectorError, aiohttp.ConnectionTimeoutError) as error:
-            return TransportFailure(error, may_have_arrived=False)
         except (aiohttp.ClientError, OSError) as error:
-            return TransportFailure(error, may_have_arrived=True)
+            return TransportFailure(error, may_have_arrived=attempt.is_sent)
 
     async def close(self) -> None:
         if self._session is not None:
@@ -63,13 +73,24 @@ class AsyncTransport:
             self._session = None
 
 
-async def _prevent_resend(
-    request: aiohttp.ClientRequest, send_request: aiohttp.ClientHandlerType
-) -> aiohttp.ClientResponse:
-    """Stop aiohttp from resending a DELETE after a disconnect, which hides an unknown outcome."""
-    try:
-        return await send_request(request)
-    except aiohttp.ClientConnectorError:
-        raise
-    except (aiohttp.ClientOSError, aiohttp.ServerDisconnectedError) as error:
-        raise aiohttp.ClientConnectionError(str(error)) from error
+class _TrackedRequest(aiohttp.ClientRequest):
+    is_sent = False
+
+    async def send(self, conn: Connection) -> aiohttp.ClientResponse:
+        self.is_sent = True
+        return await super().send(conn)
+
+
+class _Attempt:
+    is_sent = False  # Whether the request got a connection. Set when the attempt ends.
+
+    async def send_once(
+        self, request: aiohttp.ClientRequest, send_request: aiohttp.ClientHandlerType
+    ) -> aiohttp.ClientResponse:
+        """aiohttp would resend a DELETE after a disconnect, which hides an unknown outcome."""
+        try:
+            return await send_request(request)
+        except (aiohttp.ClientOSError, aiohttp.ServerDisconnectedError) as error:
+            raise aiohttp.ClientConnectionError(str(error)) from error
+        finally:
+            self.is_sent = cast(_TrackedRequest, request).is_sent

@@ -8,11 +8,14 @@ from typing import Any, SupportsIndex
 from topicring.client.effects import Procedure
 from topicring.client.encoding import convert_descriptor, encode_body
 from topicring.client.errors import BulkWriteError
+from topicring.client.ordering import BatchIdentity
 from topicring.client.retry import Call, Session, is_retryable, merge_errors
+from topicring.client.settlement import Item, record_unknown_write, settle_items
 from topicring.model import api
 from topicring.model.errors import (
     InvalidRequestError,
     OutcomeUnknownError,
+    TooLargeError,
     TopicringError,
     build_error,
 )
@@ -20,17 +23,25 @@ from topicring.model.errors import (
 # Even rows of the largest valid size keep such a batch below the body limit.
 DEFAULT_BATCH_SIZE = 5_000
 DEFAULT_CONCURRENCY = 4
+# For a batch that waits for an earlier one with the same descriptor.
+ORDER_POLL_INTERVAL = 0.002
 
 Row = tuple[Any, ...]
 Outcome = api.BatchResult | TopicringError
 
 _MISSING = object()
+_NOT_SENT = TopicringError("the row was not sent, because an earlier row failed")
 
 
-class _BatchProgress:
-    """The outcomes of one batch's rows so far, and the indices that are still to be sent."""
+class _Batch:
+    """The outcomes of one batch's rows so far, and the indices that its call has yet to write."""
 
-    def __init__(self, row_count: int) -> None:
+    def __init__(self, first_row: int, row_count: int) -> None:
+        self.first_row = first_row
+        self.row_count = row_count
+        self.items: list[Item] = []
+        self.call: Call | None = None  # Set while a write may be in flight.
+        self.first_sent_index = 0  # Of that call.
         self.pending = list(range(row_count))
         self.results: dict[int, api.BatchResult] = {}
         self._errors: dict[int, TopicringError] = {}
@@ -52,12 +63,22 @@ class _BatchProgress:
             if is_retryable(error):
                 self.pending.append(index)
 
+    def get_items(self, indices: Iterable[int]) -> list[Item]:
+        return [self.items[index] for index in indices]
+
+    def get_unknown_items(self, indices: Iterable[int]) -> list[Item]:
+        return self.get_items(
+            index for index in indices if isinstance(self.get_outcome(index), OutcomeUnknownError)
+        )
+
     def record_error(self, error: TopicringError) -> None:
+        if first_row := self.first_row + self.first_sent_index:
+            error = type(error)(f"in the batch that starts at row {first_row}: {error}")
         for index in self.pending:
             self._errors[index] = merge_errors(self._errors.get(index), error)
 
     def get_outcome(self, index: int) -> Outcome:
-        return self.results.get(index) or self._errors[index]
+        return self.results.get(index) or self._errors.get(index, _NOT_SENT)
 
 
 class BulkWrite:
@@ -68,7 +89,8 @@ class BulkWrite:
         session: Session,
         path: str,
         columns: dict[str, Iterable[Any]],
-        build_request: Callable[[list[Row]], object],
+        convert_rows: Callable[[list[Row]], list[Any]],
+        request_type: Callable[[list[Any]], object],
         batch_size: int,
         timeout: float | None,
     ) -> None:
@@ -81,9 +103,12 @@ class BulkWrite:
         self._path = path
         self._columns = columns
         self._row_count = _count_rows(columns)
-        self._build_request = build_request
+        self._convert_rows = convert_rows
+        self._request_type = request_type
         self._batch_size = batch_size
         self._timeout = timeout
+        self._max_body_bytes = api.MAX_BODY_BYTES  # Lowered by a proxy's refusal.
+        self._running: dict[_Batch, BatchIdentity] = {}
         self._outcomes: dict[int, list[Outcome]] = {}  # By the batch's first row.
         self._has_failed = False
 
@@ -91,17 +116,36 @@ class BulkWrite:
         """Read the input one batch at a time. Stop once a batch has failed."""
         rows = itertools.zip_longest(*self._columns.values(), fillvalue=_MISSING)
         first_row = 0
-        while not self._has_failed and (batch := list(itertools.islice(rows, self._batch_size))):
-            yield self._write_batch(first_row, batch)
-            first_row += len(batch)
+        while not self._has_failed and (
+            batch_rows := list(itertools.islice(rows, self._batch_size))
+        ):
+            batch = _Batch(first_row, len(batch_rows))
+            first_row += len(batch_rows)
+            try:
+                self._check_lengths(batch_rows[-1])
+                batch.items = self._convert_rows(batch_rows)
+            except TopicringError as error:
+                batch.record_error(error)
+                self._finish_batch(batch)
+                return
+            identity = BatchIdentity(batch.items)
+            running = self._running.copy().items()
+            earlier = [other for other, each in running if each.may_share_descriptor(identity)]
+            self._running[batch] = identity
+            yield self._write_batch(batch, earlier)
+
+    def abandon_batches(self) -> None:
+        """Record that the batches in flight, which the shell no longer runs, may be written."""
+        for batch in self._running.copy():
+            if call := batch.call:
+                record_unknown_write(self._session, call, batch.get_items(batch.pending))
 
     def collect_results(self) -> list[api.BatchResult]:
         """Return the results in input order once every batch has ended, or raise."""
         outcomes = [outcome for row in sorted(self._outcomes) for outcome in self._outcomes[row]]
         if not self._has_failed:
             return [outcome for outcome in outcomes if isinstance(outcome, api.BatchResult)]
-        not_sent = TopicringError("the row was not sent, because an earlier row failed")
-        outcomes += [not_sent] * (self._row_count - len(outcomes))
+        outcomes += [_NOT_SENT] * (self._row_count - len(outcomes))
         error = BulkWriteError({}, {}, {})
         for row, outcome in enumerate(outcomes):
             if isinstance(outcome, api.BatchResult):
@@ -112,28 +156,70 @@ class BulkWrite:
                 error.refused[row] = outcome
         raise error
 
-    def _write_batch(self, first_row: int, rows: list[Row]) -> Procedure[None]:
-        call = Call(self._session, self._timeout, is_write=True, is_bulk=True)
-        batch = _BatchProgress(len(rows))
+    def _write_batch(self, batch: _Batch, earlier: list[_Batch]) -> Procedure[None]:
+        while any(other in self._running for other in earlier):
+            yield ORDER_POLL_INTERVAL
         try:
-            while True:
-                body = self._encode_rows([rows[index] for index in batch.pending])
-                response = yield from call.send_request("POST", self._path, body, api.BatchResponse)
-                batch.record_response(response, call.unknown_outcome)
-                if not batch.pending or not (yield from call.wait_for_retry()):
-                    break
-        except TopicringError as error:
-            prefix = f"in the batch that starts at row {first_row}: " if first_row else ""
-            batch.record_error(type(error)(f"{prefix}{error}"))
-        self._outcomes[first_row] = [batch.get_outcome(index) for index in range(len(rows))]
-        if len(batch.results) < len(rows):
-            self._has_failed = True
+            if not (earlier and self._has_failed):
+                yield from self._write_rows(batch, batch.pending)
+        finally:
+            self._finish_batch(batch)
 
-    def _encode_rows(self, rows: list[Row]) -> bytes:
-        for name, value in zip(self._columns, rows[-1], strict=True):
+    def _write_rows(self, batch: _Batch, indices: list[int]) -> Procedure[None]:
+        """Write the rows with one call, or as two halves in turn if its body is too large."""
+        call = Call(self._session, self._timeout, is_write=True, is_bulk=True)
+        batch.pending, batch.first_sent_index = indices, indices[0]
+        is_too_large = False
+        try:
+            yield from settle_items(self._session, call, batch.get_items(indices))
+            batch.call = call
+            yield from self._send_pending_rows(batch, call)
+        except TopicringError as error:
+            is_too_large = _is_too_large(error) and len(batch.pending) > 1
+            if not is_too_large or isinstance(error, OutcomeUnknownError):
+                batch.record_error(error)
+        if batch.call and len(batch.results) < batch.row_count:
+            record_unknown_write(self._session, call, batch.get_unknown_items(indices))
+        batch.call = None
+        if is_too_large:
+            middle = len(batch.pending) // 2
+            first_half, second_half = batch.pending[:middle], batch.pending[middle:]
+            yield from self._write_rows(batch, first_half)
+            if all(index in batch.results for index in first_half):
+                yield from self._write_rows(batch, second_half)
+
+    def _send_pending_rows(self, batch: _Batch, call: Call) -> Procedure[None]:
+        while True:
+            body = encode_body(self._request_type(batch.get_items(batch.pending)))
+            if len(body) > self._max_body_bytes and len(batch.pending) > 1:
+                raise merge_errors(call.unknown_outcome, TooLargeError(f"{len(body)} bytes"))
+            try:
+                response = yield from call.send_request("POST", self._path, body, api.BatchResponse)
+            except TopicringError as error:
+                if _is_too_large(error):  # Later batches of about this size are split unsent.
+                    self._max_body_bytes = min(self._max_body_bytes, len(body) * 3 // 4)
+                raise
+            batch.record_response(response, call.unknown_outcome)
+            if not batch.pending or not (yield from call.wait_for_retry()):
+                return
+
+    def _finish_batch(self, batch: _Batch) -> None:
+        self._outcomes[batch.first_row] = list(map(batch.get_outcome, range(batch.row_count)))
+        if len(batch.results) < batch.row_count:
+            self._has_failed = True
+        if batch.call:  # It was interrupted.
+            record_unknown_write(self._session, batch.call, batch.get_items(batch.pending))
+        self._running.pop(batch, None)
+
+    def _check_lengths(self, last_row: Row) -> None:
+        for name, value in zip(self._columns, last_row, strict=True):
             if value is _MISSING:
                 raise InvalidRequestError(f"{name} has fewer rows than the other arguments")
-        return encode_body(self._build_request(rows))
+
+
+def _is_too_large(error: TopicringError) -> bool:
+    """Also if `merge_errors` has kept an earlier unknown outcome in its place."""
+    return isinstance(error.__cause__ or error, TooLargeError)
 
 
 def plan_registration(
@@ -154,15 +240,29 @@ def plan_registration(
     if publishers is not None:
         columns["publishers"] = publishers
     has_metadata = metadata is not None
-    build_request = functools.partial(_build_registration, has_metadata=has_metadata)
-    return BulkWrite(session, "/v1/descriptors/batch", columns, build_request, batch_size, timeout)
+    convert_rows = functools.partial(_convert_descriptors, has_metadata=has_metadata)
+    return BulkWrite(
+        session,
+        "/v1/descriptors/batch",
+        columns,
+        convert_rows,
+        api.BatchRegisterRequest,
+        batch_size,
+        timeout,
+    )
 
 
 def plan_deletion(
     session: Session, ids: Iterable[str], batch_size: int, timeout: float | None
 ) -> BulkWrite:
     return BulkWrite(
-        session, "/v1/descriptors/delete", {"ids": ids}, _build_deletion, batch_size, timeout
+        session,
+        "/v1/descriptors/delete",
+        {"ids": ids},
+        _convert_ids,
+        api.BatchDeleteRequest,
+        batch_size,
+        timeout,
     )
 
 
@@ -171,7 +271,7 @@ def check_concurrency(concurrency: int) -> None:
         raise InvalidRequestError(f"concurrency must be at least 1, got {concurrency}")
 
 
-def _build_registration(rows: list[Row], has_metadata: bool) -> api.BatchRegisterRequest:
+def _convert_descriptors(rows: list[Row], has_metadata: bool) -> list[api.RegisterRequest]:
     if not has_metadata:
         rows = [(*row[:2], None, *row[2:]) for row in rows]
     items: list[api.RegisterRequest] = []
@@ -180,11 +280,11 @@ def _build_registration(rows: list[Row], has_metadata: bool) -> api.BatchRegiste
             items.append(convert_descriptor(*row))
     except InvalidRequestError as error:
         raise InvalidRequestError(f"descriptors[{len(items)}].{error}") from None
-    return api.BatchRegisterRequest(items)
+    return items
 
 
-def _build_deletion(rows: list[Row]) -> api.BatchDeleteRequest:
-    return api.BatchDeleteRequest([descriptor_id for (descriptor_id,) in rows])
+def _convert_ids(rows: list[Row]) -> list[str]:
+    return [descriptor_id for (descriptor_id,) in rows]
 
 
 def _is_data_frame(value: object) -> bool:

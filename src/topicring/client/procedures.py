@@ -1,5 +1,6 @@
 """The single-request operations of the API, as procedures that both clients run."""
 
+import sys
 import warnings
 from collections.abc import Iterator
 from typing import TypeVar
@@ -17,9 +18,10 @@ from topicring.client.encoding import (
 )
 from topicring.client.errors import PartialResultError, PartialResultWarning
 from topicring.client.retry import Call, Session
+from topicring.client.settlement import Item, record_unknown_write, settle_items
 from topicring.model import api
 from topicring.model.descriptor import parse_id, validate_publisher, validate_source
-from topicring.model.errors import TopicringError
+from topicring.model.errors import OutcomeUnknownError, TopicringError
 
 T = TypeVar("T")
 
@@ -63,16 +65,21 @@ def check_answer(answer: api.QueryResponse, allow_partial: bool) -> api.QueryRes
         error = PartialResultError(answer)
         if not allow_partial:
             raise error
-        warnings.warn(str(error), PartialResultWarning, stacklevel=3)
+        # `warnings.warn` would show only the first partial answer of each line that queries.
+        caller = sys._getframe(2)
+        location = caller.f_code.co_filename, caller.f_lineno, caller.f_globals.get("__name__", "")
+        warnings.warn_explicit(str(error), PartialResultWarning, *location)
     return answer
 
 
 def register_descriptor(
     session: Session, vector: Vector, source: str, metadata: Metadata | None, timeout: float | None
 ) -> Procedure[str]:
-    body = encode_body(convert_descriptor(vector, source, metadata))
+    row = convert_descriptor(vector, source, metadata)
+    body = encode_body(row)
     call = Call(session, timeout, is_write=True)
-    return (yield from call.send_request("POST", "/v1/descriptors", body, api.RegisterResponse)).id
+    attempts = call.send_request("POST", "/v1/descriptors", body, api.RegisterResponse)
+    return (yield from _write_item(session, call, row, attempts)).id
 
 
 def delete_descriptor(
@@ -80,7 +87,18 @@ def delete_descriptor(
 ) -> Procedure[bool]:
     path = _build_descriptor_path(descriptor_id)
     call = Call(session, timeout, is_write=True)
-    return (yield from call.send_request("DELETE", path, None, api.DeleteResponse)).deleted
+    attempts = call.send_request("DELETE", path, None, api.DeleteResponse)
+    return (yield from _write_item(session, call, descriptor_id, attempts)).deleted
+
+
+def _write_item(session: Session, call: Call, item: Item, attempts: Procedure[T]) -> Procedure[T]:
+    if session.unknown_writes:
+        yield from settle_items(session, call, [item])
+    try:
+        return (yield from attempts)
+    except (OutcomeUnknownError, GeneratorExit, KeyboardInterrupt):
+        record_unknown_write(session, call, [item])
+        raise
 
 
 def get_descriptor(
@@ -97,7 +115,6 @@ def get_page(
     source: str | None,
     timeout: float | None,
 ) -> Procedure[EncodedPage]:
-    # A peer reads an empty filter as no filter, and would list everything.
     if publisher is not None:
         validate_publisher(publisher)
     if source is not None:

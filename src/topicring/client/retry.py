@@ -15,12 +15,14 @@ from topicring.model.api import (
     DEFAULT_WRITE_TIMEOUT,
     MAX_TIMEOUT,
     ErrorResponse,
+    RegisterRequest,
 )
 from topicring.model.errors import (
     ForbiddenError,
     InvalidRequestError,
     OutcomeUnknownError,
     OverloadedError,
+    TooLargeError,
     TopicringError,
     UnauthenticatedError,
     UnavailableError,
@@ -54,6 +56,14 @@ def merge_errors(earlier: TopicringError | None, latest: TopicringError) -> Topi
     return latest
 
 
+class UnknownWrite(msgspec.Struct):
+    """The descriptors that a finished call may still write; see `settlement`."""
+
+    recorded_at: float
+    rows: list[RegisterRequest]  # Those whose ids are not known yet.
+    ids: set[str]
+
+
 class Session:
     """The settings and failover state that all calls of one client share."""
 
@@ -76,6 +86,7 @@ class Session:
         # Has no state, so forked processes never share idempotency keys.
         self.rng = random.SystemRandom()
         self.has_reached_peer = False
+        self.unknown_writes: dict[str, UnknownWrite] = {}  # By idempotency key.
         if not isinstance(token, str | None):
             raise InvalidRequestError(f"token must be a string, got {type(token).__name__}")
         self._token = (token or "").strip()
@@ -91,9 +102,10 @@ class Session:
                 "use https, or opt in with allow_insecure_token (--allow-insecure-token)"
             )
 
-    def build_write_headers(self) -> dict[str, str]:
+    def build_write_headers(self, idempotency_key: str | None) -> dict[str, str]:
         self.check_write_access()
-        idempotency_key = format_request_id(generate_request_id(time.time(), self.rng))
+        if idempotency_key is None:
+            idempotency_key = format_request_id(generate_request_id(time.time(), self.rng))
         return {"Authorization": f"Bearer {self._token}", "Idempotency-Key": idempotency_key}
 
 
@@ -107,12 +119,13 @@ class Call:
         *,
         is_write: bool = False,
         is_bulk: bool = False,
+        idempotency_key: str | None = None,
     ) -> None:
         self._session = session
         self._is_write = is_write
         self._should_rotate = is_write and is_bulk
         self._urls = session.write_urls if is_write else session.urls
-        self._headers = session.build_write_headers() if is_write else {}
+        self._headers = session.build_write_headers(idempotency_key) if is_write else {}
         self._headers["Content-Type"] = "application/json"
         if timeout is None:
             timeout = session.timeout
@@ -135,6 +148,13 @@ class Call:
         self._retry_after = 0.0
         # Set once a whole attempt may have been written without a reply.
         self.unknown_outcome: OutcomeUnknownError | None = None
+
+    @property
+    def idempotency_key(self) -> str:
+        return self._headers["Idempotency-Key"]
+
+    def get_remaining_time(self) -> float:
+        return max(self._deadline - self._session.clock(), 0.001)
 
     def send_request(
         self, method: str, target: str, body: bytes | None, response_type: type[T]
@@ -221,6 +241,7 @@ def _classify_foreign_response(
 ) -> TopicringError:
     """Classify a response that no peer wrote. A proxy may send a 5xx after it forwarded a write."""
     message = f"unexpected response from {url}: HTTP {response.status}, {response.body[:200]!r}"
-    if response.status == OverloadedError.http_status:
-        return OverloadedError(message)
+    for error_type in (OverloadedError, TooLargeError):
+        if response.status == error_type.http_status:
+            return error_type(message)
     return TopicringError(message) if 300 <= response.status < 500 else lost_reply_type(message)

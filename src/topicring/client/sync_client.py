@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator
 from ssl import SSLContext
 from typing import Self, TypeVar, cast
 
-from topicring.client import bulk, procedures
+from topicring.client import bulk, procedures, settlement
 from topicring.client.effects import HttpRequest, Procedure, Reply
 from topicring.client.encoding import Metadata, Vector
 from topicring.client.retry import Session
@@ -120,6 +120,14 @@ class Client:
         write = bulk.plan_deletion(self._session, ids, batch_size, timeout)
         return [bool(result.deleted) for result in self._run_batches(write, concurrency)]
 
+    def settle_writes(self, *, timeout: float | None = None) -> None:
+        """Cancel this client's writes with an unknown outcome, or raise OutcomeUnknownError.
+
+        They may have taken effect already, but cannot after this returns. A later write of this
+        client does the same by itself for its own descriptors.
+        """
+        self._run_procedure(settlement.settle_writes(self._session, timeout))
+
     def get(self, descriptor_id: str, *, timeout: float | None = None) -> api.Descriptor:
         """Return a descriptor, or raise NotFoundError."""
         return self._run_procedure(procedures.get_descriptor(self._session, descriptor_id, timeout))
@@ -162,19 +170,25 @@ class Client:
         self, procedure: Procedure[T], cancellation: threading.Event | None = None
     ) -> T:
         reply: Reply | None = None
-        while not (cancellation and cancellation.is_set()):
-            try:
-                effect = procedure.send(reply)
-            except StopIteration as stop:
-                return cast(T, stop.value)
-            if isinstance(effect, HttpRequest):
-                reply = self._transport.send_request(effect)
-            else:
-                reply = None
-                time.sleep(effect)
+        try:
+            while not (cancellation and cancellation.is_set()):
+                try:
+                    effect = procedure.send(reply)
+                except StopIteration as stop:
+                    return cast(T, stop.value)
+                if isinstance(effect, HttpRequest):
+                    reply = self._transport.send_request(effect)
+                else:
+                    reply = None
+                    time.sleep(effect)
+        finally:
+            procedure.close()  # An interrupted write records its unknown outcome.
         raise InterruptedError  # Ends the thread of a batch that Ctrl-C abandoned.
 
     def _run_batches(self, write: bulk.BulkWrite, concurrency: int) -> list[api.BatchResult]:
         bulk.check_concurrency(concurrency)
-        run_concurrently(self._run_procedure, write.plan_batches(), concurrency)
+        try:
+            run_concurrently(self._run_procedure, write.plan_batches(), concurrency)
+        finally:
+            write.abandon_batches()
         return write.collect_results()

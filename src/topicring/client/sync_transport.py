@@ -1,13 +1,15 @@
 """Blocking HTTP with keep-alive. `http.client` imports fastest; see journal/python-client.md."""
 
+import contextlib
 import http.client
 import os
 import selectors
+import ssl
 import threading
 import time
-from ssl import SSLContext
 from urllib.parse import urlsplit
 
+from topicring.client.dialing import Selector, abort_socket, connect_socket
 from topicring.client.effects import (
     CONNECT_TIMEOUT,
     HttpRequest,
@@ -18,71 +20,100 @@ from topicring.client.effects import (
 
 MAX_IDLE_CONNECTIONS = 32
 
-# Neither allocates a file descriptor. Windows has no poll, and select fails above descriptor 1023.
-_Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)
+
+class _IncompleteRequestError(OSError):
+    """The request was not sent whole, so no peer has acted on it."""
+
+
+class _Pool:
+    """The idle connections of one process."""
+
+    def __init__(self) -> None:
+        self.process_id = os.getpid()
+        self.lock = threading.Lock()
+        self.idle: list[tuple[str, http.client.HTTPConnection]] = []  # By URL, oldest first.
+
+    def close_connections(self) -> None:
+        with contextlib.suppress(IndexError):
+            while True:
+                self.idle.pop()[1].close()
 
 
 class SyncTransport:
     """Thread-safe: a connection belongs to one request at a time."""
 
-    def __init__(self, ssl_context: SSLContext | None) -> None:
+    def __init__(self, ssl_context: ssl.SSLContext | None) -> None:
         self._ssl_context = ssl_context
-        self._lock = threading.Lock()
-        # (process id, URL, connection), oldest first. A forked child must not share a socket.
-        self._idle: list[tuple[int, str, http.client.HTTPConnection]] = []
+        self._pool = _Pool()
 
     def send_request(self, request: HttpRequest) -> Reply:
         deadline = time.monotonic() + request.timeout
+        pool = self._get_pool()
         try:
-            connection = self._take_connection(request.url) or self._open_connection(request)
+            connection = _take_connection(pool, request.url) or self._open_connection(request)
         except (OSError, UnicodeError) as error:
             return TransportFailure(error, may_have_arrived=False)
+        connected_socket = connection.sock
         try:
             response = _exchange_messages(connection, request, deadline)
         except BaseException as error:
+            abort_socket(connected_socket)
             connection.close()
             if isinstance(error, OSError | http.client.HTTPException):
-                return TransportFailure(error, may_have_arrived=True)
+                return TransportFailure(error, not isinstance(error, _IncompleteRequestError))
             raise
-        with self._lock:
-            self._idle.append((os.getpid(), request.url, connection))
-            if len(self._idle) > MAX_IDLE_CONNECTIONS:
-                self._idle.pop(0)[2].close()
+        with pool.lock:
+            pool.idle.append((request.url, connection))
+            if len(pool.idle) > MAX_IDLE_CONNECTIONS:
+                pool.idle.pop(0)[1].close()
         return response
 
     def close(self) -> None:
-        with self._lock:
-            while self._idle:
-                self._idle.pop()[2].close()
+        pool = self._get_pool()
+        with pool.lock:
+            pool.close_connections()
 
-    def _take_connection(self, url: str) -> http.client.HTTPConnection | None:
-        owner = os.getpid(), url
-        with self._lock:
-            for index in reversed(range(len(self._idle))):
-                if self._idle[index][:2] == owner:
-                    connection = self._idle.pop(index)[2]
-                    if _is_reusable(connection):
-                        return connection
-                    connection.close()
-        return None
+    def _get_pool(self) -> _Pool:
+        """A forked child must share no socket, and no thread of it would release a held lock."""
+        if (pool := self._pool).process_id != os.getpid():
+            self._pool = _Pool()
+            pool.close_connections()
+        return self._pool
 
     def _open_connection(self, request: HttpRequest) -> http.client.HTTPConnection:
         parts = urlsplit(request.url)
-        timeout = min(request.timeout, CONNECT_TIMEOUT)
-        connection = (
-            http.client.HTTPSConnection(parts.netloc, timeout=timeout, context=self._ssl_context)
-            if parts.scheme == "https"
-            else http.client.HTTPConnection(parts.netloc, timeout=timeout)
+        if parts.scheme == "https":
+            context = self._ssl_context = self._ssl_context or ssl.create_default_context()
+            connection: http.client.HTTPConnection = http.client.HTTPSConnection(
+                parts.netloc, context=context
+            )
+        else:
+            context, connection = None, http.client.HTTPConnection(parts.netloc)
+        # As text, it would import the IDNA codec, whose import lock a fork could inherit.
+        host = connection.host.encode("ascii")
+        connected = connect_socket(host, connection.port, min(request.timeout, CONNECT_TIMEOUT))
+        connection.sock = (
+            context.wrap_socket(connected, server_hostname=host) if context else connected
         )
-        connection.connect()
         return connection
+
+
+def _take_connection(pool: _Pool, url: str) -> http.client.HTTPConnection | None:
+    with pool.lock:
+        for index in reversed(range(len(pool.idle))):
+            if pool.idle[index][0] == url:
+                connection = pool.idle.pop(index)[1]
+                if _is_reusable(connection):
+                    return connection
+                connection.close()
+    return None
 
 
 def _is_reusable(connection: http.client.HTTPConnection) -> bool:
     """An idle socket is readable only if the peer has closed it."""
     if connection.sock is None:
         return False
-    with _Selector() as selector:
+    with Selector() as selector:
         selector.register(connection.sock, selectors.EVENT_READ)
         return not selector.select(0)
 
@@ -99,9 +130,19 @@ def _exchange_messages(
             raise TimeoutError("timed out")
         connected_socket.settimeout(remaining)
 
-    apply_deadline()
     target = urlsplit(request.url).path + request.target
-    connection.request(request.method, target, request.body, request.headers)
+    try:
+        apply_deadline()
+        connection.request(request.method, target, request.body, request.headers)
+    except OSError as error:
+        # A proxy may refuse a large body, and close the connection before it has all been sent.
+        with contextlib.suppress(OSError, http.client.HTTPException):
+            apply_deadline()
+            with connection.getresponse() as response:
+                connection.close()
+                if 400 <= response.status < 500:
+                    return HttpResponse(response.status, b"")
+        raise _IncompleteRequestError(f"cannot send the request: {error}") from error
     apply_deadline()
     with connection.getresponse() as response:
         chunks = []

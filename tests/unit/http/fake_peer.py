@@ -35,6 +35,7 @@ class FakeCoordinator:
         self.error = None  # Raised by every call.
         self.row_errors = []  # One is consumed for each written row; None lets the row through.
         self.request_ids = []
+        self.cancelled = []
         self.timeouts = []
 
     async def query(self, vector, k, timeout):
@@ -53,16 +54,22 @@ class FakeCoordinator:
             searched=self.searched,
         )
 
-    async def register(self, batch, request_id, timeout):
+    async def register(self, batch, request_id, timeout, is_abandoned):
         self._record_call(timeout, request_id)
         return [
             self._take_row_error() or self._store_row(batch.slice(row, row + 1))
             for row in range(len(batch))
         ]
 
-    async def delete(self, keys, publisher, request_id, timeout):
+    async def delete(self, keys, publisher, request_id, timeout, is_abandoned):
         self._record_call(timeout, request_id)
         return [self._take_row_error() or self._delete_row(key, publisher) for key in keys]
+
+    async def cancel_request(self, keys, request_id, timeout):
+        self._record_call(timeout)
+        errors = [self._take_row_error() for _ in keys]
+        self.cancelled += [(request_id, key.hex()) for key in keys]
+        return errors
 
     async def get_descriptor(self, key, timeout):
         self._record_call(timeout)

@@ -84,12 +84,34 @@ class WriteHandlers:
                 api.BatchDeleteRequest,
                 max_body_bytes=api.MAX_BODY_BYTES,
             ),
+            Operation(
+                "compute_ids",
+                "POST",
+                "/v1/descriptors/ids",
+                self._compute_ids,
+                "write",
+                api.BatchResponse,
+                api.BatchRegisterRequest,
+                max_body_bytes=api.MAX_BODY_BYTES,
+            ),
+            Operation(
+                "cancel",
+                "POST",
+                "/v1/descriptors/cancel",
+                self._cancel_request,
+                "write",
+                api.BatchResponse,
+                api.BatchDeleteRequest,
+                max_body_bytes=api.MAX_BODY_BYTES,
+            ),
         ]
 
     async def _register_descriptor(self, call: Call) -> Response:
         """Register a descriptor, or replace its metadata."""
         batch = self._build_row(call, decode_body(_REGISTER_DECODER, call.body))
-        (outcome,) = await self._coordinator.register(batch, call.request_id, call.get_timeout())
+        (outcome,) = await self._coordinator.register(
+            batch, call.request_id, call.get_timeout(), call.is_abandoned
+        )
         if isinstance(outcome, TopicringError):
             raise outcome
         return Response(encode_json(api.RegisterResponse(batch.key_data.hex())))
@@ -104,7 +126,9 @@ class WriteHandlers:
             await self._yield_to_loop()
         batch = DescriptorBatch.concatenate(slices, self._manifest.dimensions)
         del slices
-        outcomes = await self._coordinator.register(batch, call.request_id, call.get_timeout())
+        outcomes = await self._coordinator.register(
+            batch, call.request_id, call.get_timeout(), call.is_abandoned
+        )
         return await self._report_outcomes(batch.key_data, outcomes, is_deletion=False)
 
     async def _delete_descriptor(self, call: Call) -> Response:
@@ -116,13 +140,40 @@ class WriteHandlers:
 
     async def _delete_batch(self, call: Call) -> Response:
         """Delete up to 10,000 descriptors. Not atomic."""
+        keys = await self._decode_keys(call)
+        outcomes = await self._delete_keys(call, keys) if keys else []
+        return await self._report_outcomes(b"".join(keys), outcomes, is_deletion=True)
+
+    async def _compute_ids(self, call: Call) -> Response:
+        """Return the ids that a registration would give these descriptors. Write nothing."""
+        keys, own_name = [], call.get_claims().publisher
+        for _, request in _BATCH_REGISTER_DECODER.decode_slices(call.body):
+            if items := request.descriptors:
+                publishers = [item.publisher or own_name for item in items]
+                vectors, sources = [item.vector for item in items], [item.source for item in items]
+                keys.append(build_batch(self._manifest, publishers, vectors, sources).key_data)
+            await self._yield_to_loop()
+        key_data = b"".join(keys)
+        outcomes = [RowOutcome.APPLIED] * (len(key_data) // KEY_BYTES)
+        return await self._report_outcomes(key_data, outcomes, is_deletion=False)
+
+    async def _cancel_request(self, call: Call) -> Response:
+        """Keep the write with this Idempotency-Key from changing these descriptors from now on."""
+        keys = await self._decode_keys(call)
+        errors = []
+        if keys:
+            timeout = call.get_timeout()
+            errors = await self._coordinator.cancel_request(keys, call.request_id, timeout)
+        outcomes = [error or RowOutcome.APPLIED for error in errors]
+        return await self._report_outcomes(b"".join(keys), outcomes, is_deletion=False)
+
+    async def _decode_keys(self, call: Call) -> list[bytes]:
         keys = []
         for first_index, request in _BATCH_DELETE_DECODER.decode_slices(call.body):
             for index, text in enumerate(request.ids, first_index):
                 keys.append(parse_id(text, f"ids[{index}]"))
             await self._yield_to_loop()
-        outcomes = await self._delete_keys(call, keys) if keys else []
-        return await self._report_outcomes(b"".join(keys), outcomes, is_deletion=True)
+        return keys
 
     async def _yield_to_loop(self) -> None:
         """With the lock, a loop iteration runs one slice however many batches are in progress."""
@@ -158,7 +209,7 @@ class WriteHandlers:
         claims = call.get_claims()
         publisher = None if claims.is_administrator else claims.publisher
         outcomes = await self._coordinator.delete(
-            keys, publisher, call.request_id, call.get_timeout()
+            keys, publisher, call.request_id, call.get_timeout(), call.is_abandoned
         )
         if RowOutcome.FORBIDDEN not in outcomes:
             return outcomes
