@@ -92,7 +92,7 @@ def issue_peer(
 @add_exchange_directory_option
 @click.option("--publisher", required=True, help="The name shown with the token's descriptors.")
 @click.option("--days", type=_DAYS, default=TOKEN_LIFETIME_DAYS, help="Token lifetime.")
-@click.option("--administrator", is_flag=True, help="May delete any publisher's descriptors.")
+@click.option("--administrator", is_flag=True, help="May write any publisher's descriptors.")
 def issue_token(exchange_directory: Path, publisher: str, days: int, administrator: bool) -> None:
     """Print a token that lets a publisher write.
 
