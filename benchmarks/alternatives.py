@@ -19,8 +19,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from topicring.bench.brute_force import compute_squared_distances, find_nearest_rows
 from topicring.bench.workload import DIMENSIONS, PROFILES, generate_vectors
+from topicring.oracle.distances import compute_squared_distances
+from topicring.oracle.search import find_nearest_rows
 
 K = 20
 PASS_COUNT = 3

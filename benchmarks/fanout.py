@@ -22,7 +22,6 @@ from benchmarks.distributions import DISTRIBUTIONS
 from tests.batches import encode_vectors
 from tests.unit.balancing import model_workload
 from tests.unit.balancing.ring_model import RingModel
-from topicring.bench.brute_force import find_nearest_rows
 from topicring.coordinator.coverage import build_partition
 from topicring.coordinator.prediction import RadiusPredictor
 from topicring.coordinator.search import SearchPlan, SpeculativeSearchPlan
@@ -35,6 +34,7 @@ from topicring.index.landmarks import (
 )
 from topicring.model.grid import build_grid, fit_manifest
 from topicring.model.manifest import MAX_SAMPLE_ROWS, Manifest
+from topicring.oracle.search import find_nearest_rows
 from topicring.replica.landmarks import SAMPLE_ROWS_PER_LANDMARK, compute_landmark_count
 
 GROUP_SIZE = 10

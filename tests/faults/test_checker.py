@@ -8,10 +8,11 @@ from click.testing import CliRunner
 from msgspec.structs import replace
 
 from tests.faults.__main__ import main
-from tests.faults.brute_force import compute_distances, find_within_radii
 from tests.faults.checker import Checker
 from tests.faults.history import Header, History, Listing, Lookup, Query, Row, Write, save_history
 from tests.faults.recorder import parse_version
+from topicring.oracle.distances import compute_distances, convert_to_stored
+from topicring.oracle.search import BoxTree
 
 HEADER = Header("l2", "host-a", 0.0)
 UNKNOWN = {"status": 504, "error_code": "outcome_unknown"}
@@ -107,6 +108,13 @@ INVALID_HISTORIES = {
         build_write(2, DELETION),
         build_write(4, FIRST, key=LOAD.idempotency_key),
         build_query(6, FIRST, SECOND),
+    ),
+    "duplicate of a write that was read undoes deletion": (
+        "P2",
+        build_write(2, NEW, **UNKNOWN),
+        build_query(4, NEW, FIRST),
+        build_write(6, build_row(0, version=None)),
+        build_query(8, NEW, FIRST),
     ),
     "stale registration": ("P2/P3", build_write(2, NEW), build_query(4, FIRST, SECOND)),
     "acknowledged item of a failed batch": (
@@ -208,11 +216,12 @@ def test_clock_error_applies_between_hosts(clock_error, expected_promises):
 
 
 @pytest.mark.parametrize("metric", ["l2", "cosine"])
-@pytest.mark.parametrize("offset", [0, 1e7])
-def test_block_filter_omits_no_row_at_the_radius(metric, offset):
-    vectors = offset + np.random.default_rng(0).integers(1, 5, (3000, 8))
+@pytest.mark.parametrize(("offset", "scale"), [(0, 1), (1e7, 1), (0, 1e-22), (0, 1e-44), (0, 2e14)])
+def test_block_filter_omits_no_row_at_the_radius(metric, offset, scale):
+    vectors = offset + scale * np.random.default_rng(0).integers(1, 5, (3000, 8))
     all_distances = [compute_distances(vectors, vector, metric) for vector in vectors[:20]]
     radii = [np.sort(distances)[30] for distances in all_distances[:-1]] + [math.inf]
-    results = find_within_radii(vectors, vectors[:20], radii, metric)
-    for pairs, distances, radius in zip(results, all_distances, radii, strict=True):
-        assert [index for index, _ in pairs] == np.flatnonzero(distances <= radius).tolist()
+    stored = convert_to_stored(vectors, metric)
+    search_indexes, rows, _ = BoxTree(stored, metric).find_rows(stored[:20], radii)
+    for index, (distances, radius) in enumerate(zip(all_distances, radii, strict=True)):
+        assert sorted(rows[search_indexes == index]) == np.flatnonzero(distances <= radius).tolist()

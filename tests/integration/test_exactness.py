@@ -4,8 +4,8 @@ import contextlib
 
 import numpy as np
 
-from tests.faults.brute_force import compute_distances
 from tests.faults.exchange import Exchange
+from topicring.oracle.distances import compute_distances
 
 
 @contextlib.asynccontextmanager

@@ -1,11 +1,10 @@
-"""Checks answers and listings against the loaded profile and the history of writes.
+"""Checks answers and listings with `topicring.oracle`, against the loaded profile and the writes.
 
-A write acknowledged before a read was sent must be reflected in it. A write that overlaps the
-read, has an unknown outcome or belongs to another benchmark instance may be reflected or not.
+A write of another benchmark instance may be reflected in a read or not.
 """
 
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 from typing import Literal, NamedTuple
 
 import msgspec
@@ -13,7 +12,6 @@ import numpy as np
 from numpy.typing import NDArray
 
 from topicring.bench import workload
-from topicring.bench.brute_force import compute_squared_distances, find_nearest_rows
 from topicring.bench.history import (
     Answer,
     History,
@@ -24,12 +22,16 @@ from topicring.bench.history import (
 )
 from topicring.bench.settings import Settings
 from topicring.bench.workload import DIMENSIONS, Vectors, format_source
-from topicring.model.api import Descriptor, Hit, QueryResponse
+from topicring.model.api import Descriptor, QueryResponse
+from topicring.oracle import reads, registers
+from topicring.oracle.distances import compute_distances, convert_to_stored
+from topicring.oracle.registers import Register, Span
+from topicring.oracle.search import find_nearest_rows
 
-# Relative. Allows for another order of summation in float64, and for nothing more.
-TOLERANCE = 1e-12
 # Ids break ties, and brute force does not know them, so it keeps a few rows past the k-th.
 TIE_ROWS = 4
+_PRESENT = "present"  # The value of every descriptor: the benchmark never changes metadata.
+_AFTER_ALL_WRITES = Span(math.inf, math.inf)
 
 
 class Violation(NamedTuple):
@@ -38,96 +40,106 @@ class Violation(NamedTuple):
 
 
 def check_answers(settings: Settings, history: History) -> Iterator[Violation]:
-    if not history.answers:
+    metric = workload.get_metric(settings.profile)
+    queries = convert_to_stored([answer.vector for answer in history.answers], metric)
+    if not len(queries):
         return
-    queries = np.array([answer.vector for answer in history.answers], np.float32)
-    nearest_rows = find_nearest_rows(
-        _generate_loaded_chunks(settings), queries, settings.k + TIE_ROWS, settings.process_count
-    )
-    checker = _AnswerChecker(settings, history.writes)
-    for answer, query, rows in zip(history.answers, queries, nearest_rows, strict=True):
-        for kind, detail in checker.check_answer(answer, query, rows):
+    written = _WrittenRegisters(settings, history.writes)
+    all_loaded = _find_nearest_loaded(settings, queries)
+    for answer, vector, loaded in zip(history.answers, queries, all_loaded, strict=True):
+        query = reads.Query(vector, settings.k, metric)
+        for kind, detail in _check_answer(answer, query, loaded, written):
             yield Violation(kind, f"{detail}, for the query {answer.vector}")
 
 
-class _AnswerChecker:
+class _WrittenRegisters:
     def __init__(self, settings: Settings, writes: list[Write]) -> None:
-        self._settings = settings
-        self._writes = writes
-        self._writes_by_source = {write.source: write for write in writes}
-        vectors = [derive_write_vector(settings.profile, write.source) for write in writes]
-        self._write_vectors = np.array(vectors, np.float32).reshape(-1, DIMENSIONS)
-        self._registered_at = np.array([write.registered_at for write in writes])
-        self._deletion_sent_at = np.array([write.deletion_sent_at for write in writes])
-
-    def check_answer(
-        self, answer: Answer, query: Vectors, nearest_rows: dict[int, float]
-    ) -> Iterator[Violation]:
-        try:
-            hits = msgspec.json.decode(answer.body, type=QueryResponse).results
-        except msgspec.DecodeError as error:
-            yield Violation("wrong", f"the response is malformed: {error}")
-            return
-        sources = {hit.source for hit in hits}
-        if len(sources) < len(hits) or len({hit.id for hit in hits}) < len(hits):
-            yield Violation("duplicated", "a descriptor appears twice")
-        order = [(hit.distance, hit.id) for hit in hits]
-        if order != sorted(order) or len(hits) > self._settings.k:
-            yield Violation("wrong", f"the {len(hits)} results are out of order, or more than k")
-
-        required = {format_source(row): squared for row, squared in nearest_rows.items()}
-        required.update(self._find_required_writes(answer, query))
-        for hit in hits:
-            yield from self._check_hit(hit, answer, query, required.get(hit.source))
-        radius = hits[-1].distance if len(hits) >= self._settings.k else math.inf
-        for source, squared in required.items():
-            if source not in sources and self._convert_distance(squared) < radius * (1 - TOLERANCE):
-                yield Violation(
-                    "stale" if source in self._writes_by_source else "lost", f"{source} is missing"
-                )
-
-    def _find_required_writes(self, answer: Answer, query: Vectors) -> dict[str, float]:
-        """Return the nearest written descriptors that existed throughout the query."""
-        indices = np.flatnonzero(
-            (self._registered_at < answer.sent_at) & (answer.answered_at < self._deletion_sent_at)
+        self._profile = settings.profile
+        self._by_source = {write.source: self._create_register(write) for write in writes}
+        self.own = list(self._by_source.values())
+        self.vectors = np.array([each.vector for each in self.own], np.float32).reshape(
+            -1, DIMENSIONS
         )
-        squared = compute_squared_distances(self._write_vectors[indices], query)
-        nearest = np.argsort(squared)[: self._settings.k]
-        return {self._writes[indices[i]].source: float(squared[i]) for i in nearest}
 
-    def _check_hit(
-        self, hit: Hit, answer: Answer, query: Vectors, squared: float | None
-    ) -> Iterator[Violation]:
-        if is_write_source(hit.source):
-            vector = derive_write_vector(self._settings.profile, hit.source)
-            squared = float(compute_squared_distances(vector, query))
-        if squared is None:
-            yield Violation("wrong", f"{hit.source!r} is not among the nearest descriptors")
-            return
-        expected = self._convert_distance(squared)
-        if not math.isclose(hit.distance, expected, rel_tol=TOLERANCE):
-            yield Violation("wrong", f"{hit.source} has distance {hit.distance}, not {expected}")
-        if (write := self._writes_by_source.get(hit.source)) is None:
-            return
-        if write.deleted_at < answer.sent_at:
-            yield Violation("stale", f"{hit.source} appears after its deletion")
-        if answer.answered_at < write.registration_sent_at or write.id not in (None, hit.id):
-            yield Violation("wrong", f"{hit.source} was not registered with id {hit.id!r}")
+    def find_register(self, source: str) -> Register | None:
+        if source not in self._by_source and is_write_source(source):
+            self._by_source[source] = self._create_register(Write(source, "", -math.inf))
+        return self._by_source.get(source)
 
-    def _convert_distance(self, squared: float) -> float:
-        is_cosine = workload.get_metric(self._settings.profile) == "cosine"
-        return squared / 2 if is_cosine else math.sqrt(squared)
+    def _create_register(self, write: Write) -> Register:
+        vector = derive_write_vector(self._profile, write.source)
+        register = Register(write.source, vector, write.id)
+        register.writes.append(
+            registers.Write(_PRESENT, [write.registration_sent_at], write.registered_at)
+        )
+        if write.deletion_sent_at < math.inf:
+            register.writes.append(
+                registers.Write(None, [write.deletion_sent_at], write.deleted_at)
+            )
+        return register
+
+
+def _find_nearest_loaded(settings: Settings, queries: Vectors) -> list[dict[str, Register]]:
+    """Generate the rows twice, so that only one chunk is in memory."""
+    all_rows = find_nearest_rows(
+        _generate_loaded_chunks(settings), queries, settings.k + TIE_ROWS, settings.process_count
+    )
+    indexes = np.unique(np.array([row for rows in all_rows for row in rows], np.int64))
+    loaded, start = {}, 0
+    for chunk in _generate_loaded_chunks(settings):
+        for row in indexes[(start <= indexes) & (indexes < start + len(chunk))].tolist():
+            loaded[row] = Register(format_source(row), chunk[row - start].copy(), None, _PRESENT)
+        start += len(chunk)
+    return [{loaded[row].name: loaded[row] for row in rows} for rows in all_rows]
+
+
+def _check_answer(
+    answer: Answer, query: reads.Query, loaded: dict[str, Register], written: _WrittenRegisters
+) -> Iterator[Violation]:
+    try:
+        results = msgspec.json.decode(answer.body, type=QueryResponse).results
+    except msgspec.DecodeError as error:
+        yield Violation("wrong", f"the response is malformed: {error}")
+        return
+    hits = [
+        reads.Row(
+            loaded.get(hit.source) or written.find_register(hit.source),
+            hit.id,
+            _PRESENT,
+            hit.distance,
+        )
+        for hit in results
+    ]
+    span = Span(answer.sent_at, answer.answered_at)
+    yield from _classify_violations(reads.check_hits(query, hits, span))
+    near = list(loaded.values())
+    vectors = np.array([each.vector for each in near], np.float32).reshape(-1, DIMENSIONS)
+    distances = compute_distances(np.vstack([vectors, written.vectors]), query.vector, query.metric)
+    near += written.own
+    indexes = np.flatnonzero(distances <= reads.get_last_rank(query, hits)[0]).tolist()
+    neighbours = [(float(distances[index]), near[index]) for index in indexes]
+    for violation in reads.check_omitted_neighbours(query, hits, neighbours, span):
+        is_written = violation.register is not None and violation.register.writes
+        yield Violation("stale" if is_written else "lost", violation.message)
+
+
+def _classify_violations(violations: Iterable[registers.Violation]) -> Iterator[Violation]:
+    for kind, message, _ in violations:
+        if kind == "stale" or kind == "duplicated":
+            yield Violation(kind, message)
+        else:
+            yield Violation("lost" if kind == "missing" else "wrong", message)
 
 
 class ListingChecker:
     """Checks a full listing that starts after all of `writes` have ended."""
 
     def __init__(self, settings: Settings, writes: list[Write]) -> None:
-        self._writes = writes
+        self._written = _WrittenRegisters(settings, writes)
         fingerprints = map(_compute_fingerprints, _generate_loaded_chunks(settings))
         self._fingerprints = np.concatenate([np.empty(0, np.uint32), *fingerprints])
         self._is_listed = bytearray(settings.descriptor_count)
-        self._write_sources: set[str] = set()
+        self._written_rows: dict[str, reads.Row] = {}
         self._last_id = ""
 
     def check_page(self, descriptors: list[Descriptor]) -> Iterator[Violation]:
@@ -142,9 +154,13 @@ class ListingChecker:
                 is_repeated, self._is_listed[row] = bool(self._is_listed[row]), True
                 rows.append(row)
                 vectors.append(descriptor.vector)
-            elif is_write_source(source):
-                is_repeated = source in self._write_sources
-                self._write_sources.add(source)
+            elif register := self._written.find_register(source):
+                is_repeated = source in self._written_rows
+                listed = reads.Row(register, descriptor.id, _PRESENT, vector=descriptor.vector)
+                self._written_rows[source] = listed
+                yield from _classify_violations(
+                    reads.check_listed_rows([listed], _AFTER_ALL_WRITES)
+                )
             else:
                 yield Violation("wrong", f"{source!r} is listed, but was never registered")
                 continue
@@ -157,12 +173,10 @@ class ListingChecker:
     def check_completeness(self) -> Iterator[Violation]:
         for row in np.flatnonzero(np.array(self._is_listed) == 0).tolist():
             yield Violation("lost", f"{format_source(row)} is not listed")
-        for write in self._writes:
-            if write.source in self._write_sources:
-                if write.deleted_at < math.inf:
-                    yield Violation("stale", f"{write.source} is listed after its deletion")
-            elif write.registered_at < write.deletion_sent_at == math.inf:
-                yield Violation("lost", f"{write.source} is not listed")
+        rows = list(self._written_rows.values())
+        yield from _classify_violations(
+            reads.check_omissions(rows, self._written.own, _AFTER_ALL_WRITES)
+        )
 
 
 def _generate_loaded_chunks(settings: Settings) -> Iterator[Vectors]:

@@ -9,7 +9,6 @@ from contextlib import closing
 from pathlib import Path
 
 import click
-import numpy as np
 
 from topicring import Client
 from topicring.cli.demo_data import AXIS_LABELS, Catalog, build_topic_vector, generate_catalog
@@ -17,6 +16,7 @@ from topicring.cluster.launcher import DEFAULT_START_TIMEOUT, Launcher, stop_pee
 from topicring.cluster.state import ClusterDirectory, ClusterPeer, ClusterState
 from topicring.model.api import QueryResponse
 from topicring.model.errors import TopicringError
+from topicring.oracle.distances import compute_distances
 
 _PEER_COUNT = 15
 _DESCRIPTOR_COUNT = 30_000
@@ -84,8 +84,7 @@ def _register_catalog(state: ClusterState, catalog: Catalog) -> list[str]:
 
 
 def _search_by_brute_force(catalog: Catalog, descriptor_ids: list[str]) -> list[str]:
-    differences = catalog.vectors.astype(np.float64) - np.array(_QUERY_VECTOR, np.float32)
-    distances = np.linalg.norm(differences, axis=1).tolist()
+    distances = compute_distances(catalog.vectors, _QUERY_VECTOR, "l2").tolist()
     ranking = sorted(zip(distances, descriptor_ids, strict=True))
     return [descriptor_id for _, descriptor_id in ranking[:_RESULT_COUNT]]
 

@@ -1,26 +1,24 @@
 """Extends the checker to digests, by generating the loaded rows again."""
 
-from bisect import bisect_left
+import math
 
 import numpy as np
-from msgspec.structs import replace
 
 from tests.batches import encode_vectors
-from tests.faults.brute_force import compute_distances
-from tests.faults.checker import Checker, Violation
-from tests.faults.full_size.box_tree import SEARCH, BoxTree
+from tests.faults.checker import Checker, Violation, find_neighbours, select_answers
 from tests.faults.full_size.digest import (
     CHECKSUM_MODULUS,
     PREFIX_DIGITS,
     compute_checksum,
     parse_prefix,
 )
-from tests.faults.history import Listing, Query
+from tests.faults.history import Listing
 from topicring.bench.workload import DIMENSIONS, generate_vector_chunks
 from topicring.curve.grid import Grid
+from topicring.oracle.distances import compute_distances
+from topicring.oracle.search import BoxTree
 
 DATA_SEED = 1
-UNLIMITED_RADIUS = 100.0
 
 
 class LoadedRows:
@@ -40,7 +38,7 @@ class LoadedRows:
         self.indexes = np.argsort(prefixes)
         self.rows_by_index = np.argsort(self.indexes)
         self.vectors, self.prefixes = vectors[self.indexes], prefixes[self.indexes]
-        self.tree = BoxTree(self.vectors)
+        self.tree = BoxTree(self.vectors, "l2")
 
     def find_interval(self, key_range):
         """Return the rows that may be in `key_range`, as far as their prefixes show."""
@@ -60,28 +58,24 @@ class DigestChecker(Checker):
     def __init__(self, histories, loaded_rows, baseline_rows=(), clock_error=0.0):
         super().__init__(histories, baseline_rows, clock_error)
         self._loaded = loaded_rows
-        self._register_tree = BoxTree(self.vectors)
 
     def find_violations(self, history):
-        clock_id, violations, answers = history.header.clock_id, [], []
-        for call in history.calls:
-            if isinstance(call, Query) and call.status == 200:
-                answers.append(call)
-                # Without its loaded rows, the answer would count as shorter than k.
-                call = replace(call, k=len(call.rows))
-            findings = [*self._check_call(call, clock_id), *self._check_listing(call)]
-            violations += [Violation(*finding, call) for finding in findings]
-        loaded = find_required_rows(self._loaded.tree, self._loaded.find_interval, answers)
-        written = find_required_rows(self._register_tree, self._find_interval, answers)
-        for query, (rows, _), neighbours in zip(answers, loaded, written, strict=True):
-            findings = [*self._check_digest(query, rows)]
-            findings += self._check_written_rows(query, *neighbours, clock_id)
-            violations += [Violation(*finding, query) for finding in findings]
-        return violations
+        answers, loaded = select_answers(history), self._loaded
+        radii = [self.get_last_rank(query)[0] for query in answers]
+        required = find_neighbours(loaded.tree, loaded.find_interval, answers, radii, "l2")
+        findings = [(call, self._check_listing(call)) for call in history.calls]
+        findings += [
+            (query, self._check_digest(query, rows))
+            for query, (rows, _) in zip(answers, required, strict=True)
+        ]
+        violations = [Violation(*finding, call) for call, each in findings for finding in each]
+        return super().find_violations(history) + violations
 
-    def _find_interval(self, key_range):
-        end = len(self.ids) if key_range["end"] is None else bisect_left(self.ids, key_range["end"])
-        return bisect_left(self.ids, key_range["start"]), end
+    def get_last_rank(self, query):
+        if count_results(query) < query.k:
+            return math.inf, None
+        radius = query.digest.radius
+        return radius, max((row.id for row in query.rows if row.distance == radius), default=None)
 
     def _check_listing(self, call):
         if isinstance(call, Listing):
@@ -101,38 +95,6 @@ class DigestChecker(Checker):
             expected = self._loaded.indexes[required_rows[: query.k + 1]].tolist()
             yield "P3", f"the loaded rows have {query.digest}, expected the rows {expected}"
 
-    def _check_written_rows(self, query, rows, distances, clock_id):
-        radius = get_radius(query)
-        last_id = max((row.id for row in query.rows if row.distance == radius), default="")
-        registers = [
-            self.registers[row]
-            for row, distance in zip(rows, distances, strict=True)
-            if (distance, self.ids[row]) < (radius, last_id)
-        ]
-        return self._check_omissions("P2/P3", registers, query, clock_id)
-
 
 def count_results(query):
     return len(query.rows) + query.digest.row_count
-
-
-def get_radius(query):
-    return query.digest.radius if count_results(query) >= query.k else UNLIMITED_RADIUS
-
-
-def find_required_rows(tree, find_interval, queries):
-    """Yield (rows, distances) within each query's radius and outside its missing ranges."""
-    searches, query_indexes = [], []
-    for query_index, query in enumerate(queries):
-        start = 0
-        for end, next_start in [*sorted(map(find_interval, query.missing_ranges)), (1 << 62, 0)]:
-            if start < end:
-                searches.append((query.vector, get_radius(query), start, end))
-                query_indexes.append(query_index)
-            start = max(start, next_start)
-    search_indexes, rows, distances = tree.find_rows(np.array(searches, SEARCH))
-    owners = np.array(query_indexes, int)[search_indexes]
-    order = np.argsort(owners)
-    ends = np.cumsum(np.bincount(owners, minlength=len(queries)))
-    for matches in np.split(order, ends)[:-1]:
-        yield rows[matches], distances[matches]

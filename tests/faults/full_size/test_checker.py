@@ -4,14 +4,14 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
-from tests.faults.brute_force import compute_distances
-from tests.faults.full_size.box_tree import SEARCH, BoxTree
 from tests.faults.full_size.checker import DigestChecker, LoadedRows
 from tests.faults.full_size.digest import reduce_answer
 from tests.faults.full_size.listing import ID_DIGITS, reduce_page
 from tests.faults.history import Header, History, Listing, Query, Write
 from tests.faults.recorder import parse_row
 from topicring.bench.workload import format_source, generate_vectors
+from topicring.oracle.distances import compute_distances
+from topicring.oracle.search import BoxTree
 
 HEADER = Header("l2", "host", 0.0)
 K = 5
@@ -77,7 +77,8 @@ def test_box_tree_equals_brute_force(loaded, row_count):
         for row, distance in enumerate(compute_distances(vectors, query, "l2").tolist())
         if distance <= radius and start <= row < end
     }
-    found = BoxTree(vectors).find_rows(np.array(searches, SEARCH))
+    radii, intervals = [search[1] for search in searches], [search[2:] for search in searches]
+    found = BoxTree(vectors, "l2").find_rows(queries, radii, intervals)
     assert sorted(zip(*(column.tolist() for column in found), strict=True)) == sorted(expected)
 
 

@@ -6,11 +6,11 @@ import pytest
 from msgspec.structs import replace
 
 from topicring.bench import workload
-from topicring.bench.brute_force import find_nearest_rows
 from topicring.bench.checker import ListingChecker, check_answers
 from topicring.bench.history import Answer, History, Write, derive_write_vector, format_write_source
 from topicring.bench.settings import Settings
 from topicring.model.api import Descriptor, Hit, QueryResponse, QueryStats
+from topicring.oracle.search import find_nearest_rows
 
 SETTINGS = Settings(descriptor_count=500, k=5)
 SOURCE = format_write_source(7, 0)
@@ -23,9 +23,23 @@ LOADED = [
 NEVER = math.inf
 
 
+def compute_squared_distance(left, right):
+    """In axis order, as the exchange sums."""
+    total = 0.0
+    for left_value, right_value in zip(left, right, strict=True):
+        total += (left_value - right_value) * (left_value - right_value)
+    return total
+
+
 def rank_descriptors(descriptors):
     hits = [
-        Hit(item.id, item.source, "publisher", {}, math.dist(item.vector, QUERY))
+        Hit(
+            item.id,
+            item.source,
+            "publisher",
+            {},
+            math.sqrt(compute_squared_distance(item.vector, QUERY)),
+        )
         for item in descriptors
     ]
     return sorted(hits, key=lambda hit: hit.distance)
@@ -53,7 +67,7 @@ def test_brute_force_matches_a_full_sort(profile, row_count):
     queries = np.vstack([workload.generate_vectors(profile, 20, 2), rows[:2]])
     chunks = workload.generate_vector_chunks(profile, row_count, 1, chunk_size=3000)
     for query, nearest in zip(queries, find_nearest_rows(chunks, queries, 10, 2), strict=True):
-        squared = ((rows.astype(float) - query) ** 2).sum(axis=1)
+        squared = compute_squared_distance(rows.astype(float).T, query.astype(float))
         assert nearest == {row: squared[row] for row in np.argsort(squared)[:10]}
 
 

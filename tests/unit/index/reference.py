@@ -8,6 +8,7 @@ from tests.batches import get_payload
 from topicring.curve.interval import KEY_SPACE, KEY_SPACE_END, KEY_SPACE_START, Interval
 from topicring.model.batch import build_batch
 from topicring.model.keys import decode_keys, sort_unique_keys
+from topicring.oracle.distances import compute_squared_distances, convert_to_distances
 
 
 def list_rows(batch):
@@ -18,11 +19,8 @@ def list_rows(batch):
 
 
 def compute_distances(vector, vectors, metric):
-    differences = vectors.astype(np.float64) - np.frombuffer(vector, np.float32)
-    square_sums = np.zeros(len(vectors))
-    for column in differences.T:
-        square_sums += column * column
-    return square_sums / 2 if metric == "cosine" else np.sqrt(square_sums)
+    squared = compute_squared_distances(vectors, np.frombuffer(vector, np.float32))
+    return convert_to_distances(squared, metric)
 
 
 class ReferenceTable:

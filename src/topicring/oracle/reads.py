@@ -1,0 +1,152 @@
+"""Checks answers and listings: what they return is visible, and what they omit may be absent."""
+
+import itertools
+import math
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator, Sequence
+from typing import Any, NamedTuple
+
+import numpy as np
+
+from topicring.oracle.distances import Vectors, compute_squared_distances, convert_to_distances
+from topicring.oracle.registers import Register, Span, Violation
+
+# Whether a descriptor passes a read's filter while it has the given value.
+Selector = Callable[[Register, Any], bool]
+Rank = tuple[float, Any]  # (distance, id)
+IdRange = tuple[Any, Any]  # (start, end). The end is exclusive, or None.
+
+
+def _select_all(register: Register, value: Any) -> bool:
+    return True
+
+
+class Query(NamedTuple):
+    """Every option has two rules: in `check_hits`, and in `check_omitted_neighbours`."""
+
+    vector: Vectors  # As stored.
+    k: int
+    metric: str
+    is_selected: Selector = _select_all
+
+
+class Row(NamedTuple):
+    """A returned descriptor. A hit has a distance, and any other row a vector."""
+
+    register: Register | None  # None if no write has this descriptor.
+    id: Any
+    value: Any
+    distance: float = math.nan
+    vector: Any = None
+
+
+def get_last_rank(query: Query, hits: Sequence[Row]) -> Rank:
+    """Return the rank before which the answer claims to be complete."""
+    return max((hit.distance, hit.id) for hit in hits) if len(hits) >= query.k else (math.inf, None)
+
+
+def check_hits(query: Query, hits: Sequence[Row], span: Span) -> Iterator[Violation]:
+    if len(hits) > query.k:
+        yield Violation("count", f"{len(hits)} hits are more than k={query.k}")
+    yield from check_order([(hit.distance, hit.id) for hit in hits])
+    yield from _check_rows(hits, span, query.is_selected)
+    if pairs := [(hit, hit.register) for hit in hits if hit.register]:
+        vectors = np.array([register.vector for _, register in pairs])
+        squared = compute_squared_distances(vectors, query.vector)
+        distances = convert_to_distances(squared, query.metric).tolist()
+        for (hit, register), expected in zip(pairs, distances, strict=True):
+            if hit.distance != expected:
+                problem = f"has distance={hit.distance}, expected {expected}"
+                yield register.build_violation("distance", problem)
+
+
+def check_omitted_neighbours(
+    query: Query,
+    hits: Sequence[Row],
+    neighbours: Iterable[tuple[float, Register]],
+    span: Span,
+    missing_ranges: Sequence[IdRange] = (),
+    last_rank: Rank | None = None,
+) -> Iterator[Violation]:
+    """`neighbours` has the (distance, register) of at least all descriptors up to the last rank.
+
+    Pass `last_rank` if `hits` is only a part of the answer.
+    """
+    radius, last_id = last_rank or get_last_rank(query, hits)
+    required = (
+        register
+        for distance, register in neighbours
+        if distance < radius
+        or (distance == radius and None not in (register.id, last_id) and register.id < last_id)
+        if not any(_contains_id(each, register.id) for each in missing_ranges)
+    )
+    return check_omissions(hits, required, span, query.is_selected)
+
+
+def check_listed_rows(
+    rows: Sequence[Row], span: Span, is_selected: Selector = _select_all
+) -> Iterator[Violation]:
+    yield from check_order([row.id for row in rows])
+    yield from _check_rows(rows, span, is_selected)
+    if pairs := [(row, row.register) for row in rows if row.register]:
+        actual = np.array([row.vector for row, _ in pairs], np.float32)
+        expected = np.array([register.vector for _, register in pairs])
+        for row, register in itertools.compress(pairs, (actual != expected).any(axis=1)):
+            yield register.build_violation("vector", f"has the wrong vector {row.vector}")
+
+
+def check_omissions(
+    rows: Sequence[Row],
+    registers: Iterable[Register],
+    span: Span,
+    is_selected: Selector = _select_all,
+) -> Iterator[Violation]:
+    """Require that each of `registers` is in `rows`, or may have been absent or unselected."""
+
+    def may_be_omitted(register: Register) -> bool:
+        return register.observe_value(
+            lambda value: value is None or not is_selected(register, value), span
+        )
+
+    returned = {row.register for row in rows}
+    for register in registers:
+        if register not in returned and not may_be_omitted(register):
+            yield register.build_violation("missing", f"is missing in a read from {span.start}")
+
+
+def check_order(sort_keys: Sequence[Any]) -> Iterator[Violation]:
+    if any(left > right for left, right in itertools.pairwise(sort_keys)):
+        yield Violation("order", f"the {len(sort_keys)} rows are unordered")
+
+
+def check_identity(register: Register, descriptor_id: Any) -> Iterator[Violation]:
+    if register.id is not None and descriptor_id not in (None, register.id):
+        yield register.build_violation("identity", f"has id {descriptor_id}, not {register.id}")
+
+
+def _check_rows(rows: Sequence[Row], span: Span, is_selected: Selector) -> Iterator[Violation]:
+    for identities in ([row.id for row in rows], [row.register for row in rows if row.register]):
+        if len(set(identities)) < len(identities):
+            [(identity, count)] = Counter(identities).most_common(1)
+            yield Violation("duplicated", f"{identity!r} is repeated {count} times")
+            break
+    for register, descriptor_id, value, _, _ in rows:
+        if register is None:
+            yield Violation("unknown", f"{descriptor_id!r} was never written, or is not that near")
+            continue
+        if descriptor_id != register.id:
+            yield from check_identity(register, descriptor_id)
+        if value is None:
+            yield register.build_violation("unwritten", "is returned without a value")
+            continue
+        yield from register.check_value(value, span)
+        if not is_selected(register, value):
+            yield register.build_violation("unselected", "does not match the read's filter")
+
+
+def _contains_id(id_range: IdRange, descriptor_id: Any) -> bool:
+    """An unknown id may be in any range."""
+    start, end = id_range
+    return descriptor_id is None or (
+        start <= descriptor_id and (end is None or descriptor_id < end)
+    )
