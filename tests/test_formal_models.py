@@ -13,16 +13,21 @@ pytestmark = pytest.mark.skipif(
 
 BOUNDS = {
     "leases": "TERMS=2 ENTRIES=2 LEASE=1 REQUESTS=1 DELAYED_STATUSES=0 RESTARTS=0",
-    "restart": "VOTERS=3 CANDIDATES=2 TERMS=2 ENTRIES=2 REBOOTS=1",
+    "watermark": "IDS=3 STATES=1",
+    "disks": "PEERS=3 SLOTS=3 FAULTY=1 ENTRIES=5 FAULTS=1",
+    "forks": "LENGTH=3",
     "handoff": "GROUPS=3 HANDOFFS=2 WRITES=2 OTHER_HANDOFFS=1",
 }
 HOLDER_RESTART_BOUNDS = "TERMS=1 ENTRIES=2 LEASE=1 REQUESTS=1 DELAYED_STATUSES=1 RESTARTS=1"
-POWER_LOSS_BOUNDS = "VOTERS=3 CANDIDATES=2 TERMS=1 ENTRIES=2 REBOOTS=3"
+VARIANT_BOUNDS = {
+    "WITHOUT_STATUS_ORDER": HOLDER_RESTART_BOUNDS,
+    "WITHOUT_TOMBSTONE": "PEERS=4 SLOTS=3 FAULTY=1 ENTRIES=5 FAULTS=0",
+}
 
 
 @pytest.mark.parametrize(
     ("model", "bounds"),
-    [*BOUNDS.items(), ("leases", HOLDER_RESTART_BOUNDS), ("restart", POWER_LOSS_BOUNDS)],
+    [*BOUNDS.items(), ("leases", HOLDER_RESTART_BOUNDS)],
 )
 def test_model_has_no_violation(model, bounds):
     assert check_model(model, bounds).violation is None
@@ -32,5 +37,5 @@ def test_model_has_no_violation(model, bounds):
     ("model", "variant"), [(model, variant) for model in BOUNDS for variant in list_variants(model)]
 )
 def test_model_without_a_rule_has_a_violation(model, variant):
-    bounds = HOLDER_RESTART_BOUNDS if variant == "WITHOUT_STATUS_ORDER" else BOUNDS[model]
+    bounds = VARIANT_BOUNDS.get(variant, BOUNDS[model])
     assert check_model(model, f"{bounds} {variant}").violation is not None
