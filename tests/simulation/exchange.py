@@ -84,7 +84,9 @@ class Exchange:
         boundaries = itertools.pairwise([KEY_SPACE_START, *starts, KEY_SPACE_END])
         await asyncio.gather(
             *(
-                self._store_group(ring_id, Interval(start, end), size)
+                self.store_group(
+                    ring_id, Interval(start, end), [self.create_node() for _ in range(size)]
+                )
                 for (start, end), size in zip(boundaries, group_sizes, strict=True)
             )
         )
@@ -94,13 +96,13 @@ class Exchange:
 
     def add_node(self, host=None):
         """Start a new peer, which joins by itself."""
-        node = self._create_node(host)
+        node = self.create_node(host)
         node.start()
         return node
 
     def add_spare_host(self, node):
         """Return a new, empty host in the institution and region of `node`."""
-        return self._add_host(node.host.region, node.institution)
+        return self.add_host(node.host.region, node.institution)
 
     def add_clone(self, node, host=None):
         """Return a stopped node with the certificate of `node`, and a copy of its directory.
@@ -189,19 +191,19 @@ class Exchange:
         nodes = self.nodes.values()
         return [node.address for node in nodes if node.drive.image.replica and node is not excluded]
 
-    def _create_node(self, host=None):
+    def create_node(self, host=None):
         index, scenario = next(self._node_indices), self.scenario
         host_index, index_on_host = divmod(index, scenario.peers_per_host)
-        if index_on_host == 0:
+        if host is None and (index_on_host == 0 or self._newest_host is None):
             region = f"region{host_index % scenario.region_count}"
-            self._newest_host = self._add_host(region, scenario.get_institution(host_index))
+            self._newest_host = self.add_host(region, scenario.get_institution(host_index))
         node = self.nodes[f"p{index}"] = Node(self, f"p{index}", host or self._newest_host)
         if index % 2:
             node.read_policy = ReadPolicy(radius_prediction="always")
         self.drives.append(node.drive)
         return node
 
-    def _add_host(self, region, institution):
+    def add_host(self, region, institution):
         # The extremes are the likeliest to expose a missing drift allowance.
         drift = 0.99 * MAX_CLOCK_DRIFT * self._rng.choice((-1, 1, self._rng.uniform(-1, 1)))
         host = Host(self.scheduler, f"host{len(self.hosts)}", region, drift, institution)
@@ -209,12 +211,14 @@ class Exchange:
         self.hosts.append(host)
         return host
 
-    async def _store_group(self, ring_id, interval, size):
+    async def store_group(self, ring_id, interval, nodes, rows=None):
+        """Write a group to the drives of the stopped `nodes`. The first ones are its voters."""
         state = RangeState(self.manifest)
         state.interval, state.generation = interval, 1
+        if rows is not None:
+            state.table.upsert(rows)
         segments = list(state.capture_snapshot())
         group_id = generate_id(self._rng)
-        nodes = [self._create_node() for _ in range(size)]
         members = [
             Member(generate_id(self._rng), node.info, is_voter=index < VOTER_COUNT)
             for index, node in enumerate(nodes)

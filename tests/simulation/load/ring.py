@@ -1,0 +1,115 @@
+"""A scale model of 4,000 peers on 64 four-core hosts, in four regions.
+
+It keeps the hosts, the group size, the round trips, and each peer's request rate and share of a
+core. It has fewer groups, and so fewer links.
+"""
+
+import dataclasses
+import itertools
+from dataclasses import dataclass
+
+import numpy as np
+
+from tests.simulation.cpu import Costs, Processor
+from tests.simulation.scenario import build_plain_scenario
+from topicring.bench.workload import DIMENSIONS, format_source, generate_vectors
+from topicring.curve.interval import KEY_SPACE_END, KEY_SPACE_START, Interval
+from topicring.model.batch import build_batch
+from topicring.model.read_policy import ReadPolicy
+from topicring.model.ring import VOTER_COUNT, generate_id
+
+FULL_PEER_COUNT = 4000
+FULL_RANGE_ROW_COUNT = 250_000
+LOCAL_ROUND_TRIP = 0.02
+PUBLISHER = "load"
+
+_FULL_CORE_COUNT = 256
+_WIDE_ROUND_TRIPS = (0.08, 0.12, 0.16, 0.16, 0.12, 0.08)  # In the order of the pairs of regions.
+_JITTER = 0.25
+
+
+@dataclass(frozen=True)
+class Layout:
+    region_count: int = 4
+    group_count: int = 16
+    hosts_per_region: int = 16
+    rows_per_range: int = 4000
+    link_weight: float = 1.0  # The handshakes for which each simulated one is charged.
+
+    @property
+    def group_size(self):
+        return VOTER_COUNT * self.region_count
+
+    @property
+    def peer_count(self):
+        return self.group_count * self.group_size
+
+    @property
+    def cost_factor(self):
+        """A host has one core. This factor gives each peer the CPU that it has at full size."""
+        cores_per_peer = self.region_count * self.hosts_per_region / self.peer_count
+        return cores_per_peer / (_FULL_CORE_COUNT / FULL_PEER_COUNT)
+
+    @property
+    def row_weight(self):
+        """The rows for which each simulated one stands, when it is copied or loaded in bulk."""
+        return FULL_RANGE_ROW_COUNT / self.rows_per_range
+
+    def build_scenario(self, seed):
+        return build_plain_scenario(
+            seed=seed, peer_count=self.peer_count, dimensions=DIMENSIONS, group_size=self.group_size
+        )
+
+    def build_costs(self, is_bulk_load=False):
+        costs = dataclasses.asdict(Costs())
+        costs["handshake"] *= self.link_weight
+        costs["copied_row"] *= self.row_weight
+        costs["stored_row"] *= self.row_weight if is_bulk_load else 1
+        return Costs(**{name: self.cost_factor * cost for name, cost in costs.items()})
+
+
+def create_hosts(exchange, layout, is_bulk_load=False):
+    """Return the hosts of each region. Each host is an institution."""
+    fabric, costs = exchange.fabric, layout.build_costs(is_bulk_load)
+    regions = [f"region{index}" for index in range(layout.region_count)]
+    fabric.conditions.region_delay, fabric.conditions.jitter = LOCAL_ROUND_TRIP / 2, _JITTER
+    for pair, round_trip in zip(
+        itertools.combinations(regions, 2), _WIDE_ROUND_TRIPS, strict=False
+    ):
+        fabric.wide_area_delays[frozenset(pair)] = round_trip / 2
+    indices = range(layout.hosts_per_region)
+    hosts = [[exchange.add_host(name, f"{name}-{index}") for index in indices] for name in regions]
+    for host in exchange.hosts:
+        host.processor = Processor(exchange.scheduler, 1, costs)
+    return hosts
+
+
+def create_node(exchange, host):
+    node = exchange.create_node(host)
+    node.read_policy = ReadPolicy()
+    return node
+
+
+def generate_rows(manifest, row_count, seed, first_index=0):
+    sources = [format_source(first_index + index) for index in range(row_count)]
+    return build_batch(manifest, PUBLISHER, generate_vectors("topics", row_count, seed), sources)
+
+
+async def restore_balanced_ring(exchange, layout):
+    """Start a ring whose ranges hold equal numbers of rows, and whose groups span the regions."""
+    hosts = create_hosts(exchange, layout)
+    rng = exchange.scheduler.create_rng("layout")
+    size = layout.rows_per_range
+    rows = generate_rows(exchange.manifest, layout.group_count * size, rng.getrandbits(32))
+    rows = rows.take(np.array(sorted(range(len(rows)), key=rows.get_key)))
+    starts = [rows.get_key(index) for index in range(size, len(rows), size)]
+    boundaries = itertools.pairwise([KEY_SPACE_START, *starts, KEY_SPACE_END])
+    ring_id, host_cycles = generate_id(rng), [itertools.cycle(each) for each in hosts]
+    for index, (start, end) in enumerate(boundaries):
+        region_indices = ((index + offset) % len(hosts) for offset in range(layout.group_size))
+        nodes = [create_node(exchange, next(host_cycles[each])) for each in region_indices]
+        range_rows = rows.slice(index * size, (index + 1) * size)
+        await exchange.store_group(ring_id, Interval(start, end), nodes, range_rows)
+    for node in exchange.nodes.values():
+        node.start()
+    await exchange.wait_until_converged()
