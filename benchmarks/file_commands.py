@@ -53,9 +53,11 @@ def measure_format(cluster, directory, file_format, row_count):
     counts = [
         measure_command(cluster, file_format, "export", "--output", path)["exported"],
         measure_command(cluster, file_format, "import", path)["imported"],
+        # Without the comparison, every row is written, as in a first import.
+        measure_command(cluster, "+writes", "import", path, "--remove-field", "*")["imported"],
         measure_command(cluster, file_format, "sync", path)["unchanged"],
     ]
-    if counts != [row_count] * 3:
+    if counts != [row_count] * len(counts):
         raise SystemExit(f"expected {row_count} rows from each command, got {counts}")
 
 

@@ -7,9 +7,11 @@ import numpy as np
 import pytest
 
 from tests.unit.files.test_commands import HEADER, create_catalog, export_rows
+from tests.unit.http.fake_peer import create_record
 from topicring.client.files import importing
 from topicring.client.sync_client import Client
 from topicring.curve.interval import KEY_SPACE
+from topicring.model.errors import OutcomeUnknownError, UnavailableError
 
 LICENSED = "source,v0,v1,v2,title,licence\na,1,0,0,A,CC0\nb,2,0,0,B,CC-BY\nc,3,0,0,C,\n"
 FULL = {"a": {"title": "A", "licence": "CC0"}, "b": {"title": "B", "licence": "CC-BY"}}
@@ -63,7 +65,7 @@ def test_dry_run_names_every_source(run_command):
 @pytest.mark.parametrize("command", ["sync", "import", "import by queries"])
 def test_field_is_removed_only_on_request(run_command, monkeypatch, command):
     if command == "import by queries":
-        monkeypatch.setattr(importing._RemovalFinder, "_are_queries_cheaper", lambda *_: True)
+        monkeypatch.setattr(importing._Comparison, "_are_queries_cheaper", lambda *_: True)
         command = "import"
     run_command("import", "--metadata-column", "licence", content=LICENSED)
     for options in ([], ["--remove-field", "title"]):
@@ -195,3 +197,38 @@ def test_import_reports_what_differs_from_the_export(run_command, server, author
 def test_catalog_publisher_column_is_not_an_identity(run_command, administrator):
     run_command("import", *administrator, content="id,publisher,source,vector\n7,NOAA,s,1 2 3\n")
     assert [row["publisher"] for row in export_rows(run_command)] == ["root"]
+
+
+@pytest.mark.parametrize(("voter_count", "expected_write_count"), [(5, 2), (4, 11)])
+def test_import_skips_unchanged_rows_only_if_they_are_on_three_disks(
+    run_command, server, voter_count, expected_write_count
+):
+    server.peer.set_records([create_record(0, KEY_SPACE, voter_count)])
+    run_command("import", content=create_catalog(10))
+    server.coordinator.row_errors = [None] * 11
+    result = run_command("import", content=create_catalog(11).replace("Title", "New", 1))
+    assert "Rows imported: 11." in result.stdout
+    assert 11 - len(server.coordinator.row_errors) == expected_write_count
+    metadata = export_metadata(run_command)
+    assert (len(metadata), metadata["s0"]) == (11, {"title": "New"})
+
+
+@pytest.mark.parametrize("can_cancel", [True, False])
+def test_sync_cancels_unknown_writes_before_it_exits(run_command, server, monkeypatch, can_cancel):
+    async def time_out(batch, request_id, timeout):
+        unknown_request_ids.add(request_id)
+        return [OutcomeUnknownError("timeout")] * len(batch)
+
+    async def cancel_writes(keys, request_id, timeout):
+        if not can_cancel:
+            raise UnavailableError("no leader")
+        cancelled_request_ids.add(request_id)
+        return [None] * len(keys)
+
+    unknown_request_ids, cancelled_request_ids = set(), set()
+    monkeypatch.setattr(server.coordinator, "register", time_out)
+    monkeypatch.setattr(server.coordinator, "cancel_request", cancel_writes)
+    result = run_command("sync", "--timeout", 0.5, content=create_catalog(2))
+    assert (result.exit_code, len(unknown_request_ids)) == (1, 1)
+    assert (cancelled_request_ids == unknown_request_ids) == can_cancel
+    assert ("could not be cancelled" in result.stderr) != can_cancel

@@ -4,7 +4,6 @@ import contextlib
 from collections.abc import Collection
 
 import msgspec
-import numpy as np
 
 from topicring.client.files.field_removal import FieldRemovals, fetch_metadata
 from topicring.client.files.formats import ProgressCallback, ignore_progress
@@ -21,6 +20,7 @@ FIELD_REMEDY = "add their values to the file, and name their columns with --meta
 _MAX_QUERY_COUNT = 1_000
 _LISTED_ROWS_PER_QUERY = 300  # The two take about the same time.
 _QUERY_CONCURRENCY = 8
+_DURABLE_VOTER_COUNT = 5
 
 
 def import_file(
@@ -36,14 +36,12 @@ def import_file(
     """
     removals = FieldRemovals(removable_fields)
     with RowTable() as rows:
-        with contextlib.closing(_RemovalFinder(client, reader, rows, removals)) as finder:
+        with contextlib.closing(_Comparison(client, reader, rows, removals)) as comparison:
             for batch in reader.read_batches(on_progress):
                 rows.append_rows(batch)
-                finder.prefetch_descriptors()
-            indices = rows.find_distinct_rows()
-            finder.find_removals(indices, on_progress)
+                comparison.prefetch_descriptors()
+            indices = comparison.find_required_writes(rows.find_distinct_rows(), on_progress)
         removals.check_allowed(FIELD_REMEDY)
-        # Unchanged rows are written too: a descriptor is readable before it is on 3 disks.
         return register_rows(
             client,
             rows.read_rows(indices),
@@ -53,7 +51,7 @@ def import_file(
         )
 
 
-class _RemovalFinder:
+class _Comparison:
     """Compares `rows` with the published descriptors that they would replace."""
 
     def __init__(
@@ -73,21 +71,30 @@ class _RemovalFinder:
         if len(self._rows) > _MAX_QUERY_COUNT and not self._removals.is_any_allowed:
             self._start_listing()
 
-    def find_removals(self, indices: Indices, on_progress: ProgressCallback) -> None:
+    def find_required_writes(self, indices: Indices, on_progress: ProgressCallback) -> Indices:
+        """Record the fields that the given rows remove. Return those that must be written."""
         if self._removals.is_any_allowed or not len(indices):
-            return
+            return indices
         if self._listing is None and self._are_queries_cheaper(len(indices)):
             self._compare_by_queries(indices)
-            return
+            return indices
         published = self._start_listing().wait_for_table(on_progress)
         matches = published.find_identical_rows(self._rows, indices)
-        indices, matches = indices[matches != NO_MATCH], matches[matches != NO_MATCH]
-        differing = np.flatnonzero(
-            self._rows.hashes["metadata"][indices] != published.hashes["metadata"][matches]
-        )
-        old_rows = published.read_rows(matches[differing])
-        for row, old_row in zip(self._rows.read_rows(indices[differing]), old_rows, strict=True):
+        is_new = matches == NO_MATCH
+        is_changed = ~is_new
+        old_hashes = published.hashes["metadata"][matches[~is_new]]
+        is_changed[~is_new] = self._rows.hashes["metadata"][indices[~is_new]] != old_hashes
+        old_rows = published.read_rows(matches[is_changed])
+        for row, old_row in zip(self._rows.read_rows(indices[is_changed]), old_rows, strict=True):
             self._add_replacement(row, msgspec.json.decode(old_row.metadata))
+        return indices[is_new | is_changed] if self._is_readable_data_durable() else indices
+
+    def _is_readable_data_durable(self) -> bool:
+        """A write is readable once a majority has it, which in a smaller group is not 3 disks."""
+        ring = self._client.get_ring()
+        return ring.complete and all(
+            len(item.voters) >= _DURABLE_VOTER_COUNT for item in ring.ranges
+        )
 
     def _start_listing(self) -> BackgroundListing:
         publisher = self._publishers.get_only_publisher()

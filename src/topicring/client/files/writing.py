@@ -10,8 +10,9 @@ import msgspec
 from topicring.client.errors import BulkWriteError
 from topicring.client.files.formats import ProgressCallback
 from topicring.client.files.rows import Row, unpack_vector
+from topicring.client.settlement import RETENTION
 from topicring.client.sync_client import Client
-from topicring.model.errors import TopicringError
+from topicring.model.errors import OutcomeUnknownError, TopicringError
 
 T = TypeVar("T")
 
@@ -55,7 +56,7 @@ def register_rows(
         pairs = zip(id_hashes, ids, strict=True)
         changed_id_count += sum(expected not in (0, hash(actual)) for expected, actual in pairs)
 
-    _write_chunks("Registering", register_chunk, rows, row_count, on_progress)
+    _write_chunks(client, "Registering", register_chunk, rows, row_count, on_progress)
     return changed_id_count
 
 
@@ -63,10 +64,11 @@ def delete_rows(
     client: Client, rows: Iterable[Row], row_count: int, on_progress: ProgressCallback
 ) -> None:
     ids = (cast(str, row.id) for row in rows)
-    _write_chunks("Deleting", client.delete_many, ids, row_count, on_progress)
+    _write_chunks(client, "Deleting", client.delete_many, ids, row_count, on_progress)
 
 
 def _write_chunks(
+    client: Client,
     phase: str,
     write_chunk: Callable[[Iterable[T]], object],
     rows: Iterable[T],
@@ -89,6 +91,18 @@ def _write_chunks(
             failures = error.refused | error.unknown
             raise IncompleteWriteError(
                 f"{phase.lower()} stopped with {start + len(error.saved):,} of {row_count:,} "
-                f"descriptors acknowledged and {len(error.unknown):,} unknown; repeating the "
-                f"command is safe. First error: {failures[min(failures)]}"
+                f"descriptors acknowledged and {len(error.unknown):,} unknown; "
+                f"{_settle_writes(client)}. First error: {failures[min(failures)]}"
             ) from error
+
+
+def _settle_writes(client: Client) -> str:
+    """Keep a delayed request from undoing the next command's writes. Return the advice."""
+    try:
+        client.settle_writes()
+    except OutcomeUnknownError:
+        return (
+            "the unknown writes could not be cancelled, and can undo other writes to their "
+            f"descriptors for about {RETENTION / 60:.0f} minutes; repeating the command is safe"
+        )
+    return "no write is still pending, and repeating the command is safe"
