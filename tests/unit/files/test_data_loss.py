@@ -215,7 +215,7 @@ def test_import_skips_unchanged_rows_only_if_they_are_on_three_disks(
 
 @pytest.mark.parametrize("can_cancel", [True, False])
 def test_sync_cancels_unknown_writes_before_it_exits(run_command, server, monkeypatch, can_cancel):
-    async def time_out(batch, request_id, timeout):
+    async def time_out(batch, request_id, *arguments):
         unknown_request_ids.add(request_id)
         return [OutcomeUnknownError("timeout")] * len(batch)
 
