@@ -110,7 +110,8 @@ def test_listing_pages_and_filters(server, monkeypatch):
     assert list_pages(server, "limit=") == [ordered[:256], ordered[256:512], ordered[512:]]
 
 
-def test_timeout_and_idempotency_key_reach_the_coordinator(server):
+def test_timeout_and_idempotency_key_reach_the_coordinator(server, monkeypatch):
+    monkeypatch.setattr("topicring.server.http.server.measure_receive_age", lambda _: 0.0)
     server.peer.runtime.get_time = lambda: 100.0
     request_id = generate_request_id(1234.5, random.Random(1))
     key = format_request_id(request_id)
@@ -119,7 +120,7 @@ def test_timeout_and_idempotency_key_reach_the_coordinator(server):
     path = f"/v1/descriptors/{server.register_descriptor([1, 2, 3])}"
     server.send_request("GET", path)
     server.send_request("DELETE", f"{path}?timeout_ms=250", headers={"Idempotency-Key": key})
-    assert server.coordinator.timeouts == [pytest.approx(15, abs=1), 2, 0.25]
+    assert server.coordinator.timeouts == [15, 2, 0.25]
     generated_id, given_id = server.coordinator.request_ids
     assert given_id == request_id
     assert start_time - 0.01 <= get_issue_time(generated_id) <= time.time()

@@ -1,0 +1,91 @@
+"""A write that its client no longer waits for must not start at any hop."""
+
+import asyncio
+from unittest import mock
+
+from tests.simulation.script import define_script_test
+from topicring.model.errors import InvalidRequestError, OutcomeUnknownError, UnavailableError
+from topicring.model.request_id import generate_request_id
+from topicring.replica.messages import (
+    WRITE,
+    DeadlinePassed,
+    Deletion,
+    RowOutcome,
+    WriteRequest,
+)
+
+
+class Writer:
+    """Deletes an absent key of the first group through a peer of the second."""
+
+    def __init__(self, controller):
+        own_id, other_id = controller.get_group_ids()
+        self.leader, self.follower, *_ = controller.get_voters(own_id)
+        self.node = controller.get_voters(other_id)[0]
+        self.key = controller.get_interval(own_id).start
+        self.renew_request_id()
+
+    def renew_request_id(self):
+        runtime = self.leader.peer.runtime
+        self.request_id = generate_request_id(runtime.get_wall_time(), runtime.rng)
+
+    async def delete_key(self, timeout=5.0, is_abandoned=None):
+        coordinator = self.node.peer.coordinator
+        deletion = coordinator.delete([self.key], None, self.request_id, timeout, is_abandoned)
+        return (await self.node.process.run(deletion))[0]
+
+    def is_applied(self):
+        return self.request_id + b"d" in self.leader.replica.state.history.records
+
+
+@define_script_test(5, 5)
+async def test_coordinator_sends_no_late_or_abandoned_write(controller):
+    writer = Writer(controller)
+    assert isinstance(await writer.delete_key(timeout=-1.0), UnavailableError)
+    assert isinstance(await writer.delete_key(is_abandoned=lambda: True), UnavailableError)
+    assert not writer.is_applied()
+    assert await writer.delete_key() == RowOutcome.ABSENT
+    assert writer.is_applied()
+
+
+@define_script_test(5, 5)
+async def test_leader_starts_no_write_that_the_network_delayed(controller):
+    writer = Writer(controller)
+    await writer.delete_key()  # Opens the link.
+    writer.renew_request_id()
+    with controller.degrade_interface(writer.node.host, extra_delay=2.0):
+        assert isinstance(await writer.delete_key(timeout=0.5), OutcomeUnknownError)
+    await asyncio.sleep(5.0)
+    assert not writer.is_applied()
+
+
+@define_script_test(5, 5)
+async def test_relay_keeps_the_deadline(controller):
+    writer = Writer(controller)
+    deadline = writer.leader.peer.runtime.get_wall_time()
+    deletion = Deletion(writer.request_id, writer.key, None)
+
+    async def call_follower():
+        request = WriteRequest(deletion, 2.0, may_relay=True, start_deadline=deadline)
+        return await writer.node.peer.endpoint.call(writer.follower.info, WRITE, request, 3.0)
+
+    assert isinstance(await writer.node.process.run(call_follower()), DeadlinePassed)
+
+
+@define_script_test(5, 5)
+async def test_coordinator_whose_clock_is_behind_still_writes(controller):
+    writer = Writer(controller)
+    get_wall_time = writer.node.peer.runtime.get_wall_time
+    with mock.patch.object(writer.node.peer.runtime, "get_wall_time", lambda: get_wall_time() - 90):
+        assert await writer.delete_key(timeout=2.0) == RowOutcome.ABSENT
+
+
+@define_script_test(5, 5)
+async def test_cancelled_request_is_refused(controller):
+    writer = Writer(controller)
+    for _ in range(2):
+        cancellation = writer.node.peer.coordinator.cancel_request(
+            [writer.key], writer.request_id, 5.0
+        )
+        assert await writer.node.process.run(cancellation) == [None]
+    assert isinstance(await writer.delete_key(), InvalidRequestError)
