@@ -1,13 +1,25 @@
 """How members are distributed over failure domains: hosts, institutions and regions. Pure."""
 
 from collections import Counter
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from operator import countOf
 
 from topicring.model.ring import COPY_COUNT, VOTER_COUNT, Member, PeerInfo
 
 # The number of voters that a group can lose at once.
 MAX_VOTERS_PER_DOMAIN = VOTER_COUNT - COPY_COUNT
+DOMAIN_KINDS = ("host", "institution", "region")  # Fields of `PeerInfo`.
+
+
+def find_critical_domains(voters: Sequence[Member]) -> dict[str, str]:
+    """Return, for each kind that has one, a domain without which too few voters remain."""
+    spare_count = len(voters) - max(COPY_COUNT, len(voters) // 2 + 1)
+    return {
+        kind: domain
+        for kind in DOMAIN_KINDS
+        for domain, count in Counter(getattr(each.peer, kind) for each in voters).most_common(1)
+        if count > spare_count
+    }
 
 
 class Spread:

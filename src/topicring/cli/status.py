@@ -1,5 +1,6 @@
 """`topicring status`."""
 
+from collections import Counter
 from datetime import UTC, datetime
 
 import click
@@ -12,6 +13,7 @@ from topicring.model.api import Ring, RingRange, Status
 from topicring.model.ring import COPY_COUNT
 
 _MAX_PRINTED_REFUSALS = 10
+_MIN_DOMAIN_COUNT = 3  # For 5 voters, of which a group can lose 2.
 
 
 class RingSummary(msgspec.Struct, frozen=True):
@@ -124,6 +126,7 @@ def _print_summary(peer: Status, ring: Ring, summary: RingSummary) -> None:
         "Under-replicated": f"{summary.under_replicated_count} of {summary.range_count} ranges",
         "No live leader": f"{summary.leaderless_count} of {summary.range_count} ranges",
         "Handoffs": f"{summary.handoff_count} in progress",
+        **_describe_spread(ring),
     }.items():
         print_line(f"{label:<18}{value}")
 
@@ -146,6 +149,27 @@ def _print_ranges(ranges: list[RingRange]) -> None:
     ]
     print_line()
     print_table(("Range", *numeric_headers, "Leader", "Conditions"), rows, numeric_headers)
+
+
+def _describe_spread(ring: Ring) -> dict[str, str]:
+    descriptions = {}
+    for kind, domain_count in ring.domain_counts.items():
+        domains = [
+            each.critical_domains[kind] for each in ring.ranges if kind in each.critical_domains
+        ]
+        if not domains or (kind == "region" and domain_count == 1):
+            continue
+        domain, range_count = Counter(domains).most_common(1)[0]
+        remedy = (
+            f"the peers have {domain_count}, and {_MIN_DOMAIN_COUNT} are needed"
+            if domain_count < _MIN_DOMAIN_COUNT
+            else f"if this lasts, add peers at other {kind}s"
+        )
+        descriptions[f"{kind.capitalize()}s"] = (
+            f"losing {kind} {domain or '(unnamed)'} stops {range_count} of {len(ring.ranges)} "
+            f"ranges; {remedy}"
+        )
+    return descriptions
 
 
 def _describe_certificates(peer: Status) -> dict[str, str]:

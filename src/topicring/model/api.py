@@ -160,6 +160,8 @@ class RingRange(Struct, frozen=True):
     under_replicated: bool
     handoff: Handoff | None
     leaderless: bool = False  # For longer than an election. The other figures are then outdated.
+    # By "host", "institution" or "region": one whose failure would stop the range's writes.
+    critical_domains: dict[str, str] = {}
 
 
 class Ring(Struct, frozen=True):
@@ -167,6 +169,7 @@ class Ring(Struct, frozen=True):
 
     ranges: list[RingRange]
     complete: bool
+    domain_counts: dict[str, int] = {}  # How many hosts, institutions and regions the peers have.
 
 
 class Exchange(Struct, frozen=True):

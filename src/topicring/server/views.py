@@ -4,6 +4,7 @@ import os
 import time
 from importlib import metadata
 
+from topicring.balancing.spread import DOMAIN_KINDS, find_critical_domains
 from topicring.curve.interval import KEY_SPACE_END, Interval
 from topicring.model import api
 from topicring.model.ring import VOTER_COUNT, RangeRecord
@@ -24,7 +25,9 @@ def describe_ring(peer: Peer) -> api.Ring:
         _describe_range(route.interval, route.record, route.record.group_id in leaderless_ids)
         for route in range_map.routes
     ]
-    return api.Ring(ranges, range_map.is_complete)
+    peers = [member.peer for route in range_map.routes for member in route.record.members]
+    domain_counts = {kind: len({getattr(each, kind) for each in peers}) for kind in DOMAIN_KINDS}
+    return api.Ring(ranges, range_map.is_complete, domain_counts)
 
 
 def describe_status(status: PeerStatus, pss_bytes: int | None) -> api.Status:
@@ -92,6 +95,7 @@ def _describe_range(interval: Interval, record: RangeRecord, is_leaderless: bool
         under_replicated=len(healthy_voters) < VOTER_COUNT,
         handoff=handoff,
         leaderless=is_leaderless,
+        critical_domains=find_critical_domains(voters),
     )
 
 

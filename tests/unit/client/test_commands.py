@@ -2,6 +2,7 @@ import json
 
 import pytest
 from click.testing import CliRunner
+from msgspec.structs import replace
 
 from tests.unit.http.fake_peer import create_intervals, create_record
 from topicring.cli.main import main
@@ -103,6 +104,27 @@ def test_status_shows_balance_and_only_unhealthy_ranges(run_command, server):
     assert "5/5" not in output
     assert "5/5" in run_command("status", "--ranges").stdout
     assert json.loads(run_command("status", "--json").stdout)["summary"]["peer_count"] == 12
+
+
+@pytest.mark.parametrize(
+    ("institutions", "expected"),
+    [
+        ("aaabbb", "losing institution a stops 1 of 1 ranges; the peers have 2, and 3 are needed"),
+        ("aaabbc", "losing institution a stops 1 of 1 ranges; if this lasts, add peers"),
+        ("aabbcc", None),
+    ],
+)
+def test_status_names_an_institution_with_too_many_voters(
+    run_command, server, institutions, expected
+):
+    record = create_record(0, KEY_SPACE)
+    members = tuple(
+        replace(member, peer=replace(member.peer, institution=institution))
+        for member, institution in zip(record.members, institutions, strict=True)
+    )
+    server.peer.set_records([replace(record, members=members)])
+    output = run_command("status").stdout
+    assert expected in output if expected else "losing institution" not in output
 
 
 @pytest.mark.parametrize(
