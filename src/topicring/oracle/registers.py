@@ -92,17 +92,18 @@ class Register:
         start = min(deletion.attempt_starts, default=math.inf)
         visible = self._find_visible(start, deletion.acknowledged_at)
         if was_present not in [each.value is not None for each in visible if each is not deletion]:
-            yield self.build_violation("deletion", f"deletion reported {was_present=}")
+            yield self.build_violation("deletion", f"has a deletion reported as {was_present=}")
 
     def refuse_attempt(self, write: Write, start: float) -> Iterator[Violation]:
         """For a history that is checked while it grows, where a read may precede the refusal."""
         write.attempt_starts.remove(start)
         if write.seen_at < min(write.attempt_starts, default=math.inf):
-            yield self.build_violation("refused", f"refused write {write.value} was read")
+            yield self.build_violation("refused", f"was read with refused write {write.value}")
 
     def build_violation(self, kind: ViolationKind, problem: str) -> Violation:
         writes = f"; its last writes: {self.writes[-10:]}" if self.writes else ""
-        return Violation(kind, f"{self.name}: {problem}{writes}", self)
+        label = f"{self.name} ({self.id})" if isinstance(self.id, str) else self.name
+        return Violation(kind, f"{label} {problem}{writes}", self)
 
     def _convert_span(self, span: Span) -> tuple[float, float]:
         if shift := span.shifts.get(self.clock_id):
