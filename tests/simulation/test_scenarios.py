@@ -88,7 +88,7 @@ def test_group_recovers_when_its_leader_dies_while_leaving(phase):
         departure = asyncio.create_task(leader.leave())
         conditions = {
             "transfer": lambda: not leader.is_leader,
-            "promotion": lambda: len(controller.get_voters(group_id)) > VOTER_COUNT,
+            "promotion": lambda: leader.replica.log.latest_configuration.is_joint,
         }
         await controller.exchange.wait_until(conditions[phase], poll_interval=0.005)
         leader.decommission()
