@@ -46,7 +46,13 @@ class Node:
     def info(self):
         host = self.host
         return PeerInfo(
-            self.name, self.address, host.name, host.region, self.institution, self.version
+            self.name,
+            self.address,
+            host.name,
+            host.region,
+            self.institution,
+            self.version,
+            host.boot_id,
         )
 
     @property

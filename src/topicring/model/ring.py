@@ -7,6 +7,7 @@ from typing import Literal
 import msgspec
 
 from topicring.curve.interval import Interval
+from topicring.model.clocks import LeaseMode
 
 # A majority of VOTER_COUNT is COPY_COUNT, so any 2 failures leave the data and a quorum.
 VOTER_COUNT = 5
@@ -29,12 +30,14 @@ def generate_id(rng: random.Random) -> int:
 class PeerInfo(msgspec.Struct, frozen=True, array_like=True, gc=False):
     name: str  # As in the peer's certificate.
     address: str  # The advertised host:port of the peer protocol.
-    host: str  # Peers with equal values share a failure domain and a monotonic clock.
+    host: str  # Peers with equal values share a failure domain.
     region: str
     # The operator, as in the peer's certificate. All certificates that name none share "".
     institution: str = ""
     # The highest protocol version of the peer's release. Releases up to 0.3.0 stored none.
     version: int = 3
+    # A prefix of the kernel's boot id. Peers that share it and `host` share a monotonic clock.
+    boot_id: str = ""
 
 
 class Member(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
@@ -78,6 +81,7 @@ class RangeRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
     sequence: int  # Counts the leader's publications in `term`; 0 in a follower's record.
     leader_id: MemberId | None
     load: RangeLoad
+    lease_mode: LeaseMode = LeaseMode.QUORUM
 
     @property
     def version(self) -> tuple[int, int, int, int]:

@@ -15,6 +15,7 @@ from topicring.model.ring import PeerInfo
 from topicring.raft.storage import watermark
 from topicring.raft.storage.sqlite_disk import SqliteDisk
 from topicring.runtime.environment import SystemRuntime
+from topicring.runtime.host import read_boot_id
 from topicring.runtime.tasks import TaskSet
 from topicring.server.control import CommandHandler, ControlServer
 from topicring.server.http.server import HttpServer
@@ -31,6 +32,8 @@ from topicring.transport.tls import TlsNetwork
 from topicring.trust.credentials import Credentials
 
 logger = logging.getLogger(__name__)
+
+_BOOT_ID_PREFIX_LENGTH = 8  # Every range record repeats it for each member.
 
 
 def run_peer_process(settings: ProcessSettings) -> None:
@@ -128,6 +131,7 @@ class _PeerProcess:
             settings.region,
             self._credentials.institution,
             PROTOCOL_VERSION,
+            read_boot_id()[:_BOOT_ID_PREFIX_LENGTH],
         )
         network = TlsNetwork(
             settings.peer_listen_address, contexts.server_context, contexts.client_context

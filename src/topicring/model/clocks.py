@@ -1,0 +1,23 @@
+"""The fault model's bounds on wall clocks, and what peers tell each other about theirs."""
+
+import enum
+
+import msgspec
+
+# A correct wall clock is within this many seconds of UTC.
+MAX_CLOCK_OFFSET = 0.25
+# The clocks of any 2 institutions may be faulty, so those of 3 include a correct one.
+CLOCK_QUORUM = 3
+
+
+class LeaseMode(enum.IntEnum):
+    """How a group proves that a read is fresh. A higher mode has all checks of a lower one."""
+
+    QUORUM = 0  # No leases: each read polls the voters.
+    ONE_HOST = 1  # All members share one monotonic clock, which times their leases.
+    THREE_CLOCK = 2  # Leases also have wall-clock deadlines, which 3 institutions check.
+
+
+class ClockReading(msgspec.Struct, array_like=True, gc=False):
+    institution: str
+    wall_time: float
