@@ -9,6 +9,7 @@ from tests.simulation.network import Partition
 from tests.simulation.run import apply_load, run_scenario
 from tests.simulation.scenario import build_plain_scenario
 from topicring.balancing.balancer import Balancer, Cut, Merge, Shift, Split
+from topicring.coordinator.leases import LeaseVerifier
 from topicring.curve.interval import Interval, increment_key
 from topicring.model.batch import DescriptorBatch
 from topicring.model.errors import TopicringError
@@ -16,10 +17,10 @@ from topicring.model.ring import VOTER_COUNT
 from topicring.replica.handoff.steps import Begin, Finish
 from topicring.replica.machine import RangeMachine
 from topicring.replica.messages import SCAN, ScanReply, ScanRequest
+from topicring.transport.calls import resolve_future
 
 _STEP_TIMEOUT = 60.0
-# After this long, a lease has been renewed since a new link's first clock sample.
-_CLOCK_SAMPLE_DELAY = 2.0
+_LEASE_RENEWAL_DELAY = 2.0
 
 
 def run_script(script, group_sizes, log_stream=None, **options):
@@ -158,8 +159,21 @@ class Controller:
         tick = history.take_tick()
         request = ScanRequest(Interval(key, increment_key(key)), 1, None, None, timeout)
 
+        async def verify_lease(claim):
+            verdict = asyncio.get_running_loop().create_future()
+            verifier = LeaseVerifier(
+                caller.peer.coordinator.witnesses, 0.05, {node.name}, resolve_future
+            )
+            verifier.submit_reply(node.info, claim, verdict)
+            return await verdict
+
         async def call_replica():
+            """Like a coordinator, check a leased reply, and fall back to a quorum read."""
             with contextlib.suppress(TopicringError):
+                reply = await caller.peer.endpoint.call(node.info, SCAN, request, timeout)
+                if not getattr(reply, "lease", None) or await verify_lease(reply.lease):
+                    return reply
+                request.is_quorum_read = True
                 return await caller.peer.endpoint.call(node.info, SCAN, request, timeout)
 
         reply = await caller.process.run(call_replica())
@@ -170,9 +184,8 @@ class Controller:
         return True
 
     async def open_link(self, caller, node):
-        """Open a link whose clock samples let `node` answer `caller` under its lease."""
         await self.read_replica(self.client.history.keys[0], caller, node)
-        await asyncio.sleep(_CLOCK_SAMPLE_DELAY)
+        await asyncio.sleep(_LEASE_RENEWAL_DELAY)
 
     @contextlib.contextmanager
     def partition_nodes(self, inside, outside, **directions):

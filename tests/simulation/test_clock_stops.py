@@ -1,44 +1,85 @@
-"""Leased reads while the monotonic clocks of two hosts stop, one after the other."""
+"""Reads and writes while the clocks of several hosts stop together, or are wrong."""
 
 import asyncio
 import contextlib
 
 import pytest
 
-from tests.simulation.script import run_script
-from topicring.transport.clock import MIN_STOP_GAP
+from tests.simulation.script import define_script_test, run_script
+from topicring.curve.interval import Interval, increment_key
+from topicring.model.errors import TopicringError
 
-STOP_DURATION = 6.0
+
+async def look_up_key(controller, key, node, timeout=0.5):
+    """Read `key` through the coordinator of `node`. Check any answer, and return if any."""
+    history = controller.client.history
+    tick = history.take_tick()
+    with contextlib.suppress(TopicringError):
+        rows = await node.process.run(node.peer.coordinator.get_descriptor(key, timeout))
+        history.check_listing(Interval(key, increment_key(key)), rows, tick)
+        return True
+    return False
 
 
-@pytest.mark.parametrize("is_isolated", [False, True])
-@pytest.mark.parametrize("stop_count", [1, 60])
-def test_reader_refuses_if_its_clock_stopped_after_that_of_the_caller(stop_count, is_isolated):
-    async def stop_both_clocks(controller):
-        own_id, other_id = controller.get_group_ids()
-        voters, (*others, caller) = map(controller.get_voters, (own_id, other_id))
-        key, reader = controller.get_key(controller.get_interval(own_id)), voters.pop()
-        others += voters
-        await controller.open_link(caller, reader)
-        with (
-            controller.partition_nodes([caller], others if is_isolated else []),
-            contextlib.ExitStack() as reader_partition,
-        ):
-            with controller.partition_nodes([caller], [reader]):
-                for _ in range(stop_count):
-                    await caller.host.stop_clock(STOP_DURATION / stop_count)
-                    await asyncio.sleep(0.05)
-                await asyncio.sleep(MIN_STOP_GAP)
-                reader_partition.enter_context(controller.partition_nodes([reader], others))
-                await asyncio.gather(
-                    reader.host.stop_clock(STOP_DURATION), controller.update_key(key, voters[0])
-                )
-                # As on a quiet link, no frame from between the two stops reaches the reader.
-                for connection in list(reader.network.connections):
-                    connection.reset()
-            await controller.read_replica(key, reader, caller)  # Opens a new link.
-            assert not await controller.read_replica(key, caller, reader, timeout=0.2)
-            assert reader.replica.log.has_lease()
-            assert caller.peer.endpoint.is_connected(reader.info)
+async def read_after_clock_stop(controller, group_id, stopped, stops_wall_clocks):
+    """Miss a write on the `stopped` nodes, and read from them before they hear of it."""
+    voters = controller.get_voters(group_id)
+    running = [voter for voter in voters if voter not in stopped]
+    replicas = [node for node in stopped if node in voters]
+    key = controller.get_key(controller.get_interval(group_id))
+    nodes = controller.exchange.nodes.values()
+    await asyncio.gather(*(controller.open_link(a, b) for a in nodes for b in stopped if a != b))
+    with controller.partition_nodes(stopped, running):
+        for node in stopped:
+            node.host.pause(stop_clock=True, stop_wall_clock=stops_wall_clocks)
+        await controller.exchange.wait_until(lambda: any(node.is_leader for node in running))
+        await controller.update_key(key, running[0])
+        for node in stopped:
+            node.host.resume()
+        assert all(node.replica.log.has_lease() for node in replicas)
+        await asyncio.gather(
+            *(look_up_key(controller, key, node) for node in nodes),
+            *(controller.read_replica(key, a, b) for a in stopped for b in replicas),
+        )
+    for node in stopped:
+        await controller.exchange.wait_until(lambda node=node: node.is_ready)
+        assert await look_up_key(controller, key, node, timeout=5.0)
 
-    run_script(stop_both_clocks, [5, 5])
+
+@pytest.mark.parametrize("stops_wall_clocks", [False, True])
+def test_leader_and_follower_whose_clocks_stopped_give_no_stale_answer(stops_wall_clocks):
+    async def stop_two_voters(controller):
+        group_id, _ = controller.get_group_ids()
+        stopped = controller.get_voters(group_id)[:2]
+        await read_after_clock_stop(controller, group_id, stopped, stops_wall_clocks)
+
+    run_script(stop_two_voters, [5, 5])
+
+
+@define_script_test(5, 5, 5, institution_count=5)
+async def test_stopped_hosts_of_one_institution_count_as_one_clock(controller):
+    group_id, *_ = controller.get_group_ids()
+    institution = controller.get_voters(group_id)[1].institution
+    stopped = [n for n in controller.exchange.nodes.values() if n.institution == institution]
+    assert len(stopped) == 3
+    await read_after_clock_stop(controller, group_id, stopped, stops_wall_clocks=True)
+
+
+@define_script_test(5, institution_count=1)
+async def test_any_number_of_clocks_may_stop_without_leases(controller):
+    [group_id] = controller.get_group_ids()
+    voters = controller.get_voters(group_id)
+    key = controller.get_key(controller.get_interval(group_id))
+    with controller.partition_nodes(voters[:2], voters):
+        for node in voters[:2]:
+            node.host.pause(stop_clock=True, stop_wall_clock=True)
+        await controller.exchange.wait_until(lambda: any(node.is_leader for node in voters[2:]))
+        await controller.update_key(key, voters[2])
+        for node in voters[:2]:
+            node.host.resume()
+        assert voters[0].is_leader and voters[1].is_ready
+        assert not any(await asyncio.gather(*(look_up_key(controller, key, n) for n in voters[:2])))
+    await asyncio.gather(*(n.host.stop_clock(8.0, stop_wall_clock=True) for n in voters[1:]))
+    for node in voters:
+        node.host.synchronize_wall_clock()
+    assert await look_up_key(controller, key, voters[1], timeout=5.0)

@@ -14,7 +14,7 @@ WARM_UP_DURATION = 10.0
 
 
 @pytest.mark.parametrize("caller_kind", ["same host", "new link"])
-def test_lease_holder_answers_a_caller_that_is_no_second_clock(caller_kind):
+def test_lease_holder_answers_without_a_leader(caller_kind):
     async def read_without_leader(controller):
         own_id, other_id = controller.get_group_ids()
         await asyncio.sleep(WARM_UP_DURATION)
@@ -22,7 +22,7 @@ def test_lease_holder_answers_a_caller_that_is_no_second_clock(caller_kind):
         caller = reader
         if caller_kind == "new link":
             caller = controller.get_voters(other_id)[1]
-            caller.kill()  # A restart discards the samples of its clock.
+            caller.kill()
             caller.start()
             await controller.exchange.wait_until(lambda: caller.peer, poll_interval=0.001)
         leader.kill()

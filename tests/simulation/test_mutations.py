@@ -6,6 +6,7 @@ import pytest
 
 from tests.simulation import test_clock_stops as clock_stops
 from tests.simulation import test_leaderless_reads as leaderless_reads
+from tests.simulation import test_quorum_reads as quorum_reads
 from tests.simulation import test_scenarios as scenarios
 from tests.simulation.scheduler import SimulationError
 from topicring.coordinator.search import SearchPlan
@@ -31,6 +32,11 @@ def bind_rollback_scenario(has_watermark):
     return functools.partial(scenario, has_watermark)
 
 
+def bind_clock_stop_scenario(stops_wall_clocks):
+    scenario = clock_stops.test_leader_and_follower_whose_clocks_stopped_give_no_stale_answer
+    return functools.partial(scenario, stops_wall_clocks)
+
+
 # The attribute, its replacement, a scenario that passes unmutated, and the expected violation.
 MUTATIONS = {
     "lease_wait": (
@@ -39,20 +45,22 @@ MUTATIONS = {
         scenarios.test_write_waits_for_the_lease_of_an_isolated_reader,
         STALE_READ,
     ),
-    "second_clock": (
-        "topicring.raft.core.rules.is_lease_valid_on_second_clock",
+    "deadline_check": (
+        "topicring.raft.core.rules.is_before_deadline",
         lambda *_: True,
-        scenarios.test_reader_whose_clock_stopped_refuses,
+        bind_clock_stop_scenario(stops_wall_clocks=False),
         STALE_READ,
     ),
-    "clock_correction": (
-        "topicring.transport.clock.CorrectedClock.correction",
-        property(lambda _: 0.0, lambda *_: None),
-        functools.partial(
-            clock_stops.test_reader_refuses_if_its_clock_stopped_after_that_of_the_caller,
-            stop_count=1,
-            is_isolated=False,
-        ),
+    "third_reading": (
+        "topicring.raft.core.rules.get_upper_time",
+        lambda readings: sorted(time for _, time in readings)[1],
+        bind_clock_stop_scenario(stops_wall_clocks=True),
+        STALE_READ,
+    ),
+    "repeated_search": (
+        "topicring.raft.core.rules.is_search_current",
+        lambda *_: True,
+        quorum_reads.test_quorum_read_includes_a_write_that_arrives_during_its_poll,
         STALE_READ,
     ),
     "log_comparison": (

@@ -6,6 +6,7 @@ from functools import cached_property
 from topicring.coordinator.admission import Admission
 from topicring.coordinator.coverage import build_partition
 from topicring.coordinator.landmarks import LandmarkCache
+from topicring.coordinator.leases import ReadClock, WitnessPool
 from topicring.coordinator.prediction import RadiusPredictor
 from topicring.curve.geometry import Geometry
 from topicring.curve.interval import Interval
@@ -39,6 +40,7 @@ class CoordinatorContext:
         manifest: Manifest,
         gossip: Gossip,
         read_policy: ReadPolicy,
+        read_clock: ReadClock,
     ) -> None:
         self.runtime = runtime
         self.endpoint = endpoint
@@ -50,6 +52,7 @@ class CoordinatorContext:
         self.dial_budget = DialBudget(endpoint, runtime.get_time())
         self.relay_policy = RelayPolicy(endpoint, self.selector)
         self.read_policy = read_policy
+        self.witnesses = WitnessPool(runtime, endpoint, read_clock)
         self.radius_predictor = RadiusPredictor()
         self.landmarks = LandmarkCache(runtime, endpoint, manifest, self.range_map, self.selector)
         self.outages = OutageTable(self.range_map)

@@ -8,6 +8,7 @@ from numpy.typing import NDArray
 
 from topicring.coordinator.context import CoordinatorContext
 from topicring.coordinator.coverage import build_partition
+from topicring.coordinator.leases import ReadClock
 from topicring.coordinator.links import maintain_links
 from topicring.coordinator.scan import run_scan
 from topicring.coordinator.search import QueryAnswer, run_search
@@ -46,9 +47,13 @@ class Coordinator:
         manifest: Manifest,
         gossip: Gossip,
         read_policy: ReadPolicy = DEFAULT_READ_POLICY,
+        read_clock: ReadClock = lambda: None,
     ) -> None:
-        self._context = CoordinatorContext(runtime, endpoint, manifest, gossip, read_policy)
+        self._context = CoordinatorContext(
+            runtime, endpoint, manifest, gossip, read_policy, read_clock
+        )
         self.admission = self._context.admission
+        self.witnesses = self._context.witnesses
         self._search_hedging = HedgePolicy(MIN_SEARCH_HEDGE_DELAY, runtime.get_time())
         self._scan_hedging = HedgePolicy(MIN_SCAN_HEDGE_DELAY, runtime.get_time())
 

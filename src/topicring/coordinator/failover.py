@@ -85,6 +85,14 @@ class Failover:
             self._context.request_refresh(subrequest.interval)
         self._schedule_retry(subrequest, peer, now, is_overloaded=False)
 
+    def record_unverified_lease(self, subrequest: Subrequest, peer: PeerInfo, now: float) -> None:
+        """`peer` is not at fault, and may serve the quorum read that follows."""
+        self.last_failure = f"3 institutions' clocks did not confirm the lease of {peer.name}"
+        subrequest.pending_names.remove(peer.name)
+        subrequest.tried_names = subrequest.pending_names.copy()
+        subrequest.failover_time = None
+        subrequest.retry_time = now
+
     def record_deadline(self, unanswered: Iterable[Subrequest], now: float) -> None:
         for subrequest in unanswered:
             # A read that has waited for one outage has hardly tried the range since its end.

@@ -9,23 +9,28 @@ import asyncio
 import math
 from collections.abc import Sequence
 from functools import cached_property
-from typing import Generic, Protocol
+from typing import Generic, Protocol, TypeVar
 
 import msgspec
 
 from topicring.coordinator.context import CoordinatorContext
 from topicring.coordinator.failover import MIN_FAILOVER_DELAY, Failover, Subrequest
+from topicring.coordinator.leases import LeaseVerifier
 from topicring.curve.interval import Interval
+from topicring.model.clocks import LeaseMode
 from topicring.model.errors import TopicringError
 from topicring.model.ring import PeerInfo, RangeRecord
-from topicring.replica.messages import Redirect
+from topicring.replica.messages import Redirect, ScanReply, ScanRequest, SearchReply, SearchRequest
 from topicring.routing.hedging import HedgePolicy
-from topicring.transport.method import Method, Reply, Request
+from topicring.transport.method import Method
 
 MAX_STALL_DELAY = 0.25
 # A call outlives a shorter deadline, because its expiry makes the endpoint suspect the replica.
 MIN_CALL_TIMEOUT = 1.0
 TIMER_RESOLUTION = 0.001
+
+Request = TypeVar("Request", bound=SearchRequest | ScanRequest)
+Reply = TypeVar("Reply", bound=SearchReply | ScanReply)
 
 
 class ReadPlan(Protocol[Request, Reply]):
@@ -68,6 +73,8 @@ class Fanout(Generic[Request, Reply]):
         self._stall_delay = min(timeout / 8, MAX_STALL_DELAY)
         self._subrequests: dict[Interval, Subrequest] = {}
         self._has_reply = False
+        self._is_quorum_read = context.read_policy.uses_quorum_reads
+        self._verifier: LeaseVerifier[tuple[_Attempt, Reply]] | None = None
         self._result: asyncio.Future[list[Interval]] = context.loop.create_future()
         self._timer: asyncio.TimerHandle | None = None
         self._timer_time = math.inf
@@ -88,6 +95,9 @@ class Fanout(Generic[Request, Reply]):
         finally:
             if self._timer is not None:
                 self._timer.cancel()
+            if self._verifier is not None:
+                self._result.cancel()
+                self._verifier.close()
             if waiters := self._context.outages.waiters:
                 waiters.pop(self._resume_after_outage, None)
 
@@ -111,6 +121,8 @@ class Fanout(Generic[Request, Reply]):
         if self._has_reply and self._context.outages.entries:
             batch = self._failover.shedding.filter_batch(batch, self._subrequests)
         self._start_batch(batch, now)
+        if self._verifier is not None and not self._is_quorum_read:
+            self._verifier.request_readings()
         self._arm_timer(now)
 
     def _update_subrequests(self, needed: list[Interval], now: float) -> list[Interval]:
@@ -177,28 +189,63 @@ class Fanout(Generic[Request, Reply]):
         subrequest.pending_names.append(peer.name)
         self.contacted_names.add(peer.name)
         timeout = self._deadline - now
+        request = self._plan.build_request(subrequest.interval, record, timeout)
+        if self._is_quorum_read:
+            request.is_quorum_read = True
+        elif record.lease_mode is LeaseMode.THREE_CLOCK:
+            self._ensure_verifier().expect_reading(peer, record.members)
         self._context.endpoint.start_call(
             peer,
             self._plan.method,
-            self._plan.build_request(subrequest.interval, record, timeout),
+            request,
             max(timeout, MIN_CALL_TIMEOUT),
             self._handle_result,
             _Attempt(subrequest, peer, now + latency, self.round_count + 1),
         )
+
+    def _ensure_verifier(self) -> LeaseVerifier[tuple[_Attempt, Reply]]:
+        if self._verifier is None:
+            self._verifier = LeaseVerifier(
+                self._context.witnesses,
+                self._hedging.delay,
+                self.contacted_names,
+                self._handle_verdict,
+            )
+        return self._verifier
 
     def _handle_result(self, attempt: _Attempt, result: Reply | Redirect | TopicringError) -> None:
         now, subrequest = self._context.runtime.get_time(), attempt.subrequest
         if not isinstance(result, TopicringError):
             # Calls that lost to a hedge count too, or the percentile would miss the slow ones.
             self._hedging.record_reply(now - attempt.earliest_reply_time)
-            if subrequest.outage_id is not None and not isinstance(result, Redirect):
-                self._context.outages.end_outage(subrequest.outage_id)
+            if not isinstance(result, Redirect):
+                if subrequest.outage_id is not None:
+                    self._context.outages.end_outage(subrequest.outage_id)
+                if result.lease is not None and not self._result.done():
+                    subrequest.retry_time = math.inf  # The verifier hedges its own calls.
+                    verifier = self._ensure_verifier()
+                    verifier.submit_reply(attempt.peer, result.lease, (attempt, result))
+                    return
+        self._use_result(attempt, result, now)
+
+    def _handle_verdict(self, leased: tuple[_Attempt, Reply], is_valid: bool) -> None:
+        attempt, reply = leased
+        self._use_result(attempt, reply if is_valid else None, self._context.runtime.get_time())
+
+    def _use_result(
+        self, attempt: _Attempt, result: Reply | Redirect | TopicringError | None, now: float
+    ) -> None:
+        """`result` is None in place of a leased reply that could not be verified."""
+        subrequest = attempt.subrequest
         # Only the first reply to a current subrequest is used, so answers never overlap.
         if self._result.done() or self._subrequests.get(subrequest.interval) is not subrequest:
             return
         if attempt.round_number > self.round_count:
             self.round_count = attempt.round_number
-        if isinstance(result, TopicringError):
+        if result is None:
+            self._is_quorum_read = True
+            self._failover.record_unverified_lease(subrequest, attempt.peer, now)
+        elif isinstance(result, TopicringError):
             self._failover.record_error(subrequest, attempt.peer, result, now)
         elif isinstance(result, Redirect):
             self._failover.record_redirect(subrequest, attempt.peer, result, now)

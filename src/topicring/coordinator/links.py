@@ -89,9 +89,8 @@ def _choose_readers(
     reachable = itertools.filterfalse(context.endpoint.is_suspected, peers)
     first, second = next(reachable, None), next(reachable, None)
     if first and second and first.host == second.host:
-        avoided_hosts = first.host, context.endpoint.local.host
-        second = next((peer for peer in reachable if peer.host not in avoided_hosts), second)
-    if second and second.host == context.endpoint.local.host:
+        second = next((peer for peer in reachable if peer.host != first.host), second)
+    if first and second and first.host == second.host == context.endpoint.local.host:
         return first, None  # On one host, second links double the handshakes of every peer.
     return first, second
 

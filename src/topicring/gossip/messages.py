@@ -4,6 +4,7 @@ import msgspec
 import xxhash
 
 from topicring.curve.interval import Interval
+from topicring.model.clocks import LeaseMode
 from topicring.model.ring import GroupId, Member, MemberId, RangeLoad, RangeRecord
 from topicring.transport.method import Method
 
@@ -20,6 +21,7 @@ class Update(msgspec.Struct, frozen=True, array_like=True, gc=False):
     interval: Interval | None  # None: as in any record of this generation.
     # None: as in any record of this generation and configuration. An integer is a member's hash.
     members: tuple[Member | int, ...] | None
+    lease_mode: LeaseMode = LeaseMode.QUORUM
 
 
 class SharedItem(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -82,7 +84,15 @@ def encode_update(record: RangeRecord, base: RangeRecord | None) -> Update:
                 _hash_member(member) if member in base.members else member
                 for member in record.members
             )
-    return Update(record.group_id, record.version, record.leader_id, record.load, interval, members)
+    return Update(
+        record.group_id,
+        record.version,
+        record.leader_id,
+        record.load,
+        interval,
+        members,
+        record.lease_mode,
+    )
 
 
 def decode_update(update: Update, base: RangeRecord | None) -> RangeRecord | None:
@@ -104,6 +114,7 @@ def decode_update(update: Update, base: RangeRecord | None) -> RangeRecord | Non
         sequence,
         update.leader_id,
         update.load,
+        update.lease_mode,
     )
 
 

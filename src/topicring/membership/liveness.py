@@ -8,7 +8,7 @@ same for itself, because there may be no live leader that could tell it.
 import asyncio
 
 from topicring.gossip.range_map import RangeMap
-from topicring.membership.messages import HAS_LEASE
+from topicring.membership.messages import IS_CURRENT
 from topicring.model.errors import TopicringError
 from topicring.model.ring import GroupId, GroupTerm, PeerInfo, RangeRecord
 from topicring.replica.context import ReplicaContext
@@ -46,7 +46,7 @@ class LivenessMonitor:
                 await self._replica.log.wait_while_following()
             await asyncio.sleep(PROBE_INTERVAL)
             if self._endpoint.overload.shed_level:
-                continue  # Overload makes leases lapse, and the probes would prolong it.
+                continue  # Overload makes grants lapse, and the probes would prolong it.
             start_time = self._runtime.get_time()
             failed = [(record.group_id, record.term) for record in await self._find_failed_groups()]
             self._failing_since = {key: self._failing_since.get(key, start_time) for key in failed}
@@ -57,10 +57,10 @@ class LivenessMonitor:
 
     async def _find_failed_groups(self) -> list[RangeRecord]:
         log = self._replica.log
-        if log.has_lease() and not log.is_leader:
+        if log.is_current() and not log.is_leader:
             return []
         records = self._list_clockwise_records()
-        if log.has_lease():
+        if log.is_current():
             records = [each for each in records if each.group_id != self._replica.identity.group_id]
         failed: list[RangeRecord] = []
         for size in PROBE_BATCH_SIZES:
@@ -80,7 +80,7 @@ class LivenessMonitor:
         return [route.record for route in routes]
 
     async def _probe_group(self, record: RangeRecord) -> bool:
-        """Any member's lease shows that a majority confirmed a leader within the last seconds."""
+        """A current member shows that a majority confirmed a leader within the last seconds."""
         peers = [each.peer for each in record.members if self._endpoint.is_connected(each.peer)]
         is_own_group = record.group_id == self._replica.identity.group_id
         # After a mass failure every member probes, so only leaders open further links to a group.
@@ -93,6 +93,6 @@ class LivenessMonitor:
 
     async def _probe_peer(self, peer: PeerInfo, group_id: GroupId) -> bool:
         try:
-            return await self._endpoint.call(peer, HAS_LEASE, group_id, PROBE_TIMEOUT)
+            return await self._endpoint.call(peer, IS_CURRENT, group_id, PROBE_TIMEOUT)
         except TopicringError:
             return False

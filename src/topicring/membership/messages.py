@@ -82,5 +82,6 @@ NOTIFY_REMOVAL: Method[RemovalNotice, None] = Method(54, RemovalNotice, None)
 GET_FRESH_RECORD: Method[GroupId, RecordReply | Redirect] = Method(
     55, GroupId, RecordReply | Redirect
 )
-HAS_LEASE: Method[GroupId, bool] = Method(68, GroupId, bool)
+# Whether the receiver is a member of the group, and caught up with a recently confirmed leader.
+IS_CURRENT: Method[GroupId, bool] = Method(68, GroupId, bool)
 LOCATE_PEERS: Method[list[str], LocateReply] = Method(69, list[str], LocateReply)

@@ -29,7 +29,7 @@ class MembershipService:
         endpoint.register(messages.GET_MEMBER_STATUS, self._handle_member_status)
         endpoint.register(messages.NOTIFY_REMOVAL, self._handle_removal_notice)
         endpoint.register(messages.GET_FRESH_RECORD, self._handle_record)
-        endpoint.register(messages.HAS_LEASE, self._handle_lease_probe)
+        endpoint.register(messages.IS_CURRENT, self._handle_liveness_probe)
 
     def _get_leader(self, group_id: GroupId) -> LeaderTasks | None:
         membership = self._membership.current
@@ -64,9 +64,9 @@ class MembershipService:
         if self._membership.current:
             self._membership.current.handle_removal_notice(notice)
 
-    def _handle_lease_probe(self, group_id: GroupId, _: Sender) -> bool:
+    def _handle_liveness_probe(self, group_id: GroupId, _: Sender) -> bool:
         replica = self._replicas.get_replica(group_id)
-        return replica is not None and replica.log.has_lease()
+        return replica is not None and replica.log.is_current()
 
     async def _handle_record(self, group_id: GroupId, _: Sender) -> RecordReply | Redirect:
         replica = self._replicas.get_replica(group_id)

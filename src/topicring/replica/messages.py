@@ -10,6 +10,7 @@ import math
 import msgspec
 
 from topicring.curve.interval import Interval
+from topicring.model.clocks import ClockReading
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord
 from topicring.transport.method import Method
 
@@ -23,6 +24,13 @@ class Redirect(msgspec.Struct, array_like=True, tag=0, gc=False):
     leader: PeerInfo | None = None  # Set if the request needs the leader of this peer's group.
 
 
+class LeaseClaim(msgspec.Struct, array_like=True, gc=False):
+    """The reply is fresh if its read began before `deadline`. The coordinator must verify that."""
+
+    deadline: float
+    reading: ClockReading | None  # The replica's, from after the request arrived.
+
+
 class SearchRequest(msgspec.Struct, array_like=True, gc=False):
     vector: bytes  # Canonical little-endian float32.
     k: int
@@ -34,6 +42,7 @@ class SearchRequest(msgspec.Struct, array_like=True, gc=False):
     generation: int
     configuration_index: int
     timeout: float
+    is_quorum_read: bool = False  # The replica must not use its lease.
 
     @property
     def interval(self) -> Interval:
@@ -44,6 +53,7 @@ class SearchReply(msgspec.Struct, array_like=True, tag=1, gc=False):
     interval: Interval | None  # The requested keys that `hits` is exact for; None means all.
     hits: list[RawHit]  # Ascending.
     records: tuple[RangeRecord, ...] = ()  # Set if the coordinator's record is outdated.
+    lease: LeaseClaim | None = None
 
 
 class ScanRequest(msgspec.Struct, array_like=True, gc=False):
@@ -54,11 +64,13 @@ class ScanRequest(msgspec.Struct, array_like=True, gc=False):
     publisher: str | None
     source: str | None
     timeout: float
+    is_quorum_read: bool = False
 
 
 class ScanReply(msgspec.Struct, array_like=True, tag=1, gc=False):
     rows: bytes  # An encoded DescriptorBatch: every match with interval.start <= key < end.
     end: bytes
+    lease: LeaseClaim | None = None
 
 
 class Landmarks(msgspec.Struct, array_like=True, gc=False):
@@ -133,4 +145,6 @@ SCAN: Method[ScanRequest, ScanReply | Redirect] = Method(21, ScanRequest, ScanRe
 # UnavailableError, OverloadedError, RequestExpiredError and ClockSkewError mean that this attempt
 # wrote nothing. After any other error from the handler, the outcome is unknown.
 WRITE: Method[WriteRequest, WriteResult] = Method(22, WriteRequest, WriteResult)
+# None if the peer is in no group, or its voters' clocks contradict its own.
+READ_CLOCK: Method[None, ClockReading | None] = Method(23, None, ClockReading | None)
 GET_LANDMARKS: Method[GroupId, Landmarks] = Method(24, GroupId, Landmarks)

@@ -1,54 +1,105 @@
 """Fresh reads on any member of a group.
 
-A lease, or a confirmation by the leader, proves that the local log holds every write that was
-acknowledged before the request arrived. Such a write may still be unapplied. So a read answers
-from the applied state at once if no pending command could change the answer, and otherwise waits
-until those commands are applied or known to be uncommitted.
+A lease, or a poll of the voters, proves that the local log holds every write that was acknowledged
+before the request arrived. Such a write may still be unapplied. So a read answers from the applied
+state at once if no pending command could change the answer, and otherwise waits until those
+commands are applied or known to be uncommitted.
 """
 
 import asyncio
+import math
 from collections.abc import Awaitable, Callable, Collection
 from typing import TypeVar
 
 from topicring.curve.interval import Interval, increment_key
 from topicring.model.errors import UnavailableError
+from topicring.raft.core import rules
 from topicring.replica.commands import DecodedCommand, Write
 from topicring.replica.handoff.steps import Release
-from topicring.replica.messages import RawHit, ScanReply, ScanRequest, SearchRequest
+from topicring.replica.messages import (
+    LeaseClaim,
+    RawHit,
+    Redirect,
+    ScanReply,
+    ScanRequest,
+    SearchReply,
+    SearchRequest,
+)
 from topicring.replica.replica import Replica
 from topicring.replica.state import RangeState, remove_edge
-from topicring.transport.method import Sender
 
 MAX_SCAN_BYTES = 2 << 20
 # Waiting for a larger pending deletion is cheaper than comparing its keys with the hits.
 MAX_COMPARED_KEYS = 64
+# With less time to its deadline, a lease would probably fail the coordinator's check.
+MIN_LEASE_REMAINING = 0.1
 
 Request = TypeVar("Request", SearchRequest, ScanRequest)
-Reply = TypeVar("Reply")
+Reply = TypeVar("Reply", bound=SearchReply | ScanReply | Redirect)
 Pending = Collection[DecodedCommand]
 # Answers from the applied state, or returns None if a pending command could change the answer.
 ReadAttempt = Callable[[Replica, Request, Pending], Reply | None]
 
 
 def read_fresh(
-    replica: Replica, sender: Sender, request: Request, attempt: ReadAttempt[Request, Reply]
+    replica: Replica, request: Request, attempt: ReadAttempt[Request, Reply]
 ) -> Reply | Awaitable[Reply]:
-    has_lease = not replica.read_policy.uses_quorum_reads and replica.log.check_lease(sender)
-    reply = attempt(replica, request, replica.machine.pending.values()) if has_lease else None
-    return _read_after_waiting(replica, has_lease, request, attempt) if reply is None else reply
+    log, claim = replica.log, None
+    is_quorum_read = request.is_quorum_read or replica.read_policy.uses_quorum_reads
+    deadline = -math.inf if is_quorum_read else log.get_lease_deadline()
+    if deadline < math.inf:
+        if deadline == -math.inf:
+            return _start_quorum_read(replica, request, attempt)
+        reading = log.read_clock()
+        if reading is not None and reading.wall_time > deadline - MIN_LEASE_REMAINING:
+            return _start_quorum_read(replica, request, attempt)
+        claim = LeaseClaim(deadline, reading)
+    reply = attempt(replica, request, replica.machine.pending.values())
+    if reply is None:
+        return _finish_leased_read(replica, request, attempt, claim)
+    return reply if claim is None else _attach_claim(reply, claim)
 
 
-async def _read_after_waiting(
-    replica: Replica, has_lease: bool, request: Request, attempt: ReadAttempt[Request, Reply]
+def _attach_claim(reply: Reply, claim: LeaseClaim | None) -> Reply:
+    if not isinstance(reply, Redirect):
+        reply.lease = claim
+    return reply
+
+
+async def _finish_leased_read(
+    replica: Replica,
+    request: Request,
+    attempt: ReadAttempt[Request, Reply],
+    claim: LeaseClaim | None,
 ) -> Reply:
-    """Finish a read that found no valid lease, or whose `attempt` under the lease gave None."""
+    return _attach_claim(await _read_after_commits(replica, request, attempt), claim)
+
+
+def _start_quorum_read(
+    replica: Replica, request: Request, attempt: ReadAttempt[Request, Reply]
+) -> Awaitable[Reply]:
+    """Search while the poll is in flight."""
+    poll = replica.log.poll_voters()
+    position = replica.log.last_position
+    early_reply = attempt(replica, request, replica.machine.pending.values())
+
+    async def finish_read() -> Reply:
+        await poll
+        reply = early_reply
+        if reply is None or not rules.is_search_current(position, replica.log.last_position):
+            reply = attempt(replica, request, replica.machine.pending.values())
+        return await _read_after_commits(replica, request, attempt) if reply is None else reply
+
+    return finish_read()
+
+
+async def _read_after_commits(
+    replica: Replica, request: Request, attempt: ReadAttempt[Request, Reply]
+) -> Reply:
+    """Finish a read whose log is fresh, but whose `attempt` gave None."""
     reply = None
     try:
         async with asyncio.timeout(request.timeout):
-            if not has_lease:
-                log, uses_quorum_reads = replica.log, replica.read_policy.uses_quorum_reads
-                await (log.confirm_read() if uses_quorum_reads else log.confirm_read_or_poll())
-                reply = attempt(replica, request, replica.machine.pending.values())
             while reply is None:
                 await replica.wait_for_committed_entries()
                 # Whatever is pending now was uncommitted when the request arrived.

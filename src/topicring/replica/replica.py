@@ -133,6 +133,7 @@ class Replica:
             load=RangeLoad(
                 state.table.count_rows(state.interval), handoff=self._summarize_handoff()
             ),
+            lease_mode=log.configuration.settings.lease_mode,
         )
 
     def _record_command(self, command: DecodedCommand) -> None:

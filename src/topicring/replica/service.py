@@ -3,12 +3,14 @@
 from collections.abc import Awaitable
 
 from topicring.curve.interval import Interval
+from topicring.model.clocks import ClockReading
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import GroupId, PeerInfo
 from topicring.replica.context import ReplicaContext
 from topicring.replica.landmarks import LandmarkBuilder
 from topicring.replica.messages import (
     GET_LANDMARKS,
+    READ_CLOCK,
     SCAN,
     SEARCH,
     WRITE,
@@ -43,12 +45,16 @@ class ReplicaService:
         self._landmark_builder = LandmarkBuilder(context)
         context.endpoint.register(SEARCH, self._handle_search)
         context.endpoint.register(SCAN, self._handle_scan)
+        context.endpoint.register(READ_CLOCK, lambda *_: self.read_clock())
         context.endpoint.register(WRITE, self._handle_write)
         context.endpoint.register(GET_LANDMARKS, self._handle_landmarks)
 
     def get_replica(self, group_id: GroupId) -> Replica | None:
         replica = self.replica
         return replica if replica and replica.identity.group_id == group_id else None
+
+    def read_clock(self) -> ClockReading | None:
+        return None if self.replica is None else self.replica.log.read_clock()
 
     def redirect_to_leader(self, group_id: GroupId) -> Redirect:
         record = self._range_map.get_record(group_id)
@@ -58,7 +64,7 @@ class ReplicaService:
         return Redirect(self._range_map.get_records(interval))
 
     def _handle_search(
-        self, request: SearchRequest, sender: Sender
+        self, request: SearchRequest, _: Sender
     ) -> SearchReply | Redirect | Awaitable[SearchReply | Redirect]:
         replica = self.replica
         if replica is None:
@@ -66,7 +72,7 @@ class ReplicaService:
         self._overload.admit_remote_read()
         self._counters.search_count += 1
         replica.search_meter.event_count += 1
-        return read_fresh(replica, sender, request, self._attempt_search)
+        return read_fresh(replica, request, self._attempt_search)
 
     def _attempt_search(
         self, replica: Replica, request: SearchRequest, pending: Pending
@@ -90,13 +96,13 @@ class ReplicaService:
         return SearchReply(None, hits)
 
     def _handle_scan(
-        self, request: ScanRequest, sender: Sender
+        self, request: ScanRequest, _: Sender
     ) -> ScanReply | Redirect | Awaitable[ScanReply | Redirect]:
         replica = self.replica
         if replica is None:
             return self._redirect_to_owners(request.interval)
         self._overload.admit_remote_read()
-        return read_fresh(replica, sender, request, self._attempt_scan)
+        return read_fresh(replica, request, self._attempt_scan)
 
     def _attempt_scan(
         self, replica: Replica, request: ScanRequest, pending: Pending

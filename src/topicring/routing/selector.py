@@ -23,8 +23,6 @@ OTHER_REGION_COST = 0.01
 LEADER_COST = 0.005
 # A voter syncs writes, so it gets this share of a learner's coordinators.
 VOTER_WEIGHT = 0.7
-# In a group that spans hosts, a replica on this host must confirm each read with its leader.
-OWN_HOST_COST = 2.0
 LAGGING_COST = 4.0
 UNHEALTHY_COST = 8.0
 # Smaller differences between round-trip times are treated as jitter.
@@ -147,10 +145,6 @@ class ReplicaSelector:
             cost += OTHER_REGION_COST
         if member.id == record.leader_id and peer.name != local.name:
             cost += LEADER_COST
-        if peer.host == local.host and any(
-            other.peer.host != peer.host for other in record.members
-        ):
-            cost += OWN_HOST_COST
         if member.id in record.load.lagging_ids or member.id in record.load.unreachable_ids:
             cost += LAGGING_COST
         return Candidate(cost, peer, round_trip)

@@ -46,7 +46,6 @@ class Peer:
         self.certificate_expiries: dict[str, int] = {}  # Unix seconds, by "peer" or "https".
         self.endpoint = endpoint = Endpoint(runtime, network, local, manifest)
         self.gossip = Gossip(runtime, endpoint, disk, seeds)
-        self.coordinator = Coordinator(runtime, endpoint, manifest, self.gossip, read_policy)
         self._context = ReplicaContext(
             runtime=runtime,
             manifest=manifest,
@@ -59,6 +58,9 @@ class Peer:
             read_policy=read_policy,
         )
         replicas = ReplicaService(self._context)
+        self.coordinator = Coordinator(
+            runtime, endpoint, manifest, self.gossip, read_policy, replicas.read_clock
+        )
         self.membership = MembershipLifecycle(self._context, self.gossip, replicas)
         self.recovery = RecoveryProcedure(self._context, self.gossip, self.membership.fences)
         HandoffService(endpoint, replicas, self.membership.fences.covers)
@@ -160,8 +162,8 @@ class Peer:
             return "joining a group"
         if replica.state.interval is None:
             return "receiving a range"
-        if not replica.log.has_lease():
-            return "no read lease: catching up, or the group has no leader"
+        if not replica.log.is_current():
+            return "catching up, or the group has no leader"
         if not self.gossip.range_map.is_complete:
             return "the range map has gaps"
         return None

@@ -40,11 +40,11 @@ def test_coordinators_spread_over_the_followers_and_keep_their_choice_when_one_l
     assert [counts[peer] for peer in PEERS[1:]] == pytest.approx(expected_counts, rel=0.2)
 
 
-def test_own_host_is_preferred_only_in_a_group_on_one_host():
+def test_own_replica_is_preferred():
     colocated = [replace(peer, host=LOCAL.host) for peer in PEERS]
     [remote] = build_peers("remote", 1, "east")
     assert choose_peer(FakeEndpoint(), [*colocated, LOCAL]) == LOCAL
-    assert choose_peer(FakeEndpoint(), [*colocated, LOCAL, remote]) == remote
+    assert choose_peer(FakeEndpoint(), [*colocated, LOCAL, remote]) == LOCAL
 
 
 def test_load_moves_reads_to_another_open_link_but_opens_none():

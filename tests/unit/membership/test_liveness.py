@@ -19,7 +19,7 @@ async def test_member_without_a_lease_dials_only_its_own_group_and_none_while_sh
     endpoint.cold_names = set(names) - set(names[4::5])
     endpoint.overload = SimpleNamespace(shed_level=shed_level)
     log = SimpleNamespace(
-        is_leader=False, has_lease=lambda: False, wait_while_following=mock.AsyncMock()
+        is_leader=False, is_current=lambda: False, wait_while_following=mock.AsyncMock()
     )
     state, identity = (
         SimpleNamespace(interval=exchange.get_interval(0)),

@@ -12,8 +12,15 @@ _RETRY_BACKOFF = 1.5
 
 
 def build_vote(local: LocalState, campaign_id: int, now: float) -> Vote:
-    horizon = local.get_lease_horizon(now)
-    return Vote(local.term, campaign_id, local.incarnation, local.is_recovering, horizon)
+    return Vote(
+        local.term,
+        campaign_id,
+        local.incarnation,
+        local.is_recovering,
+        local.get_lease_horizon(now),
+        rules.get_voted_deadline(local.highest_deadline, local.lease.confirmed_request > 0),
+        local.get_wall_time(),
+    )
 
 
 class Campaign:

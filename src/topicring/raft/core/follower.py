@@ -2,6 +2,7 @@
 
 import math
 
+from topicring.model.clocks import LeaseMode
 from topicring.model.ring import MemberId
 from topicring.raft.core import rules
 from topicring.raft.core.local import LocalState
@@ -56,7 +57,7 @@ class Follower:
         local.leader_heard_at = now
         local.trim_index = append.trim_index
         log.commit_index = append.commit_index
-        self._round = append.round
+        self._record_round(append)
         if entries:
             log.append(entries)
             self._match_index = log.last_index
@@ -74,7 +75,8 @@ class Follower:
         local.leader_id = self._leader_id = leader_id
         local.leader_heard_at = now
         local.set_low_latency(append.is_low_latency)
-        self._round = max(self._round, append.round)
+        if append.round >= self._round:
+            self._record_round(append)
         if append.needs_reply:
             awaits_sync = (
                 append.entries and self._may_hold_copy and append.sync_index > append.previous_index
@@ -152,7 +154,10 @@ class Follower:
             is_recovering=local.is_recovering,
             request=lease.refresh_request(now) if is_requesting else 0,
             is_urgent=is_requesting and lease.is_urgent(now),
-            lease_remaining=lease.get_remaining(now),
+            lease_remaining=(remaining := lease.get_remaining(now)),
+            lease_deadline=rules.get_reported_deadline(remaining, lease.deadline),
+            wall_time=local.get_wall_time(),
+            monotonic_time=now,
             is_closing=is_closing,
             read_rate=local.read_rate,
         )
@@ -161,6 +166,12 @@ class Follower:
 
     def can_request_grant(self) -> bool:
         return self._is_member and not (self._local.is_recovering or self.needs_snapshot)
+
+    def _record_round(self, append: Append) -> None:
+        """Whoever confirms a round knows the deadlines that were fixed up to it."""
+        self._round = append.round
+        self._local.highest_deadline = append.highest_deadline
+        self._local.set_voter_time(append.voter_time)
 
     def _append_entries(self, entries: tuple[Entry, ...]) -> None:
         log = self._local.log
@@ -179,6 +190,8 @@ class Follower:
         if local.id not in rules.get_lease_holder_ids(local.log):
             # Its acknowledgement lets the removal commit; no later commit waits for it.
             local.lease.release()
+        elif rules.get_granted_mode(local.log) is LeaseMode.QUORUM:
+            local.lease.revoke()
 
     def _reject_append(self, append: Append, now: float) -> None:
         log = self._local.log

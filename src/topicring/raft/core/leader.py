@@ -3,18 +3,21 @@
 import math
 from collections.abc import Iterable
 
+from topicring.model.clocks import LeaseMode
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import COPY_COUNT, Member, MemberId
 from topicring.raft.core import rules
 from topicring.raft.core.campaign import Campaign
+from topicring.raft.core.clocks import GroupClocks
 from topicring.raft.core.errors import InvariantError, NotLeaderError
 from topicring.raft.core.grants import GrantIssuer
 from topicring.raft.core.heartbeats import HeartbeatSchedule
 from topicring.raft.core.local import LocalState
 from topicring.raft.core.membership import begin_change, finish_change, validate_change
 from topicring.raft.core.messages import Status, TimeoutNow
+from topicring.raft.core.modes import is_mode_valid, set_best_mode, set_mode
 from topicring.raft.core.notifications import NotificationSchedule
-from topicring.raft.core.progress import Progress
+from topicring.raft.core.progress import LeaseBound, Progress
 from topicring.raft.core.sender import AppendSender
 from topicring.raft.core.state import Configuration, Entry
 from topicring.raft.core.syncs import SyncSelector
@@ -23,6 +26,11 @@ from topicring.raft.core.tracker import GroupTracker
 # The followers can commit without the leader's disk, but its unsynced entries stay in memory.
 _MAX_SYNC_LAG_BYTES = 256 << 20
 _MAX_ROUTINE_BYTES = 4096
+# How often members are asked for their clocks while a commit waits for a deadline to pass.
+_READING_INTERVAL = 0.1
+_READING_LEAD = 0.2  # A round trip, so that the readings are there when the lease expires.
+# A configuration without leases stays this long, so that the change that needed it can follow.
+_MODE_SWITCH_DELAY = 1.0
 
 
 class Leader:
@@ -31,6 +39,8 @@ class Leader:
         self._sender = AppendSender(local)
         self._electors = campaign.votes if campaign.is_unanimous() else {}
         self._commit_deadline = math.inf  # When a lease that blocks the commit expires.
+        self._next_reading_time = -math.inf
+        self._mode_switch_time = math.inf
         self._confirmed_round = 0
         self._voter_round = 0  # The last round that was sent for urgent requests.
         self._transfer_deadline = math.inf
@@ -52,8 +62,10 @@ class Leader:
         self.must_step_down = False
         self.durable_index = 0  # Committed, and on the disks of COPY_COUNT voters.
         self.first_index = self._append_entry(b"", now)
-        self.grants = GrantIssuer(local, self._sender, self.tracker.own, self.first_index)
-        self._update_members(rules.get_inherited_lease_expiry(campaign.lease_horizons), now)
+        self.clocks = GroupClocks(local, self.tracker)
+        self.grants = GrantIssuer(local, self._sender, self.tracker, self.clocks, self.first_index)
+        self._voter_time_offset = 0.0  # From the monotonic clock.
+        self._inherit_leases(campaign, now)
 
     def get_deadline(self) -> float:
         if self._sender.bulk_queue:
@@ -74,15 +86,20 @@ class Leader:
         is_routine &= self._local.is_low_latency and len(command) <= _MAX_ROUTINE_BYTES
         return self._append_entry(command, now, is_routine=is_routine)
 
+    def prepare_change(self, members: tuple[Member, ...], now: float) -> int | None:
+        """If `members` rule out the lease mode, append the quorum mode and return its index."""
+        if is_mode_valid(self._plan_change(members, now)):
+            return None
+        configuration = set_mode(self._local.log.configuration, LeaseMode.QUORUM)
+        return self._append_configuration(configuration, b"", now)
+
     def change_members(self, members: tuple[Member, ...], command: bytes, now: float) -> int:
         """Return the index of the first step. `advance` ends a joint configuration."""
-        self._check_available(now)
-        log = self._local.log
-        if log.configuration.is_joint or not rules.can_change_members(log, self.first_index):
-            raise UnavailableError("an earlier membership change or election has not committed")
-        validate_change(log.configuration, members, self._local.id)
+        configuration = self._plan_change(members, now)
+        if not is_mode_valid(configuration):
+            raise UnavailableError("the quorum mode must commit before this membership change")
         self._final_members = members
-        return self._append_configuration(begin_change(log.configuration, members), command, now)
+        return self._append_configuration(set_best_mode(configuration), command, now)
 
     def begin_transfer(self, successor_id: MemberId, now: float) -> None:
         """Refuse proposals until `successor_id` has taken over, or an election timeout passes."""
@@ -120,7 +137,9 @@ class Leader:
         if status.incarnation != follower.incarnation:
             self._adopt_incarnation(follower, status, now)
         has_synced = status.synced_index > follower.synced_index
-        follower.record_status(status, now, self._sender.round + 1)
+        follower.record_status(status, now)
+        self.clocks.record_status(follower, status, now)
+        self.grants.add_request(follower, status.request, self._sender.round + 1, now)
         self._sender.handle_status(follower, status)
         if status.awaited_index > self._notifications.due_index:
             self._expedite_notifications()
@@ -139,16 +158,15 @@ class Leader:
     def advance(self, now: float) -> None:
         """Act on all events since the last call, with one message per member where possible."""
         local, own = self._local, self.tracker.own
+        self.clocks.record_own_round(own.round, now)
         own.round = self._sender.round = self._sender.round + 1
+        local.voter_time = now + self._voter_time_offset
         own.synced_index = local.log.synced_index
         if self._recovery_index > local.log.last_index:
             self._append_entry(b"", now)
         self._advance_commit(now)
-        log = local.log
-        if log.configuration.is_joint and rules.can_change_members(log, self.first_index):
-            self._append_configuration(
-                finish_change(log.configuration, self._final_members), b"", now
-            )
+        if local.log.configuration.is_joint or now >= self._mode_switch_time:
+            self._advance_configuration(now)
         if now >= self._notifications.deadline:
             self._expedite_notifications()
         if now >= self._syncs.deadline:
@@ -160,7 +178,7 @@ class Leader:
         elif now >= self._heartbeats.deadline:
             self._schedule_periodic_heartbeats(self._heartbeats.take_second_part(), now)
         self._confirmed_round = self.tracker.get_confirmed_round()
-        self.grants.renew_own_lease(self._confirmed_round, now)
+        self.grants.begin_round(self._confirmed_round, now)
         if self.grants.urgent_round > self._voter_round:
             self._voter_round = self._sender.round
             self._schedule_heartbeats(self.tracker.voters)
@@ -177,7 +195,7 @@ class Leader:
         index, deadline = self.durable_index, self._heartbeats.deadline
         # Replies arrive roughly in the order of the appends, so this loop usually ends at once.
         for follower in reversed(self.tracker.followers.values()):
-            if follower.appended_index <= index and deadline < follower.lease_expiry:
+            if follower.appended_index <= index and deadline < follower.lease.expiry:
                 return False
         return True
 
@@ -186,6 +204,23 @@ class Leader:
             raise NotLeaderError(f"leadership is being transferred to member {self.successor_id}")
         if not self.tracker.has_reachable_majority(now):
             raise UnavailableError("no majority of the group's voters is reachable")
+
+    def _plan_change(self, members: tuple[Member, ...], now: float) -> Configuration:
+        self._check_available(now)
+        log = self._local.log
+        if log.configuration.is_joint or not rules.can_change_members(log, self.first_index):
+            raise UnavailableError("an earlier membership change or election has not committed")
+        validate_change(log.configuration, members, self._local.id)
+        return begin_change(log.configuration, members)
+
+    def _advance_configuration(self, now: float) -> None:
+        """End a joint configuration, and turn leases on if the members allow them."""
+        log = self._local.log
+        if rules.can_change_members(log, self.first_index):
+            configuration = log.configuration
+            if configuration.is_joint:
+                configuration = finish_change(configuration, self._final_members)
+            self._append_configuration(set_best_mode(configuration), b"", now)
 
     def _append_entry(
         self,
@@ -210,20 +245,37 @@ class Leader:
     ) -> int:
         """The index of `configuration` is ignored."""
         index = self._append_entry(command, now, configuration)
-        self._update_members(-math.inf, now)
+        self._update_members(LeaseBound(), now)
         return index
 
-    def _update_members(self, lease_expiry: float, now: float) -> None:
-        for removed in self.tracker.update_members(lease_expiry, now):
+    def _inherit_leases(self, campaign: Campaign, now: float) -> None:
+        lease = self._local.lease
+        own_deadline = rules.get_reported_deadline(lease.get_remaining(now), lease.deadline)
+        self.tracker.own.lease = LeaseBound(lease.expiry, own_deadline)
+        expiry = rules.get_inherited_lease_expiry(campaign.lease_horizons)
+        deadline = rules.get_inherited_deadline(campaign.votes.values())
+        self._update_members(LeaseBound(expiry, deadline), now)
+        for voter_id, vote in campaign.votes.items():
+            if (voter := self.tracker.followers.get(voter_id)) is not None:
+                voter.clock.record_wall_time(vote.wall_time, now)
+
+    def _update_members(self, lease: LeaseBound, now: float) -> None:
+        for removed in self.tracker.update_members(lease, now):
             self._sender.send_heartbeat(removed, needs_reply=False)  # Its removal has committed.
             self._scheduled.pop(removed.member.id, None)
             self._awaiting_grant.pop(removed.member.id, None)
         self._sender.set_member_count(len(self.tracker.followers) + 1)
+        self.grants.read_configuration()
+        configuration = self._local.log.configuration
+        has_best_mode = set_best_mode(configuration) == configuration
+        self._mode_switch_time = math.inf if has_best_mode else now + _MODE_SWITCH_DELAY
 
     def _adopt_incarnation(self, follower: Progress, status: Status, now: float) -> None:
         log = self._local.log
         follower.reset_incarnation(status.incarnation, self._sender.round, log.commit_index)
-        follower.lease_expiry = now + rules.add_drift(status.lease_remaining)
+        expiry = now + rules.add_drift(status.lease_remaining)
+        self.grants.set_lease(follower, LeaseBound(expiry, status.lease_deadline))
+        self.grants.update_highest_deadline()
         self._scheduled[follower.member.id] = follower
         if not status.is_recovering:
             return
@@ -249,7 +301,7 @@ class Leader:
             log.commit_index = index
             if not commits_configuration:
                 break
-            self._update_members(-math.inf, now)
+            self._update_members(LeaseBound(), now)
             self.must_step_down |= local.id not in local.get_voter_ids()
         if self.durable_index < log.commit_index:
             copied_index = self.tracker.get_copied_index()
@@ -267,10 +319,24 @@ class Leader:
         self.tracker.record_majority(majority_index, now)
         index = rules.limit_commit_by_leases(majority_index, followers, now)
         if index < majority_index:
-            self._commit_deadline = max(
-                follower.lease_expiry for follower in followers if follower.appended_index == index
-            )
+            self.grants.expire_deadlines(now)
+            index = rules.limit_commit_by_leases(majority_index, followers, now)
+        if index < majority_index:
+            leases = [each.lease for each in followers if each.appended_index == index]
+            expiry = max(lease.expiry for lease in leases)
+            self._commit_deadline = expiry if now < expiry else math.inf
+            if any(lease.deadline > -math.inf for lease in leases):
+                reading_time = self._request_readings(expiry - _READING_LEAD, now)
+                self._commit_deadline = min(self._commit_deadline, reading_time)
         return index
+
+    def _request_readings(self, start_time: float, now: float) -> float:
+        """Ask all members for their clocks, from `start_time` on. Return when to call again."""
+        if now >= max(start_time, self._next_reading_time):
+            self._next_reading_time = now + _READING_INTERVAL
+            followers = self.tracker.followers.values()
+            self._schedule_heartbeats(f for f in followers if self.tracker.is_reachable(f, now))
+        return max(start_time, self._next_reading_time)
 
     def _schedule_heartbeats(self, members: Iterable[Progress]) -> None:
         for progress in members:
@@ -284,6 +350,10 @@ class Leader:
     def _begin_interval(self, now: float) -> None:
         followers = self._heartbeats.begin_interval(self._needs_broadcast, now)
         self._schedule_periodic_heartbeats(followers, now)
+        self.grants.expire_deadlines(now)
+        self.grants.update_highest_deadline()
+        self._local.set_voter_time(self.clocks.get_voter_time(now))
+        self._voter_time_offset = self._local.voter_time - now
         self._local.trim_index = self.tracker.compute_trim_index(now)
         self.must_step_down |= not self.tracker.has_reachable_majority(now)
         log = self._local.log

@@ -1,6 +1,7 @@
 """The holder's side of read leases and of clock-free read confirmation.
 
-Both use one exchange: a numbered request, and a grant that names a log index.
+Both use one exchange: a numbered request, and a grant that names a log index. A group without
+leases keeps that exchange, because a recent grant shows that the member is ready.
 """
 
 import math
@@ -15,8 +16,9 @@ _MAX_OUTSTANDING = 32
 class LeaseHolder:
     def __init__(self, timing: Timing) -> None:
         self._timing = timing
-        self.started_at = -math.inf  # When the request for the current lease was made.
+        # Until then, the member counts as caught up with a confirmed leader.
         self.expiry = -math.inf
+        self.deadline = -math.inf  # As in `Grant`. The lease also ends at `expiry`.
         self.confirmed_request = 0  # The log has all entries committed before this request.
         self.confirmed_index = 0  # None of those entries is above this index.
         self.active_grant: Grant | None = None  # Each append repeats it until the next grant.
@@ -26,8 +28,11 @@ class LeaseHolder:
         self._request_times: dict[int, float] = {}
         self._unmatched_grants: dict[int, Grant] = {}
 
+    def is_held(self, now: float) -> bool:
+        return now < self.expiry and self.deadline > -math.inf
+
     def get_remaining(self, now: float) -> float:
-        return max(self.expiry - now, 0.0)
+        return self.expiry - now if self.is_held(now) else 0.0
 
     def is_urgent(self, now: float) -> bool:
         return (
@@ -69,10 +74,9 @@ class LeaseHolder:
             self.confirmed_request = grant.request
         if grant.index > self.confirmed_index:
             self.confirmed_index = grant.index
-        requested_at = self._request_times.get(grant.request, -math.inf)
-        if grant.is_lease and requested_at > self.started_at:
-            self.started_at = requested_at
-            self.expiry = requested_at + self._timing.lease_duration
+        expiry = self._request_times.get(grant.request, -math.inf) + self._timing.lease_duration
+        if grant.is_caught_up and expiry > self.expiry:
+            self.expiry, self.deadline = expiry, grant.deadline
 
     def activate_grants(self, match_index: int) -> None:
         if self._unmatched_grants:
@@ -85,6 +89,11 @@ class LeaseHolder:
         self._request_times.clear()
         self._unmatched_grants.clear()
 
-    def release(self) -> None:
+    def revoke(self) -> None:
+        """End the lease. The member stays ready."""
         self.cancel_requests()
-        self.started_at = self.expiry = -math.inf
+        self.deadline = -math.inf
+
+    def release(self) -> None:
+        self.revoke()
+        self.expiry = -math.inf

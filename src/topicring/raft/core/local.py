@@ -1,6 +1,8 @@
 """The state that a member has in every role."""
 
+import math
 import random
+from collections.abc import Callable
 
 from topicring.model.ring import Member, MemberId, generate_id
 from topicring.raft.core import rules
@@ -27,12 +29,14 @@ class LocalState:
         log: EntryLog,
         timing: Timing,
         rng: random.Random,
+        get_wall_time: Callable[[], float],
         now: float,
     ) -> None:
         self.id = member_id
         self.incarnation = generate_id(rng)
         self.timing = timing
         self.rng = rng
+        self.get_wall_time = get_wall_time
         self.log = log
         self.lease = LeaseHolder(timing)
         self.outbox: list[OutgoingMessage] = []
@@ -49,6 +53,10 @@ class LocalState:
         self.heartbeat_interval = timing.heartbeat_interval
         self.trim_index = 0
         self.read_rate = 0.0
+        # As in the newest append that this member has received or sent.
+        self.highest_deadline = math.inf
+        self.voter_time = 0.0
+        self.clock_offset = 0.0  # How far the local wall clock was ahead of `voter_time`.
         self._allowance = DecayingValue(_ALLOWANCE_HALF_LIFE)
 
     @property
@@ -84,6 +92,10 @@ class LocalState:
     def get_lease_horizon(self, now: float) -> float:
         """Return the seconds until every lease that this member confirmed has expired."""
         return max(self.leader_heard_at + rules.add_drift(self.timing.lease_duration) - now, 0.0)
+
+    def set_voter_time(self, voter_time: float) -> None:
+        self.voter_time = voter_time
+        self.clock_offset = self.get_wall_time() - voter_time
 
     def get_delay_allowance(self, now: float) -> float:
         """Return the seconds to add to a failure detection timeout because of recent delays."""

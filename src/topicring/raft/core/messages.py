@@ -1,5 +1,7 @@
 """The messages between the members of a group. Each may be lost, duplicated or reordered."""
 
+import math
+
 import msgspec
 
 from topicring.raft.core.state import Entry
@@ -10,7 +12,14 @@ class Grant(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
     request: int
     index: int
-    is_lease: bool  # Later commits also wait for the member, until its lease expires.
+    is_caught_up: bool  # The member counts as ready for the lease duration.
+    # The wall time at which the lease ends: -inf if there is none, and inf on one host.
+    deadline: float
+
+    @property
+    def is_lease(self) -> bool:
+        """Whether later commits also wait for the member, until its lease expires."""
+        return self.deadline > -math.inf
 
 
 class Rejection(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -38,6 +47,8 @@ class Append(_Message, frozen=True, tag=0):
     needs_reply: bool
     is_low_latency: bool  # Selects the heartbeat interval and the election timeout.
     is_log_start: bool  # The leader has no earlier entries: a mismatch requires a snapshot.
+    highest_deadline: float  # Of the group's leases that may not have expired.
+    voter_time: float  # The median of the voters' wall clocks.
     incarnation: int  # The receiver's incarnation that the next two fields apply to.
     grant: Grant | None
     recovery_index: int  # If not 0, the receiver has recovered once it has synced this index.
@@ -57,6 +68,9 @@ class Status(_Message, frozen=True, tag=1):
     request: int  # The latest request for a grant; 0 if there is none.
     is_urgent: bool  # The grant should not wait for the next heartbeats.
     lease_remaining: float
+    lease_deadline: float  # -inf unless it has a lease with a deadline.
+    wall_time: float
+    monotonic_time: float
     is_closing: bool  # This incarnation has released its lease permanently.
     read_rate: float
 
@@ -77,6 +91,8 @@ class Vote(_Message, frozen=True, tag=3):
     incarnation: int
     is_recovering: bool
     lease_horizon: float  # Seconds until every lease that this voter confirmed has expired.
+    highest_deadline: float  # Of those leases.
+    wall_time: float
 
 
 class TimeoutNow(_Message, frozen=True, tag=4):

@@ -10,31 +10,66 @@ from topicring.raft.core.lag import LagMonitor
 from topicring.raft.core.messages import Grant, Status
 
 _MAX_PENDING_REQUESTS = 16
+_MIN_TIMER_SPACING = 0.05
 
 
-class GrantRequest(msgspec.Struct, frozen=True, gc=False):
+class GrantRequest(msgspec.Struct, gc=False):
     number: int
     arrived_at: float
     round: int  # The first round that began after `arrived_at`.
+    deadline: float = -math.inf  # In the three-clock mode, fixed as that round begins.
+
+
+class LeaseBound(msgspec.Struct, frozen=True, gc=False):
+    """A member certainly has no lease once both `expiry` and `deadline` have passed."""
+
+    expiry: float = -math.inf  # On the leader's monotonic clock.
+    deadline: float = -math.inf
+    round: int = 1  # `deadline` was fixed before the appends of this round were sent.
+
+    def extend(self, expiry: float, deadline: float, fixed_round: int) -> "LeaseBound":
+        return LeaseBound(max(self.expiry, expiry), max(self.deadline, deadline), fixed_round)
+
+
+class MemberClock:
+    """The readings of one process's clocks."""
+
+    __slots__ = ("_timers", "timed_out_round", "wall_offset", "wall_time")
+
+    def __init__(self) -> None:
+        self.wall_time = -math.inf
+        self.wall_offset = 0.0  # From the leader's monotonic clock.
+        self.timed_out_round = 0  # It has measured a lease duration since it received this round.
+        self._timers: deque[tuple[float, int]] = deque()  # (its monotonic start time, round)
+
+    def record_wall_time(self, wall_time: float, now: float) -> None:
+        self.wall_time, self.wall_offset = wall_time, wall_time - now
+
+    def record_round(self, received_round: int, monotonic_time: float, timeout: float) -> None:
+        timers = self._timers
+        while timers and monotonic_time - timers[0][0] >= timeout:
+            self.timed_out_round = timers.popleft()[1]
+        if not timers or monotonic_time - timers[-1][0] >= _MIN_TIMER_SPACING:
+            timers.append((monotonic_time, received_round))
 
 
 class Progress:
     # CPython gives an instance with over 30 attributes a hash table of its own.
     __slots__ = (
-        "appended_index", "bulk_index", "can_hold_lease", "confirmed_request", "grant", "heard_at",
-        "heartbeat_round", "heartbeat_time", "incarnation", "incarnation_round", "is_closed",
-        "is_elector", "is_recovering", "is_urgent", "lag", "last_request", "lease_expiry", "member",
-        "needs_heartbeat", "next_index", "pending_requests", "read_rate", "recovery_index",
-        "rewind_round", "round", "selected_index", "sent_commit_index", "sequence", "sync_index",
-        "synced_index", "window_index",
+        "appended_index", "bulk_index", "can_hold_lease", "clock", "confirmed_request", "grant",
+        "heard_at", "heartbeat_round", "heartbeat_time", "incarnation", "incarnation_round",
+        "is_closed", "is_elector", "is_recovering", "is_urgent", "lag", "last_request", "lease",
+        "member", "needs_heartbeat", "next_index", "pending_requests", "read_rate",
+        "recovery_index", "rewind_round", "round", "selected_index", "sent_commit_index",
+        "sequence", "sync_index", "synced_index", "window_index",
     )  # fmt: skip
 
-    def __init__(self, member: Member, next_index: int, lease_expiry: float, now: float) -> None:
+    def __init__(self, member: Member, next_index: int, lease: LeaseBound, now: float) -> None:
         self.member = member
         self.can_hold_lease = False
         self.heard_at = now
         self.read_rate = 0.0
-        self.lease_expiry = lease_expiry  # From this time on it certainly has no lease.
+        self.lease = lease
 
         self.next_index = next_index
         self.window_index = next_index - 1  # The entries after it, if sent, are in flight.
@@ -57,6 +92,7 @@ class Progress:
         self.synced_index = 0
         self.bulk_index = 0  # The last index that was sent on the bulk connection.
         self.lag = LagMonitor(target_index)
+        self.clock = MemberClock()
         self.is_closed = False
 
         self.is_recovering = False
@@ -69,7 +105,7 @@ class Progress:
         self.confirmed_request: GrantRequest | None = None
         self.grant: Grant | None = None
 
-    def record_status(self, status: Status, now: float, next_round: int) -> None:
+    def record_status(self, status: Status, now: float) -> None:
         if self.round < self.heartbeat_round <= status.round:
             self.lag.record_round_trip(now - self.heartbeat_time)
         self.heard_at = now
@@ -81,12 +117,13 @@ class Progress:
         self.is_urgent = status.is_urgent
         self.read_rate = status.read_rate
         self.lag.record_append(status.appended_index, now)
-        self.add_request(status.request, now, next_round)
         if status.is_closing:
             self.is_closed = True
-            self.lease_expiry = -math.inf
+            self.lease = LeaseBound()
 
-    def add_request(self, number: int, now: float, next_round: int) -> None:
-        if number > self.last_request and len(self.pending_requests) < _MAX_PENDING_REQUESTS:
-            self.last_request = number
-            self.pending_requests.append(GrantRequest(number, now, next_round))
+    def add_request(self, number: int, now: float, next_round: int) -> GrantRequest | None:
+        if number <= self.last_request or len(self.pending_requests) >= _MAX_PENDING_REQUESTS:
+            return None
+        self.last_request = number
+        self.pending_requests.append(GrantRequest(number, now, next_round))
+        return self.pending_requests[-1]

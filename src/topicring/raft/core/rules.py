@@ -3,12 +3,14 @@
 Callers use `rules.name(...)`, so that a test can replace one rule and observe the violation.
 """
 
+import math
 from collections.abc import Container, Iterable, Mapping, Sequence
 
-from topicring.model.ring import COPY_COUNT, MAX_CLOCK_DRIFT, Member, MemberId
+from topicring.model.clocks import CLOCK_QUORUM, MAX_CLOCK_OFFSET, LeaseMode
+from topicring.model.ring import COPY_COUNT, MAX_CLOCK_DRIFT, VOTER_COUNT, Member, MemberId
 from topicring.raft.core.log import EntryLog
 from topicring.raft.core.messages import Status, Vote, VoteRequest
-from topicring.raft.core.progress import Progress
+from topicring.raft.core.progress import LeaseBound, Progress
 from topicring.raft.core.state import Configuration
 
 
@@ -73,13 +75,27 @@ def get_inherited_lease_expiry(horizons: Mapping[MemberId, float]) -> float:
     return max(horizons.values())
 
 
+def get_inherited_deadline(votes: Iterable[Vote]) -> float:
+    """A voter's horizon depends on its monotonic clock, but the deadline that it saw does not."""
+    return max(vote.highest_deadline for vote in votes)
+
+
+def get_voted_deadline(highest_deadline: float, has_grant: bool) -> float:
+    """A process knows the deadlines that its predecessor confirmed only once it has a grant.
+
+    The grant proves that its leader was still current after this process had started.
+    """
+    return highest_deadline if has_grant else math.inf
+
+
 # Commitment
 
 
 def limit_commit_by_leases(index: int, followers: Iterable[Progress], now: float) -> int:
     """The lease wait: each member has appended a committed entry, or certainly has no lease."""
     for follower in followers:
-        if follower.appended_index < index and now < follower.lease_expiry:
+        lease = follower.lease
+        if follower.appended_index < index and (now < lease.expiry or lease.deadline > -math.inf):
             index = follower.appended_index
     return index
 
@@ -147,11 +163,6 @@ def is_grant_usable(grant_index: int, match_index: int) -> bool:
     return match_index >= grant_index
 
 
-def is_lease_valid_on_second_clock(age_bound: float | None, lease_duration: float) -> bool:
-    """The local clock may have stopped, so a bound from the clock of another host must agree."""
-    return age_bound is not None and add_drift(age_bound) < lease_duration
-
-
 def has_committed_entries(log: EntryLog, positions: Mapping[MemberId, tuple[int, int]]) -> bool:
     """A log that could win an election holds every entry committed before `positions` were read.
 
@@ -159,3 +170,105 @@ def has_committed_entries(log: EntryLog, positions: Mapping[MemberId, tuple[int,
     """
     member_ids = {each for each, position in positions.items() if position <= log.last_position}
     return has_quorum(log.configuration, member_ids)
+
+
+def is_search_current(searched_position: tuple[int, int], last_position: tuple[int, int]) -> bool:
+    """A poll vouches for the log as it is now, so a search of an earlier log must be repeated."""
+    return searched_position == last_position
+
+
+# Lease modes
+
+
+def can_use_mode(configuration: Configuration, mode: LeaseMode) -> bool:
+    """On one host, a holder's clock stops only together with that of every possible leader.
+
+    With voters at VOTER_COUNT institutions, any majority has the clocks that expire a lease.
+    """
+    if mode is LeaseMode.ONE_HOST:
+        clocks = {(member.peer.host, member.peer.boot_id) for member in configuration.members}
+        return len(clocks) == 1 and all(boot_id for _, boot_id in clocks)
+    institutions = {member.id: member.peer.institution for member in configuration.members}
+    return mode is LeaseMode.QUORUM or all(
+        len({institutions[each] for each in voter_ids}) >= VOTER_COUNT
+        for voter_ids in configuration.get_voter_sets()
+    )
+
+
+def get_granted_mode(log: EntryLog) -> LeaseMode:
+    """Leases exist only from the commit of their mode until the append of the quorum mode."""
+    return min(each.settings.lease_mode for each in log.get_active_configurations())
+
+
+def get_awaited_mode(log: EntryLog) -> LeaseMode:
+    """Commits wait for leases until the quorum mode has committed."""
+    return max(each.settings.lease_mode for each in log.get_active_configurations())
+
+
+# Deadlines. A reading is an institution and a value of one of its clocks.
+
+
+def select_readings(readings: Iterable[tuple[str, float]]) -> list[float]:
+    """Return one value of each institution, ascending: all of its clocks may fail together."""
+    return sorted(dict(readings).values())
+
+
+def get_lower_time(readings: Iterable[tuple[str, float]]) -> float:
+    """Return a time that a correct clock has reached: the third highest, or else the median."""
+    times = select_readings(readings)
+    if len(times) < CLOCK_QUORUM:
+        return -math.inf
+    return times[min(len(times) - CLOCK_QUORUM, len(times) // 2)]
+
+
+def get_upper_time(readings: Iterable[tuple[str, float]]) -> float:
+    """Return a time that a correct clock had not passed: the third lowest, or else the median."""
+    times = select_readings(readings)
+    if len(times) < CLOCK_QUORUM:
+        return math.inf
+    return times[max(CLOCK_QUORUM - 1, (len(times) - 1) // 2)]
+
+
+def is_before_deadline(upper_time: float, deadline: float) -> bool:
+    """The coordinator's check of a leased reply, with readings from after the read arrived."""
+    return upper_time < deadline
+
+
+def is_clock_plausible(offset: float) -> bool:
+    """Return whether a wall clock that is `offset` ahead of the voters' median gives readings.
+
+    A large exchange may have more than 2 slow clocks, which must not meet in one read. A fast clock
+    would only make valid leases look expired, and the delay of an append adds to `offset`.
+    """
+    return -2 * MAX_CLOCK_OFFSET * (1 + 10 * MAX_CLOCK_DRIFT) <= offset <= 6 * MAX_CLOCK_OFFSET
+
+
+def get_deadline(lower_time: float, lease_duration: float) -> float:
+    """Return a deadline that every correct wall clock passes within `lease_duration` from now."""
+    return lower_time + lease_duration - 2 * MAX_CLOCK_OFFSET
+
+
+def get_timed_out_round(readings: Iterable[tuple[str, float]]) -> float:
+    """Return a round since which a correct monotonic clock has measured a lease duration."""
+    rounds = select_readings(sorted(readings))  # The highest of each institution.
+    return rounds[-CLOCK_QUORUM] if len(rounds) >= CLOCK_QUORUM else 0
+
+
+def has_deadline_passed(lease: LeaseBound, lower_time: float, timed_out_round: float) -> bool:
+    """Every correct wall clock has passed it. Timers prove that too if the wall clocks stopped."""
+    return lower_time > lease.deadline + 2 * MAX_CLOCK_OFFSET or timed_out_round >= lease.round
+
+
+def get_highest_deadline(members: Iterable[Progress]) -> float:
+    """Appends carry the deadlines of all leases, granted or requested, to future voters."""
+    return max(
+        holder.deadline
+        for each in members
+        for holder in (each.lease, each.confirmed_request, *each.pending_requests)
+        if holder is not None
+    )
+
+
+def get_reported_deadline(lease_remaining: float, deadline: float) -> float:
+    """A holder's report replaces what its leader has inherited. On one host it has no deadline."""
+    return deadline if lease_remaining > 0 and deadline < math.inf else -math.inf

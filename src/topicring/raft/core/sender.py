@@ -140,6 +140,8 @@ class AppendSender:
             needs_reply=needs_reply,
             is_low_latency=local.is_low_latency,
             is_log_start=not batch.entries and self.needs_snapshot(follower),
+            highest_deadline=local.highest_deadline,
+            voter_time=local.voter_time,
             incarnation=follower.incarnation,
             grant=follower.grant,
             recovery_index=follower.recovery_index if can_recover else 0,

@@ -2,6 +2,7 @@
 
 import msgspec
 
+from topicring.model.clocks import LeaseMode
 from topicring.model.ring import Member, MemberId
 
 
@@ -15,6 +16,7 @@ class Settings(msgspec.Struct, frozen=True, array_like=True, gc=False):
     old_voter_ids: tuple[MemberId, ...] = ()
     # Voters whose slots are vacant: they count toward the size of a set, but never in a quorum.
     vacant_ids: tuple[MemberId, ...] = ()
+    lease_mode: LeaseMode = LeaseMode.QUORUM
 
 
 class Entry(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -1,6 +1,5 @@
 """The leader's view of the whole group: quorums, reachability, lag and log retention."""
 
-import math
 from collections.abc import Callable
 from operator import attrgetter
 
@@ -8,7 +7,7 @@ from topicring.model.ring import COPY_COUNT, MemberId
 from topicring.raft.core import rules
 from topicring.raft.core.errors import InvariantError
 from topicring.raft.core.local import LocalState
-from topicring.raft.core.progress import Progress
+from topicring.raft.core.progress import LeaseBound, Progress
 
 # Entries kept in memory for a member that is behind. The first limit lets a snapshot transfer
 # finish during a bulk load; the second saves a transfer after a short outage.
@@ -29,7 +28,7 @@ class GroupTracker:
         member = local.get_own_voter()
         if member is None:
             raise InvariantError(f"leader {local.id} is not a voter")
-        self.own = Progress(member, 0, -math.inf, now)
+        self.own = Progress(member, 0, LeaseBound(), now)
         self.followers: dict[MemberId, Progress] = {}
         self.voters: list[Progress] = []  # Those that count in any set of the latest configuration.
         self._voter_sets: list[tuple[list[Progress], int]] = []  # Each with its number of slots.
@@ -39,17 +38,17 @@ class GroupTracker:
     def get_progress(self, member_id: MemberId) -> Progress | None:
         return self.own if member_id == self._local.id else self.followers.get(member_id)
 
-    def update_members(self, lease_expiry: float, now: float) -> list[Progress]:
+    def update_members(self, lease: LeaseBound, now: float) -> list[Progress]:
         """Track each member until its removal commits. Return those that are no longer tracked.
 
-        `lease_expiry` applies to members that were not tracked before.
+        `lease` applies to members that were not tracked before.
         """
         log = self._local.log
         tracked: dict[MemberId, Progress] = {}
         for configuration in log.get_active_configurations():
             for member in configuration.members:
                 progress = tracked.get(member.id) or self.get_progress(member.id)
-                progress = progress or Progress(member, log.last_index, lease_expiry, now)
+                progress = progress or Progress(member, log.last_index, lease, now)
                 progress.member = member
                 tracked[member.id] = progress
         holder_ids = rules.get_lease_holder_ids(log)

@@ -22,6 +22,7 @@ from topicring.raft.driver.applier import Applier
 from topicring.raft.driver.machine import StateMachine
 from topicring.raft.driver.messages import Chunk, ChunkRequest, Envelope
 from topicring.raft.driver.messenger import Messenger
+from topicring.raft.driver.polls import VoterPoller
 from topicring.raft.driver.router import LogRouter
 from topicring.raft.driver.snapshots import SnapshotManager
 from topicring.raft.driver.transfer import SnapshotSource
@@ -65,10 +66,17 @@ class Driver:
 
         self._log = EntryLog(stored.snapshot.point, stored.entries)
         self._local = LocalState(
-            stored.identity.member_id, stored.hard_state, self._log, timing, runtime.rng, now
+            stored.identity.member_id,
+            stored.hard_state,
+            self._log,
+            timing,
+            runtime.rng,
+            runtime.get_wall_time,
+            now,
         )
         self._node = Node(self._local, now)
         self._messenger = Messenger(router.endpoint, stored.identity, self._log)
+        self._poller = VoterPoller(runtime, self._local, self._messenger)
         self._applier = Applier(machine, self._log, stored.snapshot.point)
         self._writer = LogWriter(disk, stored, self._node, self._finish_write, self._handle_failure)
         self._source = SnapshotSource(runtime, self._node, self._applier)
@@ -152,6 +160,8 @@ class Driver:
         self._flushed_at = now
         if append.entries:
             applier.track_new_entries()
+            if self._poller.polls:
+                self._poller.check_polls()
         if append.needs_reply:
             self._messenger.send_messages([(leader_id, node.follower.build_status(now), False)])
         if applier.applied_index < append.commit_index:
@@ -286,6 +296,8 @@ class Driver:
                 self._notified_control = control
                 self.control_changed.notify_satisfied()
         self._read_progress.notify_satisfied()
+        if self._poller.polls:
+            self._poller.check_polls()
 
     def _handle_failure(self, error: Exception) -> None:
         if self._is_running:
@@ -302,6 +314,7 @@ class Driver:
         if self._snapshot_job is not None:
             self._snapshot_job.cancel()
         self._writer.close()
+        self._poller.close()
         self._messenger.send_messages(self._node.close(self._runtime.get_time()))
         self._applier.fail_stale_proposals(None)
         self._changed.notify()

@@ -1,24 +1,19 @@
 """A group's replicated log, as the rest of a peer uses it."""
 
 import asyncio
-import contextlib
 import math
 from dataclasses import dataclass
 
-from topicring.model.errors import OutcomeUnknownError, TopicringError, UnavailableError
+from topicring.model.clocks import ClockReading
+from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.model.ring import Member, MemberId, PeerInfo
 from topicring.raft.core import rules
 from topicring.raft.core.errors import NotLeaderError
 from topicring.raft.core.leader import Leader
 from topicring.raft.core.state import Configuration
 from topicring.raft.driver.driver import Driver
-from topicring.raft.driver.messages import GET_LAST_POSITION
-from topicring.transport.method import Sender
 
 _LINK_CHECK_PERIOD = 0.1
-# After this long without a confirmation, the leader may be dead.
-_USUAL_CONFIRMATION_DELAY = 0.25
-_POLL_TIMEOUT = 0.5
 
 
 @dataclass(frozen=True)
@@ -140,15 +135,17 @@ class ReplicatedLog(Driver):
         """Like `submit_command`, but also sets the configuration, and returns once it is applied.
 
         `members` may add, remove or replace one voter, but not the leader. Such a change passes
-        through a joint configuration, which this call also waits for.
+        through a joint configuration, which this call also waits for. If `members` rule out the
+        lease mode, the quorum mode commits first.
         """
         leader = self._get_leader()
         if self.is_changing_members:
             raise UnavailableError("an earlier membership change has not been applied")
+        if (index := leader.prepare_change(members, self._runtime.get_time())) is not None:
+            await self._track_configuration(index, leader)
+            leader = self._get_leader()
         index = leader.change_members(members, command, self._runtime.get_time())
-        result = self._applier.add_proposal(index, leader, needs_copies=False)
-        self._finish_event()
-        outcome = await result
+        outcome = await self._track_configuration(index, leader)
         applier = self._applier
         await self._changed.wait_until(
             lambda: not applier.configuration.is_joint or self._node.leader is not leader
@@ -177,21 +174,42 @@ class ReplicatedLog(Driver):
             if successor is None or not self._messenger.endpoint.is_connected(successor):
                 return  # For example, because the whole group is stopping.
 
-    def has_lease(self) -> bool:
-        """Check the local clock only, which is enough for readiness but not for a read."""
+    def is_current(self) -> bool:
+        """Return whether a confirmed leader found this member caught up in the last seconds."""
         return self._runtime.get_time() < self._local.lease.expiry
 
-    def check_lease(self, sender: Sender) -> bool:
-        """Return whether the log holds every entry committed before `sender` sent its request."""
+    def has_lease(self) -> bool:
+        return self.get_lease_deadline() > -math.inf
+
+    def get_lease_deadline(self) -> float:
+        """Return -inf unless the local clock says that the log holds every committed entry.
+
+        A finite result is the wall time before which the read must have begun, by the clocks of 3
+        institutions. With inf, the local clock is proof enough.
+        """
         lease = self._local.lease
-        if self._runtime.get_time() >= lease.expiry:
-            return False
-        if self._messenger.is_single_host:
-            return True  # If this clock stops, so does that of every possible leader.
-        if sender.peer.host == self._router.endpoint.local.host:
-            return False
-        age_bound = sender.bound_age(lease.started_at)
-        return rules.is_lease_valid_on_second_clock(age_bound, self._local.timing.lease_duration)
+        return lease.deadline if self._runtime.get_time() < lease.expiry else -math.inf
+
+    @property
+    def clock_offset(self) -> float:
+        """The seconds by which the local wall clock was last ahead of the voters' median."""
+        return self._local.clock_offset
+
+    def read_clock(self) -> ClockReading | None:
+        """Return a reading for a coordinator, unless the voters' clocks contradict this one."""
+        if not rules.is_clock_plausible(self._local.clock_offset):
+            return None
+        return ClockReading(self._router.endpoint.local.institution, self._runtime.get_wall_time())
+
+    def get_voter_time(self) -> float:
+        """Return the median of the voters' wall clocks. Only the leader knows it."""
+        return self._get_leader().clocks.get_voter_time(self._runtime.get_time())
+
+    def poll_voters(self) -> asyncio.Future[None]:
+        """Like `confirm_read`, but in one round trip to a voter majority, and with no leader."""
+        if not self._is_running or self._node.follower.needs_snapshot:
+            raise UnavailableError("the replica is closed, or waits for a snapshot")
+        return self._poller.request_poll()
 
     def request_commit_index(self) -> None:
         """Have each entry that is now in the log applied as soon as it has committed."""
@@ -214,46 +232,10 @@ class ReplicatedLog(Driver):
             raise UnavailableError("the replica is recovering, is catching up or has no leader")
         return lease.confirmed_index
 
-    async def confirm_read_or_poll(self) -> None:
-        """Like `confirm_read`, but if the leader is silent, compare the log with the voters' logs.
-
-        Only a follower with a lease polls. That limits the traffic; safety does not depend on it.
-        """
-        if self._node.leader is None and self.has_lease():
-            with contextlib.suppress(TimeoutError, UnavailableError):
-                async with asyncio.timeout(_USUAL_CONFIRMATION_DELAY):
-                    await self.confirm_read()
-                    return
-            if await self._poll_voters():
-                return
-        await self.confirm_read()
-
-    async def _poll_voters(self) -> bool:
-        """Return whether the log is proven to hold every entry committed before this call."""
-        local, endpoint = self._local, self._router.endpoint
-        positions: dict[MemberId, tuple[int, int]] = {}
-
-        def record_position(voter_id: MemberId, result: tuple[int, int] | TopicringError) -> None:
-            if not isinstance(result, TopicringError):
-                positions[voter_id] = result
-                self._read_progress.notify_satisfied()
-
-        for voter_id in local.get_voter_ids():
-            peer = self._messenger.get_peer(voter_id)
-            if peer and voter_id != local.leader_id and not endpoint.is_suspected(peer):
-                request = self.identity.group_id, voter_id
-                endpoint.start_call(
-                    peer, GET_LAST_POSITION, request, _POLL_TIMEOUT, record_position, voter_id
-                )
-        read_request = local.lease.request_read()  # A leader that is only slow ends the wait too.
-        self._schedule_flush()
-        return await self._read_progress.wait_for(
-            lambda: (
-                local.lease.confirmed_request >= read_request
-                or rules.has_committed_entries(self._log, positions)
-            ),
-            _POLL_TIMEOUT,
-        )
+    def _track_configuration(self, index: int, leader: Leader) -> asyncio.Future[object]:
+        result = self._applier.add_proposal(index, leader, needs_copies=False)
+        self._finish_event()
+        return result
 
     def _get_leader(self) -> Leader:
         if self._node.leader is None or not self.is_leader:

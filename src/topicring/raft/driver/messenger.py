@@ -24,7 +24,6 @@ class Messenger:
         self._moved_peers: dict[MemberId, PeerInfo] = {}
         self._unlisted_peers: dict[MemberId, PeerInfo] = {}
         self._accepted_peers: dict[MemberId, PeerInfo] = {}  # Each is the object of one link.
-        self.is_single_host = False
         self.refresh_members()
 
     def refresh_members(self) -> None:
@@ -38,7 +37,6 @@ class Messenger:
         }
         self._moved_peers = {key: peer for key, peer in self._moved_peers.items() if key in peers}
         self._accepted_peers.clear()
-        self._update_single_host()
 
     def get_peer(self, member_id: MemberId) -> PeerInfo | None:
         """Return the peer as last seen on the wire, or else as configured."""
@@ -65,7 +63,6 @@ class Messenger:
         self._accepted_peers[member_id] = peer
         if peer != self._moved_peers.get(member_id, listed):
             self._moved_peers[member_id] = peer
-            self._update_single_host()
         return True
 
     def send_messages(self, messages: Iterable[OutgoingMessage]) -> None:
@@ -82,7 +79,3 @@ class Messenger:
             peer = self.get_peer(member.id)
             if member.is_voter and peer is not None and peer.host != self.endpoint.local.host:
                 self.endpoint.warm_link(peer)
-
-    def _update_single_host(self) -> None:
-        peers = [*self._listed_peers.values(), *self._moved_peers.values()]
-        self.is_single_host = all(peer.host == self.endpoint.local.host for peer in peers)

@@ -7,6 +7,7 @@ from collections.abc import Iterable, Sequence
 import msgspec
 
 from topicring.model.ring import Member
+from topicring.raft.core.modes import set_best_mode
 from topicring.raft.core.state import Configuration, HardState, SnapshotPoint
 from topicring.raft.driver import watermark
 from topicring.raft.storage.disk import CorruptDataError, Disk, Identity, Snapshot, StoredReplica
@@ -47,7 +48,7 @@ async def create_founder(
     """Store the first state of a group. All founders must pass equal `members` and `segments`."""
     if not any(member.is_voter for member in members):
         raise ValueError(f"members of group {identity.group_id} must include a voter")
-    point = SnapshotPoint(1, 1, Configuration(1, tuple(members)))
+    point = SnapshotPoint(1, 1, set_best_mode(Configuration(1, tuple(members))))
     return await _create_replica(disk, identity, Snapshot(point, tuple(segments)))
 
 
@@ -57,7 +58,7 @@ async def replace_with_founder(
     """Replace the stored replica by a group of one. After a crash, one of the two is usable."""
     # A watermark of either identity would quarantine the replica of the other.
     disk.write_watermark(b"")
-    point = SnapshotPoint(1, 1, Configuration(1, (founder,)))
+    point = SnapshotPoint(1, 1, set_best_mode(Configuration(1, (founder,))))
     await disk.create(identity, HardState(point.term), Snapshot(point, segments))
     return await load_replica(disk)
 

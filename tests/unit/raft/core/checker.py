@@ -33,7 +33,7 @@ class Checker:
         if server.node.leader is not None:
             self._check_leader(server)
         for holder in self._group.running if self.commit_index > commit_index else [server]:
-            if holder.has_lease:
+            if holder.can_serve_leased_read:
                 assert self._has_committed(holder.log, self.commit_index), "stale lease"
         reads = self._reads[server.local.incarnation]
         while reads and reads[0][0] <= server.local.lease.confirmed_request:

@@ -11,8 +11,10 @@ from collections import Counter
 from msgspec.structs import replace
 
 from tests.unit.raft.core.group import Group, create_member
+from topicring.model.clocks import MAX_CLOCK_OFFSET, LeaseMode
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import COPY_COUNT, MAX_CLOCK_DRIFT
+from topicring.raft.core.modes import set_best_mode
 
 _ACTION_COUNT = 150
 _MAX_MEMBER_COUNT = 8
@@ -21,10 +23,13 @@ _MAX_MEMBER_COUNT = 8
 class Fuzzer:
     def __init__(self, seed):
         self._min_voter_count = (3, 5, 2, 5)[seed % 4]
-        self.group = Group(max(self._min_voter_count, 3), seed % 3, seed, max_drift=MAX_CLOCK_DRIFT)
+        self.group = self._create_group(seed)
         self._rng = self.group.rng
         self._member_ids = itertools.count(100)
         self._rolled_back = []
+
+    def _create_group(self, seed):
+        return Group(max(self._min_voter_count, 3), seed % 3, seed, max_drift=MAX_CLOCK_DRIFT)
 
     def run(self):
         group, rng = self.group.start(), self._rng
@@ -61,7 +66,9 @@ class Fuzzer:
         group.commit_write()
         servers = [group[member.id] for member in group.leader.log.configuration.members]
         index = group.leader.log.commit_index
-        group.run_until(lambda: all(s.has_lease and s.log.commit_index >= index for s in servers))
+        group.run_until(lambda: all(s.is_current and s.log.commit_index >= index for s in servers))
+        if set_best_mode(group.leader.log.configuration).settings.lease_mode != LeaseMode.QUORUM:
+            group.run_until(lambda: all(server.has_lease for server in servers))
 
     def _promote_learners(self):
         """Only voters hold the copies that a write needs."""
@@ -124,8 +131,30 @@ class Fuzzer:
                 members.append(create_member(promoted.id, True))
             if len(members) < self._rng.randint(3, _MAX_MEMBER_COUNT):
                 members.append(create_member(next(self._member_ids), False))
-            server.change_members(members)
-            self.group.counters["member_changes"] += 1
+            if server.prepare_change(members) is None:
+                server.change_members(members)
+                self.group.counters["member_changes"] += 1
+            else:
+                self.group.counters["lease_revocations"] += 1
+                self.group.schedule_at(self.group.now + 0.3, self._finish_change, server, members)
+
+    def _finish_change(self, server, members):
+        if server.is_leader and server.paused_until <= self.group.now:
+            # Any other event may have come between the two steps.
+            with contextlib.suppress(UnavailableError, ValueError):
+                is_known = all(
+                    server.log.configuration.get_member(each.id)
+                    or each.id not in self.group.servers
+                    for each in members
+                )
+                voter_count = sum(member.is_voter for member in members)
+                if (
+                    is_known
+                    and voter_count >= self._min_voter_count
+                    and server.prepare_change(members) is None
+                ):
+                    server.change_members(members)
+                    self.group.counters["member_changes"] += 1
 
     def _do_trim(self):
         for server in self._sample_running():
@@ -213,6 +242,67 @@ class StreamFuzzer(Fuzzer):
         self._set_network(delays=(0.0005, 0.002, 0.008), fault_rates=(0, 0, 0, 0.005, 0.02))
 
 
+class ClockFuzzer(Fuzzer):
+    """Clocks fail at 2 institutions with any number of members, or wall clocks fail everywhere."""
+
+    def _create_group(self, seed):
+        self._min_voter_count = 5
+        self._has_only_wall_faults = seed % 4 == 0
+        institution_count = (6, 8, 1000)[seed % 3]
+        group = Group(
+            learner_count=seed % 5,
+            seed=seed,
+            max_drift=MAX_CLOCK_DRIFT,
+            get_institution=lambda member_id: str(member_id % institution_count),
+        )
+        self._faulty_institutions = {"1", group.get_institution(group.rng.randint(2, 6))}
+        return group
+
+    def _check_liveness(self):
+        for server in self.group.servers.values():
+            self._synchronize_wall_clock(server)
+        super()._check_liveness()
+
+    def _get_faulty_servers(self):
+        group = self.group
+        return [
+            server
+            for server in group.servers.values()
+            if self._has_only_wall_faults
+            or group.get_institution(server.id) in self._faulty_institutions
+        ]
+
+    def _synchronize_wall_clock(self, server):
+        server.stopped_wall_time = None
+        server.wall_clock_error = self._rng.choice((-1, 0, 1)) * 0.99 * MAX_CLOCK_OFFSET
+
+    def _do_synchronize_wall_clocks(self):
+        for server in self.group.servers.values():
+            if self._rng.random() < 0.5:
+                self._synchronize_wall_clock(server)
+
+    def _do_break_wall_clocks(self):
+        error, is_stopped = self._rng.choice((-90, -3, 3, 86_400)), self._rng.random() < 0.3
+        for server in self._get_faulty_servers():
+            server.stopped_wall_time = server.wall_time if is_stopped else None
+            server.wall_clock_error = error
+        self.group.counters["wall_clock_faults"] += 1
+
+    def _do_stop_clocks(self):
+        if not self._has_only_wall_faults:
+            duration = self._rng.uniform(0.5, 9)
+            for server in self._get_faulty_servers():
+                if self._rng.random() < 0.7:
+                    server.stop_clock(duration)
+            self.group.counters["clock_stops"] += 1
+
+    def _do_advance_clocks(self):
+        if not self._has_only_wall_faults:
+            for server in self._get_faulty_servers():
+                if self._rng.random() < 0.5:
+                    server.step_clock(self._rng.uniform(0, 5))
+
+
 def run_seeds(seeds, fuzzer_class=Fuzzer):
     counters = Counter()
     for seed in seeds:
@@ -225,5 +315,5 @@ def run_seeds(seeds, fuzzer_class=Fuzzer):
 
 
 if __name__ == "__main__":
-    for fuzzer_class in (Fuzzer, StreamFuzzer):
+    for fuzzer_class in (Fuzzer, StreamFuzzer, ClockFuzzer):
         print(dict(run_seeds(range(int(sys.argv[1]), int(sys.argv[2]) + 1), fuzzer_class)))

@@ -7,20 +7,26 @@ import random
 from collections import Counter
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from tests.unit.raft.core.checker import Checker
-from topicring.model.ring import Member, PeerInfo
+from topicring.model.clocks import MAX_CLOCK_OFFSET
+from topicring.model.ring import VOTER_COUNT, Member, PeerInfo
 from topicring.raft.core.local import LocalState
 from topicring.raft.core.log import EntryLog
 from topicring.raft.core.messages import Append
+from topicring.raft.core.modes import set_best_mode
 from topicring.raft.core.node import Node
 from topicring.raft.core.state import Configuration, HardState, SnapshotPoint
 from topicring.raft.core.timing import Timing
 
 TIMING = Timing()
+WALL_TIME_ORIGIN = 1_800_000_000.0
 
 
 def create_member(member_id, is_voter):
-    return Member(member_id, PeerInfo(f"p{member_id}", "", f"host{member_id}", ""), is_voter)
+    """`Group.locate_member` adds the host and the institution."""
+    return Member(member_id, PeerInfo(f"p{member_id}", "", "", ""), is_voter)
 
 
 class DiskImage(NamedTuple):
@@ -39,12 +45,20 @@ class Server:
         self.sync_delay = 0.001
         self.clock_rate = 1 + group.max_drift * group.rng.choice((-1, 1))
         self.paused_until = 0.0
+        self.wall_clock_error = 0.0
+        self.stopped_wall_time = None
+        self._clock_stopped_until = 0.0
         self._group = group
         self._clock_offset = group.rng.uniform(0, 1000)
 
     @property
     def now(self):
-        return self._clock_offset + self._group.now * self.clock_rate
+        running_time = max(self._group.now, self._clock_stopped_until)
+        return self._clock_offset + running_time * self.clock_rate
+
+    @property
+    def wall_time(self):
+        return self.stopped_wall_time or self._group.wall_time + self.wall_clock_error
 
     @property
     def local(self):
@@ -60,8 +74,33 @@ class Server:
         return leader is not None and self.log.commit_index >= leader.first_index
 
     @property
-    def has_lease(self):
+    def is_current(self):
         return self.node is not None and self.now < self.local.lease.expiry
+
+    @property
+    def has_lease(self):
+        return self.node is not None and self.local.lease.is_held(self.now)
+
+    @property
+    def can_serve_leased_read(self):
+        """Of the 3 clocks that a coordinator reads, 2 may be faulty and the third slow."""
+        group = self._group
+        return self.has_lease and (
+            not group.has_monotonic_faults
+            or group.wall_time - MAX_CLOCK_OFFSET < self.local.lease.deadline
+        )
+
+    def stop_clock(self, duration):
+        """Pause the process and its monotonic clock."""
+        end_time = self._group.now + duration
+        if end_time > self._clock_stopped_until:
+            self.step_clock(max(self._group.now, self._clock_stopped_until) - end_time)
+            self._clock_stopped_until = end_time
+            self.paused_until = max(self.paused_until, end_time)
+
+    def step_clock(self, duration):
+        self._group.has_monotonic_faults = True
+        self._clock_offset += duration * self.clock_rate
 
     def start(self, has_watermark=True):
         image = self.images[-1]
@@ -69,7 +108,15 @@ class Server:
             hard_state = HardState(image.hard_state.term, image.hard_state.vote, True)
             self.images.append(image := image._replace(hard_state=hard_state))
         log = EntryLog(image.base, image.entries)
-        local = LocalState(self.id, image.hard_state, log, TIMING, self._group.rng, self.now)
+        local = LocalState(
+            self.id,
+            image.hard_state,
+            log,
+            TIMING,
+            self._group.rng,
+            lambda: self.wall_time,
+            self.now,
+        )
         self.node = Node(local, self.now)
         self._is_writing = self._is_downloading = False
         self._timer_time = math.inf
@@ -92,8 +139,19 @@ class Server:
         self.advance()
         return index
 
+    def prepare_change(self, members):
+        members = tuple(map(self._group.locate_member, members))
+        index = self.node.leader.prepare_change(members, self.now)
+        if index is not None:
+            self.advance()
+        return index
+
     def change_members(self, members):
-        index = self.node.leader.change_members(tuple(members), b"", self.now)
+        """Start the change, after the commit of the quorum mode if it needs that."""
+        members = tuple(map(self._group.locate_member, members))
+        if (index := self.prepare_change(members)) is not None:
+            self._group.run_until(lambda: self.log.commit_index >= index)
+        index = self.node.leader.change_members(members, b"", self.now)
         self.advance()
         return index
 
@@ -198,7 +256,20 @@ class Server:
 class Group:
     """Members have ids 1, 2, ..., voters first. `group[id]` is that member's server."""
 
-    def __init__(self, voter_count=5, learner_count=0, seed=0, delay=0.001, max_drift=0.0):
+    def __init__(
+        self,
+        voter_count=5,
+        learner_count=0,
+        seed=0,
+        delay=0.001,
+        max_drift=0.0,
+        get_institution=str,
+        is_one_host=False,
+    ):
+        """Fewer than VOTER_COUNT voters could not have leases on several hosts, so they get one."""
+        self.is_one_host = is_one_host or voter_count < VOTER_COUNT
+        self.get_institution = get_institution
+        self.has_monotonic_faults = False
         self.rng = random.Random(seed)
         self.now = 0.0
         self.delay = delay  # One way.
@@ -212,11 +283,16 @@ class Group:
         self._sequence = itertools.count()
         member_ids = range(1, voter_count + learner_count + 1)
         members = tuple(create_member(each, each <= voter_count) for each in member_ids)
-        base = SnapshotPoint(1, 1, Configuration(1, members))
+        configuration = Configuration(1, tuple(map(self.locate_member, members)))
+        base = SnapshotPoint(1, 1, set_best_mode(configuration))
         self.servers = {member_id: Server(self, member_id, base) for member_id in member_ids}
 
     def __getitem__(self, member_id):
         return self.servers[member_id]
+
+    @property
+    def wall_time(self):
+        return WALL_TIME_ORIGIN + self.now
 
     @property
     def running(self):
@@ -227,11 +303,19 @@ class Group:
         leaders = [server for server in self.running if server.is_leader]
         return max(leaders, key=lambda server: server.local.term, default=None)
 
+    def locate_member(self, member):
+        if member.peer.host:
+            return member
+        host = "host" if self.is_one_host else f"host{member.id}"
+        institution = self.get_institution(member.id)
+        peer = replace(member.peer, host=host, institution=institution, boot_id=f"boot of {host}")
+        return replace(member, peer=peer)
+
     def start(self):
-        """Start every member, and wait until member 1 leads and all have leases."""
+        """Start every member, and wait until member 1 leads and all are current."""
         for server in self.servers.values():
             server.start()
-        self.run_until(lambda: self[1].is_leader and all(s.has_lease for s in self.running))
+        self.run_until(lambda: self[1].is_leader and all(s.is_current for s in self.running))
         return self
 
     def add_learner(self, member_id, configuration):

@@ -13,7 +13,7 @@ def test_commit_waits_for_an_unreachable_lease_holder():
 
 
 def test_lease_wait_allows_for_clock_drift():
-    group = Group(5, 1)
+    group = Group(5, 1, is_one_host=True)
     group[1].clock_rate, group[6].clock_rate = 1 + MAX_CLOCK_DRIFT, 1 - MAX_CLOCK_DRIFT
     group.start().isolate_members(6)
     group.commit_write()
@@ -38,8 +38,9 @@ def test_release_of_an_earlier_incarnation_is_ignored():
     assert group.commit_write() > 3
 
 
-def test_new_leader_honours_the_lease_of_the_deposed_leader():
-    group = Group().start()
+@pytest.mark.parametrize("is_one_host", [False, True])
+def test_new_leader_honours_the_lease_of_the_deposed_leader(is_one_host):
+    group = Group(is_one_host=is_one_host).start()
     group.isolate_members(1)
     group.run_until(lambda: group.leader not in (None, group[1]))
     assert not group[1].has_lease

@@ -80,7 +80,7 @@ def test_unsafe_change_is_refused(voter_ids, message):
 
 
 def test_isolated_leader_cannot_remove_its_way_to_a_majority():
-    group = Group().start()
+    group = Group(is_one_host=True).start()
     group.isolate_members(1, 2)
     group[1].remove_member(5)
     group.run_until(lambda: group.leader not in (None, group[1]))

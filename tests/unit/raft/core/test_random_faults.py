@@ -1,6 +1,6 @@
 import pytest
 
-from tests.unit.raft.core.fuzzer import StreamFuzzer, run_seeds
+from tests.unit.raft.core.fuzzer import ClockFuzzer, StreamFuzzer, run_seeds
 
 
 @pytest.mark.parametrize("first_seed", range(0, 240, 60))
@@ -9,6 +9,12 @@ def test_group_is_safe_under_random_faults_and_live_afterwards(first_seed):
     assert (
         min(counters[name] for name in ("terms", "rollbacks", "member_changes", "snapshots")) > 20
     )
+
+
+def test_faulty_clocks_cause_no_stale_lease():
+    counters = run_seeds(range(36), ClockFuzzer)
+    assert min(counters[name] for name in ("clock_stops", "wall_clock_faults")) > 50
+    assert counters["lease_revocations"] > 5
 
 
 def test_random_faults_during_a_stream_of_routine_writes_keep_the_invariants():

@@ -1,7 +1,11 @@
 """Each safety rule has a scenario that fails without it."""
 
+import math
+from functools import partial
+
 import pytest
 
+from tests.unit.raft.core import test_deadlines as deadlines
 from tests.unit.raft.core import test_elections as elections
 from tests.unit.raft.core import test_leases as leases
 from tests.unit.raft.core import test_membership as membership
@@ -34,7 +38,7 @@ MUTATIONS = {
     ),
     "get_inherited_lease_expiry": (
         lambda _: 0.0,
-        leases.test_new_leader_honours_the_lease_of_the_deposed_leader,
+        partial(leases.test_new_leader_honours_the_lease_of_the_deposed_leader, is_one_host=True),
     ),
     "limit_commit_by_leases": (
         lambda index, *_: index,
@@ -70,6 +74,48 @@ MUTATIONS = {
         leases.test_new_leader_grants_safely_before_it_knows_the_commit_index,
     ),
     "is_grant_usable": (allow_all, leases.test_lease_is_unusable_until_the_log_matches_the_grant),
+    "has_deadline_passed": (allow_all, deadlines.test_commit_waits_although_two_clocks_jump),
+    "get_timed_out_round": (
+        lambda readings: sorted(value for _, value in readings)[-2],
+        deadlines.test_commit_waits_although_two_clocks_jump,
+    ),
+    "get_lower_time": (
+        lambda readings: sorted(value for _, value in readings)[-2],
+        deadlines.test_commit_waits_although_two_wall_clocks_are_ahead,
+    ),
+    "select_readings": (
+        lambda readings: sorted(value for _, value in readings),
+        deadlines.test_many_members_of_one_institution_count_as_one_clock,
+    ),
+    "get_deadline": (
+        lambda lower_time, duration: lower_time + duration,
+        deadlines.test_timers_outlast_a_deadline_from_fast_wall_clocks,
+    ),
+    "get_highest_deadline": (
+        lambda members: -math.inf,
+        deadlines.test_third_leader_learns_a_deadline_that_the_second_inherited,
+    ),
+    "get_inherited_deadline": (
+        lambda votes: -math.inf,
+        deadlines.test_new_leader_waits_although_its_clock_jumps,
+    ),
+    "get_voted_deadline": (
+        lambda deadline, _: deadline,
+        deadlines.test_restarted_voter_does_not_trust_the_deadline_of_a_delayed_append,
+    ),
+    "get_reported_deadline": (
+        lambda *_: -math.inf,
+        deadlines.test_report_of_a_holder_includes_its_deadline,
+    ),
+    "can_use_mode": (allow_all, deadlines.test_member_on_another_host_ends_the_one_host_mode),
+    "get_granted_mode": (
+        lambda log: log.get_active_configurations()[0].settings.lease_mode,
+        deadlines.test_holders_drop_their_leases_on_appending_the_quorum_mode,
+    ),
+    "get_awaited_mode": (
+        lambda log: log.configuration.settings.lease_mode,
+        deadlines.test_quorum_mode_commits_only_after_the_lease_of_an_unreachable_holder,
+    ),
 }
 
 

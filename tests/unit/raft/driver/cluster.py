@@ -17,9 +17,6 @@ from topicring.raft.driver.startup import create_founder, create_learner, load_r
 from topicring.raft.storage.disk import Identity
 from topicring.runtime.tasks import Signal
 from topicring.transport.endpoint import Endpoint
-from topicring.transport.method import Method
-
-CHECK_LEASE = Method(19, int, bool)
 
 
 class ListMachine:
@@ -61,7 +58,9 @@ class Server:
 
     @property
     def peer(self):
-        return PeerInfo(f"p{self.id}", f"p{self.id}.invalid:{self.port}", self.host.name, "local")
+        name, host = f"p{self.id}", self.host
+        address = f"{name}.invalid:{self.port}"
+        return PeerInfo(name, address, host.name, "local", host.institution, boot_id=host.boot_id)
 
     async def start(self, open_replica=load_replica):
         self.process = self.host.start_process(self.peer.name)
@@ -80,18 +79,19 @@ class Server:
     def confirm_read(self):
         return self.process.run(self.log.confirm_read())
 
-    def check_lease_of(self, holder):
-        async def call_holder():
-            return await self.endpoint.call(holder.peer, CHECK_LEASE, 0, 5.0)
+    def poll_voters(self):
+        async def wait_for_poll():
+            await self.log.poll_voters()
 
-        return self.process.run(call_holder())
+        return self.process.run(wait_for_poll())
 
     async def _open_log(self, open_replica):
         runtime = SimulatedRuntime(self.process)
         disk = self.disk = SimulatedDisk(self.drive, self.process)
-        network = SimulatedNetwork(self._fabric, self.process, self.peer.address)
+        network = SimulatedNetwork(
+            self._fabric, self.process, self.peer.address, self.peer.institution
+        )
         self.endpoint = Endpoint(runtime, network, self.peer, Manifest(exchange_id="test"))
-        self.endpoint.register(CHECK_LEASE, lambda _, sender: self.log.check_lease(sender))
         router = LogRouter(self.endpoint)
         await self.endpoint.start()
         self.machine, self.log = ListMachine(), None
@@ -163,14 +163,14 @@ class Cluster:
         leader = await self.wait_for_leader()
 
         def is_current(server):
-            return server.log.has_lease() and server.log.applied_index == leader.log.last_index
+            return server.log.is_current() and server.log.applied_index == leader.log.last_index
 
         await self.wait_until(lambda: all(map(is_current, self.running)), timeout)
         assert all(server.machine.commands == leader.machine.commands for server in self.running)
 
     def _add_server(self, host=None):
         member_id = len(self.servers) + 1
-        host = host or Host(self.scheduler, f"host{member_id}")
+        host = host or Host(self.scheduler, f"host{member_id}", institution=str(member_id))
         self.servers.append(Server(self.fabric, member_id, host))
         return self.servers[-1]
 

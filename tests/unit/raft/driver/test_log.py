@@ -1,4 +1,5 @@
 import asyncio
+import math
 from unittest import mock
 
 import pytest
@@ -71,26 +72,25 @@ async def test_confirmed_read_sees_the_last_acknowledged_write(cluster):
 
 
 @run_in_simulation
-async def test_second_clock_refuses_a_lease_whose_clock_stopped(cluster):
+async def test_lease_on_a_stopped_clock_has_a_passed_deadline(cluster):
     await cluster.found_group()
-    holder, reader = cluster[5], cluster[4]
-    await reader.check_lease_of(holder)
-    await asyncio.sleep(3)
-    assert await reader.check_lease_of(holder)
-    assert not await holder.check_lease_of(holder)
-
+    holder, witness = cluster[5], cluster[4]
+    assert witness.log.read_clock().wall_time < holder.log.get_lease_deadline() < math.inf
     cluster.fabric.add_partition(Partition(frozenset({"p5"}), frozenset({"p1"})))
     holder.host.pause(stop_clock=True)
     await cluster[1].propose(b"missed")
     holder.host.resume()
-    assert not await reader.check_lease_of(holder)
-    assert holder.log.has_lease()
+    assert -math.inf < holder.log.get_lease_deadline() < witness.log.read_clock().wall_time
 
 
 @run_in_simulation
-async def test_local_clock_is_enough_on_a_single_host(cluster):
+async def test_lease_has_no_deadline_until_a_member_on_another_host_joins(cluster):
     await cluster.found_group(is_single_host=True)
-    assert await cluster[5].check_lease_of(cluster[5])
+    assert cluster[5].log.get_lease_deadline() == math.inf
+    await cluster.add_learners(1)
+    await cluster.wait_until_converged()
+    await asyncio.sleep(5)
+    assert all(s.log.is_current() and not s.log.has_lease() for s in cluster.servers)
 
 
 @run_in_simulation
@@ -172,7 +172,7 @@ async def test_close_writes_deferred_entries_but_no_watermark(cluster):
 async def poll_without_leader(cluster, failed_ids):
     for member_id in failed_ids:
         cluster[member_id].process.kill()
-    await cluster[2].process.run(cluster[2].log.confirm_read_or_poll())
+    await cluster[2].poll_voters()
 
 
 @run_in_simulation

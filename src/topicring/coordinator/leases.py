@@ -1,0 +1,191 @@
+"""The coordinator's check of leased replies against the wall clocks of 3 institutions.
+
+A replica's own clock may have stopped, and so may the coordinator's. A leased reply is therefore
+used only if readings of 3 institutions, all taken after the read arrived, precede its deadline.
+The coordinator has one reading, and each leased reply brings one. *Witnesses* supply the rest.
+"""
+
+import asyncio
+import itertools
+import math
+from collections.abc import Callable, Iterator, Sequence
+from typing import Generic, TypeVar
+
+from topicring.model.clocks import CLOCK_QUORUM, ClockReading
+from topicring.model.errors import TopicringError
+from topicring.model.ring import Member, PeerInfo
+from topicring.raft.core import rules
+from topicring.replica.messages import READ_CLOCK, LeaseClaim
+from topicring.runtime.environment import Runtime
+from topicring.transport.endpoint import Endpoint
+
+WITNESS_TIMEOUT = 1.0
+WITNESS_COUNT = 8
+# Choosing witnesses visits every link.
+SELECTION_INTERVAL = 60.0
+MIN_SELECTION_INTERVAL = 1.0
+# Smaller differences between round-trip times are treated as jitter.
+ROUND_TRIP_RESOLUTION = 0.02
+
+Item = TypeVar("Item")
+ReadClock = Callable[[], ClockReading | None]
+
+
+class WitnessPool:
+    """The nearest linked peers of other institutions, one of each."""
+
+    def __init__(self, runtime: Runtime, endpoint: Endpoint, read_own_clock: ReadClock) -> None:
+        self.runtime = runtime
+        self.endpoint = endpoint
+        self.read_own_clock = read_own_clock
+        self._peers: list[PeerInfo] = []
+        self._selected_at = -math.inf
+
+    def get_witnesses(self, now: float) -> list[PeerInfo]:
+        interval = SELECTION_INTERVAL if len(self._peers) > CLOCK_QUORUM else MIN_SELECTION_INTERVAL
+        if now >= self._selected_at + interval:
+            self._selected_at = now
+            self._select_witnesses()
+        return self._peers
+
+    def remove_witness(self, peer: PeerInfo) -> None:
+        """Skip `peer`, which was late or gave no reading, until the next selection."""
+        self._peers = [each for each in self._peers if each is not peer]
+
+    def _select_witnesses(self) -> None:
+        endpoint = self.endpoint
+        peers = [peer for peer in endpoint.get_connected_peers() if not endpoint.is_suspected(peer)]
+        self.runtime.rng.shuffle(peers)  # Spreads the coordinators over equally near peers.
+        nearest: dict[str, PeerInfo] = {}
+        for peer in sorted(peers, key=self._estimate_distance):
+            nearest.setdefault(peer.institution, peer)
+        nearest.pop(endpoint.local.institution, None)
+        self._peers = list(nearest.values())[:WITNESS_COUNT]
+
+    def _estimate_distance(self, peer: PeerInfo) -> tuple[bool, float]:
+        round_trip = self.endpoint.get_round_trip(peer)
+        step_count = math.inf if round_trip is None else round(round_trip / ROUND_TRIP_RESOLUTION)
+        return peer.region != self.endpoint.local.region, step_count
+
+
+class LeaseVerifier(Generic[Item]):
+    """Verifies the leased replies of one read. Create it after the read has arrived.
+
+    Each submitted item gets one call of `handle_verdict(item, is_valid)`, at once or later, unless
+    `close` comes first. A reading that is `hedge_delay` late is also requested from another peer.
+    """
+
+    def __init__(
+        self,
+        pool: WitnessPool,
+        hedge_delay: float,
+        contacted_names: set[str],
+        handle_verdict: Callable[[Item, bool], None],
+    ) -> None:
+        self._pool = pool
+        self._hedge_delay = hedge_delay
+        self._contacted_names = contacted_names  # The witnesses are added to it.
+        self._handle_verdict = handle_verdict
+        self._readings: list[tuple[str, float]] = []
+        self._upper_time = math.inf  # Finite once 3 institutions have been read.
+        self._institutions: set[str] = set()  # Those that were read, or will be soon.
+        self._members: Sequence[Member] = ()  # Of a group that spans enough institutions.
+        self._pending_witnesses: list[PeerInfo] = []
+        self._expected_at = 0.0  # When the last witness should have answered.
+        self._withheld: list[tuple[float, Item]] = []
+        self._timer: asyncio.TimerHandle | None = None
+        self._is_closed = False
+        self._record_reading(pool.read_own_clock())
+
+    def expect_reading(self, replica: PeerInfo, members: Sequence[Member]) -> None:
+        """Record a call to `replica`, one of `members`, whose reply is probably leased."""
+        self._institutions.add(replica.institution)
+        self._members = members
+
+    def request_readings(self) -> None:
+        """Ask witnesses for the readings that the calls so far will not bring."""
+        if len(self._institutions) >= CLOCK_QUORUM:
+            return
+        endpoint, now = self._pool.endpoint, self._pool.runtime.get_time()
+        for peer in self._iterate_candidates(now):
+            self._institutions.add(peer.institution)
+            self._contacted_names.add(peer.name)
+            self._pending_witnesses.append(peer)
+            self._expected_at = max(self._expected_at, now + (endpoint.get_round_trip(peer) or 0))
+            endpoint.start_call(peer, READ_CLOCK, None, WITNESS_TIMEOUT, self._handle_result, peer)
+            if len(self._institutions) >= CLOCK_QUORUM:
+                return
+
+    def submit_reply(self, replica: PeerInfo, claim: LeaseClaim, item: Item) -> None:
+        if rules.is_before_deadline(self._upper_time, claim.deadline):
+            self._handle_verdict(item, True)
+        else:
+            self._withheld.append((claim.deadline, item))
+            self._add_result(replica, claim.reading)
+
+    def close(self) -> None:
+        self._is_closed = True
+        self._cancel_timer()
+        del self._handle_verdict  # Breaks the reference cycle with the caller.
+
+    def _iterate_candidates(self, now: float) -> Iterator[PeerInfo]:
+        members = (member.peer for member in self._members)  # These may need a new link.
+        for peer in itertools.chain(self._pool.get_witnesses(now), members):
+            if (
+                peer.institution not in self._institutions
+                and peer.name not in self._contacted_names
+                and peer.name != self._pool.endpoint.local.name
+            ):
+                yield peer
+
+    def _handle_result(
+        self, witness: PeerInfo, result: ClockReading | TopicringError | None
+    ) -> None:
+        self._pending_witnesses.remove(witness)
+        reading = result if isinstance(result, ClockReading) else None
+        if reading is None:
+            self._pool.remove_witness(witness)
+        if not self._is_closed:
+            self._add_result(witness, reading)
+
+    def _record_reading(self, reading: ClockReading | None) -> None:
+        if reading is not None:
+            self._institutions.add(reading.institution)
+            self._readings.append((reading.institution, reading.wall_time))
+            if len(self._readings) >= CLOCK_QUORUM:
+                self._upper_time = min(self._upper_time, rules.get_upper_time(self._readings))
+
+    def _add_result(self, peer: PeerInfo, reading: ClockReading | None) -> None:
+        self._record_reading(reading)
+        if reading is None or reading.institution != peer.institution:
+            self._institutions.discard(peer.institution)
+            self._institutions.update(institution for institution, _ in self._readings)
+        self._advance_verification()
+
+    def _advance_verification(self) -> None:
+        if self._upper_time == math.inf:
+            self.request_readings()
+            if self._pending_witnesses or len(self._institutions) >= CLOCK_QUORUM:
+                if self._withheld and self._timer is None:
+                    remaining = max(self._expected_at - self._pool.runtime.get_time(), 0.0)
+                    self._timer = asyncio.get_running_loop().call_later(
+                        remaining + self._hedge_delay, self._handle_timer
+                    )
+                return
+        self._cancel_timer()
+        while self._withheld:
+            deadline, item = self._withheld.pop(0)
+            self._handle_verdict(item, rules.is_before_deadline(self._upper_time, deadline))
+
+    def _handle_timer(self) -> None:
+        self._timer = None
+        self._hedge_delay *= 2
+        for witness in self._pending_witnesses:
+            self._pool.remove_witness(witness)
+        self._institutions = {institution for institution, _ in self._readings}
+        self._advance_verification()
+
+    def _cancel_timer(self) -> None:
+        if self._timer is not None:
+            self._timer.cancel()
+            self._timer = None

@@ -1,0 +1,56 @@
+"""What a leader knows about the clocks of its members, from the readings in their replies."""
+
+import math
+import statistics
+from collections.abc import Iterable
+
+from topicring.raft.core import rules
+from topicring.raft.core.local import LocalState
+from topicring.raft.core.messages import Status
+from topicring.raft.core.progress import Progress
+from topicring.raft.core.tracker import GroupTracker
+
+
+class GroupClocks:
+    def __init__(self, local: LocalState, tracker: GroupTracker) -> None:
+        self._local = local
+        self._tracker = tracker
+        self._timer_duration = rules.add_drift(local.timing.lease_duration)
+
+    def record_status(self, follower: Progress, status: Status, now: float) -> None:
+        follower.clock.record_wall_time(status.wall_time, now)
+        follower.clock.record_round(status.round, status.monotonic_time, self._timer_duration)
+
+    def record_own_round(self, finished_round: int, now: float) -> None:
+        self._tracker.own.clock.record_round(finished_round, now, self._timer_duration)
+
+    def get_lower_time(self, now: float) -> float:
+        """Return a wall time that a correct clock has reached; -inf if too few were read."""
+        members = self._read_clocks(self._tracker.followers.values(), now)
+        return rules.get_lower_time(
+            [(each.member.peer.institution, each.clock.wall_time) for each in members]
+        )
+
+    def get_timed_out_round(self) -> float:
+        """Return a round such that all deadlines that were fixed up to it have passed."""
+        members = (self._tracker.own, *self._tracker.followers.values())
+        return rules.get_timed_out_round(
+            [(each.member.peer.institution, each.clock.timed_out_round) for each in members]
+        )
+
+    def get_voter_time(self, now: float) -> float:
+        """Return the median of the voters' wall clocks. No lease depends on this estimate."""
+        voters = self._read_clocks(self._tracker.voters, now)
+        return now + statistics.median_high(each.clock.wall_offset for each in voters)
+
+    def _read_clocks(self, members: Iterable[Progress], now: float) -> list[Progress]:
+        """Return the leader, with a new reading, and those `members` that have a recent one."""
+        tracker = self._tracker
+        tracker.own.clock.record_wall_time(self._local.get_wall_time(), now)
+        return [tracker.own] + [
+            each
+            for each in members
+            if each is not tracker.own
+            and each.clock.wall_time > -math.inf
+            and tracker.is_reachable(each, now)
+        ]

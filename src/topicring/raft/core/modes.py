@@ -1,0 +1,25 @@
+"""The choice of a configuration's lease mode. A group switches only to or from the quorum mode."""
+
+from msgspec.structs import replace
+
+from topicring.model.clocks import LeaseMode
+from topicring.raft.core import rules
+from topicring.raft.core.state import Configuration
+
+_MODES_BY_COST = (LeaseMode.ONE_HOST, LeaseMode.THREE_CLOCK, LeaseMode.QUORUM)
+
+
+def is_mode_valid(configuration: Configuration) -> bool:
+    return rules.can_use_mode(configuration, configuration.settings.lease_mode)
+
+
+def set_mode(configuration: Configuration, mode: LeaseMode) -> Configuration:
+    return replace(configuration, settings=replace(configuration.settings, lease_mode=mode))
+
+
+def set_best_mode(configuration: Configuration) -> Configuration:
+    """Return `configuration` with leases, if it has none and its members allow them."""
+    if configuration.settings.lease_mode is not LeaseMode.QUORUM:
+        return configuration
+    mode = next(each for each in _MODES_BY_COST if rules.can_use_mode(configuration, each))
+    return set_mode(configuration, mode)
