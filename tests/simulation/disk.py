@@ -8,7 +8,13 @@ from dataclasses import dataclass, field, replace
 
 import msgspec
 
-from topicring.raft.storage.disk import CorruptDataError, DiskFailedError, Snapshot, StoredReplica
+from topicring.raft.storage.disk import (
+    CorruptDataError,
+    DiskFailedError,
+    DiskSpace,
+    Snapshot,
+    StoredReplica,
+)
 
 _READ_OPERATIONS = ("load", "read_value", "close")
 _ENTRY_OVERHEAD_BYTES = 32
@@ -78,6 +84,17 @@ class _Operation:
     future: object
 
 
+class _Spool(bytearray):
+    async def append(self, data):
+        self.extend(data)
+
+    def read_at(self, offset, byte_count):
+        return bytes(self[offset : offset + byte_count])
+
+    def close(self):
+        self.clear()
+
+
 class SimulatedDisk:
     watermark_path = None
 
@@ -140,6 +157,9 @@ class SimulatedDisk:
             replica = self._get_replica()
             if keep_later_entries and snapshot.point.index < replica.snapshot.point.index:
                 raise ValueError(f"snapshot index={snapshot.point.index} is below the stored one")
+            last_index = replica.snapshot.point.index + len(replica.entries)
+            if keep_later_entries and snapshot.point.index > last_index:
+                raise ValueError(f"checkpoint index={snapshot.point.index} is ahead of the log")
             log = replica.entries if keep_later_entries else ()
             log = tuple(entry for entry in log if entry.index > snapshot.point.index)
             replica = replace(replica, snapshot=self._consume_snapshot(snapshot), entries=log)
@@ -160,6 +180,14 @@ class SimulatedDisk:
                 self._drive.update_image(replica=None, is_corrupt=False, quarantined=quarantined)
 
         await self._submit_operation("quarantine", rename_replica)
+
+    async def open_spool(self):
+        return _Spool()
+
+    async def measure_space(self):
+        if (capacity := self._drive.capacity_bytes) == math.inf:
+            return DiskSpace(1 << 50, 1 << 50)
+        return DiskSpace(max(0, capacity - self._drive.image.count_bytes()), capacity)
 
     def read_watermark(self):
         return self._drive.watermarks.get(self._drive.host.boot_count)

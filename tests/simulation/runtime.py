@@ -4,6 +4,8 @@ import asyncio
 
 
 class SimulatedRuntime:
+    available_memory = 1 << 50
+
     def __init__(self, process, mean_worker_delay=0.005):
         self.rng = process.scheduler.create_rng(f"runtime {process.name}")
         self.boot_id = process.host.boot_id
@@ -15,6 +17,9 @@ class SimulatedRuntime:
 
     def get_cpu_time(self):
         return self._process.cpu_time
+
+    def measure_available_memory(self):
+        return self.available_memory
 
     async def run_in_worker(self, function):
         # The event loop runs both before and after `function`, as it would beside a thread.

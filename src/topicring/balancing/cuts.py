@@ -1,13 +1,18 @@
 """Converts a `Cut`, the balancer's share of a range, to an interval of keys."""
 
 from collections.abc import Callable, Iterable
+from dataclasses import replace
+
+import numpy as np
 
 from topicring.balancing.balancer import Cut
 from topicring.curve.interval import KEY_BYTES, Interval, decode_boundary, find_shortest_boundary
+from topicring.index.segment import count_fixed_bytes
 from topicring.index.table import DescriptorTable
 
 # With fewer keys than this, their quantiles say little about where later keys will fall.
 MIN_KEY_COUNT = 16
+_SIZE_SAMPLE_COUNT = 1024
 
 
 def find_edge(
@@ -20,7 +25,9 @@ def find_edge(
         boundary = _find_boundary(cut, len(sample), sample.__getitem__)
     elif row_count >= MIN_KEY_COUNT:
         boundary = _find_boundary(
-            cut, row_count, lambda rank: table.get_key_at_rank(interval, rank)
+            _convert_to_row_shares(cut, interval, table),
+            row_count,
+            lambda rank: table.get_key_at_rank(interval, rank),
         )
     else:
         start = decode_boundary(interval.start)
@@ -31,6 +38,17 @@ def find_edge(
     if cut.side == "low":
         return Interval(interval.start, boundary)
     return Interval(boundary, interval.end)
+
+
+def _convert_to_row_shares(cut: Cut, interval: Interval, table: DescriptorTable) -> Cut:
+    """The balancer's shares are of bytes, and the rows at an edge may be larger than the rest."""
+    sample = table.sample_rows(interval, _SIZE_SAMPLE_COUNT)
+    sizes = np.diff(sample.offsets.astype(np.int64)) + count_fixed_bytes(sample.dimensions)
+    totals = np.cumulative_sum(sizes if cut.side == "low" else sizes[::-1], include_initial=True)
+    low, high = np.interp(
+        [cut.min_fraction, cut.max_fraction], totals / totals[-1], np.linspace(0, 1, len(totals))
+    ).tolist()
+    return replace(cut, min_fraction=low, max_fraction=high)
 
 
 def _find_boundary(cut: Cut, key_count: int, get_key: Callable[[int], bytes]) -> bytes:

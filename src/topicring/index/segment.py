@@ -45,8 +45,21 @@ def allocate_memory(byte_count: int, dense_bytes: int = 0) -> Bytes:
     return np.frombuffer(mapping, np.uint8, byte_count)
 
 
+def count_fixed_bytes(dimensions: int) -> int:
+    """Return the encoded size of a row without its payload: a key, a vector and an offset."""
+    return KEY_BYTES + 4 * dimensions + 4
+
+
 class Segment:
-    __slots__ = ("_live_count", "columns", "dimensions", "payload_bytes", "states")
+    __slots__ = (
+        "_dense_bytes",
+        "_live_count",
+        "_record_bytes",
+        "columns",
+        "dimensions",
+        "payload_bytes",
+        "states",
+    )
 
     def __init__(self, row_count: int, dimensions: int, payload_bytes: int) -> None:
         """Allocate a segment. The caller writes its rows and then calls `build_tree`."""
@@ -56,6 +69,9 @@ class Segment:
         self.payload_bytes = payload_bytes  # Uncompressed, deleted rows included.
         self.states: Bytes = np.zeros(row_count, np.uint8)
         self._live_count = np.array([row_count], np.int64)
+        self._dense_bytes = offsets.item(-2)
+        # A view of the last record offset, which is set once the rows are written.
+        self._record_bytes = memory[offsets[-4] : offsets[-3]].view(np.uint32)[row_count:][:1]
         self.columns = create_columns(memory, offsets, dimensions, self.states, self._live_count)
 
     @classmethod
@@ -74,6 +90,13 @@ class Segment:
     @property
     def live_count(self) -> int:
         return self._live_count.item()
+
+    def estimate_live_bytes(self) -> tuple[int, int]:
+        """Return the live rows' size when encoded, and in memory, if they are of average size."""
+        row_count, live_count = len(self.states), self.live_count
+        encoded_bytes = row_count * count_fixed_bytes(self.dimensions) + self.payload_bytes
+        memory_bytes = self._dense_bytes + self._record_bytes.item()
+        return encoded_bytes * live_count // row_count, memory_bytes * live_count // row_count
 
     def set_states(self, states: Bytes) -> None:
         self.states[:] = states

@@ -71,6 +71,15 @@ class DescriptorTable:
         buffered_count = len(self._buffer.rows) + sum(map(len, self._buffer.batches))
         return buffered_count + sum(segment.live_count for segment in self._segments)
 
+    def estimate_bytes(self) -> tuple[int, int]:
+        """Return the rows' size when encoded, and in memory. Like `row_count`, flushes nothing."""
+        buffered_bytes = sum(batch.byte_count for batch in self._buffer.list_contents())
+        sizes = [segment.estimate_live_bytes() for segment in self._segments]
+        return (
+            buffered_bytes + sum(encoded_bytes for encoded_bytes, _ in sizes),
+            buffered_bytes + sum(memory_bytes for _, memory_bytes in sizes),
+        )
+
     def upsert(self, batch: DescriptorBatch) -> None:
         """Insert or replace the rows of `batch`, whose keys are strictly ascending."""
         if batch.dimensions != self._dimensions:
@@ -181,6 +190,17 @@ class DescriptorTable:
             for segment in self._segments
         ]
         return DescriptorBatch.concatenate(batches, self._dimensions).vectors.copy()
+
+    def sample_rows(self, interval: Interval, count: int) -> DescriptorBatch:
+        """Return about `count` rows of `interval`, at equal steps through its keys, in order."""
+        self._flush_buffer()
+        step = max(1, self.count_rows(interval) // count)
+        batches = []
+        for segment in self._segments:
+            span = segment.find_span(interval)
+            rows = span.start + np.flatnonzero(segment.states[span])[step // 2 :: step]
+            batches.append(segment.read_rows(rows))
+        return self._merge_batches(batches, sum(map(len, batches)))
 
     def count_rows(self, interval: Interval) -> int:
         if self._buffer.batches:

@@ -1,4 +1,4 @@
-"""The commands in a group's log: writes, handoff steps and takeovers."""
+"""The commands in a group's log: writes, handoff steps, takeovers and evictions."""
 
 import msgspec
 
@@ -21,7 +21,13 @@ class Takeover(msgspec.Struct, array_like=True, tag=30):
     request_floor: bytes
 
 
-Command = Registration | Deletion | SourceStep | TargetStep | Takeover
+class Eviction(msgspec.Struct, array_like=True, tag=39):
+    """Evicts some of the deduplication records that were issued up to this time."""
+
+    last_issue_time_ms: int
+
+
+Command = Registration | Deletion | SourceStep | TargetStep | Takeover | Eviction
 
 _decoder: msgspec.msgpack.Decoder[Command] = msgspec.msgpack.Decoder(Command)
 
@@ -53,7 +59,7 @@ class Write(msgspec.Struct, gc=False):
         return Interval(self.keys[:KEY_BYTES], increment_key(self.keys[-KEY_BYTES:]))
 
 
-DecodedCommand = Write | SourceStep | TargetStep | Takeover
+DecodedCommand = Write | SourceStep | TargetStep | Takeover | Eviction
 
 
 def decode_write(write: Registration | Deletion, dimensions: int) -> Write:

@@ -34,6 +34,7 @@ HARD_REQUEST_LIMIT = 262_144
 HARD_ROW_LIMIT = 2_739_137
 # Spreads the eviction that follows a burst over many writes.
 MAX_EVICTIONS_PER_WRITE = 64
+MAX_EVICTIONS_PER_COMMAND = 1024
 MAX_EVICTED_SPANS = 16
 
 TimeSpan = tuple[int, int]  # The first and the last issue time, in Unix milliseconds.
@@ -45,6 +46,8 @@ _ROW = np.dtype([("key", KEY_STRING), ("outcome", np.uint8), ("digest", f"S{_DIG
 # Version 1 has no version byte. Its length, 49 n, is a multiple of 7, which 56 n + 1 never is.
 _VERSION_1_ROW = np.dtype([("key", KEY_STRING), ("outcome", np.uint8)])
 _UNKNOWN_DIGEST = b""
+# Per request, besides its rows: when encoded, and as Python objects.
+_REQUEST_BYTES = (22, 200)
 
 
 class RequestHistory:
@@ -54,8 +57,14 @@ class RequestHistory:
         # would expire every request until real time caught up.
         self.evicted_spans: tuple[TimeSpan, ...] = ()
         self.records: dict[bytes, bytes] = {}
+        self._newest_key = bytes(ISSUE_TIME_BYTES)
         self._eviction_heap: list[bytes] = []
         self._row_count = 0
+
+    @property
+    def newest_issue_time_ms(self) -> int:
+        """Of any record that this process has seen, so it may differ between replicas."""
+        return get_issue_time_ms(self._newest_key)
 
     def is_expired(self, request_key: bytes) -> bool:
         issue_time_ms = get_issue_time_ms(request_key)
@@ -97,7 +106,26 @@ class RequestHistory:
         self, request_key: bytes, keys: bytes, outcomes: bytes, digests: bytes
     ) -> None:
         self._add_record(request_key, _encode_record(keys, outcomes, digests))
-        self._evict_records(get_issue_time_ms(request_key))
+        issue_time_ms = get_issue_time_ms(request_key)
+        self._evict_records(issue_time_ms - RETENTION_MS, MAX_EVICTIONS_PER_WRITE)
+
+    def has_excess_until(self, last_issue_time_ms: int) -> bool:
+        """Return whether the records exceed the soft limits, and the oldest is at most this new."""
+        return (
+            self._exceeds_limits(SOFT_REQUEST_LIMIT, SOFT_ROW_LIMIT)
+            and get_issue_time_ms(self._eviction_heap[0]) <= last_issue_time_ms
+        )
+
+    def evict_records_until(self, last_issue_time_ms: int) -> None:
+        self._evict_records(last_issue_time_ms, MAX_EVICTIONS_PER_COMMAND)
+        if not self._exceeds_limits(SOFT_REQUEST_LIMIT, SOFT_ROW_LIMIT):
+            self.records = dict(self.records.items())  # Deletions do not shrink a hash table.
+
+    def estimate_bytes(self) -> tuple[int, int]:
+        """Return the records' size when encoded, and in memory."""
+        row_bytes, request_count = self._row_count * _ROW.itemsize, len(self.records)
+        encoded_bytes, memory_bytes = _REQUEST_BYTES
+        return row_bytes + request_count * encoded_bytes, row_bytes + request_count * memory_bytes
 
     def import_records(self, records: dict[bytes, bytes]) -> None:
         for request_key, record in records.items():
@@ -110,15 +138,16 @@ class RequestHistory:
             record = _VERSION + rows[np.unique(rows["key"], return_index=True)[1]].tobytes()
         else:
             heapq.heappush(self._eviction_heap, request_key)
+            self._newest_key = max(self._newest_key, request_key)
         self.records[request_key] = record
         self._row_count += len(record) // _ROW.itemsize - len(previous) // _ROW.itemsize
 
-    def _evict_records(self, now_ms: int) -> None:
-        for _ in range(MAX_EVICTIONS_PER_WRITE):
+    def _evict_records(self, last_issue_time_ms: int, max_count: int) -> None:
+        for _ in range(max_count):
             if not self._exceeds_limits(SOFT_REQUEST_LIMIT, SOFT_ROW_LIMIT):
                 return
             oldest_ms = get_issue_time_ms(self._eviction_heap[0])
-            is_retained = now_ms - oldest_ms < RETENTION_MS
+            is_retained = oldest_ms > last_issue_time_ms
             if is_retained and not self._exceeds_limits(HARD_REQUEST_LIMIT, HARD_ROW_LIMIT):
                 return
             oldest = heapq.heappop(self._eviction_heap)

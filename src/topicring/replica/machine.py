@@ -4,7 +4,8 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 
 from topicring.model.manifest import Manifest
 from topicring.raft.core.state import Entry
-from topicring.replica.commands import DecodedCommand, Takeover, Write, decode_command
+from topicring.raft.driver.machine import StateSize
+from topicring.replica.commands import DecodedCommand, Eviction, Takeover, Write, decode_command
 from topicring.replica.directory import Directory
 from topicring.replica.handoff.steps import Release, SourceStep
 from topicring.replica.handoff.transitions import apply_source_step, apply_target_step
@@ -45,6 +46,10 @@ class RangeMachine:
         self._on_command(command)
         return result
 
+    def estimate_size(self) -> StateSize:
+        table, history = self.state.table.estimate_bytes(), self.state.history.estimate_bytes()
+        return StateSize(table[0] + history[0], table[1] + history[1])
+
     def capture_snapshot(self) -> Iterator[bytes]:
         return self.state.capture_snapshot()
 
@@ -59,6 +64,10 @@ class RangeMachine:
 def apply_command(state: RangeState, command: DecodedCommand, index: int) -> object:
     if isinstance(command, Write):
         return state.apply_write(command)
+    if isinstance(command, Eviction):
+        if state.can_evict_records(command.last_issue_time_ms):
+            state.history.evict_records_until(command.last_issue_time_ms)
+        return None
     if isinstance(command, Takeover):
         return apply_takeover(state, command)
     if isinstance(command, SourceStep):

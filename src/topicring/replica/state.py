@@ -58,6 +58,10 @@ class RangeState:
             return self.interval
         return remove_edge(self.interval, progress.handoff.interval)
 
+    def can_evict_records(self, last_issue_time_ms: int) -> bool:
+        """Not during a handoff, which copies the records and their evicted spans separately."""
+        return self.handoff is None and self.history.has_excess_until(last_issue_time_ms)
+
     def apply_write(self, write: Write) -> bytes | WriteRejection:
         """Apply the rows that no earlier copy of this request applied. Return all outcomes."""
         if not write.is_within(self.writable_interval):

@@ -1,10 +1,18 @@
 """Facts about the host, from Linux's /proc."""
 
+import contextlib
 import functools
 import os
+import resource
+import sys
+from collections.abc import Iterator
 from pathlib import Path
 
+import psutil
+
 _MEMORY_FILE_SYSTEMS = ("tmpfs", "ramfs")
+# By controller, which is "" in cgroup v2: the file with the limit, and the key of the usage.
+_CGROUP_FILES = {"": ("memory.max", "anon"), "memory": ("memory.limit_in_bytes", "total_rss")}
 
 
 @functools.cache
@@ -21,3 +29,31 @@ def is_on_tmpfs(path: Path) -> bool:
         if mount.split()[2] == device_number:
             return mount.partition(" - ")[2].split()[0] in _MEMORY_FILE_SYSTEMS
     return False
+
+
+def measure_available_memory() -> int:
+    """Return the bytes that this process can still allocate, within every limit that it knows."""
+    amounts = [sys.maxsize]
+    with contextlib.suppress(OSError):  # An unknown limit must not stop the caller.
+        amounts.append(psutil.virtual_memory().available)
+        usage = psutil.Process().memory_info()
+        for name, used in ((resource.RLIMIT_AS, usage.vms), (resource.RLIMIT_DATA, usage.data)):
+            if (limit := resource.getrlimit(name)[0]) != resource.RLIM_INFINITY:
+                amounts.append(limit - used)
+        amounts += _list_cgroup_headroom(Path("/proc/self/cgroup"), Path("/sys/fs/cgroup"))
+    return max(0, min(amounts))
+
+
+def _list_cgroup_headroom(membership_path: Path, root: Path) -> Iterator[int]:
+    """Yield limit minus anonymous memory, for this process's cgroup and each of its ancestors."""
+    for line in os.fsdecode(membership_path.read_bytes()).splitlines():
+        _, controllers, name = line.split(":", 2)
+        if controllers not in _CGROUP_FILES:
+            continue
+        limit_name, usage_name = _CGROUP_FILES[controllers]
+        cgroup = Path(name.lstrip("/"))
+        for directory in (root / controllers / path for path in (cgroup, *cgroup.parents)):
+            with contextlib.suppress(FileNotFoundError):  # A container sees only its own cgroup.
+                if (limit := (directory / limit_name).read_text().strip()).isdecimal():
+                    lines = (directory / "memory.stat").read_text().splitlines()
+                    yield int(limit) - int(dict(map(str.split, lines)).get(usage_name, 0))

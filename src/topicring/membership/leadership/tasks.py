@@ -6,6 +6,7 @@ from topicring.membership.leadership.rebalancer import Rebalancer
 from topicring.membership.leadership.reconfigurator import Reconfigurator
 from topicring.membership.liveness import LivenessMonitor
 from topicring.replica.context import ReplicaContext
+from topicring.replica.eviction import evict_old_records
 from topicring.replica.replica import Replica
 from topicring.runtime.tasks import TaskSet
 
@@ -25,6 +26,7 @@ class LeaderTasks:
         self._tasks = TaskSet()
         for component in (self.reconfigurator, self.publisher, rebalancer):
             self._tasks.spawn(component.run())
+        self._tasks.spawn(evict_old_records(context.runtime, replica))
 
     async def close(self) -> None:
         await self._tasks.close()

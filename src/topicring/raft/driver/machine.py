@@ -3,9 +3,29 @@
 from collections.abc import Iterable, Iterator, Sequence
 from typing import Protocol, TypeVar
 
+import msgspec
+
 from topicring.raft.core.state import Entry
 
 State = TypeVar("State")
+
+
+class StateSize(msgspec.Struct, frozen=True, array_like=True):
+    byte_count: int  # Of a snapshot, before compression.
+    memory_bytes: int
+
+    @property
+    def required_memory_bytes(self) -> int:
+        """Building an index, like each later compaction, holds the rows twice."""
+        return 2 * self.memory_bytes
+
+    @property
+    def required_disk_bytes(self) -> int:
+        """Room for the received snapshot and the stored one, and later for a checkpoint."""
+        return 2 * self.byte_count
+
+    def fits_in(self, memory_bytes: int, disk_bytes: int) -> bool:
+        return self.required_memory_bytes <= memory_bytes and self.required_disk_bytes <= disk_bytes
 
 
 class StateMachine(Protocol[State]):
@@ -18,6 +38,9 @@ class StateMachine(Protocol[State]):
 
     def apply_entry(self, entry: Entry) -> object:
         """Apply the next committed entry, of any kind. The result goes to its proposer."""
+
+    def estimate_size(self) -> StateSize:
+        """Return the size of the applied state, cheaply."""
 
     def capture_snapshot(self) -> Iterator[bytes]:
         """Capture the applied state now, cheaply. Any thread may consume the iterator later."""

@@ -48,6 +48,11 @@ class DiskSpace:
     free_bytes: int
     total_bytes: int
 
+    @property
+    def margin_bytes(self) -> int:
+        """Room for the entries in flight, and for those of later deletions."""
+        return min(64 << 20, self.total_bytes // 4)
+
 
 class Spool(Protocol):
     """A temporary file for a snapshot that is being received. It ends with the process."""

@@ -6,6 +6,7 @@ A transfer sends the same encoding.
 import struct
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator
+from dataclasses import dataclass
 from pathlib import Path
 
 import msgspec
@@ -42,9 +43,16 @@ def encode_segments(label: str, segments: Iterable[bytes]) -> Iterator[bytes]:
         yield _LENGTH.pack(len(record)) + record
 
 
-def decode_segments(label: str, read_at: ByteReader, byte_count: int) -> Iterator[bytes]:
-    """Read, verify and decompress one segment at a time."""
-    return map(zstandard.decompress, _read_payloads(label, read_at, byte_count))
+@dataclass(frozen=True)
+class SegmentFile:
+    """The output of `encode_segments`. Each iteration reads and verifies one segment at a time."""
+
+    label: str
+    read_at: ByteReader
+    byte_count: int
+
+    def __iter__(self) -> Iterator[bytes]:
+        return map(zstandard.decompress, _read_payloads(self.label, self.read_at, self.byte_count))
 
 
 def write_snapshot(directory: Path, member_id: MemberId, snapshot: Snapshot) -> SnapshotFile:

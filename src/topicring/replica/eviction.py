@@ -1,0 +1,26 @@
+"""Has a group evict old deduplication records even when no later write does."""
+
+import asyncio
+import contextlib
+
+from topicring.model.errors import TopicringError
+from topicring.replica.commands import Eviction
+from topicring.replica.history import RETENTION_MS
+from topicring.replica.replica import Replica
+from topicring.runtime.environment import Runtime
+
+_COMMIT_TIMEOUT = 10.0
+_EVICTION_INTERVAL = 0.1
+
+
+async def evict_old_records(runtime: Runtime, replica: Replica) -> None:
+    """Run on the leader. It waits out the retention, so one wrong clock evicts nothing early."""
+    while True:
+        newest_ms = min(
+            replica.state.history.newest_issue_time_ms, int(1000 * runtime.get_wall_time())
+        )
+        await asyncio.sleep(RETENTION_MS / 1000)
+        with contextlib.suppress(TopicringError):
+            while replica.state.can_evict_records(newest_ms):
+                await replica.propose(Eviction(newest_ms), _COMMIT_TIMEOUT)
+                await asyncio.sleep(_EVICTION_INTERVAL)
