@@ -43,7 +43,7 @@ class History:
         self.keys = []  # In order of first use; parallel to the columns of `_coordinates`.
         self._metric = metric
         self._ticks = itertools.count(1)
-        self._coordinates = np.empty((dimensions, 64), np.float32)
+        self._coordinates = np.empty((dimensions, 64))
         self._sorted_keys = []
         self._registers = {}
 

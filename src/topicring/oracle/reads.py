@@ -111,7 +111,7 @@ def check_omissions(
     returned = {row.register for row in rows}
     for register in registers:
         if register not in returned and not may_be_omitted(register):
-            yield register.build_violation("missing", f"is missing in a read from {span.start}")
+            yield register.explain_value(None, span)
 
 
 def check_order(sort_keys: Sequence[Any]) -> Iterator[Violation]:

@@ -64,11 +64,13 @@ class Register:
     writes: list[Write] = field(default_factory=list)
 
     def check_value(self, value: Any, span: Span) -> Iterator[Violation]:
-        if self.observe_value(lambda visible: visible == value, span):
-            return
+        if not self.observe_value(lambda visible: visible == value, span):
+            yield self.explain_value(value, span)
+
+    def explain_value(self, value: Any, span: Span) -> Violation:
+        """Return why a read may not see `value`."""
         if value is None:
-            yield self.build_violation("missing", f"is missing in a read from {span.start}")
-            return
+            return self.build_violation("missing", f"is missing in a read from {span.start}")
         _, end = self._convert_span(span)
         starts = [write.attempt_starts for write in self.writes if write.value == value]
         kind: ViolationKind = "unwritten"
@@ -77,11 +79,13 @@ class Register:
         elif not all(starts):
             kind = "refused"
         problem = f"has stale or unwritten value {value} in a read from {span.start}"
-        yield self.build_violation(kind, problem)
+        return self.build_violation(kind, problem)
 
     def observe_value(self, is_match: Callable[[Any], bool], span: Span) -> bool:
         """Return whether a read may see a value that satisfies `is_match`, and record the read."""
         start, end = self._convert_span(span)
+        if len(self.writes) == 1 and self.writes[0].acknowledged_at < start:
+            return is_match(self.writes[0].value)  # The usual case.
         matches = [write for write in self._find_visible(start, end) if is_match(write.value)]
         if len(matches) == 1 and end < matches[0].seen_at:
             matches[0].seen_at = end
