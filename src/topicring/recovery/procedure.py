@@ -85,9 +85,12 @@ class RecoveryProcedure:
             *(peer for f in fences.fences if not fences.is_finished(f) for peer in f.peers),
             *self._gossip.contacts,
         ]
-        survey = await survey_peers(endpoint, peers, SurveyRequest(fences.fences, generation))
-        if endpoint.is_revoked:
-            raise ForbiddenError(describe_revocation(endpoint.local.name))
+        try:
+            survey = await survey_peers(endpoint, peers, SurveyRequest(fences.fences, generation))
+        finally:
+            # The survey may be the first to learn of it, and any other error is a consequence.
+            if endpoint.is_revoked:
+                raise ForbiddenError(describe_revocation(endpoint.local.name))
         if endpoint.local.name not in survey.replies:
             raise UnavailableError(f"peer {endpoint.local.name} did not answer its own survey")
         reported = [fence for reply in survey.replies.values() for fence in reply.fences]

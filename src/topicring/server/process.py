@@ -60,6 +60,10 @@ class _PeerProcess:
             if settings.http_certificate_path and settings.http_key_path
             else None
         )
+        self._tls_contexts: dict[str, PeerContexts | HttpsContext] = {"peer": self._peer_contexts}
+        if self._https_context:
+            self._tls_contexts["https"] = self._https_context
+        self._certificate_expiries = {kind: c.expires_at for kind, c in self._tls_contexts.items()}
 
     async def serve_until_stopped(self) -> None:
         loop = asyncio.get_running_loop()
@@ -71,7 +75,8 @@ class _PeerProcess:
             tasks = TaskSet()
             cleanup.push_async_callback(tasks.close)
             tasks.spawn(release_free_memory(lambda: peer.get_status().group_id))
-            tasks.spawn(self._peer_contexts.monitor_expiry())
+            for context in self._tls_contexts.values():
+                tasks.spawn(context.monitor_expiry())
             failure = tasks.spawn(peer.wait_for_fatal_error())
             failure.add_done_callback(lambda _: self._stop_requested.set())
             await self._stop_requested.wait()
@@ -86,6 +91,7 @@ class _PeerProcess:
         cleanup.push_async_callback(disk.close)
         await claim_data_directory(disk, settings.data_directory, self._credentials)
         peer = self._create_peer(disk)
+        peer.certificate_expiries = self._certificate_expiries
         verifier = self._credentials.create_token_verifier()
         RevocationEnforcer(self._credentials, verifier, peer.endpoint, peer.gossip)
         await _start_listener(peer.start, f"the peer on {settings.peer_listen_address}")
@@ -149,6 +155,7 @@ class _PeerProcess:
 
     def _create_control_server(self, peer: Peer, disk: SqliteDisk) -> ControlServer:
         async def leave_exchange(arguments: dict[str, Any]) -> int:
+            logger.info("leaving the exchange")
             await peer.leave()
             disk.delete_watermark()
             self._stop_requested.set()
@@ -159,13 +166,13 @@ class _PeerProcess:
             "preview-recovery": lambda _: peer.recovery.preview_recovery(),
             "recover": lambda arguments: peer.recovery.recover_ranges(arguments.get("plan_id", "")),
         }
-        return ControlServer(self._settings.data_directory, handlers)
+        return ControlServer(self._settings.data_directory, handlers, {"leave"})
 
     def _reload_certificates(self) -> None:
-        for context in (self._peer_contexts, self._https_context):
+        for kind, context in self._tls_contexts.items():
             try:
-                if context is not None:
-                    context.reload_certificate()
+                context.reload_certificate()
+                self._certificate_expiries[kind] = context.expires_at
             except TopicringError as error:
                 logger.error("kept the previous certificate: %s", error)
 
