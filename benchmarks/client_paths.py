@@ -49,10 +49,12 @@ class HttpInterface:
         return self._prepare_request("GET", f"/v1/descriptors/{descriptor_id}")
 
     def prepare_listing(self, source):
+        source_filter = f"&source={source}" if source else ""
+
         def list_descriptors():
             cursor = ""
             while cursor is not None:
-                target = f"/v1/descriptors?limit=10000&source={source or ''}&cursor={cursor}"
+                target = f"/v1/descriptors?limit=10000{source_filter}&cursor={cursor}"
                 page = self._send_request("GET", target, None)
                 cursor = msgspec.json.decode(page, type=PageCursor).next_cursor
 

@@ -26,11 +26,12 @@ def measure_receive_age(transport: asyncio.Transport | None) -> float:
 
 
 def count_unacknowledged_bytes(transport: asyncio.Transport) -> int:
-    """Return the bytes in the kernel's send queue, which shrinks as the client reads."""
+    """Return the bytes that the transport and the kernel hold for the client."""
     if transport.is_closing():
         return 0
     descriptor = transport.get_extra_info("socket").fileno()
-    return int(_COUNT.unpack(fcntl.ioctl(descriptor, termios.TIOCOUTQ, bytes(_COUNT.size)))[0])
+    (kernel_count,) = _COUNT.unpack(fcntl.ioctl(descriptor, termios.TIOCOUTQ, bytes(_COUNT.size)))
+    return transport.get_write_buffer_size() + int(kernel_count)
 
 
 def _read_tcp_info(transport: asyncio.Transport | None) -> tuple[int, int]:
