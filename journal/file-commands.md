@@ -30,7 +30,48 @@ refused, from a short list. Comparing the last row with the column sums would co
 but would refuse the valid rows (1, 0), (0, 1), (1, 1). JSON syntax errors gave only a byte offset,
 and now show the text. Titles in NFD or with no-break spaces stay verbatim, on purpose.
 
-## Speed
+## Misreads and losses that remained in 0.3.0
+
+Each of these gave exit code 0. The rejected options were reasoned about, not built.
+
+| Fault | Chosen | Rejected |
+|---|---|---|
+| Two stray quotation marks merge rows | Refuse a record in which two physical lines each hold a vector; `--no-quoting` reads such a file | Unquoted TSV misreads spreadsheets and our own export, and leaves CSV open. Refusing every multi-line cell refuses real abstracts. |
+| A file ends in `0.` | Without a final line break, refuse a last coordinate that ends in its separator, or has fewer decimals than all of 60 or more before it | Comparing with its column alone refuses a row that was appended by hand. A cut title, or `0.9` for `0.95` in a tiny file, cannot be detected. |
+| Placeholder sources | Refuse, from a list; an exported row is exempt, so that a backup always restores | Skipping them would withdraw the real source in a `sync`. In metadata, `NA` and `None` stay: they are a country and a licence. |
+| Erased fields | Read what is published, and require `--remove-field NAME` | Merging makes a field impossible to remove. One flag for all fields would stay in a nightly job forever. A field also vanishes when a source gets a new vector, so `sync` compares by source too. |
+| Embedding noise | Keep the stored vector within 1e-5 of its norm, and 2e-5 absolutely | Rounding to a grid still moves the values near a grid line. The reported noise is 2e-7 for each coordinate, so 8e-7 in 16 dimensions. The absolute bound keeps a large coordinate from hiding an edit of a small one. |
+| An export cannot be restored | A `publisher` for each row, for administrators | One for each request needs thousands of small requests, because an export is in id order. |
+
+`--max-delete 0` used to disable the limit on omitted descriptors, so the strictest setting was the
+least safe. That limit now stays, unless N covers it.
+
+Another 164 variants of CSV, TSV and JSON Lines samples found no misread. A NaN in JSON Lines was
+refused only as malformed JSON, and is now named.
+
+## The cost of reading before writing
+
+CSV, 16 dimensions, 5 local peers, alternating with 0.3.0 at a load average of 12 to 42. Wall seconds.
+
+| 200,000 rows | 0.3.0 | Now |
+|---|---|---|
+| First `import` | 7.8, 8.1, 8.1 | 7.5, 9.5, 9.3 |
+| Unchanged `import`, listing and then writing every row | 8.5, 7.9, 8.6 | 9.9, 11.0, 10.8 |
+| The same, skipping unchanged rows | 12.0, 12.6, 10.2 | 6.6, 7.5, 6.1 |
+| `import` that changes every title | 9.4, 7.5, 9.3 | 12.7, 12.9, 13.4 |
+| Unchanged `sync` | 6.1, 6.7, 6.0 | 6.0, 6.4, 6.3 |
+
+The guess that a listing thread would hide behind the validation was wrong: both need the GIL. A switch
+interval of 0.5 ms and 8 concurrent batches changed nothing measurable (100,000 rows: 5.5 and 5.9 s before,
+5.5 to 6.3 s after). Skipping unchanged rows pays for the listing, but only with 5 voters: in a smaller
+group a row is readable before it is on 3 disks. An import that changes every row is 1.4 times as slow as
+before; that is the price of the check.
+
+`sync` held every row as Python objects. With rows in a temporary file and three 64-bit hashes for each in
+memory, 1M unchanged rows take 185 MiB instead of 600, in the same time (29 s and 30 s). When every vector
+has noise, it takes 340 MiB and 52 s, and writes nothing.
+
+## Speed in the first version
 
 200,000 rows of CSV, 16 dimensions, 5 local peers. The variants ran alternately, three times each,
 on a 32-core machine with a load average above 30, so wall times are noisy.
