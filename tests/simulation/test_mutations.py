@@ -10,6 +10,7 @@ from tests.simulation import test_quorum_reads as quorum_reads
 from tests.simulation import test_scenarios as scenarios
 from tests.simulation.scheduler import SimulationError
 from topicring.coordinator.search import SearchPlan
+from topicring.raft.driver.watermark import build_watermark
 from topicring.replica.handoff.steps import SourcePhase
 from topicring.replica.reads import find_readable_interval, scan_table
 from topicring.replica.state import RangeState
@@ -117,9 +118,9 @@ MUTATIONS = {
         bind_rollback_scenario(has_watermark=True),
         STALE_READ,
     ),
-    "recovery": (
-        "topicring.raft.driver.startup.needs_recovery",
-        lambda _: False,
+    "new_id": (
+        "topicring.raft.driver.startup.continue_watermark",
+        lambda stored, *_, **__: build_watermark(stored),
         bind_rollback_scenario(has_watermark=False),
         STALE_READ,
     ),

@@ -9,7 +9,7 @@ import pytest
 
 from tests.simulation.script import define_script_test, run_script
 from topicring.curve.interval import KEY_SPACE
-from topicring.model.ring import COPY_COUNT, VOTER_COUNT
+from topicring.model.ring import VOTER_COUNT
 from topicring.replica.commands import Write
 from topicring.replica.handoff import steps
 
@@ -259,25 +259,24 @@ async def test_corrupt_minority_is_replaced_from_the_healthy_copies(controller):
         node.start()
 
 
-def test_split_takes_no_learner_that_holds_the_third_copy(monkeypatch):
-    async def split_with_two_live_voters(controller):
+def test_target_learns_of_no_commit_that_is_on_only_two_disks(monkeypatch):
+    async def split_with_a_hung_disk(controller):
         exchange, [group_id] = controller.exchange, controller.get_group_ids()
-        leader, _, absent = controller.get_voters(group_id)
+        *_, third = controller.get_voters(group_id)
         learners = [exchange.add_node() for _ in range(VOTER_COUNT)]
         await exchange.wait_until(lambda: all(node.is_ready for node in learners))
-        absent.kill()
-        request = await controller.update_key(controller.get_key(KEY_SPACE), leader)
         await controller.begin_handoff("split", group_id)
-        for _ in range(1000):
-            await asyncio.sleep(0.001)
-            logs = [drive.image.replica.entries for drive in exchange.drives if drive.image.replica]
-            copy_count = sum(any(request.id in entry.command for entry in log) for log in logs)
-            assert copy_count >= COPY_COUNT
-        absent.start()
+        await controller.wait_for_step(steps.Commit, "appended")
+        third.drive.hang_writes()
+        await controller.wait_for_step(steps.Commit)
+        await asyncio.sleep(30)
+        assert all(node.replica.state.interval is None for node in learners)
+        third.drive.resume_writes()
+        await controller.wait_for_step(steps.Finish)
         monkeypatch.undo()
 
     # No learner is promoted, as if none had caught up yet.
     monkeypatch.setattr(
         "topicring.membership.leadership.reconfigurator.plan_members", lambda *_: None
     )
-    run_script(split_with_two_live_voters, [3])
+    run_script(split_with_a_hung_disk, [3])

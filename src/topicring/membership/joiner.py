@@ -4,16 +4,15 @@ import asyncio
 import contextlib
 import logging
 from collections import deque
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Iterable, Sequence
 
 from topicring.balancing.balancer import choose_group
 from topicring.gossip.range_map import RangeMap
 from topicring.membership.leadership.reconfigurator import ADDRESS_CHECK_TIMEOUT
-from topicring.membership.messages import JOIN_GROUP, JoinRequest
+from topicring.membership.messages import JOIN_GROUP, JoinReply, JoinRequest
 from topicring.model.errors import InvalidRequestError, TopicringError
 from topicring.model.ring import GroupId, Member, PeerInfo, RangeRecord, generate_id
-from topicring.raft.driver.startup import create_learner
-from topicring.raft.storage.disk import Identity, StoredReplica
+from topicring.raft.storage.disk import Identity
 from topicring.replica.context import ReplicaContext
 from topicring.replica.group_caller import GroupCaller
 from topicring.transport.hello import DuplicateNameError, describe_duplicate
@@ -41,6 +40,7 @@ class Joiner:
         on_fatal_error: Callable[[TopicringError], None],
     ) -> None:
         self.next_group_id: GroupId | None = None  # Tried once, before `choose_group`.
+        self.contacts: Sequence[Member] = ()  # Of that group, if its record may be outdated.
         self.is_address_verified = False
         # The map may still list a group that has dissolved, is full or does not answer.
         self._avoided_ids: deque[GroupId] = deque(maxlen=MAX_AVOIDED_GROUPS)
@@ -50,10 +50,13 @@ class Joiner:
         self._address_failure_count = 0
         self._address_timeout_count = 0
 
-    async def join_group(self, dissolved_ids: Iterable[GroupId]) -> StoredReplica | None:
-        """Make one attempt. Return the new, empty replica if it succeeds."""
+    async def request_admission(
+        self, dissolved_ids: Iterable[GroupId]
+    ) -> tuple[Identity, JoinReply] | None:
+        """Make one attempt. Return the new membership if it succeeds."""
         context, endpoint = self._context, self._context.endpoint
         group_id, self.next_group_id = self.next_group_id, None
+        contacts, self.contacts = self.contacts, ()
         record = await self._wait_for_record(group_id) if group_id else None
         avoided_ids = {*dissolved_ids, *self._avoided_ids}
         record = record or choose_group(
@@ -66,7 +69,7 @@ class Joiner:
             return None
         member = Member(generate_id(context.runtime.rng), endpoint.local, is_voter=False)
         request = JoinRequest(record.group_id, member, not self.is_address_verified)
-        group = GroupCaller(context, record.group_id, record.members)
+        group = GroupCaller(context, record.group_id, (*record.members, *contacts))
         started_at = context.runtime.get_time()
         try:
             reply = await group.call(JOIN_GROUP, request, JOIN_TIMEOUT)
@@ -80,8 +83,7 @@ class Joiner:
             self._avoided_ids.append(record.group_id)
             return None
         self._avoided_ids.clear()
-        identity = Identity(endpoint.ring_id, record.group_id, member.id)
-        return await create_learner(context.disk, identity, reply.configuration)
+        return Identity(endpoint.ring_id, record.group_id, member.id), reply
 
     async def _find_duplicate(self) -> PeerInfo | None:
         """A leader without a link to the other process of this name would admit this one too."""

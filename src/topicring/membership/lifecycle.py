@@ -1,20 +1,29 @@
 """A peer's main loop: hold one membership after another, until the peer leaves or stops."""
 
 import asyncio
+import dataclasses
 import logging
 import math
-from collections import deque
 
 from topicring.curve.interval import KEY_SPACE
 from topicring.gossip.gossip import Gossip
+from topicring.membership.elector import CopylessElector
 from topicring.membership.fences import FenceSet
 from topicring.membership.joiner import Joiner
 from topicring.membership.locator import MemberLocator
 from topicring.membership.membership import Membership
-from topicring.membership.messages import FoundRequest, MemberStatus, RemovalNotice
+from topicring.membership.messages import FoundRequest, RemovalNotice
 from topicring.model.errors import TopicringError, UnavailableError
 from topicring.model.ring import COPY_COUNT, GroupId, Member, MemberId, generate_id
-from topicring.raft.driver.startup import create_founder, load_replica, replace_with_founder
+from topicring.raft.core.forks import ForkLostError
+from topicring.raft.core.state import Configuration, Lineage
+from topicring.raft.driver.startup import (
+    create_founder,
+    create_learner,
+    load_replica,
+    replace_with_founder,
+)
+from topicring.raft.driver.tombstones import TombstoneStore
 from topicring.raft.storage.disk import DiskFailedError, Identity, StoredReplica
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import Replica
@@ -26,6 +35,7 @@ from topicring.transport.hello import DuplicateNameError
 logger = logging.getLogger(__name__)
 
 OFFER_LIFETIME = 20.0
+MAX_DISSOLVED_GROUPS = 16
 FIRST_JOIN_DELAY = 0.1
 MAX_JOIN_DELAY = 2.0
 DISK_RETRY_DELAY = 20.0
@@ -43,7 +53,9 @@ class MembershipLifecycle:
         self.fenced_replica: Replica | None = None
         self.disk_error: DiskFailedError | None = None
         # Lets a member that missed the end of its group learn of it from any other.
-        self.dissolved_group_ids: deque[GroupId] = deque(maxlen=16)
+        self.dissolved_groups: dict[GroupId, Lineage | None] = {}
+        self.tombstones = TombstoneStore(context.disk)
+        self._stored_group_id: GroupId | None = None  # Of the replica on the disk.
         self._context = context
         self._gossip = gossip
         self._service = service
@@ -52,6 +64,10 @@ class MembershipLifecycle:
         self._fatal_error: asyncio.Future[TopicringError] = asyncio.Future()
         self._tasks = TaskSet()
         self._changed = Signal()
+        self._elector = CopylessElector(
+            context, self.tombstones, self.lacks_copy, self._handle_invitation
+        )
+        self._removal: asyncio.Task[bool] | None = None  # Makes way for an invitation.
         self._offered_id: MemberId | None = None
         self._offer_expiry = 0.0
         self._founding: tuple[FoundRequest, MemberId] | None = None
@@ -73,7 +89,8 @@ class MembershipLifecycle:
         return self._service.replica
 
     async def load_stored_replica(self) -> StoredReplica | None:
-        if stored := await load_replica(self._context.disk):
+        await self.tombstones.load()
+        if stored := await load_replica(self._context.disk, self._context.runtime.rng):
             self._context.endpoint.set_ring_id(stored.identity.ring_id)
         return stored
 
@@ -113,6 +130,17 @@ class MembershipLifecycle:
     async def wait_for_fatal_error(self) -> TopicringError:
         """Return an error that only the operator, or a restart, can resolve."""
         return await asyncio.shield(self._fatal_error)
+
+    def lacks_copy(self, group_id: GroupId) -> bool:
+        """Return whether the disk has no copy of the group, and will get none as a founder."""
+        if self._context.runtime.get_time() > self._offer_expiry:
+            self._offered_id = None
+        return not (
+            group_id == self._stored_group_id
+            or self.disk_error
+            or self._offered_id
+            or self._founding
+        )
 
     def offer_member_id(self, current_member_id: MemberId | None) -> MemberId:
         if current_member_id is None:
@@ -165,6 +193,7 @@ class MembershipLifecycle:
             or self.disk_error
             or self._founding
             or self._recovered_state
+            or self._elector.invitation
         )
 
     async def _run_lifecycle(self) -> None:
@@ -181,6 +210,8 @@ class MembershipLifecycle:
                     await self._hold_fenced_replica(self.fenced_replica)
                 elif self._founding:
                     await self._create_group(*self._founding)
+                elif self._elector.invitation:
+                    await self._create_learner(self._elector.invitation, Configuration(0, ()), 0)
                 else:
                     await self._find_group()
             except DiskFailedError as error:
@@ -207,32 +238,53 @@ class MembershipLifecycle:
         if self.current:
             self.current.replica.log.control_changed.notify()
 
+    def _handle_invitation(self) -> None:
+        self._changed.notify()
+        if self.current and (self._removal is None or self._removal.done()):
+            self._removal = self._tasks.spawn(self.current.request_removal())
+
     async def _hold_membership(self, membership: Membership) -> None:
+        replica = membership.replica
+        group_id, winner = replica.identity.group_id, None
         try:
             notice = await membership.run()
             if membership.is_fenced:
-                self.fenced_replica = membership.replica
+                self.fenced_replica = replica
+        except ForkLostError as error:
+            logger.error(
+                "quarantining the replica of group %x, and copying it anew: %s. Either old disks "
+                "had formed a second group, or 2 of 3 voters had lost their disks",
+                group_id,
+                error,
+            )
+            notice = RemovalNotice(group_id, replica.identity.member_id, next_group_id=group_id)
+            membership.is_copy_redundant, winner = False, error.winner
+            self._joiner.contacts = replica.log.list_contacts()
         finally:
             await self._close_replica()
         if self.fenced_replica:
             return
-        logger.info("left group %x", notice.group_id)
+        logger.info("left group %x", group_id)
         if notice.member_id is None:
-            self.dissolved_group_ids.append(notice.group_id)
+            self.dissolved_groups[group_id] = notice.lineage
+            if len(self.dissolved_groups) > MAX_DISSOLVED_GROUPS:
+                del self.dissolved_groups[next(iter(self.dissolved_groups))]
         self._joiner.next_group_id = notice.next_group_id
-        if membership.final_status is MemberStatus.REMOVED_WITH_FEW_COPIES or (
-            # After a recovery, other owners of all keys do not prove that this copy is redundant.
-            membership.final_status is MemberStatus.GROUP_DISSOLVED and self.fences.fences
-        ):
-            await self._context.disk.quarantine()
-        else:
-            await self._context.disk.delete()
+        await self._give_up_copy(group_id, membership.is_copy_redundant, winner)
+
+    async def _give_up_copy(
+        self, group_id: GroupId, is_redundant: bool, winner: Lineage | None = None
+    ) -> None:
+        disk = self._context.disk
+        await self.tombstones.record_removal(group_id, winner)
+        await (disk.delete() if is_redundant else disk.quarantine())
+        self._stored_group_id = None
 
     async def _hold_fenced_replica(self, replica: Replica) -> None:
         if self.fences.is_replaced(replica):
             logger.warning("quarantining the replica of fenced group %x", replica.identity.group_id)
             self.fenced_replica = None
-            await self._context.disk.quarantine()
+            await self._give_up_copy(replica.identity.group_id, is_redundant=False)
             owners = self._gossip.range_map.get_records(replica.state.interval or KEY_SPACE)
             smallest = min(owners, key=lambda record: len(record.members), default=None)
             self._joiner.next_group_id = smallest.group_id if smallest else None
@@ -250,9 +302,25 @@ class MembershipLifecycle:
             if self._offered_id is None or runtime.get_time() > self._offer_expiry:
                 # An offer must not outlive the membership that it would end.
                 self._offered_id = None
-                await self._open_replica(await self._joiner.join_group(self.dissolved_group_ids))
+                await self._join_group()
             await self._changed.wait_for(is_finished, delay * runtime.rng.uniform(0.5, 1.5))
             delay = min(2 * delay, MAX_JOIN_DELAY)
+
+    async def _join_group(self) -> None:
+        """Make one attempt. It ends at an invitation, because that group cannot admit anyone."""
+        attempt = self._tasks.spawn(self._joiner.request_admission(self.dissolved_groups))
+        attempt.add_done_callback(lambda _: self._changed.notify())
+        await self._changed.wait_until(lambda: attempt.done() or self._elector.invitation)
+        if not attempt.cancel() and (admission := attempt.result()):
+            identity, reply = admission
+            await self._create_learner(identity, reply.configuration, reply.term)
+
+    async def _create_learner(
+        self, identity: Identity, configuration: Configuration, term: int
+    ) -> None:
+        self._elector.withdraw_id(identity.group_id)
+        await self.tombstones.record_membership(identity.group_id, (term, configuration.index))
+        await self._open_replica(await create_learner(self._context.disk, identity, configuration))
 
     async def _create_group(self, request: FoundRequest, member_id: MemberId) -> None:
         state = RangeState(self._context.manifest)
@@ -261,9 +329,10 @@ class MembershipLifecycle:
         state.incoming = request.incoming
         identity = Identity(request.ring_id, request.group_id, member_id)
         segments = list(state.capture_snapshot())
+        disk, is_first_group = self._context.disk, request.incoming is None
         try:
             await self._open_replica(
-                await create_founder(self._context.disk, identity, request.members, segments)
+                await create_founder(disk, identity, request.members, segments, is_first_group)
             )
         finally:
             self._founding = None
@@ -275,9 +344,11 @@ class MembershipLifecycle:
             founder = Member(generate_id(rng), endpoint.local, is_voter=True)
             identity = Identity(endpoint.ring_id, generate_id(rng), founder.id)
             self.fenced_replica = None
+            if self._stored_group_id is not None:
+                await self.tombstones.record_removal(self._stored_group_id)
             await self._open_replica(
                 await replace_with_founder(
-                    self._context.disk, identity, founder, state.capture_snapshot()
+                    self._context.disk, identity, founder, state.capture_snapshot(), rng
                 )
             )
         self._recovered_state = None
@@ -286,7 +357,7 @@ class MembershipLifecycle:
         """Continue from what the disk holds, as a restart would."""
         await asyncio.sleep(DISK_RETRY_DELAY)
         disk = self._context.disk
-        stored = await load_replica(disk)
+        stored = await load_replica(disk, self._context.runtime.rng)
         await disk.write_value("probe", bytes(DISK_PROBE_BYTES))
         await disk.write_value("probe", b"")
         await self._open_replica(stored)
@@ -294,7 +365,13 @@ class MembershipLifecycle:
 
     async def _open_replica(self, stored: StoredReplica | None) -> None:
         if stored is None:
+            self._stored_group_id = None
             return
+        group_id = self._stored_group_id = stored.identity.group_id
+        self._elector.withdraw_id(group_id)
+        await self.tombstones.record_membership(group_id)
+        min_position = self.tombstones.get_tombstone(group_id).min_position
+        stored = dataclasses.replace(stored, min_position=min_position)
         self._context.endpoint.set_ring_id(stored.identity.ring_id)
         membership = Membership(self._context, self._gossip, self._locator, self.fences, stored)
         await membership.replica.start()

@@ -1,22 +1,26 @@
 """One membership, from opening its replica until the member is removed or the replica fails."""
 
 import asyncio
+import contextlib
 
 from topicring.gossip.gossip import Gossip
 from topicring.membership.fences import FenceSet
 from topicring.membership.leadership.tasks import LeaderTasks
-from topicring.membership.liveness import LivenessMonitor
+from topicring.membership.liveness import LEADERLESS_AFTER, LivenessMonitor
 from topicring.membership.locator import MemberLocator
 from topicring.membership.messages import NOTIFY_REMOVAL, MemberStatus, RemovalNotice
-from topicring.membership.status import fetch_member_status
+from topicring.membership.status import CALL_TIMEOUT, fetch_member_status
+from topicring.model.errors import TopicringError
 from topicring.model.ring import GroupId
 from topicring.raft.storage.disk import StoredReplica
+from topicring.replica.commands import Takeover
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import Replica
 from topicring.runtime.tasks import TaskSet
 
 SILENCE_CHECK_PERIOD = 3.0
 LEAVE_REQUEST_PERIOD = 0.5
+ADMISSION_RETRY_DELAY = 0.2
 # The members of a group that has just merged away need a moment to join the remaining one.
 MAX_LEAVE_REFUSALS = 10
 
@@ -33,7 +37,7 @@ class Membership:
         self.replica = Replica(context, stored, self._end_membership)
         self.liveness = LivenessMonitor(context, gossip.range_map, self.replica)
         self.leader: LeaderTasks | None = None  # Set while this member leads.
-        self.final_status: MemberStatus | None = None  # Set if it ended the membership.
+        self.is_copy_redundant = True  # False if the membership ended without proof of that.
         self._context = context
         self._fences = fences
         self._gossip = gossip
@@ -48,6 +52,7 @@ class Membership:
     async def run(self) -> RemovalNotice:
         """Follow the started replica until the membership ends. Raises if the replica fails."""
         self._tasks.spawn(self._watch_leader_silence())
+        self._tasks.spawn(self._request_admission())
         self._tasks.spawn(self.liveness.run())
         while self._outcome is None:
             await self._follow_replica()
@@ -62,12 +67,17 @@ class Membership:
         self._gossip.set_local_group(None, ())
 
     def handle_removal_notice(self, notice: RemovalNotice) -> None:
-        identity = self.replica.identity
-        if notice.group_id == identity.group_id and notice.member_id in (
+        identity, log = self.replica.identity, self.replica.log
+        if notice.group_id != identity.group_id or notice.member_id not in (
             None,
             identity.member_id,
         ):
-            self._end_membership(notice)
+            return
+        if notice.lineage is not None:
+            if not log.accept_lineage(notice.lineage):
+                return
+            self.is_copy_redundant &= not log.has_forked(notice.lineage)
+        self._end_membership(notice)
 
     async def request_removal(self) -> bool:
         """Ask to be replaced until the membership ends. Return False if no peer can replace it."""
@@ -126,7 +136,7 @@ class Membership:
             await leader.close()
 
     def _dissolve_group(self, group_id: GroupId) -> None:
-        notice = RemovalNotice(group_id, None)
+        notice = RemovalNotice(group_id, None, lineage=self.replica.log.build_lineage())
         if self.replica.log.is_leader:
             for member in self.replica.log.configuration.members:
                 self._context.endpoint.send(member.peer, NOTIFY_REMOVAL, notice)
@@ -139,19 +149,44 @@ class Membership:
             if self.replica.log.get_leader_silence() >= SILENCE_CHECK_PERIOD:
                 await self._locator.connect_members(self.replica)
                 await self._check_member_status(is_leaving=False)
+            elif self.leader:
+                await self._check_own_record()
+
+    async def _request_admission(self) -> None:
+        """A new id counts only once a leader has admitted it, which the status request asks for."""
+        while not self.replica.log.is_admitted:
+            status = await self._check_member_status(is_leaving=False)
+            is_leaderless = self.replica.log.get_leader_silence() >= LEADERLESS_AFTER
+            await asyncio.sleep(
+                SILENCE_CHECK_PERIOD if status or is_leaderless else ADMISSION_RETRY_DELAY
+            )
+
+    async def _check_own_record(self) -> None:
+        """A record of this group that is newer than its leader's comes from a fork of its log."""
+        replica = self.replica
+        own = replica.build_record()
+        record = self._gossip.range_map.get_record(replica.identity.group_id)
+        if own is None or record is None or record.version[:-1] <= own.version[:-1]:
+            return
+        replica.log.announce_lineage(member for member in record.members if member.is_voter)
+        names = {member.peer.name for member in own.members}
+        if all(member.peer.name in names for member in record.members if member.is_voter):
+            # That fork has ended. Only a higher generation takes the routes from its record.
+            takeover = Takeover(own.generation, record.generation + 1, own.interval, (), b"")
+            with contextlib.suppress(TopicringError):
+                await replica.propose(takeover, CALL_TIMEOUT)
 
     async def _check_member_status(self, is_leaving: bool) -> MemberStatus | None:
         replica = self.replica
-        status = await fetch_member_status(
+        reply = await fetch_member_status(
             self._context, self._gossip.range_map, replica, is_leaving
         )
-        if status in (
-            MemberStatus.REMOVED,
-            MemberStatus.REMOVED_WITH_FEW_COPIES,
-            MemberStatus.GROUP_DISSOLVED,
-        ):
-            self.final_status = status
-            self._end_membership(
-                RemovalNotice(replica.identity.group_id, replica.identity.member_id)
+        if reply is None:
+            return None
+        if reply.status not in (MemberStatus.MEMBER, MemberStatus.IRREPLACEABLE):
+            self.is_copy_redundant &= reply.status is MemberStatus.REMOVED
+            identity = replica.identity
+            self.handle_removal_notice(
+                RemovalNotice(identity.group_id, identity.member_id, lineage=reply.lineage)
             )
-        return status
+        return reply.status

@@ -5,7 +5,7 @@ import enum
 import msgspec
 
 from topicring.model.ring import GroupId, Member, MemberId, PeerInfo, RangeRecord, RingId
-from topicring.raft.core.state import Configuration
+from topicring.raft.core.state import Configuration, Lineage
 from topicring.replica.handoff.steps import Incoming
 from topicring.replica.messages import Redirect
 from topicring.transport.method import Method
@@ -32,12 +32,14 @@ class JoinRequest(msgspec.Struct, array_like=True):
 
 class JoinReply(msgspec.Struct, array_like=True, tag=1):
     configuration: Configuration  # Committed, and includes the new member.
+    term: int  # The leader's.
 
 
 class MemberStatusRequest(msgspec.Struct, array_like=True):
     group_id: GroupId
     member_id: MemberId
     is_leaving: bool
+    lineage: Lineage
 
 
 class MemberStatus(enum.IntEnum):
@@ -51,6 +53,7 @@ class MemberStatus(enum.IntEnum):
 
 class MemberStatusReply(msgspec.Struct, array_like=True, tag=1):
     status: MemberStatus
+    lineage: Lineage | None  # As in `RemovalNotice`.
 
 
 class RemovalNotice(msgspec.Struct, array_like=True):
@@ -59,6 +62,8 @@ class RemovalNotice(msgspec.Struct, array_like=True):
     group_id: GroupId
     member_id: MemberId | None  # None if the whole group has dissolved.
     next_group_id: GroupId | None = None
+    # Of the log that has the removal. None if the sender is not a member of the group.
+    lineage: Lineage | None = None
 
 
 class RecordReply(msgspec.Struct, array_like=True, tag=1):

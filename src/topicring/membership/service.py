@@ -10,7 +10,7 @@ from topicring.membership.messages import (
     RecordReply,
 )
 from topicring.membership.status import CALL_TIMEOUT
-from topicring.model.ring import GroupId, MemberId
+from topicring.model.ring import GroupId, Member, MemberId
 from topicring.replica.messages import Redirect
 from topicring.replica.service import ReplicaService
 from topicring.transport.endpoint import Endpoint
@@ -49,16 +49,27 @@ class MembershipService:
     async def _handle_join(self, request: messages.JoinRequest, _: Sender) -> JoinReply | Redirect:
         if (leader := self._get_leader(request.group_id)) is None:
             return self._replicas.redirect_to_leader(request.group_id)
-        return JoinReply(await leader.reconfigurator.admit_member(request))
+        return JoinReply(await leader.reconfigurator.admit_member(request), leader.term)
 
     async def _handle_member_status(
-        self, request: messages.MemberStatusRequest, _: Sender
+        self, request: messages.MemberStatusRequest, sender: Sender
     ) -> MemberStatusReply | Redirect:
-        if request.group_id in self._membership.dissolved_group_ids:
-            return MemberStatusReply(MemberStatus.REMOVED)
-        if (leader := self._get_leader(request.group_id)) is None:
-            return self._replicas.redirect_to_leader(request.group_id)
-        return MemberStatusReply(await leader.reconfigurator.check_member_status(request))
+        group_id, dissolved_groups = request.group_id, self._membership.dissolved_groups
+        if group_id in dissolved_groups:
+            return MemberStatusReply(MemberStatus.REMOVED, dissolved_groups[group_id])
+        leader, replica = self._get_leader(group_id), self._replicas.get_replica(group_id)
+        if leader is None or replica is None:
+            return self._replicas.redirect_to_leader(group_id)
+        log = replica.log
+        log.accept_lineage(request.lineage, sender.peer)  # Ends this log, if it has lost a fork.
+        if any(member.peer.name == sender.peer.name for member in log.configuration.members):
+            # The peer has a new id, and keeps its log.
+            member = Member(request.member_id, sender.peer, is_voter=False)
+            await leader.reconfigurator.admit_member(
+                messages.JoinRequest(group_id, member, verify_address=False)
+            )
+        status = await leader.reconfigurator.check_member_status(request)
+        return MemberStatusReply(status, log.build_lineage())
 
     def _handle_removal_notice(self, notice: messages.RemovalNotice, _: Sender) -> None:
         if self._membership.current:

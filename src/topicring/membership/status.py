@@ -9,6 +9,7 @@ from topicring.membership.messages import (
     GET_FRESH_RECORD,
     GET_MEMBER_STATUS,
     MemberStatus,
+    MemberStatusReply,
     MemberStatusRequest,
 )
 from topicring.model.errors import TopicringError
@@ -24,13 +25,13 @@ MIN_SILENCE_BEFORE_SWEEP = 10.0
 
 async def fetch_member_status(
     context: ReplicaContext, range_map: RangeMap, replica: Replica, is_leaving: bool
-) -> MemberStatus | None:
+) -> MemberStatusReply | None:
     """Return None if neither the group nor a sweep of the ring determines the status."""
     group_id, member_id = replica.identity.group_id, replica.identity.member_id
-    request = MemberStatusRequest(group_id, member_id, is_leaving)
-    group = GroupCaller(context, group_id, replica.log.configuration.members)
+    request = MemberStatusRequest(group_id, member_id, is_leaving, replica.log.build_lineage())
+    group = GroupCaller(context, group_id, replica.log.list_contacts())
     try:
-        return (await group.call(GET_MEMBER_STATUS, request, CALL_TIMEOUT)).status
+        return await group.call(GET_MEMBER_STATUS, request, CALL_TIMEOUT)
     except TopicringError:
         pass
 
@@ -40,7 +41,8 @@ async def fetch_member_status(
     is_on_map = range_map.get_record(group_id) is not None
     if is_leader_silent() and range_map.is_complete and not is_on_map:
         is_dissolved = await _is_group_dissolved(context, range_map, group_id)
-        return MemberStatus.GROUP_DISSOLVED if is_dissolved and is_leader_silent() else None
+        if is_dissolved and is_leader_silent():
+            return MemberStatusReply(MemberStatus.GROUP_DISSOLVED, None)
     return None
 
 

@@ -4,7 +4,8 @@ import msgspec
 
 from topicring.curve.interval import Interval
 from topicring.membership.fences import Fence
-from topicring.model.ring import MemberId, PeerInfo
+from topicring.model.ring import GroupId, PeerInfo
+from topicring.raft.core.state import Configuration, Lineage, Tombstone
 from topicring.raft.storage.disk import Identity
 from topicring.replica.commands import Takeover
 from topicring.replica.handoff.steps import Incoming, Outgoing
@@ -24,10 +25,10 @@ class MemberReport(msgspec.Struct, array_like=True):
     identity: Identity
     peer: PeerInfo
     last_position: tuple[int, int]
-    # The voters that could elect this member; empty if it cannot campaign.
-    electorate: tuple[MemberId, ...]
+    lost_position: tuple[int, int]
+    configuration: Configuration  # The latest one.
+    lineage: Lineage
     has_leader: bool
-    is_recovering: bool
     is_fenced: bool
     confirmed_state: StateSummary | None  # Set by a leader whose majority has confirmed it.
 
@@ -45,6 +46,8 @@ class SurveyReply(msgspec.Struct, array_like=True):
     fences: list[Fence]
     highest_generation: int
     wall_time: float
+    # Limit its votes in groups of which it has no copy. None if it casts none: its disk has failed.
+    tombstones: dict[GroupId, Tombstone] | None
 
 
 class TakeoverRequest(msgspec.Struct, array_like=True):

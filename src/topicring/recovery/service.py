@@ -62,6 +62,7 @@ class RecoveryService:
             self._fences.fences,
             highest_generation,
             self._context.runtime.get_wall_time(),
+            None if self._membership.disk_error else self._membership.tombstones.tombstones,
         )
 
     async def _handle_inspection(self, identity: Identity, _: Sender) -> StateSummary:
@@ -107,9 +108,10 @@ class RecoveryService:
             identity=replica.identity,
             peer=self._context.endpoint.local,
             last_position=log.last_position,
-            electorate=log.get_electorate(),
+            lost_position=log.lost_position,
+            configuration=log.latest_configuration,
+            lineage=log.build_lineage(),
             has_leader=log.leader is not None,
-            is_recovering=log.is_recovering,
             is_fenced=is_fenced,
             confirmed_state=_summarize_state(replica.state) if is_confirmed else None,
         )

@@ -7,6 +7,8 @@ from dataclasses import dataclass
 from topicring.membership.fences import Fence
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord
+from topicring.raft.core import rules
+from topicring.raft.core.state import Tombstone
 from topicring.recovery.messages import (
     INSPECT_COPY,
     SURVEY_PEER,
@@ -75,19 +77,27 @@ async def survey_peers(endpoint: Endpoint, peers: list[PeerInfo], request: Surve
     for reply in replies.values():
         if reply.member:
             members.setdefault(reply.member.identity.group_id, []).append(reply.member)
-    groups = [await _inspect_group(endpoint, members[group_id]) for group_id in sorted(members)]
+    groups = [
+        await _inspect_group(endpoint, members[group_id], replies) for group_id in sorted(members)
+    ]
     unreachable_peers = [peer for peer in results if peer.name not in replies]
     return Survey(replies, unreachable_peers, groups, request.fences)
 
 
-async def _inspect_group(endpoint: Endpoint, members: list[MemberReport]) -> SurveyedGroup:
+async def _inspect_group(
+    endpoint: Endpoint, members: list[MemberReport], replies: dict[str, SurveyReply]
+) -> SurveyedGroup:
+    # The term of a stale fork proves nothing.
+    members = [
+        each for each in members if not any(_is_newer(other, each) for other in members)
+    ] or members
     members = sorted(members, key=lambda m: (m.last_position, m.peer.name), reverse=True)
     for member in members:
         if member.confirmed_state is not None:
             return SurveyedGroup(member, member.confirmed_state)
     best = members[0]
     unfenced = [member for member in members if not member.is_fenced]
-    if any(member.has_leader or _can_win_election(member, unfenced) for member in unfenced):
+    if any(member.has_leader or _can_win_election(member, replies) for member in unfenced):
         names = ", ".join(sorted(member.peer.name for member in unfenced))
         raise UnavailableError(
             f"group {best.identity.group_id:x} (reachable: {names}) has a leader or can still "
@@ -98,12 +108,35 @@ async def _inspect_group(endpoint: Endpoint, members: list[MemberReport]) -> Sur
     )
 
 
-def _can_win_election(candidate: MemberReport, members: list[MemberReport]) -> bool:
-    voters = [
-        member
-        for member in members
-        if member.identity.member_id in candidate.electorate
-        and member.last_position <= candidate.last_position
-    ]
-    counted = 0 if candidate.is_recovering else sum(not voter.is_recovering for voter in voters)
-    return 2 * counted > len(candidate.electorate) or 0 < len(voters) == len(candidate.electorate)
+def _is_newer(member: MemberReport, other: MemberReport) -> bool:
+    index = rules.find_fork_index(member.lineage, other.lineage)
+    return index is not None and rules.is_fork_newer(member.lineage, other.lineage, index)
+
+
+def _can_win_election(candidate: MemberReport, replies: dict[str, SurveyReply]) -> bool:
+    """Return whether the surveyed peers would elect `candidate`, if they reached each other."""
+    configuration, position = candidate.configuration, candidate.last_position
+    group_id = candidate.identity.group_id
+    voter_ids = set()
+    lossy_by_name: dict[str, bool] = {}  # Of the peers that would vote.
+    for name in {member.peer.name for member in configuration.get_slots()} & replies.keys():
+        member, tombstones = replies[name].member, replies[name].tombstones
+        if member is not None and member.identity.group_id == group_id:
+            if member.last_position <= position and not member.is_fenced:
+                voter_ids.add(member.identity.member_id)
+                lossy_by_name[name] = rules.may_lack_entries(
+                    member.last_position, member.lost_position, position
+                )
+        elif tombstones is not None:
+            tombstone = tombstones.get(group_id, Tombstone())
+            if rules.is_past_tombstone(position, candidate.lineage, tombstone):
+                lossy_by_name[name] = tombstone.winner is None
+    _, last_index = position
+    is_voter = candidate.identity.member_id in configuration.get_voter_ids()
+    return last_index > 0 and (
+        (is_voter and rules.has_quorum(configuration, voter_ids))
+        or (
+            rules.has_all_electors(configuration, lossy_by_name)
+            and rules.has_intact_copy(configuration, last_index, sum(lossy_by_name.values()))
+        )
+    )

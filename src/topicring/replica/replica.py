@@ -89,6 +89,15 @@ class Replica:
         finally:
             timer.cancel()
 
+    async def wait_until_acknowledged(self, timeout: float) -> None:
+        """Return once the state that is applied now survives every tolerated loss of disks.
+
+        With 3 voters, a committed entry may be on only 2 disks. On a follower that does not know,
+        this raises `UnavailableError`.
+        """
+        if self.log.acknowledged_index < self.log.applied_index:
+            await self.propose(None, timeout)
+
     async def wait_until(self, condition: Callable[[], object]) -> None:
         """Wait for a condition on the log or the state, for as long as the replica is open."""
         await self.changed.wait_until(lambda: self.is_closed or condition())

@@ -130,7 +130,7 @@ class Peer:
     def _get_role(self) -> Role:
         if (replica := self.membership.replica) is None:
             return "failed" if self.membership.disk_error else "joining"
-        if replica.log.is_recovering:
+        if not replica.log.is_admitted:
             return "recovering"
         if replica.log.is_leader:
             return "leader"

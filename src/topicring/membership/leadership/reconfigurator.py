@@ -139,9 +139,12 @@ class Reconfigurator:
         self, removed: Sequence[Member], next_group_id: GroupId | None = None
     ) -> None:
         """Tell `removed` members to delete their copies."""
+        group_id, lineage = self._replica.identity.group_id, self._log.build_lineage()
+        names = {member.peer.name for member in self._log.configuration.members}
         for member in removed:
-            notice = RemovalNotice(self._replica.identity.group_id, member.id, next_group_id)
-            self._context.endpoint.send(member.peer, NOTIFY_REMOVAL, notice)
+            if member.peer.name not in names:  # Otherwise only its id was replaced.
+                notice = RemovalNotice(group_id, member.id, next_group_id, lineage)
+                self._context.endpoint.send(member.peer, NOTIFY_REMOVAL, notice)
 
     async def transfer_leadership(self) -> None:
         """Avoid an election timeout, if another voter is caught up."""
@@ -203,7 +206,7 @@ class Reconfigurator:
         voters = [member.peer.name for member in members if member.is_voter]
         logger.info("voters are %s, with %d learners", ",".join(voters), len(members) - len(voters))
         if removed_ids:
-            # With fewer than 5 voters, a learner may have held the third copy of a write.
+            # A removed voter may have held the third copy of a write.
             await self._replica.propose(None, CHANGE_TIMEOUT)
 
     async def _plan_confirmed_members(self) -> tuple[Member, ...] | None:

@@ -2,45 +2,69 @@
 
 import math
 
-from topicring.model.ring import MemberId, generate_id
+from topicring.model.ring import MemberId, PeerInfo, generate_id
 from topicring.raft.core import rules
 from topicring.raft.core.local import LocalState
 from topicring.raft.core.messages import Vote, VoteRequest
+from topicring.raft.core.state import Tombstone
+from topicring.raft.core.timing import Timing
 
 _FIRST_RETRY_FRACTION = 0.1  # Of the heartbeat interval.
 _RETRY_BACKOFF = 1.5
 
 
-def build_vote(local: LocalState, campaign_id: int, now: float) -> Vote:
+def build_vote(local: LocalState, request: VoteRequest, now: float) -> Vote:
+    position = local.log.last_position
     return Vote(
-        local.term,
-        campaign_id,
-        local.incarnation,
-        local.is_recovering,
-        local.get_lease_horizon(now),
-        rules.get_voted_deadline(local.highest_deadline, local.lease.confirmed_request > 0),
-        local.get_wall_time(),
+        term=local.term,
+        campaign_id=request.campaign_id,
+        peer=local.peer,
+        has_copy=True,
+        may_lack_entries=rules.may_lack_entries(position, local.lost_position, request.position),
+        silence=local.get_silence(request.position, now),
+        lease_horizon=local.get_lease_horizon(now),
+        highest_deadline=rules.get_voted_deadline(
+            local.highest_deadline, local.lease.confirmed_request > 0
+        ),
+        wall_time=local.get_wall_time(),
+    )
+
+
+def build_copyless_vote(
+    request: VoteRequest, peer: PeerInfo, tombstone: Tombstone, timing: Timing
+) -> Vote:
+    """Return the vote of a peer without a copy, which may have confirmed any lease."""
+    return Vote(
+        term=0,
+        campaign_id=request.campaign_id,
+        peer=peer,
+        has_copy=False,
+        # A peer that has lost a fork has compared its copy with the candidate's log.
+        may_lack_entries=tombstone.winner is None,
+        silence=math.inf,
+        lease_horizon=rules.add_drift(timing.lease_duration),
+        highest_deadline=math.inf,
+        wall_time=-math.inf,
     )
 
 
 class Campaign:
-    def __init__(
-        self, local: LocalState, pre_votes: dict[MemberId, Vote] | None, now: float
-    ) -> None:
-        """Start a pre-vote if `pre_votes` is None, and otherwise the vote that follows it."""
+    def __init__(self, local: LocalState, now: float, *, is_pre_vote: bool) -> None:
         self._local = local
-        self._id = generate_id(local.rng)
-        self._pre_votes = pre_votes
+        term = local.term + 1 if is_pre_vote else local.term
+        self._request = VoteRequest(
+            term, generate_id(local.rng), is_pre_vote, *local.log.last_position
+        )
         self._retry_interval = local.timing.heartbeat_interval * _FIRST_RETRY_FRACTION
         self._deferred_until = -math.inf
-        self.is_pre_vote = pre_votes is None
+        self.is_pre_vote = is_pre_vote
         self.retry_deadline = now
         self.votes: dict[MemberId, Vote] = {}
         self.lease_horizons: dict[MemberId, float] = {}  # On the local clock.
-        self.handle_vote(local.id, build_vote(local, self._id, now), now)
+        self.handle_vote(local.id, build_vote(local, self._request, now), now)
 
     def handle_vote(self, voter_id: MemberId, vote: Vote, now: float) -> None:
-        if vote.campaign_id == self._id:
+        if vote.campaign_id == self._request.campaign_id:
             self.votes[voter_id] = vote
             self.lease_horizons[voter_id] = now + rules.add_drift(vote.lease_horizon)
 
@@ -50,11 +74,11 @@ class Campaign:
         self.retry_deadline = now + self._retry_interval
         self._retry_interval *= _RETRY_BACKOFF
         local = self._local
-        term = local.term + 1 if self.is_pre_vote else local.term
-        request = VoteRequest(term, self._id, self.is_pre_vote, *local.log.last_position)
-        for voter_id in local.get_voter_ids():
-            if voter_id not in self.votes:
-                local.send_message(voter_id, request)
+        # The process that has a slot's peer now answers, under whichever id it has.
+        names = {vote.peer.name for vote in self.votes.values()}
+        for member in local.log.configuration.get_slots():
+            if member.peer.name not in names:
+                local.send_message(member.id, self._request)
 
     def defer_requests(self, now: float) -> None:
         """Let another candidate finish first. Only once, because that one may be unable to win."""
@@ -67,24 +91,34 @@ class Campaign:
             return False
         if not (self.is_pre_vote or self._local.is_hard_state_synced):
             return False  # The candidate's own vote is not on disk yet.
-        return self._has_majority() or self.is_unanimous()
+        return self._has_quorum() or self._can_recover()
 
-    def is_unanimous(self) -> bool:
-        voter_ids = self._local.get_voter_ids()
-        if any(voter_id not in self.votes for voter_id in voter_ids):
-            return False
-        return self._pre_votes is None or all(
-            rules.is_vote_stable(self.votes[voter_id], self._pre_votes.get(voter_id))
-            for voter_id in voter_ids
-        )
+    def get_electors(self) -> dict[MemberId, Vote]:
+        """Return one vote of each peer with a slot; none if an ordinary quorum has voted."""
+        if self._has_quorum():
+            return {}
+        names = {member.peer.name for member in self._local.log.configuration.get_slots()}
+        latest_ids = {vote.peer.name: member_id for member_id, vote in self.votes.items()}
+        return {each: self.votes[each] for name, each in latest_ids.items() if name in names}
 
-    def _has_majority(self) -> bool:
-        # A leader counts itself in later quorums, so a recovering candidate needs all voters.
-        if not rules.is_counted_in_quorum(self._local.is_recovering):
-            return False
-        voter_ids = {
-            voter_id
-            for voter_id, vote in self.votes.items()
-            if rules.is_counted_in_quorum(vote.is_recovering)
-        }
+    def _has_quorum(self) -> bool:
+        """Only a voter leads after an ordinary election."""
+        return self._local.get_own_voter() is not None and self._has_voted_quorum()
+
+    def _has_voted_quorum(self) -> bool:
+        voter_ids = {voter_id for voter_id, vote in self.votes.items() if vote.has_copy}
         return rules.has_quorum(self._local.log.configuration, voter_ids)
+
+    def _can_recover(self) -> bool:
+        log, votes = self._local.log, self.get_electors().values()
+        if not rules.has_all_electors(log.configuration, {vote.peer.name for vote in votes}):
+            return False
+        lossy_count = sum(vote.may_lack_entries for vote in votes)
+        if not rules.has_intact_copy(log.configuration, log.last_index, lossy_count):
+            return False
+        # Voters that could hold an ordinary election get the time to do so.
+        is_delayed = self.is_pre_vote and (
+            self._has_voted_quorum() or rules.needs_recovery_delay(log.configuration, votes)
+        )
+        silence = min(vote.silence for vote in self.votes.values())
+        return not is_delayed or silence >= self._local.timing.recovery_delay

@@ -22,7 +22,6 @@ class Follower:
         self._round = 0
         self._sequence = 0
         self._rejection: Rejection | None = None
-        self._recovery_index = 0
         self._reported_synced_index = 0
         self._awaited_index = 0
         self._read_configuration()
@@ -57,6 +56,8 @@ class Follower:
         local.leader_heard_at = now
         local.trim_index = append.trim_index
         log.commit_index = append.commit_index
+        if append.acknowledged_index > local.acknowledged_index:
+            local.acknowledged_index = append.acknowledged_index
         self._record_round(append)
         if entries:
             log.append(entries)
@@ -97,13 +98,14 @@ class Follower:
             self._reject_append(append, now)
         self._leader_commit_index = max(self._leader_commit_index, append.commit_index)
         log.commit_index = max(log.commit_index, min(self._leader_commit_index, self._match_index))
+        acknowledged_index = min(append.acknowledged_index, log.commit_index)
+        local.acknowledged_index = max(local.acknowledged_index, acknowledged_index)
         local.trim_index = append.trim_index
         if self._may_hold_copy and append.sync_index > self.sync_index:
             self.sync_index = append.sync_index
-        if append.incarnation == local.incarnation:
-            self._recovery_index = self._recovery_index or append.recovery_index
-            if append.grant is not None and append.grant != local.lease.active_grant:
-                local.lease.add_grant(append.grant, self._match_index)
+        grant = append.grant if append.incarnation == local.incarnation else None
+        if grant is not None and grant != local.lease.active_grant:
+            local.lease.add_grant(grant, self._match_index)
         local.lease.activate_grants(self._match_index)
 
     def handle_snapshot(self, now: float) -> None:
@@ -121,10 +123,6 @@ class Follower:
     def advance(self, now: float) -> None:
         local = self._local
         synced_index = min(self._match_index, local.log.synced_index)
-        if local.is_recovering and 0 < self._recovery_index <= synced_index:
-            local.is_recovering = False
-            local.vote = local.vote or self._leader_id  # It may have lost a vote in this term.
-            self.reply_deadline = now
         if (
             now >= self.reply_deadline
             or self._reported_synced_index < min(synced_index, self.sync_index)
@@ -151,7 +149,6 @@ class Follower:
             synced_index=self._reported_synced_index,
             awaited_index=self._awaited_index,
             rejection=self._rejection,
-            is_recovering=local.is_recovering,
             request=lease.refresh_request(now) if is_requesting else 0,
             is_urgent=is_requesting and lease.is_urgent(now),
             lease_remaining=(remaining := lease.get_remaining(now)),
@@ -165,7 +162,7 @@ class Follower:
         return status
 
     def can_request_grant(self) -> bool:
-        return self._is_member and not (self._local.is_recovering or self.needs_snapshot)
+        return self._is_member and not self.needs_snapshot
 
     def _record_round(self, append: Append) -> None:
         """Whoever confirms a round knows the deadlines that were fixed up to it."""
@@ -185,7 +182,10 @@ class Follower:
 
     def _read_configuration(self) -> None:
         local = self._local
-        self._may_hold_copy = local.id in local.get_voter_ids()
+        # An elector is a learner until the entry after the recovery.
+        self._may_hold_copy = (
+            local.id in local.get_voter_ids() or local.log.configuration.is_recovery
+        )
         self._is_member = local.log.configuration.get_member(local.id) is not None
         if local.id not in rules.get_lease_holder_ids(local.log):
             # Its acknowledgement lets the removal commit; no later commit waits for it.

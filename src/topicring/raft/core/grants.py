@@ -57,8 +57,7 @@ class GrantIssuer:
 
     def is_caught_up(self, progress: Progress, now: float) -> bool:
         return progress is self._own or not (
-            progress.is_recovering
-            or progress.is_closed
+            progress.is_closed
             or self._sender.needs_snapshot(progress)
             or progress.lag.is_lagging(now)
         )

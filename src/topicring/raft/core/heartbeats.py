@@ -63,7 +63,6 @@ class HeartbeatSchedule:
         return len(self._tracker.voters) % 2 == 1 and all(
             follower.lag.round_trip <= _LOW_LATENCY_ROUND_TRIP
             and follower.round >= follower.heartbeat_round
-            and not follower.is_recovering
             for follower in self._tracker.followers.values()
             if not follower.member.is_absent
         )

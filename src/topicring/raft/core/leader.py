@@ -3,7 +3,7 @@
 import math
 from collections.abc import Iterable
 
-from topicring.model.clocks import LeaseMode
+from topicring.model.clocks import CLOCK_QUORUM, LeaseMode
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import COPY_COUNT, Member, MemberId
 from topicring.raft.core import rules
@@ -18,6 +18,7 @@ from topicring.raft.core.messages import Status, TimeoutNow
 from topicring.raft.core.modes import is_mode_valid, set_best_mode, set_mode
 from topicring.raft.core.notifications import NotificationSchedule
 from topicring.raft.core.progress import LeaseBound, Progress
+from topicring.raft.core.recovery import begin_recovery, fill_slots
 from topicring.raft.core.sender import AppendSender
 from topicring.raft.core.state import Configuration, Entry
 from topicring.raft.core.syncs import SyncSelector
@@ -37,7 +38,7 @@ class Leader:
     def __init__(self, local: LocalState, campaign: Campaign, now: float) -> None:
         self._local = local
         self._sender = AppendSender(local)
-        self._electors = campaign.votes if campaign.is_unanimous() else {}
+        self._electors = campaign.get_electors()  # Until their slots are filled.
         self._commit_deadline = math.inf  # When a lease that blocks the commit expires.
         self._next_reading_time = -math.inf
         self._mode_switch_time = math.inf
@@ -50,7 +51,6 @@ class Leader:
         self._broadcast_index = 0  # The last index at the last `advance`.
         self._scheduled: dict[MemberId, Progress] = {}
         self._awaiting_grant: dict[MemberId, Progress] = {}
-        self._recovery_index = 0
         # Ends the joint configuration. An inherited one keeps a removed voter as a learner.
         self._final_members = local.log.configuration.members
 
@@ -61,11 +61,18 @@ class Leader:
         self.successor_id: MemberId | None = None
         self.must_step_down = False
         self.durable_index = 0  # Committed, and on the disks of COPY_COUNT voters.
-        self.first_index = self._append_entry(b"", now)
+        recovery = begin_recovery(local, self._electors) if self._electors else None
+        self.first_index = self._append_entry(b"", now, recovery)
+        # It takes requests once this index is applied: after a recovery, the one that fills slots.
+        self.serving_index = self.first_index + bool(self._electors)
         self.clocks = GroupClocks(local, self.tracker)
         self.grants = GrantIssuer(local, self._sender, self.tracker, self.clocks, self.first_index)
         self._voter_time_offset = 0.0  # From the monotonic clock.
         self._inherit_leases(campaign, now)
+        if self._electors:
+            ids = {each for each, vote in self._electors.items() if vote.has_copy}
+            followers = (item for each, item in self.tracker.followers.items() if each in ids)
+            self.tracker.electors = [self.tracker.own, *followers]
 
     def get_deadline(self) -> float:
         if self._sender.bulk_queue:
@@ -108,7 +115,7 @@ class Leader:
             self.successor_id is None
             and successor is not None
             and successor.member.is_voter
-            and not successor.is_recovering
+            and successor in self.tracker.voters
             and self.tracker.is_reachable(successor, now)
         ):
             self.successor_id = successor_id
@@ -162,10 +169,8 @@ class Leader:
         own.round = self._sender.round = self._sender.round + 1
         local.voter_time = now + self._voter_time_offset
         own.synced_index = local.log.synced_index
-        if self._recovery_index > local.log.last_index:
-            self._append_entry(b"", now)
         self._advance_commit(now)
-        if local.log.configuration.is_joint or now >= self._mode_switch_time:
+        if self._electors or local.log.configuration.is_joint or now >= self._mode_switch_time:
             self._advance_configuration(now)
         if now >= self._notifications.deadline:
             self._expedite_notifications()
@@ -202,7 +207,7 @@ class Leader:
     def _check_available(self, now: float) -> None:
         if self.successor_id is not None:
             raise NotLeaderError(f"leadership is being transferred to member {self.successor_id}")
-        if not self.tracker.has_reachable_majority(now):
+        if self._electors or not self.tracker.has_reachable_majority(now):
             raise UnavailableError("no majority of the group's voters is reachable")
 
     def _plan_change(self, members: tuple[Member, ...], now: float) -> Configuration:
@@ -214,11 +219,15 @@ class Leader:
         return begin_change(log.configuration, members)
 
     def _advance_configuration(self, now: float) -> None:
-        """End a joint configuration, and turn leases on if the members allow them."""
+        """End a recovery or a joint configuration, and turn leases on if the members allow them."""
         log = self._local.log
         if rules.can_change_members(log, self.first_index):
             configuration = log.configuration
-            if configuration.is_joint:
+            if self._electors:
+                configuration = fill_slots(configuration, self._electors)
+                self._electors, self.tracker.electors = {}, []
+                self._final_members = configuration.members
+            elif configuration.is_joint:
                 configuration = finish_change(configuration, self._final_members)
             self._append_configuration(set_best_mode(configuration), b"", now)
 
@@ -254,6 +263,9 @@ class Leader:
         self.tracker.own.lease = LeaseBound(lease.expiry, own_deadline)
         expiry = rules.get_inherited_lease_expiry(campaign.lease_horizons)
         deadline = rules.get_inherited_deadline(campaign.votes.values())
+        if 0 < sum(vote.has_copy for vote in self._electors.values()) < CLOCK_QUORUM:
+            # Deadlines need 5 voters. With 3 of their disks gone, too few clocks could end them.
+            deadline = -math.inf
         self._update_members(LeaseBound(expiry, deadline), now)
         for voter_id, vote in campaign.votes.items():
             if (voter := self.tracker.followers.get(voter_id)) is not None:
@@ -277,15 +289,6 @@ class Leader:
         self.grants.set_lease(follower, LeaseBound(expiry, status.lease_deadline))
         self.grants.update_highest_deadline()
         self._scheduled[follower.member.id] = follower
-        if not status.is_recovering:
-            return
-        vote = self._electors.get(follower.member.id)
-        follower.is_elector = vote is not None and vote.incarnation == status.incarnation
-        if follower.is_elector:
-            follower.recovery_index = self.first_index
-            follower.needs_heartbeat = True
-        else:
-            follower.recovery_index = self._recovery_index = log.last_index + 1
 
     def _advance_commit(self, now: float) -> None:
         local, log = self._local, self._local.log
@@ -302,12 +305,15 @@ class Leader:
             if not commits_configuration:
                 break
             self._update_members(LeaseBound(), now)
-            self.must_step_down |= local.id not in local.get_voter_ids()
-        if self.durable_index < log.commit_index:
+            self.must_step_down |= not self._electors and local.id not in local.get_voter_ids()
+        # The electors are not a quorum, and a later configuration may have none yet.
+        is_settled = log.configuration.index <= log.commit_index and not self._electors
+        if self.durable_index < log.commit_index and is_settled:
             copied_index = self.tracker.get_copied_index()
             # A new voter's copy counts once that voter has the configuration that promotes it.
             if copied_index >= log.configuration.index:
                 self.durable_index = min(log.commit_index, copied_index)
+                local.acknowledged_index = max(local.acknowledged_index, self.durable_index)
             if self.durable_index == log.last_index:
                 self._syncs.record_durable_log()
 

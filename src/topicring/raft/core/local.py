@@ -4,13 +4,13 @@ import math
 import random
 from collections.abc import Callable
 
-from topicring.model.ring import Member, MemberId, generate_id
+from topicring.model.ring import Member, MemberId, PeerInfo, generate_id
 from topicring.raft.core import rules
 from topicring.raft.core.decay import DecayingValue
 from topicring.raft.core.lease import LeaseHolder
 from topicring.raft.core.log import EntryLog
 from topicring.raft.core.messages import Message
-from topicring.raft.core.state import HardState
+from topicring.raft.core.state import HardState, Position, Tombstone
 from topicring.raft.core.timing import Timing
 
 _ALLOWANCE_HALF_LIFE = 5.0
@@ -31,8 +31,19 @@ class LocalState:
         rng: random.Random,
         get_wall_time: Callable[[], float],
         now: float,
+        *,
+        peer: PeerInfo,
+        lost_position: Position = (0, 0),
+        min_position: Position = (0, 0),
     ) -> None:
+        """`lost_position` is how far an earlier id of this peer is known to have synced.
+
+        `min_position` is that of the peer's tombstone.
+        """
         self.id = member_id
+        self.peer = peer
+        self.lost_position = lost_position
+        self.tombstone = Tombstone(min_position)
         self.incarnation = generate_id(rng)
         self.timing = timing
         self.rng = rng
@@ -43,12 +54,14 @@ class LocalState:
 
         self.term = hard_state.term
         self.vote = hard_state.vote
-        self.is_recovering = hard_state.is_recovering
+        self.acknowledged_index = hard_state.acknowledged_index
         self.synced_hard_state = hard_state
 
         self.leader_id: MemberId | None = None
         # Starts at `now`, because the previous process may have just confirmed a leader.
         self.leader_heard_at = now
+        self.other_leader_heard_at = now  # Of one that addresses another id of this peer.
+        self._newest_candidate: tuple[Position, float] = ((0, 0), now)  # With when it was heard.
         self.is_low_latency = False
         self.heartbeat_interval = timing.heartbeat_interval
         self.trim_index = 0
@@ -61,16 +74,12 @@ class LocalState:
 
     @property
     def hard_state(self) -> HardState:
-        return HardState(self.term, self.vote, self.is_recovering)
+        return HardState(self.term, self.vote, acknowledged_index=self.acknowledged_index)
 
     @property
     def is_hard_state_synced(self) -> bool:
         synced = self.synced_hard_state
-        return (
-            self.term == synced.term
-            and self.vote == synced.vote
-            and self.is_recovering == synced.is_recovering
-        )
+        return self.term == synced.term and self.vote == synced.vote
 
     def set_low_latency(self, is_low_latency: bool) -> None:
         timing = self.timing
@@ -88,6 +97,17 @@ class LocalState:
             if self.id in configuration.get_voter_ids():
                 return configuration.get_member(self.id)
         return None
+
+    def record_candidate(self, position: Position, now: float) -> None:
+        newest_position, heard_at = self._newest_candidate
+        if position >= newest_position or now - heard_at > self.timing.recovery_delay:
+            self._newest_candidate = position, now
+
+    def get_silence(self, position: Position, now: float) -> float:
+        """Return the seconds since this member heard of a leader, or of a log after `position`."""
+        newest_position, heard_at = self._newest_candidate
+        heard_at = heard_at if newest_position > position else -math.inf
+        return now - max(self.leader_heard_at, self.other_leader_heard_at, heard_at)
 
     def get_lease_horizon(self, now: float) -> float:
         """Return the seconds until every lease that this member confirmed has expired."""

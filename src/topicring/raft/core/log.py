@@ -43,13 +43,17 @@ class EntryLog:
         return self._offsets[-1] - self._offsets[0]
 
     def get_active_configurations(self) -> list[Configuration]:
-        """Return the latest configuration, after its predecessor if it may be uncommitted.
+        """Return the last configuration that is known to be committed, and all later ones.
 
-        The first one is always committed, because a change is appended only after the previous
-        change has committed.
+        A change is appended only after the previous one has committed, but a recovery need not be.
         """
-        is_committed = self.configuration.index <= self.commit_index
-        return self._configurations[-1 if is_committed else -2 :]
+        configurations = self._configurations
+        start = len(configurations) - 1
+        while start and configurations[start].index > self.commit_index:
+            start -= 1
+            if not configurations[start + 1].is_recovery:
+                break
+        return configurations[start:]
 
     def get_entry(self, index: int) -> Entry:
         if not self.base_index < index <= self.last_index:

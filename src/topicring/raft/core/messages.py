@@ -4,7 +4,8 @@ import math
 
 import msgspec
 
-from topicring.raft.core.state import Entry
+from topicring.model.ring import PeerInfo
+from topicring.raft.core.state import Entry, Position
 
 
 class Grant(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -42,6 +43,7 @@ class Append(_Message, frozen=True, tag=0):
     previous_term: int
     entries: tuple[Entry, ...]
     commit_index: int
+    acknowledged_index: int
     trim_index: int  # No member needs the entries up to this index from the log.
     sync_index: int  # A member that may hold a copy syncs up to this index at once, and replies.
     needs_reply: bool
@@ -49,9 +51,8 @@ class Append(_Message, frozen=True, tag=0):
     is_log_start: bool  # The leader has no earlier entries: a mismatch requires a snapshot.
     highest_deadline: float  # Of the group's leases that may not have expired.
     voter_time: float  # The median of the voters' wall clocks.
-    incarnation: int  # The receiver's incarnation that the next two fields apply to.
+    incarnation: int  # The receiver's incarnation that `grant` applies to.
     grant: Grant | None
-    recovery_index: int  # If not 0, the receiver has recovered once it has synced this index.
 
 
 class Status(_Message, frozen=True, tag=1):
@@ -64,7 +65,6 @@ class Status(_Message, frozen=True, tag=1):
     synced_index: int
     awaited_index: int  # A reader waits to learn that this index has committed.
     rejection: Rejection | None
-    is_recovering: bool
     request: int  # The latest request for a grant; 0 if there is none.
     is_urgent: bool  # The grant should not wait for the next heartbeats.
     lease_remaining: float
@@ -83,13 +83,19 @@ class VoteRequest(_Message, frozen=True, tag=2):
     last_term: int
     last_index: int
 
+    @property
+    def position(self) -> Position:
+        return self.last_term, self.last_index
+
 
 class Vote(_Message, frozen=True, tag=3):
     """A granted vote or pre-vote. Refusals are not sent."""
 
     campaign_id: int
-    incarnation: int
-    is_recovering: bool
+    peer: PeerInfo
+    has_copy: bool  # If not, the voter stores neither this vote nor entries.
+    may_lack_entries: bool  # It knows that its disk has lost entries that the candidate may lack.
+    silence: float  # Seconds since it heard of a leader, or of a log newer than the candidate's.
     lease_horizon: float  # Seconds until every lease that this voter confirmed has expired.
     highest_deadline: float  # Of those leases.
     wall_time: float

@@ -42,15 +42,16 @@ class Node:
         self._write_deadline: float | None = None
         self._election_timeout = 0.0
         self._election_count = 0  # Terms that this member has started since it knew a leader.
+        self._campaigned_at = now
         self._reset_election_timer(now)
 
-        voter_ids = local.get_voter_ids()
-        for voter_id in voter_ids:
-            if voter_id != local.id:
-                local.send_message(voter_id, TermAnnouncement(local.term))
+        slots = local.log.configuration.get_slots()
+        for member in slots:
+            if member.peer.name != local.peer.name:
+                local.send_message(member.id, TermAnnouncement(local.term))
         # A new or restarted group need not wait for a timeout; a running one refuses the pre-vote.
-        if voter_ids[0] == local.id and self._can_campaign():
-            self._campaign = Campaign(local, None, now)
+        if slots and slots[0].peer.name == local.peer.name and self._can_campaign(now):
+            self._campaign = Campaign(local, now, is_pre_vote=True)
 
     def try_append_fast_path(self, append: Append, now: float) -> bool:
         """Try `Follower.try_append_fast_path`. If it succeeds, no `advance` has to follow."""
@@ -66,12 +67,20 @@ class Node:
             self._election_deadline = now + self._election_timeout
         return is_handled
 
+    def convert_misaddressed(self, message: Message, now: float) -> Message | None:
+        """Return what this member may take from a message to another id of its peer."""
+        if isinstance(message, Append):
+            self.local.other_leader_heard_at = now
+            return TermAnnouncement(message.term)
+        return message if isinstance(message, VoteRequest | TermAnnouncement) else None
+
     def handle_message(self, sender_id: MemberId, message: Message, now: float) -> bool:
         """Return whether `advance` has to follow."""
         local = self.local
         if self.leader is not None and type(message) is Status and message.term == local.term:
             return self.leader.handle_status(sender_id, message, now)
         if isinstance(message, VoteRequest) and message.is_pre_vote:
+            local.record_candidate(message.position, now)
             self._handle_pre_vote_request(sender_id, message, now)
             return True
         if message.term > local.term:
@@ -148,7 +157,6 @@ class Node:
             log.synced_index < role.sync_index
             or local.leader_id is None
             or now >= self._write_deadline
-            or local.is_recovering
             or not local.is_hard_state_synced
             or log.count_bytes(log.synced_index, log.last_index) >= _MAX_DEFERRED_BYTES
         )
@@ -184,8 +192,8 @@ class Node:
                 self._handle_append(sender_id, message, now)
             case VoteRequest():
                 self._handle_vote_request(sender_id, message, now)
-            case TimeoutNow() if self._can_campaign() and not self.local.is_recovering:
-                self._begin_election({}, now)
+            case TimeoutNow() if self._can_campaign(now):
+                self._begin_election(now)
 
     def _handle_append(self, leader_id: MemberId, append: Append, now: float) -> None:
         if self.leader is not None:
@@ -204,12 +212,12 @@ class Node:
         if request.term <= local.term:
             local.send_message(candidate_id, TermAnnouncement(local.term))
             return
-        if self._has_live_leader(now) or not rules.is_candidate_current(request, local.log):
+        if self._has_live_leader(now) or not self._is_acceptable(request):
             return
-        local.send_message(candidate_id, build_vote(local, request.campaign_id, now))
+        local.send_message(candidate_id, build_vote(local, request, now))
         # A split vote outlasts the leases. So a voter postpones its first campaign for an earlier
         # candidate, and of two concurrent pre-votes the lower one waits.
-        candidate_rank = (request.last_term, request.last_index, candidate_id)
+        candidate_rank = (*request.position, candidate_id)
         if self._campaign is None:
             timeout = self._election_timeout + local.timing.heartbeat_interval
             self._election_deadline = max(self._election_deadline, local.leader_heard_at + timeout)
@@ -221,12 +229,17 @@ class Node:
     ) -> None:
         local = self.local
         is_available = rules.is_vote_available(local.vote, candidate_id)
-        if is_available and rules.is_candidate_current(request, local.log):
+        if is_available and self._is_acceptable(request):
             local.vote = candidate_id
-            vote = build_vote(local, request.campaign_id, now)
+            vote = build_vote(local, request, now)
             self._unsynced_vote = (candidate_id, vote, False)
             self._campaign = None
             self._reset_election_timer(now)
+
+    def _is_acceptable(self, request: VoteRequest) -> bool:
+        return rules.is_candidate_current(request, self.local.log) and rules.is_past_tombstone(
+            request.position, None, self.local.tombstone
+        )
 
     def _has_live_leader(self, now: float) -> bool:
         local = self.local
@@ -236,10 +249,19 @@ class Node:
         is_recent = now - local.leader_heard_at < timeout + local.get_delay_allowance(now)
         return self.leader is not None or (local.leader_id is not None and is_recent)
 
-    def _can_campaign(self) -> bool:
-        """A voter whose removal may be uncommitted campaigns too: its log may be the longest."""
-        is_voter = self.local.get_own_voter() is not None
-        return is_voter and self.local.log.last_index > 0 and not self.is_installing
+    def _can_campaign(self, now: float) -> bool:
+        """Any copy may be the only newest one. But a peer without a slot tries late and rarely."""
+        local, log = self.local, self.local.log
+        if self.is_installing or not log.last_index:
+            return False
+        if not rules.is_past_tombstone(log.last_position, None, local.tombstone):
+            return False
+        silence = min(local.get_silence(log.last_position, now), now - self._campaigned_at)
+        return silence >= local.timing.recovery_delay or any(
+            member.peer.name == local.peer.name
+            for configuration in log.get_active_configurations()
+            for member in configuration.get_slots()
+        )
 
     def _get_election_deadline(self, now: float) -> float:
         return self._election_deadline + self.local.get_election_delay(now)
@@ -257,28 +279,27 @@ class Node:
             local.leader_id = None
             self._reset_election_timer(now)
             # A slow fsync of a vote must not make this member interrupt that election.
-            if self._can_campaign() and local.is_hard_state_synced:
-                self._campaign = Campaign(local, None, now)
+            if self._can_campaign(now) and local.is_hard_state_synced:
+                self._campaign, self._campaigned_at = Campaign(local, now, is_pre_vote=True), now
         while self._campaign is not None and self._campaign.is_won(now):
             if self._campaign.is_pre_vote:
-                self._begin_election(self._campaign.votes, now)
+                self._begin_election(now)
             else:
                 self._become_leader(self._campaign, now)
         if self._campaign is not None:
             self._campaign.send_requests(now)
 
-    def _begin_election(self, pre_votes: dict[MemberId, Vote], now: float) -> None:
+    def _begin_election(self, now: float) -> None:
         self._enter_term(self.local.term + 1, now)
         self.local.vote = self.local.id
         self._election_count += 1
         self._reset_election_timer(now)
-        self._campaign = Campaign(self.local, pre_votes, now)
+        self._campaign = Campaign(self.local, now, is_pre_vote=False)
 
     def _become_leader(self, campaign: Campaign, now: float) -> None:
         self._campaign = None
         self._election_count = 0
         self.local.leader_id = self.local.id
-        self.local.is_recovering = False
         self.leader = Leader(self.local, campaign, now)
 
     def _enter_term(self, term: int, now: float) -> None:

@@ -58,9 +58,9 @@ class Progress:
     __slots__ = (
         "appended_index", "bulk_index", "can_hold_lease", "clock", "confirmed_request", "grant",
         "heard_at", "heartbeat_round", "heartbeat_time", "incarnation", "incarnation_round",
-        "is_closed", "is_elector", "is_recovering", "is_urgent", "lag", "last_request", "lease",
+        "is_closed", "is_urgent", "lag", "last_request", "lease",
         "member", "needs_heartbeat", "next_index", "pending_requests", "read_rate",
-        "recovery_index", "rewind_round", "round", "selected_index", "sent_commit_index",
+        "rewind_round", "round", "selected_index", "sent_commit_index",
         "sequence", "sync_index", "synced_index", "window_index",
     )  # fmt: skip
 
@@ -83,7 +83,7 @@ class Progress:
         self.reset_incarnation(0, 0, next_index)
 
     def reset_incarnation(self, incarnation: int, current_round: int, target_index: int) -> None:
-        """Forget what an earlier process reported: its disk may have been rolled back."""
+        """Forget what an earlier process reported: it may have lost unsynced entries."""
         self.incarnation = incarnation
         self.incarnation_round = current_round
         self.sequence = 0
@@ -94,10 +94,6 @@ class Progress:
         self.lag = LagMonitor(target_index)
         self.clock = MemberClock()
         self.is_closed = False
-
-        self.is_recovering = False
-        self.is_elector = False  # This incarnation voted in the leader's all-voters election.
-        self.recovery_index = 0
 
         self.last_request = 0
         self.is_urgent = False
@@ -113,7 +109,6 @@ class Progress:
         self.round = status.round
         self.appended_index = status.appended_index
         self.synced_index = status.synced_index
-        self.is_recovering = status.is_recovering
         self.is_urgent = status.is_urgent
         self.read_rate = status.read_rate
         self.lag.record_append(status.appended_index, now)

@@ -11,7 +11,10 @@ from topicring.model.ring import COPY_COUNT, MAX_CLOCK_DRIFT, VOTER_COUNT, Membe
 from topicring.raft.core.log import EntryLog
 from topicring.raft.core.messages import Status, Vote, VoteRequest
 from topicring.raft.core.progress import LeaseBound, Progress
-from topicring.raft.core.state import Configuration
+from topicring.raft.core.state import Configuration, Lineage, Position, Tombstone
+
+# The fault model's limit on the peers of one configuration that have lost data.
+MAX_LOSSY_ELECTORS = COPY_COUNT - 1
 
 
 def add_drift(duration: float) -> float:
@@ -20,11 +23,6 @@ def add_drift(duration: float) -> float:
 
 
 # Quorums
-
-
-def is_counted_in_quorum(is_recovering: bool) -> bool:
-    """A recovering member may have lost votes and entries that it acknowledged."""
-    return not is_recovering
 
 
 def get_majority_value(values: Sequence[int], slot_count: int) -> int:
@@ -57,17 +55,7 @@ def is_vote_available(vote: MemberId | None, candidate_id: MemberId) -> bool:
 
 
 def is_candidate_current(request: VoteRequest, log: EntryLog) -> bool:
-    return (request.last_term, request.last_index) >= log.last_position
-
-
-def is_vote_stable(vote: Vote, pre_vote: Vote | None) -> bool:
-    """In an all-voters election, a recovering voter must have restarted before any vote was cast.
-
-    Otherwise it may have lost a vote for a later term, which another voter started after voting.
-    """
-    return not vote.is_recovering or (
-        pre_vote is not None and pre_vote.incarnation == vote.incarnation
-    )
+    return request.position >= log.last_position
 
 
 def get_inherited_lease_expiry(horizons: Mapping[MemberId, float]) -> float:
@@ -86,6 +74,85 @@ def get_voted_deadline(highest_deadline: float, has_grant: bool) -> float:
     The grant proves that its leader was still current after this process had started.
     """
     return highest_deadline if has_grant else math.inf
+
+
+# Recovery elections. recovery.py describes them.
+
+
+def has_all_electors(configuration: Configuration, names: Container[str]) -> bool:
+    """Any peer with a slot may hold the only copy of an acknowledged entry that is still intact."""
+    return all(member.peer.name in names for member in configuration.get_slots())
+
+
+def may_lack_entries(position: Position, lost_position: Position, candidate: Position) -> bool:
+    """The elector has not copied the range yet, or its watermark was ahead of the candidate."""
+    return position == (0, 0) or lost_position > candidate
+
+
+def has_intact_copy(configuration: Configuration, last_index: int, lossy_count: int) -> bool:
+    """One of the COPY_COUNT copies of each write must remain. A new ring has no write to lose."""
+    is_new_ring = configuration.settings.is_first_group and last_index == 1
+    return lossy_count <= MAX_LOSSY_ELECTORS or is_new_ring
+
+
+def needs_recovery_delay(configuration: Configuration, electors: Iterable[Vote]) -> bool:
+    """The old disks of a small group that has since grown look like a power cut.
+
+    The delay lets the current members speak up. After the reboot of a group's only host, those
+    that ran there cannot be paused.
+    """
+    slots = configuration.get_slots()
+    peers = [vote.peer for vote in electors]
+    hosts = {peer.host for peer in peers} | {member.peer.host for member in slots}
+    boot_ids = {member.peer.boot_id for member in slots}
+    is_host_reboot = len(hosts) == 1 and boot_ids.isdisjoint(peer.boot_id for peer in peers)
+    return len(peers) <= COPY_COUNT and not is_host_reboot
+
+
+def is_past_tombstone(position: Position, lineage: Lineage | None, tombstone: Tombstone) -> bool:
+    """A log that still gives a slot to a removed peer is outdated."""
+    if (winner := tombstone.winner) is not None and lineage is not None:
+        is_forked = find_fork_index(lineage, winner) is not None
+        return not is_forked and lineage.last_index >= winner.acknowledged_index
+    return not tombstone.is_final and position >= tombstone.min_position
+
+
+def get_vacated_ids(
+    configuration: Configuration, electors: Mapping[MemberId, Vote]
+) -> tuple[MemberId, ...]:
+    """An id that has not voted may still run elsewhere, and must complete no later quorum."""
+    return tuple(
+        member.id
+        for member in configuration.get_slots()
+        if member.id in configuration.settings.vacant_ids
+        or not (member.id in electors and electors[member.id].has_copy)
+    )
+
+
+def get_recovered_index(electors: Iterable[Progress]) -> int:
+    """The recovery entry commits only on every elector with a copy: one of them is intact."""
+    return min(elector.synced_index for elector in electors)
+
+
+# Forks. forks.py describes them.
+
+
+def find_fork_index(own: Lineage, other: Lineage) -> int | None:
+    """Return the first index that both logs reach, and at which only one has some recovery."""
+    indices = (recovery.index for recovery in set(own.recoveries) ^ set(other.recoveries))
+    index = min(indices, default=None)
+    return index if index is not None and index <= min(own.last_index, other.last_index) else None
+
+
+def is_fork_newer(own: Lineage, other: Lineage, index: int) -> bool:
+    """If both sides have acknowledged `index`, the one that was recovered there later is stale."""
+    own_id, other_id = (
+        next((each.id for each in lineage.recoveries if each.index == index), 0)
+        for lineage in (own, other)
+    )
+    return own.acknowledged_index >= index and (
+        other.acknowledged_index < index or own_id < other_id
+    )
 
 
 # Commitment
@@ -134,11 +201,6 @@ def is_status_current(status: Status, follower: Progress) -> bool:
     return status.round > follower.incarnation_round
 
 
-def can_finish_recovery(follower: Progress, commit_index: int) -> bool:
-    """An entry created after the restart has committed without the member, or all voters voted."""
-    return follower.is_elector or commit_index >= follower.recovery_index
-
-
 # Leases
 
 
@@ -164,10 +226,7 @@ def is_grant_usable(grant_index: int, match_index: int) -> bool:
 
 
 def has_committed_entries(log: EntryLog, positions: Mapping[MemberId, tuple[int, int]]) -> bool:
-    """A log that could win an election holds every entry committed before `positions` were read.
-
-    `positions` holds the last positions of members that count in quorums.
-    """
+    """A log that could win an election holds every entry committed before `positions` were read."""
     member_ids = {each for each, position in positions.items() if position <= log.last_position}
     return has_quorum(log.configuration, member_ids)
 

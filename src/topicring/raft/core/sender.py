@@ -7,7 +7,6 @@ member that has missed an entry rejects it, and the stream is rewound.
 import msgspec
 
 from topicring.model.ring import MemberId
-from topicring.raft.core import rules
 from topicring.raft.core.local import LocalState
 from topicring.raft.core.messages import Append, Status
 from topicring.raft.core.progress import Progress
@@ -125,9 +124,6 @@ class AppendSender:
         self, follower: Progress, batch: _Batch, needs_reply: bool, is_bulk: bool = False
     ) -> None:
         local, log = self._local, self._local.log
-        can_recover = follower.is_recovering and rules.can_finish_recovery(
-            follower, log.commit_index
-        )
         append = Append(
             term=local.term,
             round=self.round,
@@ -135,6 +131,7 @@ class AppendSender:
             previous_term=batch.previous_term,
             entries=batch.entries,
             commit_index=log.commit_index,
+            acknowledged_index=local.acknowledged_index,
             trim_index=local.trim_index,
             sync_index=follower.sync_index,
             needs_reply=needs_reply,
@@ -144,7 +141,6 @@ class AppendSender:
             voter_time=local.voter_time,
             incarnation=follower.incarnation,
             grant=follower.grant,
-            recovery_index=follower.recovery_index if can_recover else 0,
         )
         follower.next_index += len(batch.entries)
         follower.sent_commit_index = log.commit_index

@@ -5,6 +5,35 @@ import msgspec
 from topicring.model.clocks import LeaseMode
 from topicring.model.ring import Member, MemberId
 
+Position = tuple[int, int]  # The (term, index) of an entry: the order in which logs are compared.
+
+
+class Recovery(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The first entry after a recovery election."""
+
+    index: int
+    id: int  # The wall time, then random bits.
+
+
+class Lineage(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What another member needs to know whether its log has forked from this one."""
+
+    recoveries: tuple[Recovery, ...]
+    last_index: int
+    acknowledged_index: int
+
+    @property
+    def recovery_id(self) -> int:
+        return self.recoveries[-1].id if self.recoveries else 0
+
+
+class Tombstone(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Which candidates a peer refuses, because it has given up a copy of their group."""
+
+    min_position: Position = (0, 0)  # Of its admission since then.
+    is_final: bool = False  # It has not been admitted again, so no current log gives it a slot.
+    winner: Lineage | None = None  # Set if the copy was given up for a fork.
+
 
 class Settings(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """What a configuration holds besides its members. Each id is that of a member.
@@ -17,6 +46,8 @@ class Settings(msgspec.Struct, frozen=True, array_like=True, gc=False):
     # Voters whose slots are vacant: they count toward the size of a set, but never in a quorum.
     vacant_ids: tuple[MemberId, ...] = ()
     lease_mode: LeaseMode = LeaseMode.QUORUM
+    recoveries: tuple[Recovery, ...] = ()  # All in the log, up to this configuration.
+    is_first_group: bool = False  # `bootstrap` created the group, without data.
 
 
 class Entry(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -35,6 +66,11 @@ class Configuration(msgspec.Struct, frozen=True, array_like=True, gc=False):
     @property
     def is_joint(self) -> bool:
         return bool(self.settings.old_voter_ids)
+
+    @property
+    def is_recovery(self) -> bool:
+        recoveries = self.settings.recoveries
+        return bool(recoveries) and recoveries[-1].index == self.index
 
     def get_member(self, member_id: MemberId | None) -> Member | None:
         return next((member for member in self.members if member.id == member_id), None)
@@ -58,7 +94,8 @@ class Configuration(msgspec.Struct, frozen=True, array_like=True, gc=False):
 class HardState(msgspec.Struct, frozen=True, array_like=True, gc=False):
     term: int = 0
     vote: MemberId | None = None
-    is_recovering: bool = False
+    was_recovering: bool = False  # Only release 0.3.0 sets it: the disk may be an old copy.
+    acknowledged_index: int = 0  # A lower bound. A change of it alone needs no write.
 
 
 class SnapshotPoint(msgspec.Struct, frozen=True, array_like=True, gc=False):

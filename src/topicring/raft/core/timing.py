@@ -18,6 +18,8 @@ class Timing:
     lease_duration: float = 3.5
     # The silence after which a leader treats a member as unreachable.
     member_timeout: float = 2.5
+    # How long the peers of a small group wait for a newer log before a recovery election.
+    recovery_delay: float = 10.0
     # How long after a voter majority a lease holder may acknowledge a small entry.
     max_lag: float = 0.4
     # How long a voter waits for its fsync, so that one reply reports both append and sync.

@@ -3,9 +3,8 @@
 from collections.abc import Callable
 from operator import attrgetter
 
-from topicring.model.ring import COPY_COUNT, MemberId
+from topicring.model.ring import COPY_COUNT, Member, MemberId
 from topicring.raft.core import rules
-from topicring.raft.core.errors import InvariantError
 from topicring.raft.core.local import LocalState
 from topicring.raft.core.progress import LeaseBound, Progress
 
@@ -25,13 +24,13 @@ _get_round = attrgetter("round")
 class GroupTracker:
     def __init__(self, local: LocalState, now: float) -> None:
         self._local = local
-        member = local.get_own_voter()
-        if member is None:
-            raise InvariantError(f"leader {local.id} is not a voter")
+        member = local.get_own_voter() or Member(local.id, local.peer, is_voter=False)
         self.own = Progress(member, 0, LeaseBound(), now)
         self.followers: dict[MemberId, Progress] = {}
         self.voters: list[Progress] = []  # Those that count in any set of the latest configuration.
         self._voter_sets: list[tuple[list[Progress], int]] = []  # Each with its number of slots.
+        # Until a recovery entry has committed, all of these form the only quorum.
+        self.electors: list[Progress] = []
         self._majority_index = 0
         self._majority_time = now  # When a voter majority had synced `_majority_index`.
 
@@ -66,6 +65,8 @@ class GroupTracker:
         return removed
 
     def get_majority_index(self) -> int:
+        if self.electors:
+            return rules.get_recovered_index(self.electors)
         return self._get_quorum_value(_get_synced_index)
 
     def get_confirmed_round(self) -> int:
@@ -81,14 +82,10 @@ class GroupTracker:
         )
 
     def has_reachable_majority(self, now: float) -> bool:
-        """An elector counts, because it can finish its recovery without a commit."""
+        if self.electors:
+            return all(self.is_reachable(elector, now) for elector in self.electors)
         for voters, slot_count in self._voter_sets:
-            voter_count = sum(
-                self.is_reachable(voter, now)
-                and (voter.is_elector or rules.is_counted_in_quorum(voter.is_recovering))
-                for voter in voters
-            )
-            if 2 * voter_count <= slot_count:
+            if 2 * sum(self.is_reachable(voter, now) for voter in voters) <= slot_count:
                 return False
         return True
 
@@ -136,10 +133,7 @@ class GroupTracker:
     def _get_quorum_value(self, get_value: Callable[[Progress], int]) -> int:
         return min(
             [
-                rules.get_majority_value(
-                    [get_value(v) for v in voters if rules.is_counted_in_quorum(v.is_recovering)],
-                    slot_count,
-                )
+                rules.get_majority_value(list(map(get_value, voters)), slot_count)
                 for voters, slot_count in self._voter_sets
             ]
         )

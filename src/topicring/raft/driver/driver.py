@@ -10,12 +10,11 @@ import math
 from collections.abc import Awaitable, Callable
 from typing import Any
 
-from topicring.model.errors import UnavailableError
 from topicring.model.ring import MemberId, PeerInfo
-from topicring.raft.core import rules
+from topicring.raft.core.forks import ForkGuard, ForkLostError
 from topicring.raft.core.local import LocalState
 from topicring.raft.core.log import EntryLog
-from topicring.raft.core.messages import Append
+from topicring.raft.core.messages import Append, Message
 from topicring.raft.core.node import Node
 from topicring.raft.core.timing import Timing
 from topicring.raft.driver.applier import Applier
@@ -73,9 +72,15 @@ class Driver:
             runtime.rng,
             runtime.get_wall_time,
             now,
+            peer=router.endpoint.local,
+            lost_position=stored.lost_position,
+            min_position=stored.min_position,
         )
         self._node = Node(self._local, now)
-        self._messenger = Messenger(router.endpoint, stored.identity, self._log)
+        self._forks = ForkGuard(self._local)
+        # Spoke for the group, although the log may not list it.
+        self._last_contact: PeerInfo | None = None
+        self._messenger = Messenger(router.endpoint, stored.identity, self._log, self._forks)
         self._poller = VoterPoller(runtime, self._local, self._messenger)
         self._applier = Applier(machine, self._log, stored.snapshot.point)
         self._writer = LogWriter(disk, stored, self._node, self._finish_write, self._handle_failure)
@@ -123,8 +128,9 @@ class Driver:
         term, now = self._local.term, self._runtime.get_time()
         # In a burst, the messages of one loop iteration share a reply and a write.
         is_burst = self._is_flush_scheduled or now < self._flushed_at + _BURST_WINDOW
-        message = envelope.message
         try:
+            if (message := self._accept_envelope(envelope, peer, now)) is None:
+                return
             if (
                 type(message) is Append
                 and not is_burst
@@ -150,9 +156,20 @@ class Driver:
         return self._source.serve_chunk(request)
 
     def handle_position_request(self) -> tuple[int, int]:
-        if not rules.is_counted_in_quorum(self._local.is_recovering):
-            raise UnavailableError(f"member {self._local.id:x} is recovering")
         return self._log.last_position
+
+    def _accept_envelope(self, envelope: Envelope, peer: PeerInfo, now: float) -> Message | None:
+        message: Message | None = envelope.message
+        if envelope.receiver_id != self._local.id or envelope.stamp is not None:
+            self._last_contact = peer
+            if envelope.receiver_id != self._local.id:
+                message = self._node.convert_misaddressed(envelope.message, now)
+        if message is None or self._forks.accept_message(
+            envelope.sender_id, message, envelope.stamp
+        ):
+            return message
+        self._schedule_flush()
+        return None
 
     def _finish_fast_path(self, leader_id: MemberId, append: Append, now: float) -> None:
         """Do the part of `_flush_effects` that the fast path can call for."""
@@ -290,7 +307,7 @@ class Driver:
         if state != self._notified_state:
             self._notified_state = state
             self._changed.notify_satisfied()
-            is_serving = leader is not None and applier.applied_index >= leader.first_index
+            is_serving = leader is not None and applier.applied_index >= leader.serving_index
             control = (role, is_serving, applier.configuration.index)
             if control != self._notified_control:
                 self._notified_control = control
@@ -301,6 +318,8 @@ class Driver:
 
     def _handle_failure(self, error: Exception) -> None:
         if self._is_running:
+            if isinstance(error, ForkLostError):
+                self._messenger.spread_lineage(error.winner)
             self._stop_member()
             self._on_failure(error)
 

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections.abc import Iterable
 from dataclasses import dataclass
 
 from topicring.model.clocks import ClockReading
@@ -9,8 +10,9 @@ from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.model.ring import Member, MemberId, PeerInfo
 from topicring.raft.core import rules
 from topicring.raft.core.errors import NotLeaderError
+from topicring.raft.core.forks import ForkLostError
 from topicring.raft.core.leader import Leader
-from topicring.raft.core.state import Configuration
+from topicring.raft.core.state import Configuration, Lineage, Position
 from topicring.raft.driver.driver import Driver
 
 _LINK_CHECK_PERIOD = 0.1
@@ -34,7 +36,7 @@ class ReplicatedLog(Driver):
     def is_leader(self) -> bool:
         """True once this member leads and has applied all entries of earlier terms."""
         leader = self._node.leader
-        return leader is not None and self._applier.applied_index >= leader.first_index
+        return leader is not None and self._applier.applied_index >= leader.serving_index
 
     @property
     def leader(self) -> Member | None:
@@ -44,8 +46,18 @@ class ReplicatedLog(Driver):
         return Member(leader_id, peer, is_voter=True)
 
     @property
-    def is_recovering(self) -> bool:
-        return self._local.is_recovering
+    def is_admitted(self) -> bool:
+        """False while the log lacks this member's id, as it does for a while after a reboot."""
+        return self._log.configuration.get_member(self._local.id) is not None
+
+    @property
+    def acknowledged_index(self) -> int:
+        """The entries up to this index are known to be committed on COPY_COUNT voters' disks."""
+        return self._local.acknowledged_index
+
+    @property
+    def lost_position(self) -> Position:
+        return self._local.lost_position
 
     @property
     def applied_index(self) -> int:
@@ -87,10 +99,32 @@ class ReplicatedLog(Driver):
     def read_rate(self, rate: float) -> None:
         self._local.read_rate = rate
 
-    def get_electorate(self) -> tuple[MemberId, ...]:
-        """Return the voters that could elect this member; none if it cannot campaign."""
-        can_campaign = self._local.get_own_voter() is not None and self._log.last_index > 0
-        return tuple(self._local.get_voter_ids()) if can_campaign else ()
+    def list_contacts(self) -> list[Member]:
+        """Return the members that may know the leader. The log's own may be long outdated."""
+        contacts = [Member(0, self._last_contact, is_voter=True)] if self._last_contact else []
+        return [*contacts, *self._log.configuration.members]
+
+    def build_lineage(self) -> Lineage:
+        return self._forks.build_lineage()
+
+    def has_forked(self, other: Lineage) -> bool:
+        return rules.find_fork_index(self.build_lineage(), other) is not None
+
+    def accept_lineage(self, other: Lineage, sender: PeerInfo | None = None) -> bool:
+        """Return whether to act on the word of a log with lineage `other`.
+
+        If this log has lost a fork to that one, it fails with `ForkLostError`.
+        """
+        try:
+            return self._forks.accept_lineage(other)
+        except ForkLostError as error:
+            self._last_contact = sender or self._last_contact
+            self._handle_failure(error)
+            return False
+
+    def announce_lineage(self, members: Iterable[Member]) -> None:
+        """If `members` hold a fork of this log, one of the two sides then ends."""
+        self._messenger.spread_lineage(self.build_lineage(), members)
 
     def get_leader_silence(self) -> float:
         if self._node.leader is not None:
@@ -229,7 +263,7 @@ class ReplicatedLog(Driver):
             lambda: lease.confirmed_request >= request or not self._node.can_confirm_reads()
         )
         if lease.confirmed_request < request:
-            raise UnavailableError("the replica is recovering, is catching up or has no leader")
+            raise UnavailableError("the replica is not admitted, is catching up or has no leader")
         return lease.confirmed_index
 
     def _track_configuration(self, index: int, leader: Leader) -> asyncio.Future[object]:

@@ -3,6 +3,7 @@
 import msgspec
 
 from topicring.model.ring import GroupId, MemberId
+from topicring.raft.core.forks import Stamp
 from topicring.raft.core.messages import Message
 from topicring.raft.core.state import SnapshotPoint
 from topicring.transport.method import Method
@@ -13,6 +14,7 @@ class Envelope(msgspec.Struct, frozen=True, array_like=True, gc=False):
     receiver_id: MemberId
     sender_id: MemberId
     message: Message
+    stamp: Stamp | None = None
 
 
 class ChunkRequest(msgspec.Struct, frozen=True, array_like=True):
@@ -21,7 +23,6 @@ class ChunkRequest(msgspec.Struct, frozen=True, array_like=True):
     sender_id: MemberId
     transfer_id: int
     chunk_index: int
-    min_index: int  # An older snapshot would not include the sender's admission.
 
 
 class Chunk(msgspec.Struct, frozen=True, array_like=True):

@@ -2,10 +2,12 @@
 
 from collections.abc import Iterable
 
-from topicring.model.ring import MemberId, PeerInfo
+from topicring.model.ring import Member, MemberId, PeerInfo
+from topicring.raft.core.forks import ForkGuard, Stamp
 from topicring.raft.core.local import OutgoingMessage
 from topicring.raft.core.log import EntryLog
-from topicring.raft.core.state import Configuration
+from topicring.raft.core.messages import TermAnnouncement
+from topicring.raft.core.state import Configuration, Lineage
 from topicring.raft.driver.messages import SEND_BULK_MESSAGE, SEND_MESSAGE, Envelope
 from topicring.raft.storage.disk import Identity
 from topicring.transport.endpoint import Endpoint
@@ -15,7 +17,10 @@ _MAX_UNLISTED_SENDERS = 32
 
 
 class Messenger:
-    def __init__(self, endpoint: Endpoint, identity: Identity, log: EntryLog) -> None:
+    def __init__(
+        self, endpoint: Endpoint, identity: Identity, log: EntryLog, forks: ForkGuard
+    ) -> None:
+        self._forks = forks
         self.endpoint = endpoint
         self.identity = identity
         self._log = log
@@ -66,12 +71,26 @@ class Messenger:
         return True
 
     def send_messages(self, messages: Iterable[OutgoingMessage]) -> None:
-        identity = self.identity
+        identity, own_name = self.identity, self.endpoint.local.name
         for receiver_id, message, is_bulk in messages:
             peer = self._accepted_peers.get(receiver_id) or self.get_peer(receiver_id)
-            if peer is not None:
-                envelope = Envelope(identity.group_id, receiver_id, identity.member_id, message)
+            if peer is not None and peer.name != own_name:  # Or else an earlier id of this peer.
+                stamp = self._forks.build_stamp(receiver_id, message)
+                envelope = Envelope(
+                    identity.group_id, receiver_id, identity.member_id, message, stamp
+                )
                 self.endpoint.send(peer, SEND_BULK_MESSAGE if is_bulk else SEND_MESSAGE, envelope)
+
+    def spread_lineage(self, lineage: Lineage, members: Iterable[Member] | None = None) -> None:
+        """Have `members`, by default those of the log, check whether they have forked from it."""
+        identity, stamp = self.identity, Stamp(lineage.recovery_id, lineage)
+        for member in self._log.configuration.members if members is None else members:
+            if member.peer.name != self.endpoint.local.name:
+                message = TermAnnouncement(0)
+                envelope = Envelope(
+                    identity.group_id, member.id, identity.member_id, message, stamp
+                )
+                self.endpoint.send(member.peer, SEND_MESSAGE, envelope)
 
     def warm_voter_links(self) -> None:
         """Keep links to possible leaders open: handshakes over a WAN would outlast the leases."""

@@ -1,6 +1,6 @@
 """Delivers a peer's replication traffic to the log of its current membership."""
 
-from collections.abc import Awaitable
+from collections.abc import Awaitable, Callable
 from typing import Protocol
 
 from topicring.model.errors import UnavailableError
@@ -20,6 +20,8 @@ from topicring.transport.method import Sender
 
 
 class LogReceiver(Protocol):
+    identity: Identity
+
     def handle_envelope(self, envelope: Envelope, peer: PeerInfo) -> None: ...
 
     def handle_chunk_request(self, request: ChunkRequest) -> Awaitable[Chunk]: ...
@@ -30,22 +32,27 @@ class LogReceiver(Protocol):
 class LogRouter:
     def __init__(self, endpoint: Endpoint) -> None:
         self.endpoint = endpoint
-        self._receivers: dict[tuple[GroupId, MemberId], LogReceiver] = {}
+        self._receivers: dict[GroupId, LogReceiver] = {}
+        # Gets the envelopes of the groups that have no running log here.
+        self.handle_unrouted: Callable[[Envelope, PeerInfo], None] = lambda *_: None
         endpoint.register(SEND_MESSAGE, self._route_envelope)
         endpoint.register(SEND_BULK_MESSAGE, self._route_envelope)
         endpoint.register(FETCH_CHUNK, self._route_chunk_request)
         endpoint.register(GET_LAST_POSITION, self._route_position_request)
 
     def add_route(self, identity: Identity, receiver: LogReceiver) -> None:
-        self._receivers[identity.group_id, identity.member_id] = receiver
+        self._receivers[identity.group_id] = receiver
 
     def remove_route(self, identity: Identity) -> None:
-        self._receivers.pop((identity.group_id, identity.member_id), None)
+        self._receivers.pop(identity.group_id, None)
 
     def _route_envelope(self, envelope: Envelope, sender: Sender) -> None:
-        receiver = self._receivers.get((envelope.group_id, envelope.receiver_id))
+        """Route by group: a sender may know this peer only under an earlier id."""
+        receiver = self._receivers.get(envelope.group_id)
         if receiver is not None:
             receiver.handle_envelope(envelope, sender.peer)
+        else:
+            self.handle_unrouted(envelope, sender.peer)
 
     def _route_chunk_request(self, request: ChunkRequest, sender: Sender) -> Awaitable[Chunk]:
         receiver = self._get_receiver(request.group_id, request.receiver_id)
@@ -55,7 +62,7 @@ class LogRouter:
         return self._get_receiver(*ids).handle_position_request()
 
     def _get_receiver(self, group_id: GroupId, member_id: MemberId) -> LogReceiver:
-        receiver = self._receivers.get((group_id, member_id))
-        if receiver is None:
+        receiver = self._receivers.get(group_id)
+        if receiver is None or receiver.identity.member_id != member_id:
             raise UnavailableError(f"member {member_id:x} is not on this peer")
         return receiver

@@ -83,7 +83,6 @@ class SnapshotManager:
             sender_id=local.id,
             transfer_id=generate_id(self._runtime.rng),
             chunk_index=0,
-            min_index=self._applier.configuration.index,
         )
         try:
             async with asyncio.timeout(None) as self._download_timeout:

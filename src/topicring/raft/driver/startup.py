@@ -2,21 +2,23 @@
 
 import dataclasses
 import logging
+import random
 from collections.abc import Iterable, Sequence
 
 import msgspec
 
-from topicring.model.ring import Member
+from topicring.model.ring import Member, generate_id
 from topicring.raft.core.modes import set_best_mode
-from topicring.raft.core.state import Configuration, HardState, SnapshotPoint
+from topicring.raft.core.state import Configuration, HardState, Settings, SnapshotPoint
 from topicring.raft.driver import watermark
+from topicring.raft.driver.watermark import Watermark
 from topicring.raft.storage.disk import CorruptDataError, Disk, Identity, Snapshot, StoredReplica
 
 logger = logging.getLogger(__name__)
 
 
-async def load_replica(disk: Disk) -> StoredReplica | None:
-    """Return the stored replica, or None if there is none or it had to be quarantined."""
+async def load_replica(disk: Disk, rng: random.Random) -> StoredReplica | None:
+    """Return the stored replica under the id that it may use; None if it is absent or corrupt."""
     try:
         stored = await disk.load()
     except CorruptDataError as error:
@@ -25,48 +27,68 @@ async def load_replica(disk: Disk) -> StoredReplica | None:
         return None
     if stored is None:
         return None
-    mark = watermark.read_watermark(disk)
-    if mark is not None and watermark.is_rolled_back(stored, mark):
-        logger.error("quarantining the stored replica, which is behind %s", mark)
-        await disk.quarantine()
-        return None
-    if needs_recovery(mark):
-        hard_state = msgspec.structs.replace(stored.hard_state, is_recovering=True)
-        stored = dataclasses.replace(stored, hard_state=hard_state)
-    watermark.write_watermark(disk, watermark.build_watermark(stored))
-    return stored
+    legacy = watermark.decode_watermark(disk.read_legacy_watermark())
+    if legacy is not None and legacy.identity != stored.identity:
+        legacy = None  # It may be that of another peer.
+    found = watermark.decode_watermark(disk.read_watermark()) or legacy
+    mark = continue_watermark(stored, found, rng, is_legacy=found is legacy)
+    watermark.write_watermark(disk, mark)
+    if legacy is not None:
+        disk.delete_legacy_watermark()
+    return dataclasses.replace(stored, identity=mark.identity, lost_position=mark.lost_position)
 
 
-def needs_recovery(mark: watermark.Watermark | None) -> bool:
-    """Without a watermark, an intact disk cannot be distinguished from an old copy."""
-    return mark is None or mark.hard_state.is_recovering
+def continue_watermark(
+    stored: StoredReplica, found: Watermark | None, rng: random.Random, is_legacy: bool
+) -> Watermark:
+    """Without a watermark that it matches, a directory may be an old copy or a clone."""
+    member_id, lost_position = None, (0, 0)
+    if found is not None and found.identity.group_id == stored.identity.group_id:
+        lost_position = found.lost_position
+        if watermark.is_rolled_back(stored, found):
+            lost_position = max(lost_position, found.last_position)
+            logger.warning("the data directory is older than the one that this peer last used")
+        elif not (is_legacy and found.hard_state.was_recovering):
+            member_id = found.identity.member_id
+    if member_id is None:
+        member_id = generate_id(rng)
+        logger.info("continuing with the stored log under the new member id %x", member_id)
+    return msgspec.structs.replace(
+        watermark.build_watermark(stored),
+        identity=msgspec.structs.replace(stored.identity, member_id=member_id),
+        label_id=stored.identity.member_id,
+        lost_position=lost_position,
+    )
 
 
 async def create_founder(
-    disk: Disk, identity: Identity, members: Sequence[Member], segments: Iterable[bytes]
+    disk: Disk,
+    identity: Identity,
+    members: Sequence[Member],
+    segments: Iterable[bytes],
+    is_first_group: bool = False,
 ) -> StoredReplica:
     """Store the first state of a group. All founders must pass equal `members` and `segments`."""
     if not any(member.is_voter for member in members):
         raise ValueError(f"members of group {identity.group_id} must include a voter")
-    point = SnapshotPoint(1, 1, set_best_mode(Configuration(1, tuple(members))))
+    settings = Settings(is_first_group=is_first_group)
+    point = SnapshotPoint(1, 1, set_best_mode(Configuration(1, tuple(members), settings)))
     return await _create_replica(disk, identity, Snapshot(point, tuple(segments)))
 
 
 async def replace_with_founder(
-    disk: Disk, identity: Identity, founder: Member, segments: Iterable[bytes]
+    disk: Disk, identity: Identity, founder: Member, segments: Iterable[bytes], rng: random.Random
 ) -> StoredReplica | None:
     """Replace the stored replica by a group of one. After a crash, one of the two is usable."""
-    # A watermark of either identity would quarantine the replica of the other.
-    disk.write_watermark(b"")
     point = SnapshotPoint(1, 1, set_best_mode(Configuration(1, (founder,))))
-    await disk.create(identity, HardState(point.term), Snapshot(point, segments))
-    return await load_replica(disk)
+    await _create_replica(disk, identity, Snapshot(point, segments))
+    return await load_replica(disk, rng)
 
 
 async def create_learner(
     disk: Disk, identity: Identity, configuration: Configuration
 ) -> StoredReplica:
-    """Store an empty member whose admission has committed in `configuration`."""
+    """Store an empty member. `configuration` is committed, or else has no members."""
     return await _create_replica(disk, identity, Snapshot(SnapshotPoint(0, 0, configuration), ()))
 
 

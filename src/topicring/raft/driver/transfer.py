@@ -110,8 +110,6 @@ class SnapshotSource:
         now = self._runtime.get_time()
         if (self._transfers or now < self._next_paced_start) and self._needs_pacing(now):
             raise OverloadedError("snapshot transfers are paced while the group answers queries")
-        if self._applier.applied_index < request.min_index:
-            raise UnavailableError(f"min_index {request.min_index} is not applied yet")
         self._next_paced_start = now
         transfer = _Transfer(
             request.transfer_id, self._local.term, self._applier.capture_snapshot()

@@ -1,17 +1,29 @@
-"""The restart watermark: a copy, outside the data directory, of the disk's synced state."""
+"""The watermark: the member id of this boot, and the last state that it has synced.
+
+It is the only proof that a data directory has all that its id has promised. The id in the
+directory itself is only the label of its checksums.
+"""
 
 import msgspec
 
-from topicring.raft.core.state import HardState
+from topicring.model.ring import MemberId
+from topicring.raft.core.state import HardState, Position
 from topicring.raft.storage.disk import Disk, Identity, StoredReplica
 
 
 class Watermark(msgspec.Struct, frozen=True, array_like=True, tag=1):
-    """The tag is the format version."""
+    """The tag is the format version. Release 0.3.0 wrote the first three fields."""
 
     identity: Identity
     hard_state: HardState
-    last_position: tuple[int, int]  # (term, index) of the last synced entry.
+    last_position: Position  # Of the last synced entry.
+    label_id: MemberId | None = None  # The id in the directory, if it is another one.
+    lost_position: Position = (0, 0)  # The furthest that an earlier id of this boot had synced.
+
+    @property
+    def stored_identity(self) -> Identity:
+        member_id = self.label_id or self.identity.member_id
+        return msgspec.structs.replace(self.identity, member_id=member_id)
 
 
 def build_watermark(stored: StoredReplica) -> Watermark:
@@ -19,10 +31,10 @@ def build_watermark(stored: StoredReplica) -> Watermark:
     return Watermark(stored.identity, stored.hard_state, (last.term, last.index))
 
 
-def read_watermark(disk: Disk) -> Watermark | None:
-    """Return None also for an unknown format: the member then recovers, which is always safe."""
+def decode_watermark(payload: bytes | None) -> Watermark | None:
+    """Return None also for an unknown format: the member then gets a new id, which is safe."""
     try:
-        return msgspec.msgpack.decode(disk.read_watermark() or b"", type=Watermark)
+        return msgspec.msgpack.decode(payload or b"", type=Watermark)
     except msgspec.DecodeError:
         return None
 
@@ -35,7 +47,7 @@ def is_rolled_back(stored: StoredReplica, watermark: Watermark) -> bool:
     """A disk may be ahead of the watermark, after a crash between the two writes."""
     actual, expected = stored.hard_state, watermark.hard_state
     return (
-        stored.identity != watermark.identity
+        stored.identity != watermark.stored_identity
         or actual.term < expected.term
         or (actual.term == expected.term and expected.vote not in (None, actual.vote))
         or build_watermark(stored).last_position < watermark.last_position

@@ -3,9 +3,11 @@
 import asyncio
 from collections.abc import Callable
 
+from msgspec.structs import replace
+
 from topicring.raft.core.node import Node
 from topicring.raft.core.state import HardState
-from topicring.raft.driver.watermark import Watermark, build_watermark, write_watermark
+from topicring.raft.driver.watermark import build_watermark, decode_watermark, write_watermark
 from topicring.raft.storage.disk import Disk, Snapshot, StoredReplica
 from topicring.runtime.tasks import Signal
 
@@ -23,7 +25,7 @@ class LogWriter:
         self._node = node
         self._on_written = on_written
         self._on_failure = on_failure
-        self._watermark = build_watermark(stored)
+        self._watermark = decode_watermark(disk.read_watermark()) or build_watermark(stored)
         self._written_state = self._watermark.hard_state, self._watermark.last_position
         self._is_writing = False
         self._is_replacing_log = False
@@ -93,5 +95,5 @@ class LogWriter:
             self._update_watermark(self._watermark.hard_state, position)
 
     def _update_watermark(self, hard_state: HardState, position: tuple[int, int]) -> None:
-        self._watermark = Watermark(self._watermark.identity, hard_state, position)
+        self._watermark = replace(self._watermark, hard_state=hard_state, last_position=position)
         write_watermark(self._disk, self._watermark)

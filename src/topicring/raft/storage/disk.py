@@ -9,7 +9,7 @@ import msgspec
 
 from topicring.model.errors import TopicringError
 from topicring.model.ring import GroupId, MemberId, RingId
-from topicring.raft.core.state import Entry, HardState, SnapshotPoint
+from topicring.raft.core.state import Entry, HardState, Position, SnapshotPoint
 
 
 class CorruptDataError(TopicringError):
@@ -41,6 +41,9 @@ class StoredReplica:
     hard_state: HardState
     snapshot: Snapshot
     entries: Sequence[Entry]  # Consecutive, from snapshot.point.index + 1.
+    # Not stored with the replica: `LocalState` describes them.
+    lost_position: Position = (0, 0)
+    min_position: Position = (0, 0)
 
 
 @dataclass(frozen=True)

@@ -87,6 +87,7 @@ class HandoffDriver:
 
     async def resume_handoff(self, outgoing: Outgoing) -> None:
         """Complete a committed handoff."""
+        await self._replica.wait_until_acknowledged(STEP_TIMEOUT)  # The target acts on each step.
         await self._complete_handoff(outgoing, self._create_caller(outgoing.handoff.target))
 
     async def poll_source(self, incoming: Incoming) -> None:

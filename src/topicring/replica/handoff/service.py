@@ -58,15 +58,16 @@ class HandoffService:
         is_accepted = await replica.propose(request.step, STEP_TIMEOUT) is True
         return StepReply(is_accepted, replica.build_record())
 
-    def _handle_phase(self, request: PhaseRequest, _: Sender) -> PhaseReply | Redirect:
-        # No lease is needed: past Begin, all answers that the target acts on are final.
+    async def _handle_phase(self, request: PhaseRequest, _: Sender) -> PhaseReply | Redirect:
+        # No lease is needed: past Begin, acknowledged steps that the target acts on are final.
         replica = self._service.get_replica(request.group_id)
         if replica is None or replica.log.applied_index < request.begin_index:
             return self._service.redirect_to_leader(request.group_id)
         outgoing = replica.state.outgoing
-        if outgoing is None or outgoing.handoff.id != request.handoff_id:
-            return PhaseReply(None)
-        return PhaseReply(outgoing.phase)
+        is_current = outgoing is not None and outgoing.handoff.id == request.handoff_id
+        reply = PhaseReply(outgoing.phase if outgoing and is_current else None)
+        await replica.wait_until_acknowledged(STEP_TIMEOUT)
+        return reply
 
 
 def _find_relay_target(replica: Replica) -> PeerInfo | None:

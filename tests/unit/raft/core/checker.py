@@ -9,12 +9,13 @@ from topicring.raft.core import rules
 class Checker:
     def __init__(self, group):
         self._group = group
+        self.is_enabled = True  # A test that exceeds the fault model turns it off.
         self.leaders = {}  # By term: (member id, incarnation).
         self.committed_terms = [0, 1]  # By index.
         self._entries = {}  # By (index, term): the entry and the term of its predecessor.
         self._checked_indices = defaultdict(int)  # By incarnation.
         self._reads = defaultdict(list)  # By incarnation: (request, commit index at its start).
-        self._synced_positions = defaultdict(set)  # By member: (index, term).
+        self._synced_positions = defaultdict(set)  # By peer name: (index, term).
         self._durable_index = 0
 
     @property
@@ -26,7 +27,11 @@ class Checker:
 
     def check_server(self, server):
         log = server.log
-        self._synced_positions[server.id].add((log.synced_index, log.get_term(log.synced_index)))
+        if not self.is_enabled:
+            log.take_new_entries()
+            return
+        position = log.synced_index, log.get_term(log.synced_index)
+        self._synced_positions[server.peer.name].add(position)
         self._check_log_matching(log)
         commit_index = self.commit_index
         self._check_commits(server)
@@ -43,7 +48,7 @@ class Checker:
 
     def check_polls(self):
         running = self._group.running
-        positions = {s.id: s.log.last_position for s in running if not s.local.is_recovering}
+        positions = {server.member_id: server.log.last_position for server in running}
         for server in running:
             if rules.has_committed_entries(server.log, positions):
                 assert self._has_committed(server.log, self.commit_index), "stale polled read"

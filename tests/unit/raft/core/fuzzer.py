@@ -15,6 +15,7 @@ from topicring.model.clocks import MAX_CLOCK_OFFSET, LeaseMode
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import COPY_COUNT, MAX_CLOCK_DRIFT
 from topicring.raft.core.modes import set_best_mode
+from topicring.raft.core.state import Tombstone
 
 _ACTION_COUNT = 150
 _MAX_MEMBER_COUNT = 8
@@ -22,11 +23,14 @@ _MAX_MEMBER_COUNT = 8
 
 class Fuzzer:
     def __init__(self, seed):
-        self._min_voter_count = (3, 5, 2, 5)[seed % 4]
+        self._min_voter_count = (3, 5, 2, 5, 3, 5, 4, 5)[seed % 8]
         self.group = self._create_group(seed)
         self._rng = self.group.rng
         self._member_ids = itertools.count(100)
-        self._rolled_back = []
+        # The fault model: 2 of 4 or more voters, 1 of 3, and none of fewer.
+        faulty_count = min(2, self._min_voter_count - 2)
+        self._faulty_servers = self._rng.sample(list(self.group.servers.values()), faulty_count)
+        self._clones = {}  # By the id of the original.
 
     def _create_group(self, seed):
         return Group(max(self._min_voter_count, 3), seed % 3, seed, max_drift=MAX_CLOCK_DRIFT)
@@ -36,8 +40,8 @@ class Fuzzer:
         # Each seed uses a few actions heavily, which reaches deeper states than an even mix.
         actions = [getattr(self, name) for name in dir(self) if name.startswith("_do_")]
         weights = [rng.random() ** 3 for _ in actions]
-        actions += [self._do_propose, self._do_heal, self._do_restart]
-        weights += [1.0, 0.3, 0.5]
+        actions += [self._do_propose, self._do_heal, self._do_restart, self._do_repair]
+        weights += [1.0, 0.3, 0.5, 1.5]
         mean_interval = rng.choice((0.02, 0.2, 0.6))
         self._do_change_network()
         for action in rng.choices(actions, weights, k=_ACTION_COUNT):
@@ -47,6 +51,7 @@ class Fuzzer:
             group.run_for(rng.expovariate(1 / mean_interval))
         self._check_liveness()
         group.counters.update(terms=len(group.checker.leaders), commits=group.checker.commit_index)
+        group.counters["recoveries"] = len(group.leader.log.configuration.settings.recoveries)
         return group.counters
 
     def _check_liveness(self):
@@ -54,6 +59,8 @@ class Fuzzer:
         group.heal_partitions()
         group.delay = 0.001
         group.intercept_messages(lambda *_: False)
+        for original_id, clone in self._clones.items():
+            group.servers.pop(self._rng.choice((original_id, clone.id))).crash()
         for server in group.servers.values():
             server.sync_delay = 0.001
             if server.node is None:
@@ -61,10 +68,13 @@ class Fuzzer:
         for _ in range(5):
             group.run_for(5.0)
             self._start_admitted_members()
-        group.run_until(lambda: group.leader)
+        group.run_until_repaired()
         self._promote_learners()
+        group.run_until_repaired()
         group.commit_write()
-        servers = [group[member.id] for member in group.leader.log.configuration.members]
+        servers = [
+            group.find_server(member.id) for member in group.leader.log.configuration.members
+        ]
         index = group.leader.log.commit_index
         group.run_until(lambda: all(s.is_current and s.log.commit_index >= index for s in servers))
         if set_best_mode(group.leader.log.configuration).settings.lease_mode != LeaseMode.QUORUM:
@@ -99,7 +109,7 @@ class Fuzzer:
         for server in self.group.running:
             configuration = server.log.get_active_configurations()[0]
             for member in configuration.members:
-                if member.id not in self.group.servers:
+                if member.id not in self.group.peer_names:
                     self.group.add_learner(member.id, configuration)
 
     def _do_propose(self):
@@ -113,44 +123,50 @@ class Fuzzer:
 
     def _do_transfer(self):
         for server in self._sample_leaders():
-            server.transfer_leadership(self._rng.choice(server.local.get_voter_ids()))
+            server.transfer_leadership(self._rng.choice(server.log.configuration.members).id)
 
     def _do_change_members(self):
         for server in self._sample_leaders():
             members = list(server.log.configuration.members)
-            changed = self._rng.choice([member for member in members if member.id != server.id])
-            if not any(member.id == server.id and member.is_voter for member in members):
+            voters = [member for member in members if member.is_voter]
+            if all(voter.id != server.member_id for voter in voters) or len(members) < 2:
                 continue
-            if not changed.is_voter or len(server.local.get_voter_ids()) > self._min_voter_count:
+            names = {voter.peer.name for voter in voters}
+            candidates = [member for member in members if member.peer.name not in names]
+            changed = self._rng.choice([each for each in members if each.id != server.member_id])
+            if not changed.is_voter or len(voters) > self._min_voter_count:
                 members.remove(changed)
-                if self._rng.random() < 0.6:
-                    members.append(create_member(changed.id, not changed.is_voter))
-            elif learners := [member for member in members if not member.is_voter]:
-                promoted = self._rng.choice(learners)
+                if self._rng.random() < 0.6 and (changed.is_voter or changed in candidates):
+                    members.append(replace(changed, is_voter=not changed.is_voter))
+            elif candidates:
+                promoted = self._rng.choice(candidates)
                 members = [member for member in members if member not in (changed, promoted)]
-                members.append(create_member(promoted.id, True))
-            if len(members) < self._rng.randint(3, _MAX_MEMBER_COUNT):
+                members.append(replace(promoted, is_voter=True))
+            peer_count = len({member.peer.name for member in members})
+            if peer_count < self._rng.randint(3, _MAX_MEMBER_COUNT):
                 members.append(create_member(next(self._member_ids), False))
             if server.prepare_change(members) is None:
                 server.change_members(members)
                 self.group.counters["member_changes"] += 1
             else:
                 self.group.counters["lease_revocations"] += 1
-                self.group.schedule_at(self.group.now + 0.3, self._finish_change, server, members)
+                arguments = server, members, server.log.configuration.index
+                self.group.schedule_at(self.group.now + 0.3, self._finish_change, *arguments)
 
-    def _finish_change(self, server, members):
+    def _finish_change(self, server, members, index):
         if server.is_leader and server.paused_until <= self.group.now:
             # Any other event may have come between the two steps.
             with contextlib.suppress(UnavailableError, ValueError):
                 is_known = all(
                     server.log.configuration.get_member(each.id)
-                    or each.id not in self.group.servers
+                    or each.id not in self.group.peer_names
                     for each in members
                 )
                 voter_count = sum(member.is_voter for member in members)
                 if (
                     is_known
                     and voter_count >= self._min_voter_count
+                    and server.log.configuration.index == index
                     and server.prepare_change(members) is None
                 ):
                     server.change_members(members)
@@ -167,7 +183,7 @@ class Fuzzer:
                 server.start()
 
     def _do_restart(self):
-        for server in self._sample_servers(lambda server: server.node is None):
+        for server in self._sample_servers(lambda server: server.has_copy and not server.node):
             server.start(has_watermark=self._rng.random() < 0.9)
 
     def _do_cut_power(self):
@@ -175,15 +191,49 @@ class Fuzzer:
             for server in self.group.running:
                 server.start(has_watermark=False)
 
+    def _do_repair(self):
+        self.group.repair_members()
+
+    def _sample_faulty(self):
+        """Return at most one faulty server, with an image of its peer's disk."""
+        for original in self._rng.sample(self._faulty_servers, min(len(self._faulty_servers), 1)):
+            pair = original, self._clones.get(original.id, original)
+            images = self._rng.choice(pair).images
+            age = self._rng.choice((1, 2, 5, len(images)))
+            yield self._rng.choice(pair), self._rng.choice(images[-age:])
+
     def _do_roll_back(self):
-        """The fault model: only a minority of the voters has lost data at any time."""
-        self._rolled_back = [s for s in self._rolled_back if s.images[-1].hard_state.is_recovering]
-        if len(self._rolled_back) < (self._min_voter_count - 1) // 2:
-            for server in self._sample_running():
-                self._rolled_back.append(server)
-                age = self._rng.choice((2, 5, len(server.images)))
-                server.restart_with_image(self._rng.choice(server.images[-age:]))
-                self.group.counters["rollbacks"] += 1
+        """The image may be from before any number of configurations."""
+        for server, image in self._sample_faulty():
+            server.restart_with_image(image)
+            self.group.counters["rollbacks"] += 1
+
+    def _do_lose_disk(self):
+        for server, _ in self._sample_faulty():
+            if self._rng.random() < 0.3:
+                server.lose_copy()
+                self.group.counters["lost_disks"] += 1
+
+    def _do_clone(self):
+        """With a crash of the original, and perhaps its later restart, this is a move."""
+        for server, image in self._sample_faulty():
+            if server in self._faulty_servers and server.id not in self._clones:
+                self._clones[server.id] = self.group.add_clone(server, image)
+                self.group.counters["clones"] += 1
+                if self._rng.random() < 0.5:
+                    server.crash()
+
+    def _do_give_up_copies(self):
+        for leader in self._sample_leaders():
+            configuration = leader.log.configuration
+            if leader.node.leader.durable_index < configuration.index:
+                continue
+            names = {member.peer.name for member in configuration.members}
+            for server in self.group.running:
+                # A deposed leader does not know the peers that were added since.
+                if server.peer.name not in names and leader is self.group.leader:
+                    server.lose_copy(Tombstone(is_final=True))
+                    self.group.counters["tombstones"] += 1
 
     def _do_pause(self):
         for server in self._sample_running():
@@ -268,8 +318,7 @@ class ClockFuzzer(Fuzzer):
         return [
             server
             for server in group.servers.values()
-            if self._has_only_wall_faults
-            or group.get_institution(server.id) in self._faulty_institutions
+            if self._has_only_wall_faults or server.peer.institution in self._faulty_institutions
         ]
 
     def _synchronize_wall_clock(self, server):

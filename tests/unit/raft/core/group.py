@@ -1,5 +1,6 @@
 """A group of consensus nodes in virtual time. Safety is checked after every event."""
 
+import contextlib
 import heapq
 import itertools
 import math
@@ -11,13 +12,17 @@ from msgspec.structs import replace
 
 from tests.unit.raft.core.checker import Checker
 from topicring.model.clocks import MAX_CLOCK_OFFSET
+from topicring.model.errors import UnavailableError
 from topicring.model.ring import VOTER_COUNT, Member, PeerInfo
+from topicring.raft.core import rules
+from topicring.raft.core.campaign import build_copyless_vote
+from topicring.raft.core.forks import ForkGuard, ForkLostError, Stamp
 from topicring.raft.core.local import LocalState
 from topicring.raft.core.log import EntryLog
-from topicring.raft.core.messages import Append
+from topicring.raft.core.messages import Append, VoteRequest
 from topicring.raft.core.modes import set_best_mode
 from topicring.raft.core.node import Node
-from topicring.raft.core.state import Configuration, HardState, SnapshotPoint
+from topicring.raft.core.state import Configuration, HardState, SnapshotPoint, Tombstone
 from topicring.raft.core.timing import Timing
 
 TIMING = Timing()
@@ -36,10 +41,15 @@ class DiskImage(NamedTuple):
 
 
 class Server:
-    """One member's clock, disk and process."""
+    """One installation of a peer: a clock, a disk and a process. `id` is its first member id."""
 
-    def __init__(self, group, member_id, base):
-        self.id = member_id
+    def __init__(self, group, member_id, base, peer=None):
+        self.id = self.member_id = member_id
+        self.peer = peer or group.locate_member(create_member(member_id, False)).peer
+        self.tombstone = Tombstone()
+        self.lost_position = (0, 0)
+        self.has_copy = True  # Without one, it only answers candidates, and is never down.
+        group.peer_names[member_id] = self.peer.name
         self.node = None
         self.images = [DiskImage(HardState(base.term), base)]  # The last is the current one.
         self.sync_delay = 0.001
@@ -71,7 +81,7 @@ class Server:
     @property
     def is_leader(self):
         leader = self.node and self.node.leader
-        return leader is not None and self.log.commit_index >= leader.first_index
+        return leader is not None and self.log.commit_index >= leader.serving_index
 
     @property
     def is_current(self):
@@ -103,21 +113,26 @@ class Server:
         self._clock_offset += duration * self.clock_rate
 
     def start(self, has_watermark=True):
+        if not self.has_copy:
+            return
         image = self.images[-1]
         if not has_watermark:
-            hard_state = HardState(image.hard_state.term, image.hard_state.vote, True)
-            self.images.append(image := image._replace(hard_state=hard_state))
+            self._draw_id()
         log = EntryLog(image.base, image.entries)
         local = LocalState(
-            self.id,
+            self.member_id,
             image.hard_state,
             log,
             TIMING,
             self._group.rng,
             lambda: self.wall_time,
             self.now,
+            peer=self.peer,
+            lost_position=self.lost_position,
+            min_position=self.tombstone.min_position,
         )
         self.node = Node(local, self.now)
+        self._forks = ForkGuard(local)
         self._is_writing = self._is_downloading = False
         self._timer_time = math.inf
         self.advance()
@@ -126,12 +141,26 @@ class Server:
         self.node = None
 
     def close(self):
-        self._group.send_messages(self.id, self.node.close(self.now))
+        self._send_messages(self.node.close(self.now))
         self.node = None
 
     def restart_with_image(self, image):
         self.images.append(image)
+        self.has_copy = True
         self.start(has_watermark=False)
+
+    def lose_copy(self, tombstone=None):
+        self.node, self.has_copy, self.tombstone = None, False, tombstone or Tombstone()
+        self._draw_id()
+
+    def start_empty(self, configuration):
+        self.images.append(DiskImage(HardState(), SnapshotPoint(0, 0, configuration)))
+        self.has_copy, self.tombstone = True, Tombstone()
+        self.start()
+
+    def _draw_id(self):
+        self.member_id = next(self._group.new_ids)
+        self._group.peer_names[self.member_id] = self.peer.name
 
     def propose(self, command=b"command", is_routine=False, entry_count=1):
         for _ in range(entry_count):
@@ -169,23 +198,55 @@ class Server:
         self.advance()
         return request
 
-    def deliver_message(self, sender_id, message):
+    def deliver_message(self, sender_id, message, receiver_id=None, stamp=None):
+        """As the driver does."""
         if self._group.now < self.paused_until:
-            self._group.schedule_at(self.paused_until, self.deliver_message, sender_id, message)
-        elif self.node is None:
+            arguments = sender_id, message, receiver_id, stamp
+            self._group.schedule_at(self.paused_until, self.deliver_message, *arguments)
             return
-        elif isinstance(message, Append) and self.node.try_append_fast_path(message, self.now):
+        if not self.has_copy:
+            self._handle_without_copy(sender_id, message, receiver_id, stamp)
+            return
+        if self.node is not None and receiver_id not in (None, self.member_id):
+            message = self.node.convert_misaddressed(message, self.now)
+        if not (self.node and message and self._accept_message(sender_id, message, stamp)):
+            return
+        if isinstance(message, Append) and self.node.try_append_fast_path(message, self.now):
             self._group.counters["fast_path_appends"] += 1
             if message.needs_reply:
-                status = self.node.follower.build_status(self.now)
-                self._group.send_messages(self.id, [(sender_id, status, False)])
+                self._send_messages([(sender_id, self.node.follower.build_status(self.now), False)])
             self._finish_event()
         elif self.node.handle_message(sender_id, message, self.now):
             self.advance()
 
     def advance(self):
-        self._group.send_messages(self.id, self.node.advance(self.now))
+        self._send_messages(self.node.advance(self.now))
         self._finish_event()
+
+    def _send_messages(self, messages):
+        for receiver_id, message, _ in messages:
+            stamp = self._forks.build_stamp(receiver_id, message)
+            self._group.send_message(self, receiver_id, message, stamp)
+
+    def _handle_without_copy(self, sender_id, message, receiver_id, stamp):
+        if isinstance(message, VoteRequest):
+            if rules.is_past_tombstone(message.position, stamp.lineage, self.tombstone):
+                vote = build_copyless_vote(message, self.peer, self.tombstone, TIMING)
+                self._group.send_message(self, sender_id, vote, Stamp(stamp.recovery_id))
+        elif isinstance(message, Append) and receiver_id == self.member_id:
+            self.start_empty(Configuration(0, ()))
+
+    def _accept_message(self, sender_id, message, stamp):
+        try:
+            if self._forks.accept_message(sender_id, message, stamp):
+                return True
+        except ForkLostError as error:
+            if self._group.checker.is_enabled:
+                raise
+            self.lose_copy(Tombstone(is_final=True, winner=error.winner))
+        else:
+            self.advance()
+        return False
 
     def _finish_event(self):
         node, group = self.node, self._group
@@ -230,8 +291,8 @@ class Server:
         self.node.finish_write()
 
     def _begin_download(self):
-        source = self._group.servers.get(self.local.leader_id)
-        if source and source.node and source.log.commit_index >= self.log.configuration.index:
+        source = self._group.find_server(self.local.leader_id)
+        if source and source.log.commit_index:
             self._is_downloading = True
             point = source.log.get_point(source.log.commit_index)
             self._schedule_callback(
@@ -278,6 +339,8 @@ class Group:
         # Returns the delay of each delivered copy of a message.
         self.get_delays = lambda sender_id, receiver_id, message: [self.delay]
         self.counters = Counter()
+        self.peer_names = {}  # By member id.
+        self.new_ids = itertools.count(10_000)
         self.checker = Checker(self)
         self._events = []
         self._sequence = itertools.count()
@@ -303,6 +366,9 @@ class Group:
         leaders = [server for server in self.running if server.is_leader]
         return max(leaders, key=lambda server: server.local.term, default=None)
 
+    def find_server(self, member_id):
+        return next((server for server in self.running if server.member_id == member_id), None)
+
     def locate_member(self, member):
         if member.peer.host:
             return member
@@ -324,6 +390,70 @@ class Group:
         )
         server.start()
         return server
+
+    def add_clone(self, server, image):
+        clone = Server(self, next(self.new_ids), image.base, server.peer)
+        self.servers[clone.id] = clone
+        clone.images = [image]
+        clone.start()
+        return clone
+
+    def repair_members(self):
+        """Take one step of a reconfigurator: admit new ids, and give them their peers' slots."""
+        leader = self.leader
+        if leader is None or leader.paused_until > self.now:
+            return
+        configuration = leader.log.configuration
+        names = {member.peer.name for member in configuration.members}
+        servers = {s.peer.name: s for s in self.servers.values() if s.node or not s.has_copy}
+        servers[leader.peer.name] = leader
+        members = {member.id: member for member in configuration.members}
+        committed = leader.log.get_active_configurations()[0]
+        is_replacing = False
+        for server in (server for name, server in servers.items() if name in names):
+            member = members.setdefault(
+                server.member_id, Member(server.member_id, server.peer, False)
+            )
+            if not server.has_copy and committed.get_member(member.id):
+                server.start_empty(committed)
+            for old in configuration.members:
+                if old.peer.name != server.peer.name or old.id == member.id:
+                    continue
+                if not old.is_voter:
+                    del members[old.id]
+                elif server.is_current and not is_replacing:
+                    is_replacing = True
+                    del members[old.id]
+                    members[member.id] = replace(member, is_voter=True)
+            if member.id in configuration.settings.vacant_ids and server.node:
+                server.start(has_watermark=False)
+        planned = tuple(members.values())
+        if planned != configuration.members and leader.is_leader:
+            with contextlib.suppress(UnavailableError):
+                if leader.prepare_change(planned) is None:
+                    leader.change_members(planned)
+
+    def run_until_repaired(self, timeout=60.0):
+        """Return the virtual seconds until every member runs, is current and fills its slot."""
+
+        def is_repaired():
+            configuration = self.leader and self.leader.log.configuration
+            return (
+                configuration
+                and not (configuration.is_joint or configuration.settings.vacant_ids)
+                and configuration.index <= self.leader.log.commit_index
+                and all(
+                    (server := self.find_server(member.id)) and server.is_current
+                    for member in configuration.members
+                )
+            )
+
+        start_time = self.now
+        while not is_repaired():
+            assert self.now < start_time + timeout, f"the group is not repaired after {timeout} s"
+            self.repair_members()
+            self.run_for(0.02 if self.now < start_time + 1 else 0.25)
+        return self.now - start_time
 
     def isolate_members(self, *member_ids):
         for inside, outside in itertools.product(member_ids, self.servers.keys() - set(member_ids)):
@@ -349,13 +479,16 @@ class Group:
         for sender_id, receiver_id, message in list(deliveries):
             self[receiver_id].deliver_message(sender_id, message)
 
-    def send_messages(self, sender_id, messages):
-        for receiver_id, message, _ in messages:
-            self.counters["messages"] += 1
-            if receiver_id in self.servers and (sender_id, receiver_id) not in self.blocked_links:
-                deliver = self[receiver_id].deliver_message
-                for delay in self.get_delays(sender_id, receiver_id, message):
-                    self.schedule_at(self.now + delay, deliver, sender_id, message)
+    def send_message(self, sender, receiver_id, message, stamp):
+        """Deliver to every process of the receiver's peer. Links are between servers."""
+        self.counters["messages"] += 1
+        name = self.peer_names.get(receiver_id)
+        for server in self.servers.values():
+            is_addressed = server.peer.name == name != sender.peer.name
+            if is_addressed and (sender.id, server.id) not in self.blocked_links:
+                arguments = sender.member_id, message, receiver_id, stamp
+                for delay in self.get_delays(sender.id, server.id, message):
+                    self.schedule_at(self.now + delay, server.deliver_message, *arguments)
 
     def schedule_at(self, time, function, *args):
         heapq.heappush(self._events, (time, next(self._sequence), function, args))

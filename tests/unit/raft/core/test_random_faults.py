@@ -6,9 +6,16 @@ from tests.unit.raft.core.fuzzer import ClockFuzzer, StreamFuzzer, run_seeds
 @pytest.mark.parametrize("first_seed", range(0, 240, 60))
 def test_group_is_safe_under_random_faults_and_live_afterwards(first_seed):
     counters = run_seeds(range(first_seed, first_seed + 60))
-    assert (
-        min(counters[name] for name in ("terms", "rollbacks", "member_changes", "snapshots")) > 20
+    names = (
+        "terms",
+        "member_changes",
+        "snapshots",
+        "rollbacks",
+        "clones",
+        "lost_disks",
+        "recoveries",
     )
+    assert min(counters[name] for name in names) > 20
 
 
 def test_faulty_clocks_cause_no_stale_lease():

@@ -1,94 +1,213 @@
+"""New ids, recovery elections, tombstones and forks."""
+
 import pytest
+from msgspec.structs import replace
 
-from tests.unit.raft.core.group import Group
-from topicring.raft.core.messages import VoteRequest
+from tests.unit.raft.core.group import TIMING, Group
+from tests.unit.raft.core.test_membership import replace_voter
+from topicring.raft.core.state import Tombstone
 
 
-def is_recovered(group):
-    return all(not server.local.is_recovering and server.has_lease for server in group.running)
+def reboot_members(group, *member_ids):
+    for member_id in member_ids:
+        group[member_id].start(has_watermark=False)
+
+
+def has_leader(group):
+    return any(server.node.leader for server in group.running)
+
+
+def write_without(group, *member_ids):
+    """Acknowledge a write that `member_ids` lack. Return the earlier image of every disk."""
+    group.run_for(0.1)
+    images = {member_id: server.images[-1] for member_id, server in group.servers.items()}
+    for member_id in member_ids:
+        group[member_id].crash()
+    group.commit_write()
+    return images
 
 
 @pytest.mark.parametrize("voter_count", [3, 5])
-def test_rebooted_member_recovers_in_round_trips(voter_count):
+def test_rebooted_voter_keeps_its_log_and_gets_its_slot_under_a_new_id(voter_count):
     group = Group(voter_count).start()
-    group[3].start(has_watermark=False)
-    assert group.run_until(lambda: is_recovered(group)) < 0.03
+    group.commit_write()
+    group[3].crash()
+    group.run_for(5)
+    reboot_members(group, 3)
+    assert group.run_until_repaired() < 0.2
+    assert group[1].local.get_voter_ids().count(group[3].member_id) == 1
+    assert not group.counters["snapshots"]
 
 
 def test_rolled_back_voter_forms_no_quorum_with_lagging_voters():
     group = Group().start()
-    old_image = group[3].images[-1]
-    group.isolate_members(4, 5)
-    group.commit_write()
+    images = write_without(group, 4, 5)
     group[1].crash()
     group[2].crash()
-    group[3].restart_with_image(old_image)
-    group.heal_partitions()
-    assert not group.run_for(20, lambda: group.leader)
+    group[3].restart_with_image(images[3])
+    group[4].start()
+    group[5].start()
+    assert not group.run_for(30, lambda: has_leader(group))
     group[2].start()
-    group.run_until(lambda: is_recovered(group))
+    group.run_until(lambda: group.leader)
 
 
-def test_member_does_not_recover_from_a_leader_that_cannot_commit():
+def test_clone_has_no_share_in_the_lease_of_the_original():
     group = Group().start()
-    group.isolate_members(1, 2, 3)
-    group[3].start(has_watermark=False)
-    assert not group.run_for(20, lambda: not group[3].local.is_recovering)
-
-
-def test_leader_forgets_the_entries_that_a_rolled_back_disk_lost():
-    group = Group().start()
-    old_image = group[3].images[-1]
-    for _ in range(3):
-        group.commit_write()
-    group.run_for(2)
-    group[3].restart_with_image(old_image)
-    group.run_until(lambda: is_recovered(group), timeout=0.1)
-    assert group[3].log.last_position == group[1].log.last_position
+    clone = group.add_clone(group[5], group[5].images[-1])
+    group.isolate_members(5)
+    assert group.commit_write() > 3
+    assert not clone.has_lease
 
 
 @pytest.mark.parametrize(("voter_count", "rebooted_ids"), [(5, range(1, 7)), (3, (2, 3))])
-def test_all_voters_elect_a_leader_after_a_majority_reboots(voter_count, rebooted_ids):
+def test_all_peers_elect_a_leader_after_a_majority_reboots(voter_count, rebooted_ids):
     group = Group(voter_count, 1).start()
+    images = write_without(group)
+    reboot_members(group, *rebooted_ids)
+    group[2].restart_with_image(images[2])
+    group.run_until_repaired()
+    group.commit_write()
+    assert len(group.leader.log.configuration.settings.recoveries) == 1
+
+
+@pytest.mark.parametrize(("voter_count", "lost_ids"), [(5, (1, 2)), (4, (1, 2)), (3, (1, 2))])
+def test_power_cut_with_two_lost_disks_loses_nothing(voter_count, lost_ids):
+    group = Group(voter_count).start()
+    write_without(group, *range(4, voter_count + 1))
+    reboot_members(group, *group.servers)
+    for member_id in lost_ids:
+        group[member_id].lose_copy()
+    group.run_until_repaired()
+    group.commit_write()
+
+
+def test_power_cut_in_a_joint_configuration():
+    group = Group(5, 1).start()
+    group.intercept_messages(lambda sender, *_: sender != 1)
+    replace_voter(group[1], 5, 6)
+    group.run_for(0.1)
+    group.intercept_messages(lambda *_: False)
+    reboot_members(group, *group.servers)
+    group.run_until_repaired()
+    voter_ids = group.leader.local.get_voter_ids()
+    assert sorted(group.find_server(each).id for each in voter_ids) == [1, 2, 3, 4, 6]
+
+
+def test_recovery_needs_the_peer_with_the_last_intact_copy():
+    group = Group().start()
+    images = write_without(group, 4, 5)
+    group[3].crash()
+    for member_id in (1, 2, 4, 5):
+        group[member_id].restart_with_image(images[member_id])
+    assert not group.run_for(30, lambda: has_leader(group))
+
+
+def test_no_recovery_after_three_disks_are_lost():
+    group = Group().start()
+    write_without(group, 4, 5)
+    for member_id in (1, 2, 3):
+        group[member_id].lose_copy()
+    reboot_members(group, 4, 5)
+    assert not group.run_for(30, lambda: has_leader(group))
+
+
+def test_no_recovery_after_three_watermarks_reveal_old_disks():
+    group = Group().start()
+    images = write_without(group, 4, 5)
+    for member_id in (1, 2, 3):
+        group[member_id].lost_position = group[member_id].log.last_position
+        group[member_id].restart_with_image(images[member_id])
+    reboot_members(group, 4, 5)
+    assert not group.run_for(30, lambda: has_leader(group))
+
+
+def test_recovery_entry_waits_for_every_elector():
+    group = Group().start()
+    group.run_for(0.1)
+    reboot_members(group, *group.servers)
+    group.run_until(lambda: has_leader(group))
+    group[5].sync_delay = 10.0
+    assert not group.run_for(9, lambda: group.leader)
+    group.run_until(lambda: group.leader)
+
+
+def test_recovery_entry_vacates_the_slots_of_ids_that_did_not_vote():
+    group = Group().start()
+    group.run_for(0.1)
+    group[1].crash()
+    group.add_clone(group[1], group[1].images[-1])
+    reboot_members(group, 2, 3)
+    group.run_until(lambda: has_leader(group))
+    [leader] = (server for server in group.running if server.node.leader)
+    assert leader.local.get_voter_ids() == [4, 5]
+
+
+def test_small_group_waits_for_a_newer_log_before_it_recovers():
+    group = Group(3).start()
+    group.run_for(0.1)
+    reboot_members(group, 1, 2, 3)
+    assert TIMING.recovery_delay < group.run_until(lambda: has_leader(group)) < 13
+
+
+def test_removed_voter_does_not_elect_an_old_disk():
+    group = Group(3, 1).start()
+    group[3].crash()
     old_image = group[2].images[-1]
-    group.commit_write()
-    for member_id in rebooted_ids:
-        group[member_id].start(has_watermark=False)
+    group[1].transfer_leadership(2)
+    group.run_until(lambda: group[2].is_leader)
+    replace_voter(group[2], 1, 4)
+    group.run_for(1)
+    group[1].lose_copy(Tombstone(is_final=True))
+    group[4].crash()
     group[2].restart_with_image(old_image)
-    group.run_until(lambda: is_recovered(group) and group.leader)
+    group[3].start()
+    assert not group.run_for(30, lambda: has_leader(group))
+
+
+def test_group_outlives_a_fork_from_the_old_disks_of_its_founders():
+    group = Group(3, 2).start()
+    images = write_without(group)
+    for promoted_id in (4, 5):
+        members = group[1].log.configuration.members
+        group[1].change_members(replace(each, is_voter=each.id <= promoted_id) for each in members)
+        group.run_for(1)
+    group.commit_write(b"newest")
+    group.run_for(1)
+    position = group[4].log.last_position
+
+    group.checker.is_enabled = False
+    group.isolate_members(1, 2, 3)
+    for member_id in (1, 2, 3):
+        group[member_id].restart_with_image(images[member_id])
+    for _ in range(3):  # The fork gets the higher term.
+        group.run_until(lambda: group.leader)
+        group.commit_write()
+        group.leader.start()
+    group.run_until(lambda: group.leader)
     group.commit_write()
+    group.run_for(1)
+    group.heal_partitions()
+    group.run_until_repaired()
+    for member_id in (4, 5):
+        entries = group[member_id].images[-1].entries
+        assert [(e.term, e.index) for e in entries if e.command == b"newest"] == [position]
+    [recovery] = group[1].log.configuration.settings.recoveries
+    assert recovery.index > position[1]
 
 
-def test_power_cut_with_one_voter_missing_elects_no_leader():
-    group = Group().start()
-    group[5].crash()
-    for server in group.running:
-        server.start(has_watermark=False)
-    assert not group.run_for(30, lambda: any(s.node.leader or s.has_lease for s in group.running))
-
-
-def test_all_voters_election_ignores_a_voter_that_rebooted_after_the_pre_vote():
-    group = Group().start()
-    delayed = group.intercept_messages(
-        lambda _, receiver, m: receiver == 5 and isinstance(m, VoteRequest) and not m.is_pre_vote
-    )
-    group.run_for(0.1)
-    for server in group.running:
-        server.start(has_watermark=False)
-    group.run_until(lambda: delayed)
-    group[5].start(has_watermark=False)
-    group.deliver_messages(delayed)
-    assert not group.run_for(1, lambda: group[1].node.leader)
-
-
-def test_leader_elected_by_all_voters_waits_for_their_recovery():
-    group = Group().start()
-    group.run_for(0.1)
-    for server in group.running:
-        server.start(has_watermark=False)
-    group.run_until(lambda: group[1].node.leader)
-    term = group[1].local.term
-    for server in group.running:
-        server.sync_delay = 2.0
-    group.run_until(lambda: is_recovered(group) and group.leader)
-    assert group.leader.local.term == term
+def test_member_gives_up_an_applied_entry_that_two_lost_disks_took_with_them():
+    """The survivor's uncommitted entries put the recovery beyond the end of the member's log."""
+    group = Group(3, 1).start()
+    group.isolate_members(1)
+    group[1].propose(entry_count=5)
+    group.run_until(lambda: group.leader not in (None, group[1]))
+    group.run_until(lambda: group[4].log.commit_index == group.leader.log.last_index)
+    group.checker.is_enabled = False
+    group[2].lose_copy()
+    group[3].lose_copy()
+    group.isolate_members(4)
+    group.blocked_links -= {(1, 2), (2, 1), (1, 3), (3, 1)}
+    group.run_until(lambda: group[1].is_leader, timeout=30)
+    group.heal_partitions()
+    group.run_until(lambda: not group[4].has_copy)

@@ -11,6 +11,7 @@ from tests.unit.raft.core import test_leases as leases
 from tests.unit.raft.core import test_membership as membership
 from tests.unit.raft.core import test_recovery as recovery
 from topicring.raft.core import rules
+from topicring.raft.core.errors import InvariantError
 
 
 def allow_all(*_):
@@ -19,23 +20,45 @@ def allow_all(*_):
 
 MUTATIONS = {
     "add_drift": (lambda duration: duration, leases.test_lease_wait_allows_for_clock_drift),
-    "is_counted_in_quorum": (
-        allow_all,
-        recovery.test_rolled_back_voter_forms_no_quorum_with_lagging_voters,
-    ),
     "get_old_voter_ids": (
         lambda *_: (),
         membership.test_old_and_new_voters_cannot_commit_separately,
+    ),
+    "has_all_electors": (
+        lambda _, names: len(names) > 3,
+        recovery.test_recovery_needs_the_peer_with_the_last_intact_copy,
+    ),
+    "has_intact_copy": (allow_all, recovery.test_no_recovery_after_three_disks_are_lost),
+    "may_lack_entries": (
+        lambda *_: False,
+        recovery.test_no_recovery_after_three_watermarks_reveal_old_disks,
+    ),
+    "needs_recovery_delay": (
+        lambda *_: False,
+        recovery.test_small_group_waits_for_a_newer_log_before_it_recovers,
+    ),
+    "is_past_tombstone": (allow_all, recovery.test_removed_voter_does_not_elect_an_old_disk),
+    "get_vacated_ids": (
+        lambda *_: (),
+        recovery.test_recovery_entry_vacates_the_slots_of_ids_that_did_not_vote,
+    ),
+    "get_recovered_index": (
+        lambda electors: sorted(each.synced_index for each in electors)[len(electors) // 2],
+        recovery.test_recovery_entry_waits_for_every_elector,
+    ),
+    "find_fork_index": (
+        lambda *_: None,
+        recovery.test_group_outlives_a_fork_from_the_old_disks_of_its_founders,
+    ),
+    "is_fork_newer": (
+        lambda own, other, _: own.recovery_id > other.recovery_id,
+        recovery.test_group_outlives_a_fork_from_the_old_disks_of_its_founders,
     ),
     "is_vote_available": (
         allow_all,
         elections.test_voter_votes_once_per_term_even_across_a_restart,
     ),
     "is_candidate_current": (allow_all, elections.test_voter_without_a_committed_entry_cannot_win),
-    "is_vote_stable": (
-        allow_all,
-        recovery.test_all_voters_election_ignores_a_voter_that_rebooted_after_the_pre_vote,
-    ),
     "get_inherited_lease_expiry": (
         lambda _: 0.0,
         partial(leases.test_new_leader_honours_the_lease_of_the_deposed_leader, is_one_host=True),
@@ -57,10 +80,6 @@ MUTATIONS = {
         membership.test_change_is_refused_until_the_previous_one_and_the_term_have_committed,
     ),
     "is_status_current": (allow_all, leases.test_release_of_an_earlier_incarnation_is_ignored),
-    "can_finish_recovery": (
-        allow_all,
-        recovery.test_member_does_not_recover_from_a_leader_that_cannot_commit,
-    ),
     "is_request_confirmed": (
         allow_all,
         leases.test_deposed_leader_cannot_grant_with_replayed_replies,
@@ -123,5 +142,5 @@ MUTATIONS = {
 def test_scenario_fails_without_its_rule(rule, monkeypatch):
     replacement, run_scenario = MUTATIONS[rule]
     monkeypatch.setattr(rules, rule, replacement)
-    with pytest.raises((AssertionError, pytest.fail.Exception)):
+    with pytest.raises((AssertionError, InvariantError, pytest.fail.Exception)):
         run_scenario()

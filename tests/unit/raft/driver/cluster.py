@@ -62,7 +62,7 @@ class Server:
         address = f"{name}.invalid:{self.port}"
         return PeerInfo(name, address, host.name, "local", host.institution, boot_id=host.boot_id)
 
-    async def start(self, open_replica=load_replica):
+    async def start(self, open_replica=None):
         self.process = self.host.start_process(self.peer.name)
         await self.process.run(self._open_log(open_replica))
 
@@ -95,7 +95,9 @@ class Server:
         router = LogRouter(self.endpoint)
         await self.endpoint.start()
         self.machine, self.log = ListMachine(), None
-        if stored := await open_replica(disk):
+        if stored := await (
+            open_replica(disk) if open_replica else load_replica(disk, runtime.rng)
+        ):
             self.log = ReplicatedLog(
                 runtime,
                 router,

@@ -1,5 +1,6 @@
 import asyncio
 
+import msgspec
 import pytest
 
 from tests.unit.raft.driver.cluster import run_in_simulation
@@ -34,26 +35,28 @@ async def test_majority_of_intact_disks_resumes_after_all_processes_are_killed(c
         server.process.kill()
     for server in cluster.servers[2:]:
         await server.start()
-        assert not server.log.is_recovering
+        assert server.log.identity == server.identity
     await cluster.wait_until_converged()
     assert cluster[5].machine.commands == [b"first", b"second"]
 
 
 @run_in_simulation
-async def test_old_or_corrupt_disk_is_quarantined(cluster):
+async def test_old_disk_gets_a_new_id_and_a_corrupt_one_is_quarantined(cluster):
     await cluster.found_group()
     old_image = cluster[2].drive.image
     await cluster[1].propose(b"second")
     await asyncio.sleep(0.1)
     cluster[2].drive.restore(old_image)
     cluster[3].drive.corrupt()
-    for server in (cluster[2], cluster[3]):
+    for server in (cluster[2], cluster[3], cluster[2]):
         await server.restart()
-        assert (server.log, server.drive.image.replica) == (None, None)
+    assert (cluster[3].log, cluster[3].drive.image.replica) == (None, None)
+    assert not cluster[2].log.is_admitted
+    assert cluster[2].log.lost_position == cluster[1].log.last_position
 
 
 @run_in_simulation
-async def test_power_cut_loses_nothing_and_recovery_survives_a_second_restart(cluster):
+async def test_power_cut_loses_nothing_and_the_new_id_survives_a_restart(cluster):
     await cluster.found_group()
     old_image = cluster[1].drive.image
     await cluster[1].propose(b"second")
@@ -63,7 +66,28 @@ async def test_power_cut_loses_nothing_and_recovery_survives_a_second_restart(cl
     cluster[1].drive.restore(old_image)
     for server in cluster.servers:
         await server.start()
+        identity = server.log.identity
         await server.restart()
-        assert server.log.is_recovering
+        assert server.log.identity == identity != server.identity
     await cluster.wait_until_converged()
     assert cluster[1].machine.commands == [b"first", b"second"]
+
+
+@pytest.mark.parametrize(
+    ("member_id", "was_recovering", "is_adopted"),
+    [(2, False, True), (2, True, False), (7, False, False)],
+)
+def test_id_is_adopted_from_the_watermark_of_release_0_3(member_id, was_recovering, is_adopted):
+    @run_in_simulation
+    async def upgrade_peer(cluster):
+        await cluster.found_group()
+        server, drive = cluster[2], cluster[2].drive
+        server.process.kill()
+        legacy = [1, [1, 1, member_id], [1, None, was_recovering], [1, 1]]
+        drive.watermarks.clear()
+        drive.legacy_watermarks[server.host.boot_count] = msgspec.msgpack.encode(legacy)
+        await server.start()
+        assert (server.log.identity == server.identity) == is_adopted
+        assert bool(drive.legacy_watermarks) == (member_id != server.id)
+
+    upgrade_peer()

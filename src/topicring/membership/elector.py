@@ -1,0 +1,68 @@
+"""Answers for the groups that list this peer, although it has no copy: its disk was lost.
+
+Such a vote counts in no majority. It only tells a candidate, which needs the answer of every peer
+with a slot, that this peer has no newer log. So it needs no stored term.
+"""
+
+from collections.abc import Callable
+
+from topicring.model.ring import GroupId, MemberId, PeerInfo, generate_id
+from topicring.raft.core import rules
+from topicring.raft.core.campaign import build_copyless_vote
+from topicring.raft.core.forks import Stamp
+from topicring.raft.core.messages import Append, VoteRequest
+from topicring.raft.driver.messages import SEND_MESSAGE, Envelope
+from topicring.raft.driver.tombstones import TombstoneStore
+from topicring.raft.storage.disk import Identity
+from topicring.replica.context import ReplicaContext
+
+
+class CopylessElector:
+    def __init__(
+        self,
+        context: ReplicaContext,
+        tombstones: TombstoneStore,
+        lacks_copy: Callable[[GroupId], bool],
+        on_invitation: Callable[[], None],
+    ) -> None:
+        # Set once a leader has given this peer a slot, because no quorum exists without it.
+        self.invitation: Identity | None = None
+        self._context = context
+        self._tombstones = tombstones
+        self._lacks_copy = lacks_copy
+        self._on_invitation = on_invitation
+        self._member_ids: dict[GroupId, MemberId] = {}  # Each names one copy at most.
+        context.router.handle_unrouted = self._handle_envelope
+
+    def withdraw_id(self, group_id: GroupId) -> None:
+        """Call when this peer gets a copy of the group."""
+        self._member_ids.pop(group_id, None)
+        if self.invitation and self.invitation.group_id == group_id:
+            self.invitation = None
+
+    def _handle_envelope(self, envelope: Envelope, sender: PeerInfo) -> None:
+        endpoint, group_id, message = self._context.endpoint, envelope.group_id, envelope.message
+        if not self._lacks_copy(group_id):
+            return
+        if endpoint.ring_id is None and (link := endpoint.get_link(sender.name)) and link.ring_id:
+            endpoint.set_ring_id(link.ring_id)  # A founder has no --join address to learn it from.
+        if endpoint.ring_id is None:
+            return
+        if isinstance(message, VoteRequest):
+            self._answer_candidate(envelope, message, sender)
+        elif isinstance(message, Append) and envelope.receiver_id == self._member_ids.get(group_id):
+            self.invitation = Identity(endpoint.ring_id, group_id, envelope.receiver_id)
+            self._on_invitation()
+
+    def _answer_candidate(self, envelope: Envelope, request: VoteRequest, sender: PeerInfo) -> None:
+        context, group_id = self._context, envelope.group_id
+        tombstone, stamp = self._tombstones.get_tombstone(group_id), envelope.stamp
+        if stamp is None or stamp.lineage is None:
+            return
+        if not rules.is_past_tombstone(request.position, stamp.lineage, tombstone):
+            return
+        member_id = self._member_ids.setdefault(group_id, generate_id(context.runtime.rng))
+        vote = build_copyless_vote(request, context.endpoint.local, tombstone, context.timing)
+        # Without a log, this peer has forked from no candidate.
+        reply = Envelope(group_id, envelope.sender_id, member_id, vote, Stamp(stamp.recovery_id))
+        context.endpoint.send(sender, SEND_MESSAGE, reply)

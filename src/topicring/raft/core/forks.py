@@ -1,0 +1,133 @@
+"""Detects logs that have forked, and decides which one continues, before terms are compared.
+
+A recovery election among old disks can start a second history of a group. Its terms and indices
+prove nothing about the first one, so each configuration lists the recoveries in its log. Two logs
+*fork* at the first index that both reach, and at which those lists differ.
+"""
+
+import math
+
+import msgspec
+
+from topicring.model.ring import MemberId
+from topicring.raft.core import rules
+from topicring.raft.core.local import LocalState
+from topicring.raft.core.messages import (
+    Append,
+    Message,
+    Status,
+    TermAnnouncement,
+    Vote,
+    VoteRequest,
+)
+from topicring.raft.core.state import Lineage
+
+_MAX_KNOWN_SENDERS = 256
+
+
+class ForkLostError(Exception):
+    """This member has applied entries that the group's log lacks. It must give up its copy."""
+
+    def __init__(self, index: int, winner: Lineage) -> None:
+        super().__init__(f"its log differs from the group's log at index {index}")
+        self.winner = winner
+
+
+class Stamp(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """Accompanies a message. Logs with the same last recovery have the same recoveries."""
+
+    recovery_id: int
+    lineage: Lineage | None = None  # Omitted if the receiver last sent the same `recovery_id`.
+
+
+class ForkGuard:
+    def __init__(self, local: LocalState) -> None:
+        self._local = local
+        self._known_ids: dict[MemberId, int] = {}  # The last `recovery_id` of each sender.
+
+    def build_lineage(self) -> Lineage:
+        local = self._local
+        recoveries = local.log.configuration.settings.recoveries
+        return Lineage(recoveries, local.log.last_index, local.acknowledged_index)
+
+    def build_stamp(self, receiver_id: MemberId, message: Message) -> Stamp | None:
+        """Return None for `Stamp(0)`, which is the usual case."""
+        recoveries = self._local.log.configuration.settings.recoveries
+        recovery_id = recoveries[-1].id if recoveries else 0
+        # A vote request may reach another id of the receiver's peer.
+        if self._known_ids.get(receiver_id) != recovery_id or type(message) is VoteRequest:
+            return Stamp(recovery_id, self.build_lineage())
+        return Stamp(recovery_id) if recovery_id else None
+
+    def accept_message(self, sender_id: MemberId, message: Message, stamp: Stamp | None) -> bool:
+        """Return whether `message` may be handled. If not, the outbox may have a reply.
+
+        Raises `ForkLostError`.
+        """
+        local = self._local
+        recovery_id = stamp.recovery_id if stamp else 0
+        if self._known_ids.get(sender_id) != recovery_id:
+            if len(self._known_ids) >= _MAX_KNOWN_SENDERS:
+                self._known_ids.clear()
+            self._known_ids[sender_id] = recovery_id
+        recoveries = local.log.configuration.settings.recoveries
+        if recovery_id == (recoveries[-1].id if recoveries else 0):
+            return True
+        if stamp is None or stamp.lineage is None:
+            self._announce_lineage(sender_id)  # The sender then includes its own.
+            return False
+        other = stamp.lineage
+        index = rules.find_fork_index(self.build_lineage(), other)
+        if not self.accept_lineage(other):
+            self._announce_lineage(sender_id)
+            # A member that can still follow this log may have to pass on its higher term.
+            is_follower = index is not None and other.acknowledged_index < index
+            return is_follower and isinstance(message, Status | Vote | TermAnnouncement)
+        if isinstance(message, Append) and message.term >= local.term:
+            return self._accept_append(message, other, index)
+        # A leader answers an announcement with an append, which the sender would refuse again.
+        return (
+            index is None or not isinstance(message, TermAnnouncement) or message.term > local.term
+        )
+
+    def accept_lineage(self, other: Lineage) -> bool:
+        """Return False if this log has forked from `other`, and is the newer one.
+
+        Raises `ForkLostError` if `other` is the newer one, and a truncation cannot undo the fork.
+        """
+        own = self.build_lineage()
+        index = rules.find_fork_index(own, other)
+        if index is None:
+            return True
+        if rules.is_fork_newer(own, other, index):
+            return False
+        if other.acknowledged_index >= index and self._get_committed_index() >= index:
+            raise ForkLostError(index, other)
+        return True
+
+    def _accept_append(self, append: Append, other: Lineage, fork_index: int | None) -> bool:
+        """Raft takes committed entries, and equal terms, for a match. After a recovery, check."""
+        local, log = self._local, self._local.log
+        if fork_index is not None and fork_index <= self._get_committed_index():
+            raise ForkLostError(fork_index, other)
+        positions = [(entry.index, entry.term) for entry in append.entries]
+        for index, term in [(append.previous_index, append.previous_term), *positions]:
+            if not log.base_index <= index <= log.last_index:
+                continue
+            if log.get_term(index) == term:
+                if index >= (fork_index or math.inf):
+                    raise ForkLostError(index, other)
+            elif index <= local.acknowledged_index:
+                return False
+            elif index <= log.commit_index:
+                raise ForkLostError(index, other)
+        return True
+
+    def _get_committed_index(self) -> int:
+        """A restart lowers `commit_index`, but these other indices are known to be committed."""
+        local, log = self._local, self._local.log
+        configuration_index = log.get_active_configurations()[0].index
+        return max(log.commit_index, local.acknowledged_index, configuration_index)
+
+    def _announce_lineage(self, receiver_id: MemberId) -> None:
+        self._local.send_message(receiver_id, TermAnnouncement(self._local.term))

@@ -1,0 +1,128 @@
+"""Moved, old, cloned and lost data directories, on real processes."""
+
+import asyncio
+import shutil
+import signal
+import subprocess
+import tempfile
+
+import pytest
+
+from tests.faults.exchange import TOPICRING, get_followers, wait_until
+from tests.faults.test_disks import copy_disk, delete_watermark
+
+
+@pytest.fixture
+def other_host():
+    """The option with which a process finds no watermark, as on another host."""
+    with tempfile.TemporaryDirectory(dir="/dev/shm") as directory:
+        yield "--runtime-dir", directory
+
+
+async def start_idle_exchange(start_exchange, peer_count):
+    exchange = await start_exchange(peer_count, has_load=False)
+    [key_range] = await exchange.wait_until_healthy()
+    return exchange, key_range
+
+
+async def write_rows(exchange, row_count=20):
+    await exchange.load_vectors([exchange.workload.create_vector() for _ in range(row_count)])
+
+
+async def reboot_peers(exchange, *names, lost_names=()):
+    await exchange.kill_peers(*names)
+    for name in names:
+        delete_watermark(exchange, name)
+    exchange.wipe_disks(*lost_names)
+    await exchange.start_peers(*names)
+
+
+@pytest.mark.parametrize("is_other_host", [False, True])
+async def test_abandoned_directory_forms_no_quorum(
+    start_exchange, tmp_path, other_host, is_other_host
+):
+    exchange, key_range = await start_idle_exchange(start_exchange, 5)
+    moved_name, current_name, *lagging_names = get_followers(key_range)
+    await exchange.kill_peers(moved_name)
+    copy = shutil.copytree(exchange.get_data_directory(moved_name), tmp_path / "copy")
+    exchange.spawn_peer(moved_name, "--data-dir", copy, *(other_host if is_other_host else ()))
+    await exchange.wait_until_healthy()
+    await exchange.kill_peers(*lagging_names)
+    await write_rows(exchange)
+
+    await exchange.kill_peers(moved_name, current_name, key_range["leader"])
+    await exchange.start_peers(moved_name, *lagging_names)
+    query = await exchange.recorder.send_query(exchange.loaded_rows[0].vector, timeout_ms=7000)
+    assert not query.is_complete
+    await exchange.start_peers(current_name, key_range["leader"])
+    await exchange.verify_promises()
+
+
+async def test_old_disks_of_the_founders_do_not_replace_the_group(start_exchange, tmp_path):
+    exchange, _ = await start_idle_exchange(start_exchange, 3)
+    *restored_names, stopped_name = exchange.running_names
+    for name in restored_names:
+        await copy_disk(exchange, name, tmp_path / name)
+    await exchange.kill_peers(stopped_name)
+    other_names = await exchange.add_peers(5)
+    await exchange.wait_until_healthy()
+    await write_rows(exchange, 500)
+
+    exchange.send_signal(signal.SIGSTOP, *other_names)
+    await exchange.kill_peers(*restored_names)
+    exchange.wipe_disks(*restored_names)
+    for name in restored_names:
+        shutil.copytree(tmp_path / name, exchange.get_data_directory(name))
+        delete_watermark(exchange, name)
+    await exchange.start_peers(*restored_names, stopped_name)
+    url, vector = exchange.get_url(stopped_name), exchange.loaded_rows[0].vector
+    query, _ = await asyncio.gather(
+        exchange.recorder.send_query(vector, timeout_ms=5000, url=url), asyncio.sleep(5)
+    )
+    exchange.send_signal(signal.SIGCONT, *other_names)
+    assert not query.is_complete
+    await exchange.verify_promises()
+
+
+async def test_clone_answers_no_stale_read(start_exchange, tmp_path, other_host):
+    exchange = await start_exchange(4)
+    [key_range] = await exchange.wait_until_healthy()
+    peer = exchange.cluster.get_peer(get_followers(key_range)[0])
+    await copy_disk(exchange, peer.name, tmp_path / "clone")
+    addresses = ["--peer-listen", "127.0.0.1:0", "--http-listen", "127.0.0.1:0"]
+    arguments = peer.command[peer.command.index("serve") :]
+    command = [*TOPICRING, *arguments, "--data-dir", tmp_path / "clone", *addresses, *other_host]
+    with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as clone:
+        try:
+            await wait_until(lambda: clone.poll() is not None, "the clone exits")
+        finally:
+            clone.kill()
+        assert f"another process runs as peer {peer.name}" in clone.stderr.read()
+    await exchange.wait_for_progress()
+    await exchange.verify_promises()
+
+
+async def test_peer_reboots_just_after_replacing_its_lost_disk(start_exchange):
+    exchange, key_range = await start_idle_exchange(start_exchange, 3)
+    await write_rows(exchange)
+    name = get_followers(key_range)[0]
+    await reboot_peers(exchange, name, lost_names=[name])
+
+    async def has_copy():
+        status = await exchange.fetch_status(name)
+        return status and status["descriptor_count"]
+
+    await wait_until(has_copy, f"{name} has copied the range", interval=0.005)
+    await reboot_peers(exchange, name)
+    await exchange.verify_promises()
+
+
+@pytest.mark.parametrize(("peer_count", "lost_count"), [(5, 1), (4, 2), (3, 2)])
+async def test_power_cut_after_which_some_voters_return_empty(
+    start_exchange, peer_count, lost_count
+):
+    exchange, key_range = await start_idle_exchange(start_exchange, peer_count)
+    await write_rows(exchange)
+    names = [key_range["leader"], *get_followers(key_range)]
+    await reboot_peers(exchange, *names, lost_names=names[:lost_count])
+    await exchange.verify_promises()

@@ -1,0 +1,226 @@
+"""Moved, old, cloned and lost data directories, reboots, and founders that die."""
+
+import asyncio
+import contextlib
+from unittest import mock
+
+import pytest
+
+from tests.simulation.exchange import Exchange
+from tests.simulation.invariants import check_stored_rows
+from tests.simulation.run import apply_load, run_scenario
+from tests.simulation.scenario import build_plain_scenario
+from tests.simulation.script import define_script_test, run_script
+from tests.simulation.workload import Workload
+from topicring.model.errors import TopicringError
+from topicring.raft.core.node import Node
+
+
+def get_voters(controller):
+    return controller.get_voters(controller.get_group_ids()[0])
+
+
+async def update_first_key(controller, node):
+    key = controller.client.history.keys[0]
+    await controller.update_key(key, node)
+    return key
+
+
+def cut_power(nodes):
+    for node in nodes:
+        node.host.power_off()
+    for node in nodes:
+        node.host.power_on()
+
+
+def start_nodes(nodes):
+    for node in nodes:
+        node.start()
+
+
+def get_recoveries(node):
+    return node.replica.log.latest_configuration.settings.recoveries
+
+
+@contextlib.contextmanager
+def forbid_snapshot_transfers():
+    with mock.patch.object(Node, "begin_install", side_effect=AssertionError("a snapshot")):
+        yield
+
+
+@pytest.mark.parametrize("is_other_host", [False, True])
+def test_abandoned_directory_forms_no_quorum_with_lagging_voters(is_other_host):
+    async def move_directory(controller):
+        exchange = controller.exchange
+        leader, current, moved, *lagging = get_voters(controller)
+        original = moved.drive
+        moved.kill()
+        moved.drive = moved.copy_drive(exchange.add_spare_host(moved) if is_other_host else None)
+        moved.start()
+        await asyncio.sleep(10)
+        for node in lagging:
+            node.kill()
+        key = await update_first_key(controller, leader)
+        for node in (leader, current, moved):
+            node.kill()
+        moved.drive = original
+        start_nodes([moved, *lagging])
+        await asyncio.sleep(30)
+        for node in (moved, *lagging):
+            assert not await controller.read_replica(key, moved, node)
+        start_nodes([leader, current])
+
+    run_script(move_directory, [5])
+
+
+@pytest.mark.parametrize("role_index", [0, 1], ids=["leader", "follower"])
+def test_clone_answers_no_stale_read_and_stalls_no_write(role_index):
+    async def run_clone(controller):
+        voters = get_voters(controller)
+        clone = controller.exchange.add_clone(voters[role_index])
+        clone.start()
+        for _ in range(20):
+            await asyncio.sleep(0.5)
+            key = await update_first_key(controller, voters[2])
+            for node in (clone, voters[role_index]):
+                await controller.read_replica(key, voters[3], node)
+        assert not clone.is_ready
+        clone.decommission()
+
+    run_script(run_clone, [5])
+
+
+@define_script_test(7)
+async def test_rebooted_voter_keeps_its_log_and_its_slot(controller):
+    leader, node, *_ = get_voters(controller)
+    old_id = node.replica.identity.member_id
+    with forbid_snapshot_transfers():
+        node.reboot()
+        await asyncio.sleep(8)
+    voter_ids = leader.replica.log.configuration.get_voter_ids()
+    assert node.is_ready
+    assert node.replica.identity.member_id in voter_ids
+    assert old_id not in voter_ids
+    assert not get_recoveries(node)
+
+
+@define_script_test(7, 7)
+async def test_power_cut_of_the_whole_exchange_copies_no_snapshot(controller):
+    nodes = list(controller.exchange.nodes.values())
+    with forbid_snapshot_transfers():
+        cut_power(nodes)
+        start_nodes(nodes)
+        await asyncio.sleep(8)
+    assert all(node.is_ready and len(get_recoveries(node)) == 1 for node in nodes)
+
+
+@pytest.mark.parametrize("peer_count", [3, 5])
+@pytest.mark.parametrize("delay", [0.0, 0.05, 0.5])
+def test_peer_that_reboots_just_after_replacing_its_lost_disk(peer_count, delay):
+    async def lose_disk(controller):
+        _, node, *others = get_voters(controller)
+        stopped = others[:1] if peer_count == 5 else []
+        for each in (node, *stopped):
+            each.kill()
+        node.drive.wipe()
+        node.start()
+        await controller.exchange.wait_until(
+            lambda: node.replica and node.replica.log.applied_index, poll_interval=0.005
+        )
+        await asyncio.sleep(delay)
+        node.reboot()
+        await asyncio.sleep(15)
+        await update_first_key(controller, node)
+        start_nodes(stopped)
+
+    run_script(lose_disk, [peer_count])
+
+
+@pytest.mark.parametrize(
+    ("group_sizes", "lost_count"), [([5], 1), ([5], 2), ([4], 2), ([3], 2), ([4, 8], 2)]
+)
+def test_power_cut_after_which_some_voters_return_empty(group_sizes, lost_count):
+    async def lose_disks(controller):
+        voters = get_voters(controller)
+        await update_first_key(controller, voters[0])
+        cut_power(voters)
+        for node in voters[:lost_count]:
+            node.drive.wipe()
+        start_nodes(voters[:lost_count])
+        await asyncio.sleep(10)  # Where there is another group, they join it.
+        start_nodes(voters)
+        await asyncio.sleep(40)
+        await update_first_key(controller, voters[-1])
+
+    wait_until_converged = Exchange.wait_until_converged
+
+    async def wait_until_started(exchange):
+        """A group of 4 beside another has not converged: it still awaits a fifth voter."""
+        Exchange.wait_until_converged = wait_until_converged
+        await exchange.wait_until(lambda: all(node.is_ready for node in exchange.nodes.values()))
+
+    with mock.patch.object(Exchange, "wait_until_converged", wait_until_started):
+        run_script(lose_disks, group_sizes)
+
+
+@pytest.mark.parametrize("founder_count", [3, 5])
+def test_ring_forms_although_only_one_founder_stored_it(founder_count):
+    async def kill_founders(exchange):
+        first, *others = founders = await exchange.start_founders(founder_count)
+        for node in others:
+            node.drive.hang_writes()
+        bootstrap = asyncio.ensure_future(exchange.run_bootstrap(founders))
+        await exchange.wait_until(lambda: first.replica, poll_interval=0.005)
+        for node in others:
+            node.kill()
+            node.drive.wipe()
+            node.drive.resume_writes()
+        bootstrap.cancel()
+        with contextlib.suppress(asyncio.CancelledError, TopicringError):
+            await bootstrap
+        with mock.patch.object(exchange, "choose_seeds", return_value=()):
+            start_nodes(others)
+        await exchange.wait_until_converged()
+        async with apply_load(exchange) as workload:
+            await workload.wait_for_initial_rows()
+
+    run_scenario(build_plain_scenario(peer_count=founder_count), script=kill_founders)
+
+
+@pytest.mark.parametrize("restored_count", [2, 3])
+@pytest.mark.parametrize("pause", [5, 40])
+def test_old_disks_of_the_founders_leave_the_newest_copy_intact(restored_count, pause):
+    async def restore_founders(exchange):
+        await exchange.found_ring(3)
+        founders = list(exchange.nodes.values())
+        restored, images = founders[:restored_count], [node.drive.image for node in founders]
+        for node in founders[restored_count:]:
+            node.kill()
+        others = [exchange.add_node() for _ in range(5)]
+        await exchange.wait_until(lambda: all(node.is_ready for node in restored + others))
+        workload = Workload(exchange)
+        workload.start()
+        await workload.wait_for_initial_rows()
+        await workload.stop()
+        await asyncio.sleep(10)
+
+        for node in others:
+            node.host.pause(stop_clock=False)
+        cut_power(restored)
+        for node, image in zip(restored, images, strict=False):
+            node.drive.restore(image)
+        start_nodes(founders)
+        await asyncio.sleep(pause)
+        assert any(node.is_leader for node in founders) == (pause > 10)
+        for node in others:
+            node.host.resume()
+
+        await asyncio.sleep(20)
+        await exchange.wait_until_converged()
+        await workload.check_service()
+        for node in exchange.nodes.values():
+            check_stored_rows(workload.client.history, node.replica.state)
+            assert bool(node.drive.image.quarantined) == (pause > 10 and node in founders)
+        assert not exchange.counters["fatal_exits"]
+
+    run_scenario(build_plain_scenario(peer_count=8), script=restore_founders)
