@@ -202,11 +202,12 @@ def _print_recovery_hint() -> None:
 def _list_conditions(entry: RingRange) -> list[str]:
     if entry.leaderless:
         return [f"no live leader among {', '.join(entry.voters)}"]
+    lagging = [f"{name} ({cause.replace('_', ' ')})" for name, cause in entry.impairments.items()]
     conditions = {
         "no leader": entry.leader is None,
         "under-replicated": entry.under_replicated,
         f"unreachable: {', '.join(entry.unreachable)}": entry.unreachable,
-        f"lagging: {', '.join(entry.lagging)}": entry.lagging,
+        f"lagging: {', '.join(lagging)}": lagging,
         "handoff": entry.handoff,
     }
     return [text for text, is_present in conditions.items() if is_present]

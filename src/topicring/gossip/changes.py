@@ -19,7 +19,7 @@ def is_structural_change(old: RangeRecord | None, new: RangeRecord) -> bool:
     return (
         before.handoff != after.handoff
         or before.unreachable_ids != after.unreachable_ids
-        or before.lagging_ids != after.lagging_ids
+        or before.impairments != after.impairments
         or before.leaderless_groups != after.leaderless_groups
         or abs(after.descriptor_count - before.descriptor_count) > count_threshold
     )

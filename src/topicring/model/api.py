@@ -160,6 +160,7 @@ class RingRange(Struct, frozen=True):
     under_replicated: bool
     handoff: Handoff | None
     leaderless: bool = False  # For longer than an election. The other figures are then outdated.
+    impairments: dict[str, str] = {}  # The cause, for each of `lagging`.
     # By "host", "institution" or "region": one whose failure would stop the range's writes.
     critical_domains: dict[str, str] = {}
 

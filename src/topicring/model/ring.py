@@ -8,6 +8,7 @@ import msgspec
 
 from topicring.curve.interval import Interval
 from topicring.model.clocks import LeaseMode
+from topicring.model.impairment import Impairment
 
 # A majority of VOTER_COUNT is COPY_COUNT, so any 2 failures leave the data and a quorum.
 VOTER_COUNT = 5
@@ -63,10 +64,14 @@ class RangeLoad(msgspec.Struct, frozen=True, array_like=True, gc=False):
     outside_bounds_count: int = 0
     query_rate: float = 0.0
     write_rate: float = 0.0  # Write requests, whatever their row count.
-    unreachable_ids: tuple[MemberId, ...] = ()  # Members that the leader does not hear from.
-    lagging_ids: tuple[MemberId, ...] = ()  # Reachable members that cannot answer reads yet.
+    # Members that need a replacement: silent or leaving ones, and voters with a lasting fault.
+    unreachable_ids: tuple[MemberId, ...] = ()
+    impairments: tuple[tuple[MemberId, Impairment], ...] = ()  # Of members that answer heartbeats.
     handoff: HandoffSummary | None = None
     leaderless_groups: tuple[GroupTerm, ...] = ()  # Of the following ranges.
+
+    def is_healthy(self, member_id: MemberId) -> bool:
+        return member_id not in self.unreachable_ids and member_id not in dict(self.impairments)
 
 
 class RangeRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -95,7 +100,7 @@ class RangeRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
 
 
 def get_live_members(record: RangeRecord) -> Sequence[Member]:
-    """Return the members that are neither unreachable nor leaving, as the leader published."""
+    """Return the members that need no replacement, as the leader published."""
     if not record.load.unreachable_ids:
         return record.members
     return [member for member in record.members if member.id not in record.load.unreachable_ids]

@@ -145,7 +145,7 @@ class ReplicaSelector:
             cost += OTHER_REGION_COST
         if member.id == record.leader_id and peer.name != local.name:
             cost += LEADER_COST
-        if member.id in record.load.lagging_ids or member.id in record.load.unreachable_ids:
+        if not record.load.is_healthy(member.id):
             cost += LAGGING_COST
         return Candidate(cost, peer, round_trip)
 
@@ -167,6 +167,6 @@ def _has_same_ranking(old: RangeRecord, new: RangeRecord) -> bool:
         old.generation == new.generation
         and old.configuration_index == new.configuration_index
         and old.leader_id == new.leader_id
-        and old.load.lagging_ids == new.load.lagging_ids
+        and old.load.impairments == new.load.impairments
         and old.load.unreachable_ids == new.load.unreachable_ids
     )

@@ -65,10 +65,11 @@ def describe_status(status: PeerStatus, pss_bytes: int | None) -> api.Status:
 
 def _describe_range(interval: Interval, record: RangeRecord, is_leaderless: bool) -> api.RingRange:
     load, members = record.load, record.members
-    unhealthy_ids = load.unreachable_ids + load.lagging_ids
     voters = [member for member in members if member.is_voter]
-    healthy_voters = [voter.peer.name for voter in voters if voter.id not in unhealthy_ids]
+    healthy_voters = [voter.peer.name for voter in voters if load.is_healthy(voter.id)]
     names = {member.id: member.peer.name for member in members}
+    impairments = {names[key]: value.label for key, value in load.impairments if key in names}
+    unreachable = [names[each] for each in load.unreachable_ids if each in names]
     leader = None if record.leader_id is None else names.get(record.leader_id)
     if is_leaderless:
         leader, healthy_voters = None, []
@@ -89,8 +90,9 @@ def _describe_range(interval: Interval, record: RangeRecord, is_leaderless: bool
         query_rate=load.query_rate,
         write_rate=load.write_rate,
         outside_bounds_count=load.outside_bounds_count,
-        unreachable=[member.peer.name for member in members if member.id in load.unreachable_ids],
-        lagging=[member.peer.name for member in members if member.id in load.lagging_ids],
+        unreachable=[name for name in unreachable if name not in impairments],
+        lagging=list(impairments),
+        impairments=impairments,
         healthy_voters=healthy_voters,
         under_replicated=len(healthy_voters) < VOTER_COUNT,
         handoff=handoff,

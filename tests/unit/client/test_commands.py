@@ -7,6 +7,7 @@ from msgspec.structs import replace
 from tests.unit.http.fake_peer import create_intervals, create_record
 from topicring.cli.main import main
 from topicring.curve.interval import KEY_SPACE
+from topicring.model.impairment import Impairment
 
 
 @pytest.fixture
@@ -134,7 +135,7 @@ def test_status_names_an_institution_with_too_many_voters(
         (4, {}, None, 0),
         (3, {}, None, 1),
         (6, {"unreachable_ids": (1, 5)}, None, 0),
-        (6, {"unreachable_ids": (1,), "lagging_ids": (2,)}, None, 1),
+        (6, {"unreachable_ids": (1,), "impairments": ((2, Impairment.SLOW_DISK),)}, None, 1),
         (5, {}, "no lease", 1),
     ],
 )

@@ -17,6 +17,7 @@ from tests.unit.coordinator.fakes import (
 )
 from topicring.coordinator import links
 from topicring.curve.interval import KEY_SPACE
+from topicring.model.impairment import Impairment
 from topicring.model.ring import RangeLoad
 from topicring.routing.selector import PENALTY_DURATION, VOTER_WEIGHT, ReplicaSelector
 from topicring.transport.warmer import WARM_DURATION
@@ -78,7 +79,9 @@ def test_unhealthy_members_are_the_last_choice():
     ids = {member.peer: member.id for member in record.members}
     selector.penalize_peer(peers[0].name, 0.0)
     endpoint.suspected_names.add(peers[1].name)
-    load = RangeLoad(lagging_ids=(ids[peers[2]],), unreachable_ids=(ids[peers[3]],))
+    load = RangeLoad(
+        impairments=((ids[peers[2]], Impairment.SLOW_DISK),), unreachable_ids=(ids[peers[3]],)
+    )
     record = replace(record, load=load)
     assert selector.choose_peer(record, (), 0.0) == peers[4]
     assert selector.choose_peer(record, [peers[4].name], 0.0) == peers[2]

@@ -10,6 +10,7 @@ from tests.unit.builders import build_interval, build_member, build_record
 from topicring.curve.interval import KEY_SPACE
 from topicring.gossip.changes import is_significant_change
 from topicring.gossip.messages import Update, decode_update, encode_update
+from topicring.model.impairment import Impairment
 from topicring.model.ring import HandoffSummary
 
 RECORD = build_record(1, KEY_SPACE, member_count=20, descriptor_count=100_000, query_rate=200.0)
@@ -62,7 +63,7 @@ def test_load_update_carries_no_interval_or_members():
         ({"query_rate": 0.0}, True),
         ({"write_rate": 50.0}, True),
         ({"unreachable_ids": (101,)}, True),
-        ({"lagging_ids": (101,)}, True),
+        ({"impairments": ((101, Impairment.SLOW_DISK),)}, True),
         ({"handoff": HandoffSummary("source", 2, KEY_SPACE)}, True),
     ],
 )

@@ -9,6 +9,7 @@ from prometheus_client.parser import text_string_to_metric_families
 
 from tests.unit.http.fake_peer import create_intervals, create_record
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
+from topicring.model.impairment import Impairment
 from topicring.model.request_id import format_request_id, generate_request_id, get_issue_time
 from topicring.model.ring import HandoffSummary
 from topicring.server.http import reads
@@ -129,7 +130,9 @@ def test_timeout_and_idempotency_key_reach_the_coordinator(server, monkeypatch):
 def test_ring_reports_health_and_handoffs(server):
     low, high = create_intervals(2)
     handoff = HandoffSummary("source", 1, high)
-    degraded = create_record(1, high, unreachable_ids=(41,), lagging_ids=(45,), handoff=handoff)
+    degraded = create_record(
+        1, high, unreachable_ids=(41,), impairments=((45, Impairment.SLOW_DISK),), handoff=handoff
+    )
     server.peer.set_records([create_record(0, low, descriptor_count=7), degraded])
     first, last = server.send_request("GET", "/v1/ring").body["ranges"]
     assert (first["start"], first["end"], last["end"]) == ("0" * 96, last["start"], None)
@@ -140,6 +143,7 @@ def test_ring_reports_health_and_handoffs(server):
     )
     assert (first["under_replicated"], last["under_replicated"]) == (False, True)
     assert (last["unreachable"], last["lagging"]) == (["peer-41"], ["peer-45"])
+    assert last["impairments"] == {"peer-45": "slow_disk"}
     assert last["handoff"]["partner"] == first["group"]
 
 

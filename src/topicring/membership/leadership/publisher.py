@@ -32,7 +32,7 @@ class RecordPublisher:
 
     async def run(self) -> None:
         while True:
-            is_lagging = self.record is not None and self.record.load.lagging_ids
+            is_lagging = self.record is not None and self.record.load.impairments
             await asyncio.sleep(LAGGING_PUBLICATION_PERIOD if is_lagging else PUBLICATION_PERIOD)
             self.publish_record()
 
@@ -45,22 +45,23 @@ class RecordPublisher:
         replica = self._replica
         if (record := replica.build_record()) is None:
             return None
-        unreachable_ids, lagging_ids = [], []
+        unreachable_ids, impairments = [], []
         for state in self._reconfigurator.get_states():
             if state.member.is_absent:
                 continue
             # A leaving member counts as gone, so that other groups see the need to replace it.
-            if state.is_leaving or not state.is_reachable:
+            is_lost_voter = state.member.is_voter and state.is_faulty and state.has_failed
+            if state.is_leaving or not state.is_reachable or is_lost_voter:
                 unreachable_ids.append(state.member.id)
-            elif not state.is_healthy:
-                lagging_ids.append(state.member.id)
+            if state.is_reachable and state.impairment is not None:
+                impairments.append((state.member.id, state.impairment))
         load = msgspec.structs.replace(
             record.load,
             outside_bounds_count=replica.state.table.count_outside_bounds(record.interval),
             query_rate=sum(replica.log.get_member_health(m.id).read_rate for m in record.members),
             write_rate=replica.write_meter.rate,
             unreachable_ids=tuple(unreachable_ids),
-            lagging_ids=tuple(lagging_ids),
+            impairments=tuple(impairments),
             leaderless_groups=self._liveness.leaderless_groups,
         )
         self._sequence += 1
