@@ -11,7 +11,6 @@ from msgspec.structs import replace
 
 from tests.simulation.scheduler import Scheduler
 from tests.unit.gossip.gossip_ring import GossipRing
-from tests.unit.transport.support import disable_clock_verifier
 from topicring.model.ring import generate_id
 
 # A peer that is replaced causes an admission, a promotion and a removal at most.
@@ -61,5 +60,4 @@ async def run_benchmark(ring):
 
 if __name__ == "__main__":
     scheduler = Scheduler(seed=1)
-    with disable_clock_verifier:  # Its pings are not gossip.
-        scheduler.run(run_benchmark(GossipRing(scheduler, *map(int, sys.argv[1:]))))
+    scheduler.run(run_benchmark(GossipRing(scheduler, *map(int, sys.argv[1:]))))

@@ -22,7 +22,9 @@ async def test_leave_after_an_undetected_failure_removes_the_failed_voter_first(
     failed.decommission()
     await asyncio.sleep(0.1)
     leave = asyncio.create_task(leaving.leave())
-    await controller.exchange.wait_until(lambda: log.is_changing_members, poll_interval=0.0005)
+    await controller.exchange.wait_until(
+        lambda: log.latest_configuration.is_joint, poll_interval=0.0005
+    )
     assert failed_id not in log.latest_configuration.get_voter_sets()[0]
     await leave
     assert not leaving.is_running

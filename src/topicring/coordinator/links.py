@@ -113,7 +113,7 @@ def _warm_links(context: CoordinatorContext, records: Sequence[RangeRecord]) -> 
     ]
     cold_group_ids, cold_count = set(), 0
     # The first choices of all ranges, then the second choices, then the leaders.
-    for peers, serves_reads in zip(zip(*choices, strict=True), (True, True, False), strict=False):
+    for peers in zip(*choices, strict=True):
         for record, peer in zip(records, peers, strict=True):
             if peer is None:
                 continue
@@ -124,5 +124,5 @@ def _warm_links(context: CoordinatorContext, records: Sequence[RangeRecord]) -> 
                 limit = MAX_NEW_LOCAL_LINKS_PER_UPDATE if is_local else MAX_NEW_LINKS_PER_UPDATE
                 if cold_count > limit:
                     continue
-            endpoint.warm_link(peer, serves_reads)
+            endpoint.warm_link(peer)
     return cold_group_ids

@@ -143,12 +143,9 @@ class Endpoint:
         """Return, by address, why links to running peers that are not revoked were refused."""
         return self._pool.negotiator.refusals.get_reasons()
 
-    def warm_link(self, peer: PeerInfo, serves_reads: bool = True) -> None:
-        """Open a link to `peer` soon, and keep it open for the next 5 minutes.
-
-        If `serves_reads`, `peer` also gets the clock samples that it needs to use its lease.
-        """
-        self._warmer.warm_link(peer, serves_reads)
+    def warm_link(self, peer: PeerInfo) -> None:
+        """Open a link to `peer` soon, and keep it open for the next 5 minutes."""
+        self._warmer.warm_link(peer)
 
     def get_link(self, name: str) -> Link | None:
         """Return the link that carries non-bulk calls to the peer `name` now, if there is one."""

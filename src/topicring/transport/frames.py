@@ -1,6 +1,5 @@
 """The wire format: a length prefix, a fixed header and a MessagePack body."""
 
-import math
 import struct
 from collections.abc import Callable
 from typing import Final
@@ -12,21 +11,20 @@ PROTOCOL_VERSION: Final = 4
 MAX_FRAME_BYTES: Final = 64 << 20
 
 LENGTH: Final = struct.Struct("<I")
-# Frame kind, method number (in a reply: the shed level), argument, the sender's corrected time.
-HEADER: Final = struct.Struct("<BBQd")
-MONOTONIC_TIME: Final = struct.Struct("<d")
+# Frame kind, method number (in a reply: the shed level), argument.
+HEADER: Final = struct.Struct("<BBQ")
 LENGTH_BYTES: Final = LENGTH.size
 HEADER_BYTES: Final = HEADER.size
 MAX_BODY_BYTES: Final = MAX_FRAME_BYTES - HEADER_BYTES
 
 # Frame kinds, each with the meaning of its argument. Plain integers compare faster than an enum.
-HELLO: Final = 0  # The protocol version. This header is the same in every version.
+HELLO: Final = 0  # The protocol version. Every version's hello starts with this header.
 REQUEST: Final = 1  # The call id.
 REPLY: Final = 2  # The call id.
 ERROR: Final = 3  # The call id. The body is (code, message).
 MESSAGE: Final = 4
 PING: Final = 5  # A sequence number.
-PONG: Final = 6  # The ping's sequence number. The body is the sender's MONOTONIC_TIME.
+PONG: Final = 6  # The ping's sequence number.
 RING: Final = 7  # The ring id that the sender has adopted since its hello.
 IDLE: Final = 8  # The sender has no use for the link, but may still start a call on it.
 FINISH: Final = 9  # The sender has no pending call on the link, and will start none.
@@ -43,24 +41,11 @@ class UndecodableBodyError(ProtocolError):
         super().__init__(f"undecodable body: {cause}")
 
 
-def decode_header(frame: bytes | memoryview) -> tuple[int, int, int, float]:
+def decode_header(frame: bytes | memoryview) -> tuple[int, int, int]:
     try:
-        header = HEADER.unpack_from(frame)
+        return HEADER.unpack_from(frame)
     except struct.error:
         raise ProtocolError(f"a frame of {len(frame)} bytes has no header") from None
-    if not math.isfinite(header[3]):
-        raise ProtocolError(f"the sender's time must be finite, got {header[3]}")
-    return header
-
-
-def decode_monotonic_time(body: bytes | memoryview) -> float:
-    try:
-        seconds: float = MONOTONIC_TIME.unpack(body)[0]
-    except struct.error as error:
-        raise UndecodableBodyError(error) from error
-    if not math.isfinite(seconds):
-        raise ProtocolError(f"the sender's monotonic time must be finite, got {seconds}")
-    return seconds
 
 
 class FrameReader:

@@ -2,16 +2,13 @@
 
 import math
 
-from topicring.transport.clock import RemoteClock
-
 SUSPICION_DURATION = 15.0
 
 
 class PeerHealth:
-    __slots__ = ("_last_round_trip", "clock", "round_trip", "suspected_until")
+    __slots__ = ("_last_round_trip", "round_trip", "suspected_until")
 
     def __init__(self) -> None:
-        self.clock = RemoteClock()
         self.round_trip: float | None = None
         self.suspected_until: float | None = None  # Reset by every received frame.
         self._last_round_trip = math.inf

@@ -20,7 +20,6 @@ from topicring.model.ring import PeerInfo, RingId, generate_id
 from topicring.runtime.environment import Runtime
 from topicring.transport import frames
 from topicring.transport.calls import fail_future
-from topicring.transport.clock import CorrectedClock
 from topicring.transport.dispatch import Body
 from topicring.transport.frames import ProtocolError
 from topicring.transport.method import NotSentError
@@ -54,7 +53,7 @@ class Hello(msgspec.Struct, frozen=True):
     peer: PeerInfo
     ring_id: RingId | None
     manifest_digest: bytes
-    incarnation: int  # Random for each process start: clock samples do not outlive it.
+    incarnation: int  # Random for each process start.
     purpose: Purpose
     refusal: str | None = None  # Why the acceptor refuses the link.
     # The frame's header has the highest version.
@@ -95,7 +94,6 @@ class Negotiator:
         find_duplicate: Callable[[Hello], asyncio.Future[PeerInfo | None] | None],
     ) -> None:
         self.runtime = runtime
-        self.clock = CorrectedClock()
         self.open_link = open_link
         self.find_duplicate = find_duplicate
         self.on_duplicate: Callable[[DuplicateNameError], None] = lambda _: None
@@ -230,9 +228,8 @@ class Negotiation:
     ) -> None:
         self.connection = connection
         self.is_dialer = answer is not None
-        self.sent_at = 0.0  # Of the local hello, on the local clock.
+        self.sent_at = 0.0  # Of the local hello.
         self.sent_ring_id: RingId | None = None
-        self.remote_sent_at = 0.0  # Of the remote hello, on the remote clock.
         self._negotiator = negotiator
         self._answer = answer
         self._is_linked = False
@@ -250,8 +247,7 @@ class Negotiation:
         if self.connection.remote_name in self._negotiator.revoked_names:
             hello = msgspec.structs.replace(hello, is_receiver_revoked=True)
         self.sent_at, self.sent_ring_id = self._negotiator.runtime.get_time(), hello.ring_id
-        corrected_time = self.sent_at + self._negotiator.clock.correction
-        header = frames.HEADER.pack(frames.HELLO, 0, frames.PROTOCOL_VERSION, corrected_time)
+        header = frames.HEADER.pack(frames.HELLO, 0, frames.PROTOCOL_VERSION)
         self.connection.send_frame(header + msgspec.msgpack.encode(hello))
 
     def handle_frame(self, frame: Body) -> None:
@@ -286,7 +282,7 @@ class Negotiation:
             fail_future(self._answer, NotSentError(message))
 
     def _handle_hello(self, frame: Body) -> None:
-        kind, _, version, self.remote_sent_at = frames.decode_header(frame)
+        kind, _, version = frames.decode_header(frame)
         if kind != frames.HELLO:
             raise ProtocolError(f"the first frame must be a hello, got kind {kind}")
         body = frame[frames.HEADER_BYTES :]

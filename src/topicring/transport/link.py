@@ -8,7 +8,7 @@ and closes the connection once its own pending calls have ended.
 import asyncio
 import logging
 import math
-from typing import Any, NamedTuple, Protocol
+from typing import Any, Protocol
 
 from topicring.model.errors import TopicringError
 from topicring.model.ring import PeerInfo, RingId
@@ -16,7 +16,6 @@ from topicring.runtime.environment import Runtime
 from topicring.runtime.overload import OverloadMonitor
 from topicring.transport import frames
 from topicring.transport.calls import IDS_PER_LINK, Call, CallTable, refuse_request, resolve_future
-from topicring.transport.clock import CorrectedClock
 from topicring.transport.dispatch import Body, Dispatcher
 from topicring.transport.frames import (
     ERROR,
@@ -51,16 +50,8 @@ _REPLAY_WINDOW = 256
 _REPLAY_MASK = (1 << _REPLAY_WINDOW) - 1
 
 
-class Pong(NamedTuple):
-    """The remote peer's clock when it answered a ping."""
-
-    monotonic_time: float
-    corrected_time: float
-
-
 class LinkOwner(Protocol):
     runtime: Runtime
-    clock: CorrectedClock
     local: PeerInfo
     call_table: CallTable
     dispatcher: Dispatcher
@@ -90,8 +81,6 @@ class Link:
         self.is_bulk = is_bulk
         self.ring_id: RingId | None = None  # The remote peer's.
         self.pending_count = 0
-        self.clock_sent_at = -math.inf  # Of the last request or PONG; each is a clock sample.
-        self.ping_sent_at: float | None = None  # Of the last ping, while it is unanswered.
         self.is_finishing = False
         self.is_closed = False
         self._owner = owner
@@ -101,25 +90,18 @@ class Link:
         self._connection = connection
         self.health = health
         self._get_time = owner.runtime.get_time
-        self._clock = owner.clock
         self._last_call_id = owner.call_table.reserve_call_ids()
         self._highest_request_id = 0
         self._missing_requests = 0  # Bit i: request `_highest_request_id - i` has not arrived.
-        self._request_sent_at = 0.0
         self._used_at = self._get_time()
         self._idle_sent_at = -math.inf
         self._has_remote_finished = False
         self._unanswered_count = 0  # Frames that expect traffic, since the last received frame.
         self._unanswered_since = 0.0
         self._ping_sequence = 0
-        self._pong: asyncio.Future[Pong] | None = None
+        self._ping_sent_at: float | None = None  # Of the last ping, while it is unanswered.
         self._probe_timer: asyncio.TimerHandle | None = None
         self._ping_waiters: tuple[tuple[int, asyncio.Future[bool]], ...] = ()
-        if peer.host == owner.local.host:
-            health.clock.next_sample_time = math.inf  # A host is no second clock for itself.
-
-    def bound_age(self, local_time: float) -> float | None:
-        return self.health.clock.bound_age(local_time, self._request_sent_at)
 
     def get_queued_bytes(self) -> int:
         return self._connection.get_queued_bytes()
@@ -132,18 +114,15 @@ class Link:
         ):
             refuse_request(call, f"the queue for {self.peer.name} is full")
             return
-        now = self._used_at = self.clock_sent_at = self._get_time()
-        clock = self._clock
-        if now >= clock.expiry:
-            clock.invalidate_samples(now)
+        now = self._used_at = self._get_time()
         if call is None:
-            header = HEADER.pack(MESSAGE, method.number, 0, now + clock.correction)
+            header = HEADER.pack(MESSAGE, method.number, 0)
         else:
             call_id = self._last_call_id = self._last_call_id + 1
             self.pending_count += 1
             call.owner = self
             self._call_table.add_call(call_id, call)
-            header = HEADER.pack(REQUEST, method.number, call_id, now + clock.correction)
+            header = HEADER.pack(REQUEST, method.number, call_id)
         connection.send_frame(header + body)
         self._unanswered_count += 1
         if self._unanswered_count == 1:
@@ -161,8 +140,7 @@ class Link:
         connection = self._connection
         # Requests stop at half of this limit, so they cannot starve replies.
         if not connection.has_backlog or connection.get_queued_bytes() <= 2 * MAX_QUEUED_BYTES:
-            corrected_time = self._get_time() + self._clock.correction
-            header = HEADER.pack(kind, self._overload.reported_level, call_id, corrected_time)
+            header = HEADER.pack(kind, self._overload.reported_level, call_id)
             connection.send_frame(header + body)
 
     def send_control(self, kind: int, argument: int = 0) -> None:
@@ -172,12 +150,9 @@ class Link:
         if self.is_closed:
             return
         try:
-            kind, number, argument, sent_at = decode_header(frame)
+            kind, number, argument = decode_header(frame)
             now = self._get_time()
-            health = self.health
-            health.suspected_until = None
-            if now >= health.clock.next_sample_time:
-                health.clock.add_sample(sent_at, now)
+            self.health.suspected_until = None
             self._unanswered_count = 0
             if self._probe_timer is not None:
                 self._stop_probe()
@@ -186,18 +161,17 @@ class Link:
                     self._highest_request_id = argument
                 elif not self._accept_unordered_id(argument):
                     return
-                self._used_at, self._request_sent_at = now, sent_at
+                self._used_at = now
                 self._dispatcher.handle_request(self, number, argument, frame[HEADER_BYTES:])
             elif kind == MESSAGE:
-                self._used_at, self._request_sent_at = now, sent_at
+                self._used_at = now
                 self._dispatcher.handle_request(self, number, None, frame[HEADER_BYTES:])
             elif kind in (REPLY, ERROR):
                 if number or self._overload.reports:
                     self._overload.record_report(self.peer.name, number, now)
                 self._handle_reply(kind, argument, frame[HEADER_BYTES:])
             elif kind == frames.PONG:
-                monotonic_time = frames.decode_monotonic_time(frame[HEADER_BYTES:])
-                self._handle_pong(argument, Pong(monotonic_time, sent_at), now)
+                self._handle_pong(argument, now)
             else:
                 self._handle_control(kind, argument, now)
         except ProtocolError as error:
@@ -219,12 +193,6 @@ class Link:
         """Ping until any frame arrives, and close the link if none does."""
         if self._probe_timer is None and not self.is_closed:
             self._continue_probe(0)
-
-    def read_remote_clock(self) -> asyncio.Future[Pong]:
-        """Ping once. The future gets a reading from after this call, or never completes."""
-        self._pong = asyncio.get_running_loop().create_future()
-        self._send_ping()
-        return self._pong
 
     def send_ping(self) -> asyncio.Future[bool]:
         """The future is True once the remote process answers, and False if the link closes."""
@@ -296,16 +264,14 @@ class Link:
                 {"message": "reply callback failed", "exception": error}
             )
 
-    def _handle_pong(self, sequence: int, pong: Pong, now: float) -> None:
+    def _handle_pong(self, sequence: int, now: float) -> None:
         if self._ping_waiters:
             self._resolve_pings(sequence, is_answered=True)
-        if sequence != self._ping_sequence or self.ping_sent_at is None:
+        if sequence != self._ping_sequence or self._ping_sent_at is None:
             return
         if not self.is_bulk:
-            self.health.record_round_trip(now - self.ping_sent_at)
-        if self._pong is not None and not self._pong.done():
-            self._pong.set_result(pong)
-        self.ping_sent_at = self._pong = None
+            self.health.record_round_trip(now - self._ping_sent_at)
+        self._ping_sent_at = None
 
     def _resolve_pings(self, last_sequence: int, is_answered: bool) -> None:
         for sequence, future in self._ping_waiters:
@@ -315,10 +281,7 @@ class Link:
 
     def _handle_control(self, kind: int, argument: int, now: float) -> None:
         if kind == frames.PING:
-            self.clock_sent_at = now
-            if now >= self._clock.expiry:
-                self._clock.invalidate_samples(now)
-            self.send_reply(frames.PONG, argument, frames.MONOTONIC_TIME.pack(now))
+            self.send_control(frames.PONG, argument)
         elif kind == frames.RING:
             self.ring_id = argument
             self._owner.check_ring_id(self)
@@ -366,7 +329,7 @@ class Link:
         )
 
     def _send_ping(self) -> None:
-        self.ping_sent_at = self._get_time()
+        self._ping_sent_at = self._get_time()
         self._ping_sequence += 1
         self.send_control(frames.PING, self._ping_sequence)
 

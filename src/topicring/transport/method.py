@@ -34,14 +34,6 @@ class Sender(Protocol):
     @property
     def peer(self) -> PeerInfo: ...
 
-    def bound_age(self, local_time: float) -> float | None:
-        """Bound the real seconds from `local_time` until this request was sent, from above.
-
-        The bound rests on the sender's clock, so it holds even if the local clock has stopped
-        since. None if no clock sample precedes `local_time`. Valid only during the synchronous
-        call of the handler.
-        """
-
 
 class CallError(TopicringError):
     """A remote call got no reply."""

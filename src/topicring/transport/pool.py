@@ -13,8 +13,6 @@ from topicring.runtime.overload import OverloadMonitor
 from topicring.runtime.tasks import TaskSet
 from topicring.transport.calls import Call, CallTable, refuse_request
 from topicring.transport.channel import Channel
-from topicring.transport.clock import RemoteClock
-from topicring.transport.clock_verifier import ClockVerifier
 from topicring.transport.dispatch import Dispatcher
 from topicring.transport.frames import RING
 from topicring.transport.health import PeerHealth
@@ -83,12 +81,10 @@ class LinkPool:
         self.negotiator = Negotiator(
             runtime, network, local, manifest, self._open_link, self._find_duplicate
         )
-        self.clock = self.negotiator.clock
         self.remotes: dict[str, Remote] = {}
         self.tasks = TaskSet()
         self.has_diverted = asyncio.Event()
         self._sweeper: asyncio.Task[None] | None = None
-        self._clock_verifier: asyncio.Task[None] | None = None
 
     def ensure_remote(self, name: str) -> Remote:
         if self._sweeper is None:
@@ -213,17 +209,14 @@ class LinkPool:
 
     def _open_link(self, negotiation: Negotiation, hello: Hello) -> Link:
         now = self.runtime.get_time()
-        if self._clock_verifier is None and hello.peer.host != self.local.host:
-            self._start_clock_verifier(now)
         remote = self.ensure_remote(hello.peer.name)
         self.negotiator.refusals.remove_refusal(hello.peer.address)
         health = remote.health
         if remote.incarnation != hello.incarnation:
             for stale_link in remote.get_links():
                 stale_link.close("the peer restarted")
-            remote.incarnation, health.clock = hello.incarnation, RemoteClock()
+            remote.incarnation = hello.incarnation
         health.suspected_until = None
-        health.clock.add_sample(negotiation.remote_sent_at, now)
         if negotiation.is_dialer:
             health.record_round_trip(now - negotiation.sent_at)
         for channel in remote.channels:
@@ -241,15 +234,6 @@ class LinkPool:
         is_dialed_by_lower_name = negotiation.is_dialer == (self.local.name < hello.peer.name)
         remote.channels[link.is_bulk].add_link(link, now, wins_tie=is_dialed_by_lower_name)
         return link
-
-    def _start_clock_verifier(self, now: float) -> None:
-        self.clock.invalidate_samples(now)
-        verifier = ClockVerifier(self.runtime, self.clock, self._get_links_to_other_hosts)
-        self._clock_verifier = self.tasks.spawn(verifier.run())
-
-    def _get_links_to_other_hosts(self) -> list[Link]:
-        links = (remote.channels[False].link for remote in self.remotes.values())
-        return [link for link in links if link and link.peer.host != self.local.host]
 
     async def _sweep_remotes(self) -> None:
         """Retire idle links, and forget the peers about which nothing is worth keeping."""

@@ -1,4 +1,4 @@
-"""Keeps chosen links open, with fresh clock samples and round-trip times."""
+"""Keeps chosen links open, and measures their round-trip times."""
 
 import asyncio
 import contextlib
@@ -6,15 +6,11 @@ import math
 from dataclasses import dataclass
 
 from topicring.model.ring import PeerInfo
-from topicring.transport.link import Link
 from topicring.transport.pool import LinkPool, Remote
 
 WARM_DURATION = 300.0
 CHECK_INTERVAL = 5.0
-# With CHECK_INTERVAL, a remote peer's newest sample of this clock is at most about 30 s old.
-PING_INTERVAL_RANGE = (18.0, 25.0)
-# A link that needs no ping as a clock sample still gets one this often, for its round-trip time.
-MAX_PING_INTERVAL = 100.0
+PING_INTERVAL_RANGE = (100.0, 125.0)
 REDIAL_INTERVAL = 5.0
 DIAL_PAUSE = 0.1
 # Handshakes must not add to an overload, but must not stop during one either.
@@ -30,8 +26,6 @@ class _WarmPeer:
     remote: Remote
     next_dial_time: float
     next_ping_time: float
-    pinged_at: float = -math.inf
-    serves_reads_until: float = -math.inf
 
     @property
     def has_failed(self) -> bool:
@@ -48,7 +42,7 @@ class LinkWarmer:
         self._task: asyncio.Task[None] | None = None
         self._redial: asyncio.Task[None] | None = None  # The last dial of a peer that had failed.
 
-    def warm_link(self, peer: PeerInfo, serves_reads: bool) -> None:
+    def warm_link(self, peer: PeerInfo) -> None:
         if peer.name == self._pool.local.name or self._pool.negotiator.is_closed:
             return
         now = self._runtime.get_time()
@@ -56,12 +50,10 @@ class LinkWarmer:
         remote.warm_until = now + WARM_DURATION
         known = self._peers.get(peer.name)
         if known is None or known.peer != peer or known.remote is not remote:
-            # On this host the round trip counts as 0, and a clock sample would prove nothing.
+            # On this host the round trip counts as 0.
             ping_time = math.inf if peer.host == self._pool.local.host else now
             self._peers[peer.name] = _WarmPeer(peer, remote, now, ping_time)
             self._needs_check.set()
-        if serves_reads:
-            self._peers[peer.name].serves_reads_until = remote.warm_until
         if self._task is None:
             self._task = self._pool.tasks.spawn(self._maintain_links())
 
@@ -93,20 +85,9 @@ class LinkWarmer:
                 if now >= warm.next_dial_time and self._may_dial(warm):
                     unconnected.append(warm)
             elif now >= warm.next_ping_time:
-                self._ping_if_needed(warm, link, now)
+                warm.next_ping_time = now + self._runtime.rng.uniform(*PING_INTERVAL_RANGE)
+                link.start_probe()
         return unconnected
-
-    def _ping_if_needed(self, warm: _WarmPeer, link: Link, now: float) -> None:
-        interval = self._runtime.rng.uniform(*PING_INTERVAL_RANGE)
-        warm.next_ping_time = now + interval
-        if now < warm.pinged_at + MAX_PING_INTERVAL:
-            if now >= warm.serves_reads_until:
-                return
-            if now < link.clock_sent_at + interval:
-                warm.next_ping_time = link.clock_sent_at + interval
-                return
-        warm.pinged_at = now
-        link.start_probe()
 
     def _may_dial(self, warm: _WarmPeer) -> bool:
         """Dials that hang during a partition would all start their handshakes when it heals."""

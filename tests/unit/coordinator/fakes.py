@@ -126,7 +126,7 @@ class FakeEndpoint:
         health.suspected_until = math.inf if name in self.suspected_names else None
         return SimpleNamespace(pending_count=self.pending_counts[name], health=health)
 
-    def warm_link(self, peer, serves_reads):
+    def warm_link(self, peer):
         self.warmed_names.add(peer.name)
         self.cold_names.discard(peer.name)
 

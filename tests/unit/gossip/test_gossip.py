@@ -9,7 +9,6 @@ from tests.simulation.network import Partition
 from tests.simulation.scheduler import Scheduler
 from tests.unit.builders import build_interval
 from tests.unit.gossip.gossip_ring import RING_ID, GossipRing
-from tests.unit.transport.support import disable_clock_verifier
 from topicring.curve.interval import Interval
 from topicring.gossip.gossip import MEMBER_ROUND_INTERVAL
 from topicring.gossip.store import STATE_NAME
@@ -19,8 +18,7 @@ RANGE_COUNT = 12
 
 @pytest.fixture
 def ring():
-    with disable_clock_verifier:
-        yield GossipRing(Scheduler(seed=1), RANGE_COUNT, group_size=5)
+    return GossipRing(Scheduler(seed=1), RANGE_COUNT, group_size=5)
 
 
 def run_in_simulator(test):

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import resource
-from unittest import mock
 
 import psutil
 
@@ -15,7 +14,6 @@ from topicring.model.manifest import Manifest
 from topicring.model.ring import PeerInfo
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.method import Method
-from topicring.transport.pool import LinkPool
 
 MANIFEST = Manifest(exchange_id="test")
 DELAY = 0.01
@@ -24,10 +22,6 @@ ECHO = Method(1, bytes, bytes)
 SLEEP = Method(2, float, float)
 NOTIFY = Method(3, int, None)
 BULK_ECHO = Method(4, bytes, bytes, is_bulk=True)
-BOUND_AGE = Method(5, float, float | None)
-
-# For tests that count the frames of another component, or that need a link without frames.
-disable_clock_verifier = mock.patch.object(LinkPool, "_start_clock_verifier", lambda *_: None)
 
 
 def register_methods(endpoint):
@@ -42,7 +36,6 @@ def register_methods(endpoint):
     endpoint.register(BULK_ECHO, echo_request)
     endpoint.register(NOTIFY, echo_request)
     endpoint.register(SLEEP, lambda seconds, sender: asyncio.sleep(seconds, seconds))
-    endpoint.register(BOUND_AGE, lambda local_time, sender: sender.bound_age(local_time))
     return received
 
 

@@ -47,7 +47,7 @@ class RawClient:
 
 def encode_hello(peer, version=frames.PROTOCOL_VERSION):
     hello = Hello(peer, None, MANIFEST.compute_digest(), 1, "calls", min_version=version)
-    return HEADER.pack(frames.HELLO, 0, version, 0.0) + msgspec.msgpack.encode(hello)
+    return HEADER.pack(frames.HELLO, 0, version) + msgspec.msgpack.encode(hello)
 
 
 def mutate_bytes(data, rng):
@@ -89,14 +89,11 @@ def test_fuzzed_stream_yields_only_its_own_bytes():
 @simulate
 async def test_malformed_frame_closes_the_link(fabric, a, b):
     b.endpoint.register(NESTED, lambda request, sender: 0)
-    header = HEADER.pack(frames.REQUEST, NESTED.number, 1, 0.0)
+    header = HEADER.pack(frames.REQUEST, NESTED.number, 1)
     with limit_memory_growth(256 << 20):
         for frame in [
             b"",
-            HEADER.pack(99, 0, 0, 0.0),
-            HEADER.pack(frames.PING, 0, 0, float("nan")),
-            HEADER.pack(frames.PONG, 0, 0, 0.0),
-            HEADER.pack(frames.PONG, 0, 0, 0.0) + frames.MONOTONIC_TIME.pack(float("inf")),
+            HEADER.pack(99, 0, 0),
             header,
             header + b"\x93\xdd\xff\xff\xff\xff",  # An array that claims 2**32 - 1 items.
             header + b"\x93\x90\x81\xa1\xff\x90\xc0",  # Invalid UTF-8.
@@ -116,7 +113,7 @@ async def test_fuzzed_frames_never_raise_into_the_loop(fabric, a, b):
     with limit_memory_growth(256 << 20):
         for _ in range(500):
             outgoing = [encode_hello(a.peer)] + [
-                HEADER.pack(rng.randrange(10), NESTED.number, rng.getrandbits(64), 1.0) + body
+                HEADER.pack(rng.randrange(10), NESTED.number, rng.getrandbits(64)) + body
                 for _ in range(4)
             ]
             index = rng.randrange(len(outgoing))
@@ -127,7 +124,7 @@ async def test_fuzzed_frames_never_raise_into_the_loop(fabric, a, b):
 
 @simulate
 async def test_refused_hello_gets_the_reason_and_no_service(fabric, a, b):
-    request = HEADER.pack(frames.REQUEST, ECHO.number, 1, 0.0) + msgspec.msgpack.encode(b"x")
+    request = HEADER.pack(frames.REQUEST, ECHO.number, 1) + msgspec.msgpack.encode(b"x")
     version = frames.PROTOCOL_VERSION
     for hello, reason in [
         (encode_hello(a.peer, version - 1), b"version %d, not %d" % (version - 1, version)),

@@ -4,13 +4,10 @@ from unittest import mock
 import pytest
 
 from tests.simulation.network import Partition
-from tests.simulation.runtime import SimulatedRuntime
 from tests.unit.transport.support import (
-    BOUND_AGE,
     BULK_ECHO,
     DELAY,
     SLEEP,
-    disable_clock_verifier,
     simulate,
     start_node,
 )
@@ -180,9 +177,8 @@ async def test_unreachable_warm_peers_are_redialed_one_at_a_time(fabric, a, b):
     assert all(a.endpoint.is_connected(other.peer) for other in others)
 
 
-@disable_clock_verifier
 @simulate
-async def test_requests_replace_most_pings(fabric, a, b):
+async def test_warm_link_carries_only_rare_pings_for_its_round_trip_time(fabric, a, b):
     await a.run_function(a.endpoint.warm_link, b.peer)
     for _ in range(20):
         await a.call(b)
@@ -190,16 +186,11 @@ async def test_requests_replace_most_pings(fabric, a, b):
     assert fabric.frame_count == 2 + 2 * 20 + 2 * 2  # Hellos, calls and pings.
 
 
-@disable_clock_verifier
 @simulate
-async def test_clock_samples_stay_usable_only_on_a_link_for_reads(fabric, a, b):
-    for other, serves_reads in ((b, True), (await start_node(fabric, "c"), False)):
-        await a.run_function(a.endpoint.warm_link, other.peer, serves_reads)
-        ages = []
-        for delay in (10, 20, 45, 65, 95):
-            await asyncio.sleep(delay)
-            ages.append(await a.call(other, BOUND_AGE, SimulatedRuntime(other.process).get_time()))
-        assert (None not in ages) == serves_reads
+async def test_idle_link_to_another_host_carries_no_frames(fabric, a, b):
+    await a.call(b)
+    await asyncio.sleep(80)
+    assert a.endpoint.is_connected(b.peer) and fabric.frame_count == 2 + 2
 
 
 @simulate
