@@ -29,6 +29,17 @@ _SEED_COUNT = 3
 _POLL_INTERVAL = 0.5
 
 
+def divide_key_space(range_count):
+    """Return `range_count` intervals of equal width."""
+    starts = [
+        ((index << 16) // range_count).to_bytes(2).ljust(KEY_BYTES, b"\0")
+        for index in range(1, range_count)
+    ]
+    return [
+        Interval(*ends) for ends in itertools.pairwise([KEY_SPACE_START, *starts, KEY_SPACE_END])
+    ]
+
+
 class Exchange:
     def __init__(self, scheduler, scenario):
         self.scheduler = scheduler
@@ -76,18 +87,11 @@ class Exchange:
     async def restore_ring(self, group_sizes):
         """Start from the disks of an empty ring with equal ranges, and skip its growth."""
         ring_id = generate_id(self._rng)
-        range_count = len(group_sizes)
-        starts = [
-            ((index << 16) // range_count).to_bytes(2).ljust(KEY_BYTES, b"\0")
-            for index in range(1, range_count)
-        ]
-        boundaries = itertools.pairwise([KEY_SPACE_START, *starts, KEY_SPACE_END])
+        intervals = divide_key_space(len(group_sizes))
         await asyncio.gather(
             *(
-                self.store_group(
-                    ring_id, Interval(start, end), [self.create_node() for _ in range(size)]
-                )
-                for (start, end), size in zip(boundaries, group_sizes, strict=True)
+                self.store_group(ring_id, interval, [self.create_node() for _ in range(size)])
+                for interval, size in zip(intervals, group_sizes, strict=True)
             )
         )
         for node in self.nodes.values():

@@ -1,7 +1,5 @@
 """The performance experiments run. `python -m tests.simulation.load` runs them at a useful size."""
 
-import re
-
 from tests.simulation.load.__main__ import run_experiment
 
 SMALL_RING = {"region_count": 1, "group_count": 2, "hosts_per_region": 5, "rows_per_range": 200}
@@ -14,6 +12,9 @@ def test_fault_experiment_reports_each_phase():
     assert all(float(row[2]) > 0 and float(row[-1]) > 0 for row in rows[1:])
 
 
-def test_bulk_load_experiment_grows_the_ring_and_loads_every_row():
-    report = run_experiment("bulk-load", **SMALL_RING | {"hosts_per_region": 8})
-    assert re.search("healthy and spread .*\nloaded 100%", report)
+def test_founding_experiment_grows_the_ring():
+    assert "healthy and spread" in run_experiment("founding", **SMALL_RING)
+
+
+def test_bulk_load_experiment_loads_every_row():
+    assert "loaded 100%" in run_experiment("bulk-load", idle=1, **SMALL_RING)

@@ -84,9 +84,9 @@ async def run_founding(exchange, layout, durations):
 
 async def run_bulk_load(exchange, layout, durations):
     """Load every row into a ring that has grown without any."""
+    await restore_balanced_ring(exchange, layout, is_empty=True)
     recorder = Recorder(exchange, layout)
-    hosts = create_hosts(exchange, layout, is_bulk_load=True)
-    growth_summary = await _grow_ring(exchange, layout, recorder, hosts)
+    await recorder.record_phase("idle", durations.idle)
     traffic, scheduler = Traffic(exchange), exchange.scheduler
     rows = generate_rows(exchange.manifest, layout.group_count * layout.rows_per_range, 0)
     starts = iter(range(0, len(rows), _LOAD_BATCH_ROWS))
@@ -116,7 +116,7 @@ async def run_bulk_load(exchange, layout, durations):
     weight = layout.row_weight * FULL_PEER_COUNT / layout.peer_count
     stall = max(end - start for start, end in itertools.pairwise(progress_times))
     return (
-        f"{recorder.format_table(writes=traffic.writes)}\n{growth_summary}\n"
+        f"{recorder.format_table(writes=traffic.writes)}\n"
         f"loaded {sum(loaded_counts) / len(rows):.0%} in {duration:.0f} s, as for "
         f"{weight * sum(loaded_counts) / duration:.0f} rows/s at full size; longest stall "
         f"{stall:.1f} s; at most {peaks['handoffs']} handoffs at once, and {peaks['members']} "

@@ -11,7 +11,9 @@ from dataclasses import dataclass
 import numpy as np
 
 from tests.simulation.cpu import Costs, Processor
+from tests.simulation.exchange import divide_key_space
 from tests.simulation.scenario import build_plain_scenario
+from topicring.balancing.view import compute_range_count
 from topicring.bench.workload import DIMENSIONS, format_source, generate_vectors
 from topicring.curve.interval import KEY_SPACE_END, KEY_SPACE_START, Interval
 from topicring.model.batch import build_batch
@@ -26,6 +28,9 @@ PUBLISHER = "load"
 _FULL_CORE_COUNT = 256
 _WIDE_ROUND_TRIPS = (0.08, 0.12, 0.16, 0.16, 0.12, 0.08)  # In the order of the pairs of regions.
 _JITTER = 0.25
+# At full size, peak load took 40 cores above idle: twice the sum of the separately measured costs.
+_CONTENTION_FACTOR = 2.0
+_CONTENDED_COSTS = ("event", "frame", "http_request", "coordination", "search", "sync")
 
 
 @dataclass(frozen=True)
@@ -62,6 +67,8 @@ class Layout:
 
     def build_costs(self, is_bulk_load=False):
         costs = dataclasses.asdict(Costs())
+        for name in _CONTENDED_COSTS:
+            costs[name] *= _CONTENTION_FACTOR
         costs["handshake"] *= self.link_weight
         costs["copied_row"] *= self.row_weight
         costs["stored_row"] *= self.row_weight if is_bulk_load else 1
@@ -95,21 +102,30 @@ def generate_rows(manifest, row_count, seed, first_index=0):
     return build_batch(manifest, PUBLISHER, generate_vectors("topics", row_count, seed), sources)
 
 
-async def restore_balanced_ring(exchange, layout):
-    """Start a ring whose ranges hold equal numbers of rows, and whose groups span the regions."""
-    hosts = create_hosts(exchange, layout)
+async def restore_balanced_ring(exchange, layout, is_empty=False):
+    """Start a ring whose ranges hold equal numbers of rows, and whose groups span the regions.
+
+    With `is_empty`, the ranges have equal widths instead, and the costs are those of a bulk load.
+    """
+    hosts = create_hosts(exchange, layout, is_bulk_load=is_empty)
     rng = exchange.scheduler.create_rng("layout")
+    # With another count, the balancer would first merge or split ranges.
+    range_count = compute_range_count(exchange.manifest, layout.peer_count)
     size = layout.rows_per_range
-    rows = generate_rows(exchange.manifest, layout.group_count * size, rng.getrandbits(32))
+    rows = generate_rows(exchange.manifest, range_count * size, rng.getrandbits(32))
     rows = rows.take(np.array(sorted(range(len(rows)), key=rows.get_key)))
     starts = [rows.get_key(index) for index in range(size, len(rows), size)]
     boundaries = itertools.pairwise([KEY_SPACE_START, *starts, KEY_SPACE_END])
+    intervals = (
+        divide_key_space(range_count) if is_empty else itertools.starmap(Interval, boundaries)
+    )
     ring_id, host_cycles = generate_id(rng), [itertools.cycle(each) for each in hosts]
-    for index, (start, end) in enumerate(boundaries):
-        region_indices = ((index + offset) % len(hosts) for offset in range(layout.group_size))
+    for index, interval in enumerate(intervals):
+        member_count = (layout.peer_count + index) // range_count
+        region_indices = ((index + offset) % len(hosts) for offset in range(member_count))
         nodes = [create_node(exchange, next(host_cycles[each])) for each in region_indices]
-        range_rows = rows.slice(index * size, (index + 1) * size)
-        await exchange.store_group(ring_id, Interval(start, end), nodes, range_rows)
+        range_rows = None if is_empty else rows.slice(index * size, (index + 1) * size)
+        await exchange.store_group(ring_id, interval, nodes, range_rows)
     for node in exchange.nodes.values():
         node.start()
     await exchange.wait_until_converged()
