@@ -34,7 +34,7 @@ class Durations:
 
     idle: float = 30.0  # Links open meanwhile.
     healthy: float = 20.0
-    fault: float = 30.0
+    fault: float = 40.0
     recovery: float = 20.0
 
 
