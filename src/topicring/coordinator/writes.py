@@ -37,16 +37,19 @@ from topicring.replica.messages import (
     RowOutcome,
     WriteReply,
     WriteRequest,
+    WriteResult,
 )
-from topicring.transport.method import NotSentError
+from topicring.transport.method import NoReplyError, NotSentError
 
 RowResult = RowOutcome | TopicringError
 # Returns whether the client has stopped waiting. None if that cannot be observed.
 AbandonmentCheck = Callable[[], bool] | None
 
 MAX_CONCURRENT_CHUNKS = 4
-# An attempt with this many rows waits until earlier ones have left this peer.
-MIN_PACED_ROWS = 64
+# An attempt with this many rows waits until earlier ones have left this peer, and is not repeated
+# while it is in flight.
+MIN_LARGE_ROWS = 64
+LEADER_CHECK_INTERVAL = 1.0
 BACKLOG_POLL_INTERVAL = 0.005
 FIRST_ATTEMPT_TIMEOUT = 2.5
 ATTEMPT_TIMEOUT_PER_ROW = 0.001
@@ -197,8 +200,8 @@ class _SpanWrite:
                 self._failure = "no member of its group accepts a connection"
                 break
             elif peer := self._locator.choose_peer(route.record):
-                if len(self._rows) >= MIN_PACED_ROWS and context.endpoint.has_backlog(peer):
-                    # On a slow link, it would time out in the queue, and be queued again.
+                if len(self._rows) >= MIN_LARGE_ROWS and context.endpoint.has_backlog(peer):
+                    # On a slow link, heartbeats and queries would wait behind the whole queue.
                     self._failure = f"earlier writes fill the link to {peer.name}"
                     self._locator.record_redirect(peer, peer)
                     await asyncio.sleep(BACKLOG_POLL_INTERVAL)
@@ -235,7 +238,9 @@ class _SpanWrite:
         runtime = self._context.runtime
         # Read first, so that a pause between the two readings cannot extend the deadline.
         leader_time = runtime.get_wall_time() + self._leader_clock_offset
-        timeout = min(self._attempt_timeout, self._get_remaining_time())
+        timeout, is_large = self._get_remaining_time(), len(self._rows) >= MIN_LARGE_ROWS
+        if not is_large:
+            timeout = min(timeout, self._attempt_timeout)
         request = WriteRequest(
             self._write.encode_rows(self._rows),
             LEADER_TIMEOUT_FRACTION * timeout,
@@ -244,7 +249,10 @@ class _SpanWrite:
             leader_time + LEADER_TIMEOUT_FRACTION * timeout,
         )
         try:
-            reply = await self._context.endpoint.call(peer, WRITE, request, timeout)
+            call = self._context.endpoint.call(peer, WRITE, request, timeout)
+            if is_large:
+                await self._wait_while_leading(peer, call)
+            reply = await call
             if isinstance(reply, WriteReply):
                 self._set_results(_decode_outcomes(reply.outcomes, len(self._rows)))
                 return True
@@ -262,6 +270,21 @@ class _SpanWrite:
             self._locator.record_redirect(peer, reply.leader)
         self._error_type = UnavailableError
         return False
+
+    async def _wait_while_leading(self, peer: PeerInfo, call: asyncio.Future[WriteResult]) -> None:
+        """A transfer may take any time. Give it up only for a new leader, or with its link."""
+        expected_leaders, delay = (None, peer, self._find_leader()), self._attempt_timeout
+        while not (await asyncio.wait([call], timeout=delay))[0]:
+            if self._find_leader() not in expected_leaders:
+                raise NoReplyError("the range has another leader now")
+            if link := self._context.endpoint.get_link(peer.name):
+                link.start_probe()
+            self._context.request_refresh(self._get_range())
+            delay = LEADER_CHECK_INTERVAL
+
+    def _find_leader(self) -> PeerInfo | None:
+        route = self._find_route()
+        return route.record.get_leader() if route else None
 
     def _record_failure(self, peer: PeerInfo, error: TopicringError) -> None:
         self._locator.record_failure(peer, error)

@@ -74,7 +74,7 @@ class MembershipLifecycle:
         self._recovered_state: RangeState | None = None
         self._is_leaving = False
         self._has_left = False
-        self._has_been_member = False  # Under an id that a configuration lists.
+        self._has_been_member = False  # In an earlier membership of this process.
         self._duplicate: DuplicateNameError | None = None
         self._duplicate_seen_at = -math.inf
         context.endpoint.watch_duplicates(self._handle_duplicate)
@@ -228,7 +228,7 @@ class MembershipLifecycle:
 
     def _handle_duplicate(self, error: DuplicateNameError) -> None:
         """A member keeps running: its group may need its copy, and the other process has none."""
-        if not self._has_been_member:
+        if not (self._has_been_member or (self.replica and self.replica.log.is_admitted)):
             self._report_fatal_error(error)
         elif self.get_duplicate_error() is None:
             logger.warning("other peers refuse this process: %s", error)
@@ -381,11 +381,10 @@ class MembershipLifecycle:
             return
         self.current, self._service.replica = membership, membership.replica
         self._joiner.is_address_verified = True
-        configuration = membership.replica.log.latest_configuration
-        self._has_been_member |= configuration.get_member(stored.identity.member_id) is not None
         logger.info("member %x of group %x", stored.identity.member_id, stored.identity.group_id)
 
     async def _close_replica(self) -> None:
         membership, self.current, self._service.replica = self.current, None, None
         if membership:
+            self._has_been_member |= membership.replica.log.is_admitted
             await membership.close()

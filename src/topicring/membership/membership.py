@@ -5,6 +5,7 @@ import contextlib
 
 from topicring.gossip.gossip import Gossip
 from topicring.membership.fences import FenceSet
+from topicring.membership.health import HealthMonitor
 from topicring.membership.leadership.tasks import LeaderTasks
 from topicring.membership.liveness import LEADERLESS_AFTER, LivenessMonitor
 from topicring.membership.locator import MemberLocator
@@ -36,6 +37,7 @@ class Membership:
     ) -> None:
         self.replica = Replica(context, stored, self._end_membership)
         self.liveness = LivenessMonitor(context, gossip.range_map, self.replica)
+        self._health = HealthMonitor(context, self.replica)
         self.leader: LeaderTasks | None = None  # Set while this member leads.
         self.is_copy_redundant = True  # False if the membership ended without proof of that.
         self._context = context
@@ -54,6 +56,8 @@ class Membership:
         self._tasks.spawn(self._watch_leader_silence())
         self._tasks.spawn(self._request_admission())
         self._tasks.spawn(self.liveness.run())
+        self._tasks.spawn(self._health.check_links_periodically())
+        self._tasks.spawn(self._health.log_verdicts())
         while self._outcome is None:
             await self._follow_replica()
         if isinstance(self._outcome, Exception):
@@ -110,7 +114,7 @@ class Membership:
             await self._stop_leading()
         if log.is_leader:
             self.leader = self.leader or LeaderTasks(
-                self._context, self._gossip, replica, self.liveness
+                self._context, self._gossip, replica, self.liveness, self._health
             )
             self.leader.publisher.publish_record()
         elif record := replica.build_record():

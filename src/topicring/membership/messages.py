@@ -44,7 +44,7 @@ class MemberStatusRequest(msgspec.Struct, array_like=True):
 
 class MemberStatus(enum.IntEnum):
     MEMBER = 0
-    IRREPLACEABLE = 1  # A member without which the exchange would have fewer than 3 peers.
+    IRREPLACEABLE = 1  # A member without which the exchange would have under 3 healthy peers.
     REMOVED = 2  # The member's data is committed elsewhere.
     GROUP_DISSOLVED = 3  # The result of a sweep: other groups own every key.
     # Removed from a group that now lacks a third disk, which this peer can supply by joining anew.
@@ -89,4 +89,7 @@ GET_FRESH_RECORD: Method[GroupId, RecordReply | Redirect] = Method(
 )
 # Whether the receiver is a member of the group, and caught up with a recently confirmed leader.
 IS_CURRENT: Method[GroupId, bool] = Method(68, GroupId, bool)
+# Whether the receiver can open a new connection to the sender.
+DIAL_BACK: Method[None, bool] = Method(66, None, bool)
+MEASURE_LAG: Method[None, float] = Method(67, None, float)
 LOCATE_PEERS: Method[list[str], LocateReply] = Method(69, list[str], LocateReply)

@@ -1,6 +1,8 @@
 """Routes membership calls to the lifecycle, to the current membership or to its leader."""
 
 from topicring.membership import messages
+from topicring.membership.health import probe_peer
+from topicring.membership.leadership.resigner import measure_lag
 from topicring.membership.leadership.tasks import LeaderTasks
 from topicring.membership.lifecycle import MembershipLifecycle
 from topicring.membership.messages import (
@@ -11,16 +13,17 @@ from topicring.membership.messages import (
 )
 from topicring.membership.status import CALL_TIMEOUT
 from topicring.model.ring import GroupId, Member, MemberId
+from topicring.replica.context import ReplicaContext
 from topicring.replica.messages import Redirect
 from topicring.replica.service import ReplicaService
-from topicring.transport.endpoint import Endpoint
 from topicring.transport.method import Sender
 
 
 class MembershipService:
     def __init__(
-        self, endpoint: Endpoint, membership: MembershipLifecycle, replicas: ReplicaService
+        self, context: ReplicaContext, membership: MembershipLifecycle, replicas: ReplicaService
     ) -> None:
+        endpoint = context.endpoint
         self._membership = membership
         self._replicas = replicas
         endpoint.register(messages.OFFER_MEMBERSHIP, self._handle_offer)
@@ -30,6 +33,8 @@ class MembershipService:
         endpoint.register(messages.NOTIFY_REMOVAL, self._handle_removal_notice)
         endpoint.register(messages.GET_FRESH_RECORD, self._handle_record)
         endpoint.register(messages.IS_CURRENT, self._handle_liveness_probe)
+        endpoint.register(messages.DIAL_BACK, lambda _, sender: probe_peer(endpoint, sender.peer))
+        endpoint.register(messages.MEASURE_LAG, lambda *_: measure_lag(context.runtime))
 
     def _get_leader(self, group_id: GroupId) -> LeaderTasks | None:
         membership = self._membership.current

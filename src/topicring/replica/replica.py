@@ -24,6 +24,7 @@ MAINTENANCE_PERIOD = 4.0
 WRITE_SAMPLE_SIZE = 256
 # An entry that is pending for longer probably waits for the lease of a failed member to expire.
 USUAL_COMMIT_DELAY = 0.25
+MIN_SHARED_PROPOSAL_BYTES = 64 << 10
 
 
 class Replica:
@@ -57,6 +58,7 @@ class Replica:
         self.written_key_sample: deque[bytes] = deque(maxlen=WRITE_SAMPLE_SIZE)
         self._runtime = context.runtime
         self._tasks = TaskSet()
+        self._shared_proposals: dict[bytes, asyncio.Future[object]] = {}
 
     @property
     def state(self) -> RangeState:
@@ -82,6 +84,8 @@ class Replica:
     async def propose(self, command: Command | None, timeout: float) -> object:
         """Return the result of `command` once it is applied and on 3 disks. None is a barrier."""
         encoded = encode_command(command) if command else b""
+        if len(encoded) >= MIN_SHARED_PROPOSAL_BYTES:
+            return await self._share_proposal(encoded, timeout)
         result = self.log.submit_command(encoded, isinstance(command, (Registration, Deletion)))
         timer = asyncio.get_running_loop().call_later(timeout, _expire_proposal, result, timeout)
         try:
@@ -97,6 +101,16 @@ class Replica:
         """
         if self.log.acknowledged_index < self.log.applied_index:
             await self.propose(None, timeout)
+
+    async def _share_proposal(self, encoded: bytes, timeout: float) -> object:
+        """Let a retry wait for the entry that is in flight, instead of replicating it again."""
+        if (result := self._shared_proposals.get(encoded)) is None:
+            result = self._shared_proposals[encoded] = self.log.submit_command(encoded)
+            result.add_done_callback(lambda _: self._shared_proposals.pop(encoded).exception())
+        await asyncio.wait([result], timeout=timeout)
+        if not result.done():
+            raise OutcomeUnknownError(f"the entry was not committed in {timeout:.3g} s")
+        return result.result()
 
     async def wait_until(self, condition: Callable[[], object]) -> None:
         """Wait for a condition on the log or the state, for as long as the replica is open."""

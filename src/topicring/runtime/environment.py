@@ -24,6 +24,9 @@ class Runtime(Protocol):
     def get_wall_time(self) -> float:
         """Return Unix seconds. May be wrong by any amount, and may jump."""
 
+    def get_cpu_time(self) -> float:
+        """Return the CPU seconds that this process has used."""
+
     async def run_in_worker(self, function: Callable[[], T]) -> T:
         """Run CPU-bound `function` off the event loop. It must not touch mutable peer state."""
 
@@ -40,6 +43,9 @@ class SystemRuntime:
 
     def get_wall_time(self) -> float:
         return time.time()
+
+    def get_cpu_time(self) -> float:
+        return time.process_time()
 
     async def run_in_worker(self, function: Callable[[], T]) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._workers, function)

@@ -65,7 +65,7 @@ class Peer:
         self.recovery = RecoveryProcedure(self._context, self.gossip, self.membership.fences)
         HandoffService(endpoint, replicas, self.membership.fences.covers)
         RecoveryService(self._context, self.gossip.range_map, self.membership)
-        MembershipService(endpoint, self.membership, replicas)
+        MembershipService(self._context, self.membership, replicas)
 
     async def start(self) -> None:
         """Load the disk and listen. Joining continues in the background."""
@@ -152,6 +152,10 @@ class Peer:
         if reason := self._find_exclusion_reason():
             return reason
         replica = self.membership.replica
+        if (duplicate := self.membership.get_duplicate_error()) and not (
+            replica and replica.log.is_current()
+        ):
+            return str(duplicate)
         if self.membership.disk_error:
             return f"the disk failed: {self.membership.disk_error}"
         if self.endpoint.ring_id is None:
@@ -162,6 +166,8 @@ class Peer:
             return "joining a group"
         if replica.state.interval is None:
             return "receiving a range"
+        if verdict := replica.log.verdict:
+            return verdict.describe()
         if not replica.log.is_current():
             return "catching up, or the group has no leader"
         if not self.gossip.range_map.is_complete:

@@ -8,6 +8,7 @@ from collections.abc import Sequence
 import msgspec
 
 from topicring.balancing.placement import (
+    PROBATION_DURATION,
     UNREACHABLE_AFTER,
     MemberState,
     list_successors,
@@ -30,7 +31,6 @@ from topicring.model.errors import (
     TopicringError,
     UnavailableError,
 )
-from topicring.model.impairment import Impairment
 from topicring.model.ring import COPY_COUNT, GroupId, Member, MemberId, PeerInfo
 from topicring.raft.core.state import Configuration
 from topicring.replica.context import ReplicaContext
@@ -45,8 +45,11 @@ CHECK_PERIOD = 1.0
 FIRST_CHECK_DELAY = 0.1
 CHANGE_TIMEOUT = 7.0
 ADDRESS_CHECK_TIMEOUT = 4.0
-CONFIRMATION_TIMEOUT = 2.0
-CONFIRMATION_POLL_INTERVAL = 0.01
+# A member that does not confirm its health counts as impaired well before this timeout.
+CONFIRMATION_TIMEOUT = 7.0
+FIRST_CONFIRMATION_DELAY = 0.005
+# Without writes, a member could not show that it has stopped making progress.
+IDLE_PROBE_PERIOD = 30.0
 # A member repeats its leave request, which therefore expires if its operator cancels.
 LEAVE_REQUEST_LIFETIME = 8.0
 
@@ -86,11 +89,18 @@ class Reconfigurator:
         states = []
         for member in self._log.configuration.members:
             health = self._log.get_member_health(member.id)
-            is_leaving = member.id in self._leave_expiries
-            impairment = None if health.is_caught_up else Impairment.CATCHING_UP
-            states.append(
-                MemberState(member, health.silence, is_leaving, health.needs_snapshot, impairment)
+            reported = health.reported_impairment
+            state = MemberState(
+                member,
+                health.silence,
+                is_leaving=member.id in self._leave_expiries,
+                needs_snapshot=health.needs_snapshot,
+                impairment=health.impairment,
+                impaired_duration=health.impaired_duration,
+                is_on_probation=health.probation_duration < PROBATION_DURATION,
+                avoids_leading=reported is not None and reported.affects_only_leaders,
             )
+            states.append(state)
         return states
 
     async def admit_member(self, request: JoinRequest) -> Configuration:
@@ -150,6 +160,14 @@ class Reconfigurator:
         """Avoid an election timeout, if another voter is caught up."""
         if successor_ids := list_successors(self.get_states(), self._replica.identity.member_id):
             await self._log.transfer_leadership(successor_ids[0])
+
+    async def probe_while_idle(self) -> None:
+        while True:
+            index = self._log.last_index
+            await asyncio.sleep(IDLE_PROBE_PERIOD)
+            if self._log.last_index == index:
+                with contextlib.suppress(UnavailableError):
+                    self._log.probe_members()
 
     async def _wait_for_next_check(self, delay: float) -> None:
         """A healthy group needs no check until a request, or until a member may be unreachable."""
@@ -221,19 +239,19 @@ class Reconfigurator:
             self._log.configuration.members
         ):
             return planned
-        voter_ids, started_at = _get_voter_ids(planned), runtime.get_time()
-        with contextlib.suppress(UnavailableError):
-            self._log.submit_command(b"").cancel()
-        while (age := runtime.get_time() - started_at) < CONFIRMATION_TIMEOUT:
+        voter_ids, index = _get_voter_ids(planned), self._log.probe_members()
+        deadline, delay = runtime.get_time() + CONFIRMATION_TIMEOUT, FIRST_CONFIRMATION_DELAY
+        while runtime.get_time() < deadline:
+            await asyncio.sleep(delay)
+            delay = min(2 * delay, FIRST_CHECK_DELAY)
             states = self.get_states()
-            if age and all(
-                state.silence < age
+            if all(
+                self._log.get_member_health(state.member.id).synced_index >= index
                 for state in states
                 if state.member.id in voter_ids and state.is_healthy
             ):
                 planned = plan_members(states, own_id, self._is_only_group())
                 return planned if planned and _get_voter_ids(planned) == voter_ids else None
-            await asyncio.sleep(CONFIRMATION_POLL_INTERVAL)
         return None
 
     def _is_only_group(self) -> bool:

@@ -1,9 +1,11 @@
 """The background tasks of one leadership term."""
 
 from topicring.gossip.gossip import Gossip
+from topicring.membership.health import HealthMonitor
 from topicring.membership.leadership.publisher import RecordPublisher
 from topicring.membership.leadership.rebalancer import Rebalancer
 from topicring.membership.leadership.reconfigurator import Reconfigurator
+from topicring.membership.leadership.resigner import Resigner
 from topicring.membership.liveness import LivenessMonitor
 from topicring.replica.context import ReplicaContext
 from topicring.replica.eviction import evict_old_records
@@ -15,7 +17,12 @@ class LeaderTasks:
     """Starts the tasks. None keeps state that the next leader needs: that is all in the log."""
 
     def __init__(
-        self, context: ReplicaContext, gossip: Gossip, replica: Replica, liveness: LivenessMonitor
+        self,
+        context: ReplicaContext,
+        gossip: Gossip,
+        replica: Replica,
+        liveness: LivenessMonitor,
+        health: HealthMonitor,
     ) -> None:
         self.term = replica.log.term
         self.reconfigurator = Reconfigurator(context, gossip.range_map, replica)
@@ -23,8 +30,10 @@ class LeaderTasks:
         rebalancer = Rebalancer(
             context, gossip.range_map, replica, self.reconfigurator, self.publisher
         )
+        resigner = Resigner(context, replica, self.reconfigurator, health)
         self._tasks = TaskSet()
-        for component in (self.reconfigurator, self.publisher, rebalancer):
+        self._tasks.spawn(self.reconfigurator.probe_while_idle())
+        for component in (self.reconfigurator, self.publisher, rebalancer, resigner):
             self._tasks.spawn(component.run())
         self._tasks.spawn(evict_old_records(context.runtime, replica))
 

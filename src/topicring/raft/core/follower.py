@@ -6,7 +6,7 @@ from topicring.model.clocks import LeaseMode
 from topicring.model.ring import MemberId
 from topicring.raft.core import rules
 from topicring.raft.core.local import LocalState
-from topicring.raft.core.messages import Append, Rejection, Status
+from topicring.raft.core.messages import Append, Grant, Rejection, Status
 from topicring.raft.core.state import Entry
 
 
@@ -35,7 +35,7 @@ class Follower:
         local = self._local
         log, lease, entries = local.log, local.lease, append.entries
         for entry in entries:
-            if entry.members is not None:
+            if entry.members is not None or not entry.command:
                 return False
         is_sync_awaited = self._may_hold_copy and append.sync_index > self._reported_synced_index
         if (
@@ -43,6 +43,8 @@ class Follower:
             or (not entries and append.trim_index > log.base_index)
             or (is_sync_awaited and (append.needs_reply or not entries))
             or append.is_low_latency is not local.is_low_latency
+            or append.verdict is not None
+            or local.verdict is not None
             or append.incarnation != local.incarnation
             or append.round < self._round
             or not log.configuration.index <= log.commit_index <= append.commit_index
@@ -76,6 +78,7 @@ class Follower:
         local.leader_id = self._leader_id = leader_id
         local.leader_heard_at = now
         local.set_low_latency(append.is_low_latency)
+        local.verdict = append.verdict
         if append.round >= self._round:
             self._record_round(append)
         if append.needs_reply:
@@ -107,6 +110,8 @@ class Follower:
         if grant is not None and grant != local.lease.active_grant:
             local.lease.add_grant(grant, self._match_index)
         local.lease.activate_grants(self._match_index)
+        if append.verdict is not None:
+            self._release_lease(append.grant, now)
 
     def handle_snapshot(self, now: float) -> None:
         self._match_index = self._local.log.commit_index
@@ -157,6 +162,8 @@ class Follower:
             monotonic_time=now,
             is_closing=is_closing,
             read_rate=local.read_rate,
+            released_request=lease.released_request,
+            reported_impairment=local.reported_impairment,
         )
         self._rejection = None
         return status
@@ -176,9 +183,19 @@ class Follower:
         for offset, entry in enumerate(entries):
             if not log.has_entry(entry.index, entry.term):
                 log.append(entries[offset:])
+                if any(not each.command and each.members is None for each in entries[offset:]):
+                    self.sync_index = max(self.sync_index, log.last_index)  # It probes the disk.
                 break
         if log.configuration is not configuration:
             self._read_configuration()
+
+    def _release_lease(self, grant: Grant | None, now: float) -> None:
+        """Let writes proceed without this member, once for each lease that the leader granted."""
+        lease = self._local.lease
+        is_granted = grant and grant.is_caught_up and grant.request > lease.released_request
+        if is_granted or not lease.released_request:
+            lease.release()
+            self.reply_deadline = now
 
     def _read_configuration(self) -> None:
         local = self._local

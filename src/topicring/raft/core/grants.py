@@ -11,6 +11,7 @@ import math
 from topicring.model.clocks import LeaseMode
 from topicring.raft.core import rules
 from topicring.raft.core.clocks import GroupClocks
+from topicring.raft.core.health import HealthEvaluator
 from topicring.raft.core.local import LocalState
 from topicring.raft.core.messages import Grant
 from topicring.raft.core.progress import GrantRequest, LeaseBound, Progress
@@ -25,6 +26,7 @@ class GrantIssuer:
         sender: AppendSender,
         tracker: GroupTracker,
         clocks: GroupClocks,
+        health: HealthEvaluator,
         first_index: int,
     ) -> None:
         self._local = local
@@ -32,6 +34,7 @@ class GrantIssuer:
         self._tracker = tracker
         self._own = tracker.own
         self._clocks = clocks
+        self._health = health
         self._first_index = first_index
         self._granted_mode = self._awaited_mode = LeaseMode.QUORUM
         self._requests_without_deadline: list[GrantRequest] = []
@@ -54,13 +57,6 @@ class GrantIssuer:
         elif self._awaited_mode is LeaseMode.ONE_HOST:
             lease = LeaseBound(lease.expiry)
         progress.lease = lease
-
-    def is_caught_up(self, progress: Progress, now: float) -> bool:
-        return progress is self._own or not (
-            progress.is_closed
-            or self._sender.needs_snapshot(progress)
-            or progress.lag.is_lagging(now)
-        )
 
     def add_request(self, progress: Progress, number: int, next_round: int, now: float) -> None:
         request = progress.add_request(number, now, next_round)
@@ -95,8 +91,11 @@ class GrantIssuer:
         if request is None:
             return None
         deadline = -math.inf
-        is_caught_up = progress.can_hold_lease and self.is_caught_up(progress, now)
+        is_caught_up = progress.can_hold_lease and (
+            progress is self._own or self._health.get_impairment(progress, now) is None
+        )
         if is_caught_up:
+            progress.leased_request = request.number
             deadline = self._record_lease(progress, request)
             progress.confirmed_request = None
         elif progress.grant is not None and progress.grant.request == request.number:

@@ -61,7 +61,7 @@ class HeartbeatSchedule:
         if settings.old_voter_ids or settings.vacant_ids:
             return False
         return len(self._tracker.voters) % 2 == 1 and all(
-            follower.lag.round_trip <= _LOW_LATENCY_ROUND_TRIP
+            follower.monitor.round_trip <= _LOW_LATENCY_ROUND_TRIP
             and follower.round >= follower.heartbeat_round
             for follower in self._tracker.followers.values()
             if not follower.member.is_absent

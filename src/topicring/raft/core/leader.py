@@ -11,6 +11,7 @@ from topicring.raft.core.campaign import Campaign
 from topicring.raft.core.clocks import GroupClocks
 from topicring.raft.core.errors import InvariantError, NotLeaderError
 from topicring.raft.core.grants import GrantIssuer
+from topicring.raft.core.health import HealthEvaluator
 from topicring.raft.core.heartbeats import HeartbeatSchedule
 from topicring.raft.core.local import LocalState
 from topicring.raft.core.membership import begin_change, finish_change, validate_change
@@ -55,6 +56,7 @@ class Leader:
         self._final_members = local.log.configuration.members
 
         self.tracker = GroupTracker(local, now)
+        self.health = HealthEvaluator(local, self.tracker, now)
         self._heartbeats = HeartbeatSchedule(local, self.tracker, now)
         self._notifications = NotificationSchedule()
         self._syncs = SyncSelector(local, self.tracker)
@@ -66,7 +68,9 @@ class Leader:
         # It takes requests once this index is applied: after a recovery, the one that fills slots.
         self.serving_index = self.first_index + bool(self._electors)
         self.clocks = GroupClocks(local, self.tracker)
-        self.grants = GrantIssuer(local, self._sender, self.tracker, self.clocks, self.first_index)
+        self.grants = GrantIssuer(
+            local, self._sender, self.tracker, self.clocks, self.health, self.first_index
+        )
         self._voter_time_offset = 0.0  # From the monotonic clock.
         self._inherit_leases(campaign, now)
         if self._electors:
@@ -125,6 +129,18 @@ class Leader:
             self._syncs.request_all_syncs()
             self._schedule_heartbeats(self.tracker.voters)
 
+    def append_probe(self, now: float) -> int:
+        """Append an empty entry, which learners sync at once too. It needs only a majority."""
+        self._check_available(now)
+        return self._append_entry(b"", now)
+
+    def resign(self, successor_ids: Iterable[MemberId]) -> None:
+        """Step down although entries are uncommitted. The longest log is the likeliest to win."""
+        followers = self.tracker.followers
+        successor_id = max(successor_ids, key=lambda each: followers[each].appended_index)
+        self._local.send_message(successor_id, TimeoutNow(self._local.term))
+        self.must_step_down = True
+
     def schedule_heartbeat(self, member_id: MemberId) -> None:
         if (follower := self.tracker.followers.get(member_id)) is not None:
             follower.needs_heartbeat = True
@@ -148,10 +164,14 @@ class Leader:
         self.clocks.record_status(follower, status, now)
         self.grants.add_request(follower, status.request, self._sender.round + 1, now)
         self._sender.handle_status(follower, status)
+        if status.released_request and rules.is_lease_released(
+            status.released_request, follower.leased_request
+        ):
+            follower.lease = LeaseBound()
         if status.awaited_index > self._notifications.due_index:
             self._expedite_notifications()
         if status.appended_index < last_index or status.is_urgent or follower.needs_heartbeat:
-            self.tracker.monitor_lag(follower, now)
+            self.health.monitor_append(follower, now)
             self._scheduled[member_id] = follower
         if status.is_urgent:
             self.grants.expedite_requests(follower)
@@ -322,7 +342,7 @@ class Leader:
         majority_index = self.tracker.get_majority_index()
         if majority_index <= self._local.log.commit_index:
             return majority_index
-        self.tracker.record_majority(majority_index, now)
+        self.health.record_majority(majority_index, now)
         index = rules.limit_commit_by_leases(majority_index, followers, now)
         if index < majority_index:
             self.grants.expire_deadlines(now)
@@ -354,6 +374,7 @@ class Leader:
             self.schedule_heartbeat(follower.member.id)
 
     def _begin_interval(self, now: float) -> None:
+        self.health.update_verdicts(now)
         followers = self._heartbeats.begin_interval(self._needs_broadcast, now)
         self._schedule_periodic_heartbeats(followers, now)
         self.grants.expire_deadlines(now)

@@ -22,6 +22,7 @@ class LeaseHolder:
         self.confirmed_request = 0  # The log has all entries committed before this request.
         self.confirmed_index = 0  # None of those entries is above this index.
         self.active_grant: Grant | None = None  # Each append repeats it until the next grant.
+        self.released_request = 0  # The last request before a release; 0 again with a new lease.
         self._last_request = 0
         self._read_request = 0  # Readers wait for this request, which may not be made yet.
         self._last_read_request = 0  # The last request that was made for readers.
@@ -77,6 +78,7 @@ class LeaseHolder:
         expiry = self._request_times.get(grant.request, -math.inf) + self._timing.lease_duration
         if grant.is_caught_up and expiry > self.expiry:
             self.expiry, self.deadline = expiry, grant.deadline
+            self.released_request = 0
 
     def activate_grants(self, match_index: int) -> None:
         if self._unmatched_grants:
@@ -95,5 +97,7 @@ class LeaseHolder:
         self.deadline = -math.inf
 
     def release(self) -> None:
+        """Let commits pass this member before its lease expires. formal/release.pml checks this."""
         self.revoke()
         self.expiry = -math.inf
+        self.released_request = self._last_request

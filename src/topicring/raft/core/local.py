@@ -4,6 +4,7 @@ import math
 import random
 from collections.abc import Callable
 
+from topicring.model.impairment import Impairment
 from topicring.model.ring import Member, MemberId, PeerInfo, generate_id
 from topicring.raft.core import rules
 from topicring.raft.core.decay import DecayingValue
@@ -70,6 +71,8 @@ class LocalState:
         self.highest_deadline = math.inf
         self.voter_time = 0.0
         self.clock_offset = 0.0  # How far the local wall clock was ahead of `voter_time`.
+        self.verdict: Impairment | None = None  # The last leader's, on this member.
+        self.reported_impairment: Impairment | None = None  # What this member has found itself.
         self._allowance = DecayingValue(_ALLOWANCE_HALF_LIFE)
 
     @property
@@ -124,6 +127,8 @@ class LocalState:
     def get_election_delay(self, now: float) -> float:
         """Return the seconds to add to the election timeout."""
         allowance = self._allowance.get_value(now)
+        if self.verdict or self.reported_impairment:
+            return allowance + 2 * self.timing.election_timeout  # Any healthy voter goes first.
         if not self.is_low_latency or self.leader_id is None:
             return allowance
         # The election has to end before this member's lease does.

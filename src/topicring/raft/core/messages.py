@@ -4,6 +4,7 @@ import math
 
 import msgspec
 
+from topicring.model.impairment import Impairment
 from topicring.model.ring import PeerInfo
 from topicring.raft.core.state import Entry, Position
 
@@ -51,6 +52,7 @@ class Append(_Message, frozen=True, tag=0):
     is_log_start: bool  # The leader has no earlier entries: a mismatch requires a snapshot.
     highest_deadline: float  # Of the group's leases that may not have expired.
     voter_time: float  # The median of the voters' wall clocks.
+    verdict: Impairment | None  # The receiver is not healthy, and has to release its lease.
     incarnation: int  # The receiver's incarnation that `grant` applies to.
     grant: Grant | None
 
@@ -73,6 +75,9 @@ class Status(_Message, frozen=True, tag=1):
     monotonic_time: float
     is_closing: bool  # This incarnation has released its lease permanently.
     read_rate: float
+    # If not 0, the sender has no lease, and accepts none for the requests up to this one.
+    released_request: int
+    reported_impairment: Impairment | None
 
 
 class VoteRequest(_Message, frozen=True, tag=2):

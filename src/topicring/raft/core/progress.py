@@ -6,8 +6,8 @@ from collections import deque
 import msgspec
 
 from topicring.model.ring import Member
-from topicring.raft.core.lag import LagMonitor
 from topicring.raft.core.messages import Grant, Status
+from topicring.raft.core.monitor import ProgressMonitor
 
 _MAX_PENDING_REQUESTS = 16
 _MIN_TIMER_SPACING = 0.05
@@ -58,10 +58,10 @@ class Progress:
     __slots__ = (
         "appended_index", "bulk_index", "can_hold_lease", "clock", "confirmed_request", "grant",
         "heard_at", "heartbeat_round", "heartbeat_time", "incarnation", "incarnation_round",
-        "is_closed", "is_urgent", "lag", "last_request", "lease",
-        "member", "needs_heartbeat", "next_index", "pending_requests", "read_rate",
-        "rewind_round", "round", "selected_index", "sent_commit_index",
-        "sequence", "sync_index", "synced_index", "window_index",
+        "is_closed", "is_urgent", "last_request", "lease", "leased_request", "member", "monitor",
+        "needs_heartbeat", "next_index", "pending_requests", "read_rate", "rewind_round", "round",
+        "selected_index", "sent_commit_index", "sequence", "sync_index", "synced_index",
+        "window_index",
     )  # fmt: skip
 
     def __init__(self, member: Member, next_index: int, lease: LeaseBound, now: float) -> None:
@@ -91,11 +91,12 @@ class Progress:
         self.appended_index = 0
         self.synced_index = 0
         self.bulk_index = 0  # The last index that was sent on the bulk connection.
-        self.lag = LagMonitor(target_index)
+        self.monitor = ProgressMonitor(target_index)
         self.clock = MemberClock()
         self.is_closed = False
 
         self.last_request = 0
+        self.leased_request = 0  # The last request that was answered with a lease.
         self.is_urgent = False
         self.pending_requests: deque[GrantRequest] = deque()
         self.confirmed_request: GrantRequest | None = None
@@ -103,7 +104,7 @@ class Progress:
 
     def record_status(self, status: Status, now: float) -> None:
         if self.round < self.heartbeat_round <= status.round:
-            self.lag.record_round_trip(now - self.heartbeat_time)
+            self.monitor.record_round_trip(now - self.heartbeat_time, now)
         self.heard_at = now
         self.sequence = status.sequence
         self.round = status.round
@@ -111,7 +112,8 @@ class Progress:
         self.synced_index = status.synced_index
         self.is_urgent = status.is_urgent
         self.read_rate = status.read_rate
-        self.lag.record_append(status.appended_index, now)
+        self.monitor.reported_impairment = status.reported_impairment
+        self.monitor.record_append(status.appended_index, now)
         if status.is_closing:
             self.is_closed = True
             self.lease = LeaseBound()

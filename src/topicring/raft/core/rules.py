@@ -209,6 +209,11 @@ def is_request_confirmed(request_round: int, confirmed_round: int) -> bool:
     return confirmed_round >= request_round
 
 
+def is_lease_released(released_request: int, leased_request: int) -> bool:
+    """The holder has stopped serving, and no lease that this leader has granted can reach it."""
+    return released_request > 0 and released_request >= leased_request
+
+
 def get_lease_holder_ids(log: EntryLog) -> set[MemberId]:
     """Later leaders wait for a member only from its committed admission until its removal."""
     committed_ids = {member.id for member in log.get_active_configurations()[0].members}

@@ -139,6 +139,7 @@ class AppendSender:
             is_log_start=not batch.entries and self.needs_snapshot(follower),
             highest_deadline=local.highest_deadline,
             voter_time=local.voter_time,
+            verdict=follower.monitor.verdict,
             incarnation=follower.incarnation,
             grant=follower.grant,
         )

@@ -75,5 +75,5 @@ class SyncSelector:
         synced = [follower for follower in followers if follower.synced_index == index]
         if len(synced) >= COPY_COUNT:
             self._selected = sorted(synced, key=lambda voter: voter.heard_at)[:COPY_COUNT]
-            round_trip = max(voter.lag.round_trip for voter in self._selected)
+            round_trip = max(voter.monitor.round_trip for voter in self._selected)
             self._timeout = round_trip + self._local.timing.selected_sync_timeout

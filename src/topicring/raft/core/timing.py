@@ -22,6 +22,8 @@ class Timing:
     recovery_delay: float = 10.0
     # How long after a voter majority a lease holder may acknowledge a small entry.
     max_lag: float = 0.4
+    # How long after a voter majority a member may sync a small entry, once it is asked to.
+    max_sync_lag: float = 2.5
     # How long a voter waits for its fsync, so that one reply reports both append and sync.
     acknowledgement_delay: float = 0.005
     # How long, beyond a round trip, a leader waits for the selected voters (syncs.py).

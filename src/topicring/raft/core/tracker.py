@@ -1,4 +1,4 @@
-"""The leader's view of the whole group: quorums, reachability, lag and log retention."""
+"""The leader's view of the whole group: quorums, reachability and log retention."""
 
 from collections.abc import Callable
 from operator import attrgetter
@@ -12,10 +12,6 @@ from topicring.raft.core.progress import LeaseBound, Progress
 # finish during a bulk load; the second saves a transfer after a short outage.
 _REACHABLE_RETENTION_BYTES = 512 << 20
 _UNREACHABLE_RETENTION_BYTES = 8 << 20
-
-# A member gets additional time to append large entries.
-_MIN_BYTES_PER_SECOND = 1 << 20
-_MAX_TRANSFER_TIME = 2.0
 
 _get_synced_index = attrgetter("synced_index")
 _get_round = attrgetter("round")
@@ -31,8 +27,6 @@ class GroupTracker:
         self._voter_sets: list[tuple[list[Progress], int]] = []  # Each with its number of slots.
         # Until a recovery entry has committed, all of these form the only quorum.
         self.electors: list[Progress] = []
-        self._majority_index = 0
-        self._majority_time = now  # When a voter majority had synced `_majority_index`.
 
     def get_progress(self, member_id: MemberId) -> Progress | None:
         return self.own if member_id == self._local.id else self.followers.get(member_id)
@@ -69,6 +63,11 @@ class GroupTracker:
             return rules.get_recovered_index(self.electors)
         return self._get_quorum_value(_get_synced_index)
 
+    def get_appended_index(self) -> int:
+        """Return the highest index that a majority has in memory."""
+        self.own.appended_index = self._local.log.last_index
+        return self._get_quorum_value(attrgetter("appended_index"))
+
     def get_confirmed_round(self) -> int:
         return self._get_quorum_value(_get_round)
 
@@ -102,22 +101,6 @@ class GroupTracker:
         """Exclude a stall of the leader's own event loop from the silence of the members."""
         for follower in self.followers.values():
             follower.heard_at = min(follower.heard_at + duration, now)
-
-    def record_majority(self, index: int, now: float) -> None:
-        if index > self._majority_index:
-            self._majority_index, self._majority_time = index, now
-            for follower in self.followers.values():
-                self.monitor_lag(follower, now)
-
-    def monitor_lag(self, follower: Progress, now: float) -> None:
-        majority_index = self._majority_index
-        if follower.lag.target_index or follower.appended_index >= majority_index:
-            return
-        local = self._local
-        missing_bytes = local.log.count_bytes(follower.appended_index, majority_index)
-        transfer_time = min(missing_bytes / _MIN_BYTES_PER_SECOND, _MAX_TRANSFER_TIME)
-        start_time = self._majority_time + transfer_time + local.get_delay_allowance(now)
-        follower.lag.set_target(majority_index, start_time, local.timing.max_lag)
 
     def compute_trim_index(self, now: float) -> int:
         log = self._local.log

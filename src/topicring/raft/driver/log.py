@@ -2,11 +2,12 @@
 
 import asyncio
 import math
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
 from topicring.model.clocks import ClockReading
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
+from topicring.model.impairment import Impairment
 from topicring.model.ring import Member, MemberId, PeerInfo
 from topicring.raft.core import rules
 from topicring.raft.core.errors import NotLeaderError
@@ -21,10 +22,14 @@ _LINK_CHECK_PERIOD = 0.1
 @dataclass(frozen=True)
 class MemberHealth:
     silence: float  # Seconds since it was heard, or else since the election or its admission.
-    is_caught_up: bool
+    impairment: Impairment | None
     peer: PeerInfo | None  # As last seen on the wire, which reveals a new address.
-    read_rate: float
+    read_rate: float = 0.0
     needs_snapshot: bool = False  # The leader's log no longer has the entries that it lacks.
+    synced_index: int = 0
+    impaired_duration: float = 0.0  # Not counting a time in which half of the group was impaired.
+    probation_duration: float = math.inf  # Seconds since the end of a lasting impairment.
+    reported_impairment: Impairment | None = None
 
 
 class ReplicatedLog(Driver):
@@ -126,6 +131,20 @@ class ReplicatedLog(Driver):
         """If `members` hold a fork of this log, one of the two sides then ends."""
         self._messenger.spread_lineage(self.build_lineage(), members)
 
+    @property
+    def verdict(self) -> Impairment | None:
+        """Why the leader holds this member to be unhealthy. `control_changed` signals a change."""
+        return self._local.verdict
+
+    @property
+    def reported_impairment(self) -> Impairment | None:
+        """Set by the owner, and reported to the leader with each reply."""
+        return self._local.reported_impairment
+
+    @reported_impairment.setter
+    def reported_impairment(self, impairment: Impairment | None) -> None:
+        self._local.reported_impairment = impairment
+
     def get_leader_silence(self) -> float:
         if self._node.leader is not None:
             return 0.0
@@ -137,20 +156,46 @@ class ReplicatedLog(Driver):
         await self.control_changed.wait_until(lambda: local.leader_id in (None, local.id))
 
     def get_member_health(self, member_id: MemberId) -> MemberHealth:
-        """Return the leader's view. On any other member, no member is silent or caught up."""
+        """Return the leader's view. On any other member, no member is silent or healthy."""
         leader, peer = self._node.leader, self._messenger.get_peer(member_id)
         if leader is None:
-            return MemberHealth(0.0, False, peer, 0.0)
-        if member_id == self._local.id:
-            return MemberHealth(0.0, True, peer, self._local.read_rate)
-        follower = leader.tracker.followers.get(member_id)
-        if follower is None or member_id in self._log.configuration.settings.vacant_ids:
-            return MemberHealth(math.inf, False, peer, 0.0)
-        now = self._runtime.get_time()
-        is_caught_up = leader.grants.is_caught_up(follower, now)
-        needs_snapshot = leader.needs_snapshot(follower)
-        silence = now - follower.heard_at
-        return MemberHealth(silence, is_caught_up, peer, follower.read_rate, needs_snapshot)
+            return MemberHealth(0.0, Impairment.CATCHING_UP, peer)
+        progress = leader.tracker.get_progress(member_id)
+        if progress is None or member_id in self._log.configuration.settings.vacant_ids:
+            return MemberHealth(math.inf, Impairment.CATCHING_UP, peer)
+        now, monitor = self._runtime.get_time(), progress.monitor
+        is_own = member_id == self._local.id
+        return MemberHealth(
+            silence=0.0 if is_own else now - progress.heard_at,
+            impairment=leader.health.get_impairment(progress, now),
+            peer=peer,
+            read_rate=self._local.read_rate if is_own else progress.read_rate,
+            needs_snapshot=not is_own and leader.needs_snapshot(progress),
+            synced_index=self._log.synced_index if is_own else progress.synced_index,
+            impaired_duration=max(0.0, now - monitor.impaired_since),
+            probation_duration=now - monitor.probation_start,
+            reported_impairment=monitor.reported_impairment,
+        )
+
+    def count_unreplicated_bytes(self, index: int) -> int:
+        """Return the size of the entries up to `index` that no voter majority has appended."""
+        if self._node.leader is None or index <= self._log.commit_index:
+            return 0
+        appended_index = max(self._node.leader.tracker.get_appended_index(), self._log.commit_index)
+        return self._log.count_bytes(min(appended_index, index), index)
+
+    def probe_members(self) -> int:
+        """Append an empty entry, which every healthy member syncs at once. Return its index."""
+        index = self._get_leader().append_probe(self._runtime.get_time())
+        self._finish_event()
+        return index
+
+    def resign(self, successor_ids: Sequence[MemberId]) -> None:
+        """If this member leads, stop at once, and let one of `successor_ids` campaign."""
+        if (leader := self._node.leader) is not None:
+            if known_ids := [each for each in successor_ids if each in leader.tracker.followers]:
+                leader.resign(known_ids)
+            self._schedule_flush()
 
     def submit_command(self, command: bytes, is_routine: bool = False) -> asyncio.Future[object]:
         """Append `command`. The future has its result once it is applied and on COPY_COUNT disks.

@@ -126,7 +126,7 @@ class SnapshotSource:
             follower
             for follower in followers
             if leader.tracker.is_reachable(follower, now)
-            and leader.grants.is_caught_up(follower, now)
+            and leader.health.get_impairment(follower, now) is None
         ]
         return (
             1 + len(readers) >= max(VOTER_COUNT, len(followers) / 2)

@@ -163,14 +163,14 @@ def test_slow_member_loses_its_lease_until_it_is_timely_again():
     group.run_until(lambda: group[6].has_lease, timeout=10)
 
 
-def test_slow_disks_delay_no_lease_and_a_minority_of_them_no_write():
+def test_slow_disks_cost_no_other_lease_and_a_minority_of_them_no_write():
     group = Group(5, 1).start()
     for member_id in (1, 2, 6):
         group[member_id].sync_delay = 30.0
     assert group.commit_write() < 0.01
     group[3].sync_delay = 30.0
     index = group[1].propose()
-    assert not group.run_for(20, lambda: not all(server.has_lease for server in group.running))
+    assert not group.run_for(20, lambda: not all(group[each].has_lease for each in (3, 4, 5)))
     assert group[1].log.commit_index < index
 
 

@@ -103,7 +103,7 @@ async def test_disk_failure_stops_the_member_and_releases_its_lease(cluster):
         await cluster[1].propose(b"third")
     assert isinstance(cluster[3].failures.pop(), DiskFailedError)
     assert not cluster[3].log.has_lease()
-    assert not cluster[1].log.get_member_health(3).is_caught_up
+    assert cluster[1].log.get_member_health(3).impairment
 
 
 @run_in_simulation
@@ -124,7 +124,7 @@ async def test_leader_learns_a_new_address_and_the_read_rate(cluster):
     cluster[3].log.read_rate = 42.0
     await cluster.wait_until_converged(timeout=1.0)
     health = cluster[1].log.get_member_health(3)
-    assert (health.peer, health.read_rate, health.is_caught_up) == (cluster[3].peer, 42.0, True)
+    assert (health.peer, health.read_rate, health.impairment) == (cluster[3].peer, 42.0, None)
 
 
 @run_in_simulation

@@ -1,0 +1,105 @@
+"""The one definition of health, which leases, placement, routing and `status` all use.
+
+A member is healthy while it appends and syncs about as fast as its group, and links to it can be
+opened. Every write waits for every lease holder, so only a healthy member gets a lease.
+
+The judgement is relative. Each delay is measured from the moment at which a voter majority had
+synced the entry, and while half of the members are impaired, the cause is taken to be general: a
+member that delays writes is then not renewed, but none is blamed, revoked or replaced.
+"""
+
+from topicring.model.impairment import Impairment
+from topicring.raft.core.local import LocalState
+from topicring.raft.core.progress import Progress
+from topicring.raft.core.tracker import GroupTracker
+
+# A member gets additional time for large entries.
+MIN_BYTES_PER_SECOND = 1 << 20
+_MAX_APPEND_TIME = 2.0
+_MAX_SYNC_TIME = 20.0  # A checkpoint may be ahead of the entries.
+
+
+class HealthEvaluator:
+    def __init__(self, local: LocalState, tracker: GroupTracker, now: float) -> None:
+        self._local = local
+        self._tracker = tracker
+        self._majority_index = 0
+        self._majority_time = now  # When a voter majority had synced `_majority_index`.
+
+    def get_impairment(self, progress: Progress, now: float) -> Impairment | None:
+        """Return None if the member is healthy."""
+        if self._is_catching_up(progress):
+            return Impairment.CATCHING_UP
+        monitor = progress.monitor
+        return monitor.verdict or (Impairment.SLOW_APPENDS if monitor.is_append_late(now) else None)
+
+    def record_majority(self, index: int, now: float) -> None:
+        if index > self._majority_index:
+            self._majority_index, self._majority_time = index, now
+            for follower in self._tracker.followers.values():
+                self.monitor_append(follower, now)
+
+    def monitor_append(self, follower: Progress, now: float) -> None:
+        majority_index = self._majority_index
+        if follower.monitor.append_index or follower.appended_index >= majority_index:
+            return
+        local = self._local
+        missing_bytes = local.log.count_bytes(follower.appended_index, majority_index)
+        transfer_time = min(missing_bytes / MIN_BYTES_PER_SECOND, _MAX_APPEND_TIME)
+        start_time = self._majority_time + transfer_time + local.get_delay_allowance(now)
+        follower.monitor.expect_append(majority_index, start_time, local.timing.max_lag)
+
+    def update_verdicts(self, now: float) -> None:
+        """Call before each heartbeat, which tells each member its verdict."""
+        local, tracker = self._local, self._tracker
+        tracker.own.monitor.reported_impairment = local.reported_impairment
+        members = [tracker.own, *tracker.followers.values()]
+        faults = {}
+        for progress in members:
+            self._monitor_sync(progress, now)
+            faults[progress] = self._find_fault(progress, now)
+        reachable = [progress for progress in members if tracker.is_reachable(progress, now)]
+        is_minority = 2 * sum(faults[each] is not None for each in reachable) < len(reachable)
+        for progress in members:
+            verdict = faults[progress] if is_minority else None
+            is_impaired = verdict is not None or self._is_catching_up(progress)
+            progress.monitor.record_verdict(verdict, is_impaired, now)
+        local.verdict = tracker.own.monitor.verdict
+
+    def _is_catching_up(self, progress: Progress) -> bool:
+        return progress is not self._tracker.own and (
+            progress.is_closed
+            or progress.monitor.is_catching_up
+            or progress.next_index <= self._local.log.base_index  # It needs a snapshot.
+        )
+
+    def _find_fault(self, progress: Progress, now: float) -> Impairment | None:
+        reported = progress.monitor.reported_impairment
+        if reported is not None and not reported.affects_only_leaders:
+            return reported
+        if self._is_catching_up(progress):
+            return None
+        # First, because a slow disk delays appends too, once the memory for entries is full.
+        if progress.monitor.is_disk_slow(now):
+            return Impairment.SLOW_DISK
+        return Impairment.SLOW_APPENDS if progress.monitor.is_append_late(now) else None
+
+    def _monitor_sync(self, progress: Progress, now: float) -> None:
+        local, timing, index = self._local, self._local.timing, self._majority_index
+        if not self._tracker.is_reachable(progress, now):
+            progress.monitor.cancel_sync()  # Silence says nothing about its disk.
+            return
+        if progress is self._tracker.own:
+            progress.monitor.check_sync(progress.synced_index, now)
+        else:
+            progress.monitor.check_sync(progress.synced_index, progress.heard_at)
+            index = min(index, progress.appended_index)
+        if progress.member.is_voter and progress.synced_index < progress.sync_index:
+            index, delay = min(index, progress.sync_index), 0.0
+        else:  # The next message starts a deferred sync, and the one after it reports it.
+            delay = timing.deferred_sync_delay + 2 * local.heartbeat_interval
+        if progress.synced_index < index:
+            byte_count = local.log.count_bytes(progress.synced_index, index)
+            delay += min(byte_count / MIN_BYTES_PER_SECOND, _MAX_SYNC_TIME)
+            deadline = now + delay + timing.max_sync_lag + local.get_delay_allowance(now)
+            progress.monitor.expect_sync(index, deadline)

@@ -1,0 +1,101 @@
+"""Times how long after a voter majority one member appends and syncs, one index at a time."""
+
+import math
+from collections import deque
+
+from topicring.model.impairment import Impairment
+from topicring.raft.core.decay import DecayingValue
+
+# The minimum of recent round trips is taken as the network's share, up to a limit.
+_ROUND_TRIP_SAMPLE_COUNT = 8
+_MAX_ROUND_TRIP = 0.2
+# A member's distance is its least round trip in this period and the previous one. So a member
+# whose process delays most replies is slow, and not distant.
+_DISTANCE_PERIOD = 60.0
+
+# An append is late after that distance plus the tolerance. It adds to a decaying score in
+# proportion to its delay, and 1 at most. The thresholds differ for hysteresis.
+_DELAY_TOLERANCE = 0.05
+_DELAY_PER_POINT = 0.15
+_SCORE_HALF_LIFE = 5.0
+_MAX_SCORE = 4.0
+_SLOW_ABOVE_SCORE = 3.0
+_TIMELY_BELOW_SCORE = 1.0
+# A disk counts as slow for this long after an overdue sync, so that it is not timely between two.
+_SLOW_DISK_DURATION = 5.0
+_LASTING_VERDICT = 5.0
+
+
+class ProgressMonitor:
+    def __init__(self, initial_index: int) -> None:
+        self.round_trip = _MAX_ROUND_TRIP
+        self.append_index = initial_index  # The index that is being timed, or 0.
+        self.reported_impairment: Impairment | None = None
+        self.verdict: Impairment | None = None
+        self.impaired_since = math.inf
+        self.probation_start = -math.inf  # The last time at which it had a lasting verdict.
+        self._round_trips: deque[float] = deque(maxlen=_ROUND_TRIP_SAMPLE_COUNT)
+        self._distances = [_MAX_ROUND_TRIP, _MAX_ROUND_TRIP]
+        self._distance_period_end = -math.inf
+        self._append_deadline = -math.inf  # The initial catch-up is overdue, but is not scored.
+        self._late_at = math.inf
+        self._score = DecayingValue(_SCORE_HALF_LIFE)
+        self._is_slow = False
+        self._sync_index = 0
+        self._sync_deadline = math.inf
+        self._slow_disk_until = -math.inf
+
+    @property
+    def is_catching_up(self) -> bool:
+        return self.append_index > 0 and self._append_deadline == -math.inf
+
+    def record_round_trip(self, duration: float, now: float) -> None:
+        if now >= self._distance_period_end:
+            self._distances = [self._distances[1], _MAX_ROUND_TRIP]
+            self._distance_period_end = now + _DISTANCE_PERIOD
+        self._distances[1] = min(self._distances[1], duration)
+        self._round_trips.append(duration)
+        self.round_trip = min(_MAX_ROUND_TRIP, *self._round_trips)
+
+    def expect_append(self, index: int, start_time: float, max_lag: float) -> None:
+        self.append_index = index
+        self._append_deadline = start_time + max_lag
+        self._late_at = start_time + min(self._distances) + _DELAY_TOLERANCE
+
+    def record_append(self, index: int, now: float) -> None:
+        if not 0 < self.append_index <= index:
+            return
+        self.append_index = 0
+        if now > self._late_at:
+            points = min((now - self._late_at) / _DELAY_PER_POINT, 1.0)
+            score = min(self._score.get_value(now) + points, _MAX_SCORE)
+            self._is_slow = self._is_still_slow(now) or score > _SLOW_ABOVE_SCORE
+            self._score.set_value(score, now)
+
+    def expect_sync(self, index: int, deadline: float) -> None:
+        if deadline < self._sync_deadline:
+            self._sync_index, self._sync_deadline = index, deadline
+
+    def cancel_sync(self) -> None:
+        self._sync_deadline = math.inf
+
+    def check_sync(self, synced_index: int, reported_at: float) -> None:
+        if synced_index >= self._sync_index:
+            self.cancel_sync()
+        elif reported_at > self._sync_deadline:
+            self._slow_disk_until = reported_at + _SLOW_DISK_DURATION
+
+    def is_append_late(self, now: float) -> bool:
+        return (self.append_index > 0 and now > self._append_deadline) or self._is_still_slow(now)
+
+    def is_disk_slow(self, now: float) -> bool:
+        return now < self._slow_disk_until
+
+    def record_verdict(self, verdict: Impairment | None, is_impaired: bool, now: float) -> None:
+        self.verdict = verdict
+        self.impaired_since = min(self.impaired_since, now) if is_impaired else math.inf
+        if verdict is not None and now - self.impaired_since > _LASTING_VERDICT:
+            self.probation_start = now
+
+    def _is_still_slow(self, now: float) -> bool:
+        return self._is_slow and self._score.get_value(now) >= _TIMELY_BELOW_SCORE

@@ -1,0 +1,248 @@
+"""One partly broken machine: others' writes go on, and the faulty peer names the cause."""
+
+import asyncio
+import contextlib
+import itertools
+
+import pytest
+
+from tests.simulation.interface import Shaper
+from tests.simulation.script import define_script_test, run_script
+from topicring.model.impairment import Impairment
+from topicring.replica.handoff.steps import Commit
+
+MAX_STALL = 10.0  # Virtual seconds.
+
+
+def get_voters(controller):
+    return controller.get_voters(controller.get_group_ids()[0])
+
+
+def get_key(controller):
+    return controller.get_key(controller.get_interval(controller.get_group_ids()[0]))
+
+
+def get_impairment(node):
+    return node.replica.log.verdict or node.replica.log.reported_impairment
+
+
+@contextlib.asynccontextmanager
+async def limit_write_stall(controller, node, key=None, max_stall=MAX_STALL):
+    """Write through `node` during the block, and check the longest time without a success."""
+    scheduler, key = controller.exchange.scheduler, key or get_key(controller)
+    times, is_finished = [scheduler.now], False
+
+    async def write_rows():
+        while not is_finished:
+            if await controller.client.send_write(controller.client.create_update(key), node=node):
+                times.append(scheduler.now)
+            await asyncio.sleep(0.3)
+
+    writer = asyncio.create_task(write_rows())
+    yield
+    is_finished = True
+    await writer
+    stall = max(later - earlier for earlier, later in itertools.pairwise([*times, scheduler.now]))
+    print(f"longest stall: {stall:.1f} s")
+    assert stall < max_stall
+
+
+async def register_batch(controller, node, row_count=100, timeout=MAX_STALL):
+    """Register about 1 KB a row, in the first range. Return whether all are acknowledged."""
+    client = controller.client
+    vectors = [client.history.get_vector(get_key(controller))] * row_count
+    sources = [f"{client.history.take_tick()}/{'x' * 1000}" for _ in vectors]
+    request = client.create_registration("importer", vectors, sources)
+    return await client.send_write(request, timeout, node)
+
+
+async def change_leader(controller):
+    """Return the voters under a leader that has no bulk links."""
+    leader = get_voters(controller)[0]
+    await leader.stop()
+    leader.start()
+    await controller.exchange.wait_until_converged()
+    return get_voters(controller)
+
+
+@define_script_test(5)
+async def test_leave_is_refused_while_two_other_disks_hang(controller):
+    _, leaving, _, *faulty = get_voters(controller)
+    for node in faulty:
+        node.drive.hang_writes()
+    await asyncio.wait_for(leaving.leave(), 60)  # No write has revealed the fault before.
+    assert leaving.is_ready
+    assert [get_impairment(node) for node in faulty] == [Impairment.SLOW_DISK] * 2
+    assert not any(node.is_ready for node in faulty)
+    for node in faulty:
+        node.drive.resume_writes()
+
+
+@define_script_test(7)
+async def test_leader_and_voter_with_hanging_disks_are_replaced(controller):
+    *faulty, writer, _, _ = get_voters(controller)
+    async with limit_write_stall(controller, writer):
+        for node in faulty:
+            node.drive.hang_writes()
+        await asyncio.sleep(25)
+    assert set(faulty).isdisjoint(get_voters(controller))
+    for node in faulty:
+        node.drive.resume_writes()
+
+
+@define_script_test(5)
+async def test_hanging_disk_of_an_idle_group_is_found(controller):
+    faulty = get_voters(controller)[1]
+    await asyncio.sleep(10)
+    faulty.drive.hang_writes()
+    await asyncio.sleep(70)
+    assert get_impairment(faulty) is Impairment.SLOW_DISK
+    faulty.drive.resume_writes()
+
+
+@define_script_test(6)
+async def test_leader_whose_dials_fail_uses_its_open_links_and_hands_over(controller):
+    leader, writer, *_ = await change_leader(controller)
+    await asyncio.sleep(10)
+    with controller.degrade_interface(leader.host, outbound_dials="drop"):
+        async with limit_write_stall(controller, writer):
+            assert await register_batch(controller, writer)
+            await asyncio.sleep(12)
+        assert get_impairment(leader) is Impairment.NO_OUTBOUND_LINKS and not leader.is_leader
+
+
+@define_script_test(5)
+async def test_idle_bulk_link_survives_a_stateful_firewall(controller):
+    leader, writer, *_ = get_voters(controller)
+    with controller.degrade_interface(leader.host, idle_timeout=60.0):
+        assert await register_batch(controller, writer)
+        await asyncio.sleep(65)
+        assert await register_batch(controller, writer, timeout=1.0)
+
+
+@pytest.mark.parametrize("policy", ["drop", "refuse"])
+def test_leader_with_a_closed_port_gets_relayed_writes_and_hands_over(policy):
+    async def run_steps(controller):
+        leader = get_voters(controller)[0]
+        writer = controller.get_voters(controller.get_group_ids()[1])[-1]
+        with controller.degrade_interface(leader.host, inbound_dials=policy):
+            writer.kill()
+            writer.start()
+            with controller.degrade_interface(writer.host, inbound_dials="refuse"):
+                await controller.exchange.wait_until(lambda: writer.is_ready, poll_interval=0.01)
+                assert await register_batch(controller, writer)
+                assert leader.is_leader and not writer.peer.endpoint.is_connected(leader.info)
+            await controller.exchange.wait_until(lambda: not leader.is_leader)
+            assert get_impairment(leader) is Impairment.NO_INBOUND_LINKS
+
+    run_script(run_steps, (5, 5))
+
+
+@define_script_test(6)
+async def test_voter_that_restarts_with_a_closed_port_loses_its_vote(controller):
+    faulty = get_voters(controller)[1]
+    await faulty.stop()
+    with controller.degrade_interface(faulty.host, inbound_dials="drop"):
+        faulty.start()
+        await asyncio.sleep(25)
+        assert get_impairment(faulty) is Impairment.NO_INBOUND_LINKS
+        assert faulty not in get_voters(controller) and not faulty.is_ready
+
+
+@define_script_test(5)
+async def test_leader_with_a_thin_uplink_hands_over(controller):
+    leader, writer, *_ = get_voters(controller)
+    shaper = Shaper(controller.exchange.scheduler, 125_000)
+    with controller.degrade_interface(leader.host, uplink=shaper):
+        async with limit_write_stall(controller, writer):
+            # One copy takes 13 s, and one for each follower would take 52 s.
+            batches = [register_batch(controller, leader, 200, timeout=35) for _ in range(8)]
+            assert all(await asyncio.gather(*batches))
+        assert get_impairment(leader) is Impairment.SLOW_UPLINK and not leader.is_leader
+
+
+@define_script_test(5)
+async def test_thin_uplinks_of_all_members_cost_no_vote_and_few_elections(controller):
+    voters, exchange = get_voters(controller), controller.exchange
+    term = voters[0].replica.log.term
+    with contextlib.ExitStack() as stack:
+        for node in voters:
+            shaper = Shaper(exchange.scheduler, 125_000)
+            stack.enter_context(controller.degrade_interface(node.host, uplink=shaper))
+        for _ in range(6):
+            assert await register_batch(controller, voters[-1], 200, timeout=60)
+    assert sum(get_impairment(node) is not None for node in voters) <= 2
+    assert voters[0].replica.log.term <= term + 4
+
+
+@define_script_test(5, 5)
+async def test_handoff_completes_while_the_link_between_the_leaders_is_cut(controller):
+    source_id, target_id = controller.get_group_ids()
+    source, writer, *_ = controller.get_voters(source_id)
+    handoff = await controller.begin_handoff("shift", source_id, target_id)
+    await controller.wait_for_step(Commit, "appended")
+    with controller.partition_nodes([source], controller.get_voters(target_id)[:1]):
+        async with limit_write_stall(controller, writer, controller.get_key(handoff.interval)):
+            await asyncio.sleep(12)
+
+
+@pytest.mark.parametrize("is_empty", [True, False])
+@pytest.mark.parametrize("voter_index", [0, 1])
+def test_second_process_of_a_name_exits_and_disturbs_nobody(is_empty, voter_index):
+    async def run_steps(controller):
+        exchange, voters = controller.exchange, get_voters(controller)
+        original, log = voters[voter_index], voters[-1].replica.log
+        clone, configuration = exchange.add_clone(original), log.configuration
+        if is_empty:
+            clone.drive.wipe()
+        async with limit_write_stall(controller, voters[-1], max_stall=1.0):
+            clone.start()
+            await asyncio.sleep(8)
+        assert exchange.counters["fatal_exits"] and not clone.is_ready
+        assert original.is_ready and log.configuration == configuration
+        clone.decommission()
+
+    run_script(run_steps, (5,))
+
+
+@define_script_test(9)
+async def test_newcomer_behind_an_mtu_black_hole_is_not_admitted(controller):
+    node = controller.exchange.add_node()
+    with controller.degrade_interface(node.host, max_frame_bytes=9000):
+        await asyncio.sleep(20)
+        assert node.stored_identity is None
+
+
+async def send_queries(controller, nodes, rate, duration):
+    vector = controller.client.history.get_vector(get_key(controller))
+    queries = []
+    for _ in range(round(rate * duration)):
+        queries += [asyncio.create_task(controller.client.query(vector, 1, node=n)) for n in nodes]
+        await asyncio.sleep(1 / rate)
+    await asyncio.gather(*queries)
+
+
+@define_script_test(5)
+async def test_leader_with_a_tenth_of_a_core_hands_over(controller):
+    leader, writer, *_ = get_voters(controller)
+    async with limit_write_stall(controller, writer):
+        leader.process.set_cpu_share(0.1)
+        await send_queries(controller, [leader], rate=200, duration=MAX_STALL)
+    assert leader.replica.log.reported_impairment is Impairment.CPU_STARVED
+    assert not leader.is_leader
+    leader.process.set_cpu_share(1.0)
+    await asyncio.sleep(3)  # Until the shedding has ended.
+
+
+@define_script_test(7)
+async def test_general_overload_demotes_nobody(controller):
+    voters, nodes = get_voters(controller), list(controller.exchange.nodes.values())
+    for node in nodes:
+        node.process.set_cpu_share(0.02)
+    async with limit_write_stall(controller, voters[1]):
+        await send_queries(controller, nodes, rate=30, duration=20)
+    assert get_voters(controller) == voters
+    assert not any(node.replica.log.reported_impairment for node in nodes)
+    for node in nodes:
+        node.process.set_cpu_share(1.0)
+    await asyncio.sleep(3)  # Until the shedding has ended.
