@@ -12,6 +12,8 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Protocol, TypeVar
 
+from topicring.runtime.host import measure_available_memory
+
 T = TypeVar("T")
 
 
@@ -26,6 +28,9 @@ class Runtime(Protocol):
 
     def get_cpu_time(self) -> float:
         """Return the CPU seconds that this process has used."""
+
+    def measure_available_memory(self) -> int:
+        """Return the bytes that this process can still allocate."""
 
     async def run_in_worker(self, function: Callable[[], T]) -> T:
         """Run CPU-bound `function` off the event loop. It must not touch mutable peer state."""
@@ -43,6 +48,9 @@ class SystemRuntime:
 
     def get_wall_time(self) -> float:
         return time.time()
+
+    def measure_available_memory(self) -> int:
+        return measure_available_memory()
 
     def get_cpu_time(self) -> float:
         return time.process_time()

@@ -20,7 +20,7 @@ from topicring.raft.core.messages import (
     Vote,
     VoteRequest,
 )
-from topicring.raft.core.state import Lineage
+from topicring.raft.core.state import Configuration, Lineage
 
 _MAX_KNOWN_SENDERS = 256
 
@@ -58,6 +58,11 @@ class ForkGuard:
         if self._known_ids.get(receiver_id) != recovery_id or type(message) is VoteRequest:
             return Stamp(recovery_id, self.build_lineage())
         return Stamp(recovery_id) if recovery_id else None
+
+    def has_recoveries(self, sender_id: MemberId, configuration: Configuration) -> bool:
+        """Return whether the sender's log last had exactly the recoveries of `configuration`."""
+        recoveries = configuration.settings.recoveries
+        return self._known_ids.get(sender_id) == (recoveries[-1].id if recoveries else 0)
 
     def accept_message(self, sender_id: MemberId, message: Message, stamp: Stamp | None) -> bool:
         """Return whether `message` may be handled. If not, the outbox may have a reply.

@@ -7,7 +7,7 @@ batches messages. Disk writes finish in a callback, so no heartbeat waits for an
 import asyncio
 import contextlib
 import math
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from typing import Any
 
 from topicring.model.ring import MemberId, PeerInfo
@@ -19,7 +19,7 @@ from topicring.raft.core.node import Node
 from topicring.raft.core.timing import Timing
 from topicring.raft.driver.applier import Applier
 from topicring.raft.driver.machine import StateMachine
-from topicring.raft.driver.messages import Chunk, ChunkRequest, Envelope
+from topicring.raft.driver.messages import Envelope
 from topicring.raft.driver.messenger import Messenger
 from topicring.raft.driver.polls import VoterPoller
 from topicring.raft.driver.router import LogRouter
@@ -84,10 +84,11 @@ class Driver:
         self._poller = VoterPoller(runtime, self._local, self._messenger)
         self._applier = Applier(machine, self._log, stored.snapshot.point)
         self._writer = LogWriter(disk, stored, self._node, self._finish_write, self._handle_failure)
-        self._source = SnapshotSource(runtime, self._node, self._applier)
+        self.snapshot_source = SnapshotSource(runtime, self._node, self._applier)
         self._snapshots = SnapshotManager(
-            runtime, self._node, self._applier, self._writer, self._messenger
+            runtime, disk, self._node, self._forks, self._applier, self._writer, self._messenger
         )
+        self.download_warning = self._snapshots.downloader.warning
 
         self._tasks = TaskSet()
         self._snapshot_job: asyncio.Task[None] | None = None
@@ -97,6 +98,8 @@ class Driver:
         self._timer: asyncio.TimerHandle | None = None
         self._timer_deadline = math.inf
         self._maintenance_deadline = -math.inf
+        # It differs between members, because maintenance may start a checkpoint.
+        self._maintenance_interval = _MAINTENANCE_INTERVAL * runtime.rng.uniform(0.75, 1.25)
         self._maintained_configuration = self._log.configuration
         self._notified_state: tuple[object, ...] = ()
         self._read_progress = Signal()
@@ -125,7 +128,7 @@ class Driver:
     def handle_envelope(self, envelope: Envelope, peer: PeerInfo) -> None:
         if not self._messenger.accept_sender(envelope.sender_id, peer):
             return
-        term, now = self._local.term, self._runtime.get_time()
+        now = self._runtime.get_time()
         # In a burst, the messages of one loop iteration share a reply and a write.
         is_burst = self._is_flush_scheduled or now < self._flushed_at + _BURST_WINDOW
         try:
@@ -144,16 +147,11 @@ class Driver:
         except Exception as error:
             self._handle_failure(error)
             return
-        if self._local.term != term:
-            self._snapshots.cancel_download()
         self._track_new_entries()
         if is_burst:
             self._schedule_flush()
         else:
             self._flush_effects()
-
-    def handle_chunk_request(self, request: ChunkRequest) -> Awaitable[Chunk]:
-        return self._source.serve_chunk(request)
 
     def handle_position_request(self) -> tuple[int, int]:
         return self._log.last_position
@@ -256,14 +254,14 @@ class Driver:
             log.trim(min(max(self._local.trim_index, floor), applier.applied_index))
 
     def _start_jobs(self, now: float) -> None:
-        if self._snapshot_job is None and self._snapshots.has_job():
+        if self._snapshot_job is None and self._snapshots.has_job(now):
             self._snapshot_job = self._tasks.spawn(self._run_snapshot_job())
         configuration = self._log.configuration
         if now >= self._maintenance_deadline or configuration is not self._maintained_configuration:
-            self._maintenance_deadline = now + _MAINTENANCE_INTERVAL
+            self._maintenance_deadline = now + self._maintenance_interval
             self._maintained_configuration = configuration
             self._messenger.warm_voter_links()
-            self._source.remove_expired_transfers()
+            self.snapshot_source.remove_expired_transfers()
 
     async def _run_snapshot_job(self) -> None:
         try:

@@ -6,6 +6,7 @@ from topicring.model.ring import GroupId, MemberId
 from topicring.raft.core.forks import Stamp
 from topicring.raft.core.messages import Message
 from topicring.raft.core.state import SnapshotPoint
+from topicring.raft.driver.machine import StateSize
 from topicring.transport.method import Method
 
 
@@ -17,25 +18,49 @@ class Envelope(msgspec.Struct, frozen=True, array_like=True, gc=False):
     stamp: Stamp | None = None
 
 
+class SourceRequest(msgspec.Struct, frozen=True, array_like=True):
+    """Asks the leader which member to fetch a snapshot from."""
+
+    group_id: GroupId
+    receiver_id: MemberId
+    sender_id: MemberId
+    region: str
+    avoided_ids: tuple[MemberId, ...]  # Transfers from these have just failed.
+    free_memory_bytes: int
+    free_disk_bytes: int
+
+
+class SourceReply(msgspec.Struct, frozen=True, array_like=True):
+    source_id: MemberId | None  # None if the state does not fit.
+    term: int
+    min_index: int  # The leader's log continues from here.
+    size: StateSize
+
+
 class ChunkRequest(msgspec.Struct, frozen=True, array_like=True):
     group_id: GroupId
     receiver_id: MemberId
     sender_id: MemberId
     transfer_id: int
-    chunk_index: int
+    # The source must be or follow this leader, in this term, when the transfer begins.
+    term: int
+    leader_id: MemberId
+    min_index: int
+    offset: int
+    max_bytes: int
 
 
 class Chunk(msgspec.Struct, frozen=True, array_like=True):
-    term: int  # The source's term at the capture.
     point: SnapshotPoint
-    segments: list[bytes]
-    checksum: int  # Of all segments of the transfer so far.
+    data: bytes  # A part of the snapshot, encoded as on disk.
     is_last: bool
 
 
 SEND_MESSAGE: Method[Envelope, None] = Method(10, Envelope, None)
 SEND_BULK_MESSAGE: Method[Envelope, None] = Method(11, Envelope, None, is_bulk=True)
 FETCH_CHUNK: Method[ChunkRequest, Chunk] = Method(12, ChunkRequest, Chunk, is_bulk=True)
+CHOOSE_SOURCE: Method[SourceRequest, SourceReply] = Method(17, SourceRequest, SourceReply)
+END_TRANSFER: Method[ChunkRequest, None] = Method(18, ChunkRequest, None)
 # From a group and one of its members to the term and index of that member's last entry.
 GET_LAST_POSITION: Method[tuple[GroupId, MemberId], tuple[int, int]] = Method(
     13, tuple[GroupId, MemberId], tuple[int, int]

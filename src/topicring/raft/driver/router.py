@@ -6,6 +6,8 @@ from typing import Protocol
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import GroupId, MemberId, PeerInfo
 from topicring.raft.driver.messages import (
+    CHOOSE_SOURCE,
+    END_TRANSFER,
     FETCH_CHUNK,
     GET_LAST_POSITION,
     SEND_BULK_MESSAGE,
@@ -13,18 +15,21 @@ from topicring.raft.driver.messages import (
     Chunk,
     ChunkRequest,
     Envelope,
+    SourceReply,
+    SourceRequest,
 )
+from topicring.raft.driver.transfer import SnapshotSource
 from topicring.raft.storage.disk import Identity
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.method import Sender
 
 
 class LogReceiver(Protocol):
+    snapshot_source: SnapshotSource
+
     identity: Identity
 
     def handle_envelope(self, envelope: Envelope, peer: PeerInfo) -> None: ...
-
-    def handle_chunk_request(self, request: ChunkRequest) -> Awaitable[Chunk]: ...
 
     def handle_position_request(self) -> tuple[int, int]: ...
 
@@ -37,7 +42,9 @@ class LogRouter:
         self.handle_unrouted: Callable[[Envelope, PeerInfo], None] = lambda *_: None
         endpoint.register(SEND_MESSAGE, self._route_envelope)
         endpoint.register(SEND_BULK_MESSAGE, self._route_envelope)
+        endpoint.register(CHOOSE_SOURCE, self._route_source_request)
         endpoint.register(FETCH_CHUNK, self._route_chunk_request)
+        endpoint.register(END_TRANSFER, self._route_end_of_transfer)
         endpoint.register(GET_LAST_POSITION, self._route_position_request)
 
     def add_route(self, identity: Identity, receiver: LogReceiver) -> None:
@@ -56,7 +63,15 @@ class LogRouter:
 
     def _route_chunk_request(self, request: ChunkRequest, sender: Sender) -> Awaitable[Chunk]:
         receiver = self._get_receiver(request.group_id, request.receiver_id)
-        return receiver.handle_chunk_request(request)
+        return receiver.snapshot_source.serve_chunk(request)
+
+    def _route_source_request(self, request: SourceRequest, _: Sender) -> SourceReply:
+        receiver = self._get_receiver(request.group_id, request.receiver_id)
+        return receiver.snapshot_source.choose_source(request)
+
+    def _route_end_of_transfer(self, request: ChunkRequest, _: Sender) -> None:
+        if receiver := self._receivers.get(request.group_id):
+            receiver.snapshot_source.end_transfer(request)
 
     def _route_position_request(self, ids: tuple[GroupId, MemberId], _: Sender) -> tuple[int, int]:
         return self._get_receiver(*ids).handle_position_request()

@@ -1,25 +1,27 @@
-"""Replaces the snapshot on disk: by a checkpoint of the applied state, or by the leader's."""
+"""Replaces the snapshot on disk: by a checkpoint of the applied state, or by another member's."""
 
 import asyncio
 import logging
-from collections.abc import Iterator
+import math
+from contextlib import closing
 
-from topicring.model.errors import TopicringError
-from topicring.model.ring import generate_id
+from topicring.raft.core.forks import ForkGuard
 from topicring.raft.core.node import Node
 from topicring.raft.driver.applier import Applier
-from topicring.raft.driver.messages import ChunkRequest
+from topicring.raft.driver.download import SnapshotDownloader
 from topicring.raft.driver.messenger import Messenger
-from topicring.raft.driver.transfer import fetch_snapshot
 from topicring.raft.driver.writer import LogWriter
-from topicring.raft.storage.disk import Snapshot
+from topicring.raft.storage.disk import CorruptDataError, Disk, Snapshot
 from topicring.runtime.environment import Runtime
 
 logger = logging.getLogger(__name__)
 
 MIN_CHECKPOINT_COST = 8 << 20
-_MIN_RETRY_DELAY = 0.05
-_MAX_RETRY_DELAY = 1.0
+# All members apply the same log, so each one scales its thresholds by a random factor. Otherwise
+# they would checkpoint together, and every commit would wait for a busy disk.
+_THRESHOLD_FACTORS = (0.5, 1.5)
+_SIZE_CHECK_PERIOD = 10.0
+_LEADER_CHECK_PERIOD = 0.1
 
 
 class SnapshotManager:
@@ -28,96 +30,103 @@ class SnapshotManager:
     def __init__(
         self,
         runtime: Runtime,
+        disk: Disk,
         node: Node,
+        forks: ForkGuard,
         applier: Applier,
         writer: LogWriter,
         messenger: Messenger,
     ) -> None:
+        self.downloader = SnapshotDownloader(runtime, disk, node.local, messenger)
         self._runtime = runtime
+        self._disk = disk
         self._node = node
+        self._forks = forks
         self._applier = applier
         self._writer = writer
         self._messenger = messenger
-        self._snapshot_bytes = 0
-        self._retry_delay = _MIN_RETRY_DELAY
-        self._download_timeout: asyncio.Timeout | None = None
+        self._next_size_check = -math.inf
+        self._reset_thresholds(0)
 
     async def restore_state(self, snapshot: Snapshot) -> None:
         """Install the snapshot that was loaded from the disk."""
-        state = await self._decode_state(self._measure_snapshot(snapshot))
-        self._applier.install_state(snapshot.point, state)
+        self._install_state(snapshot, await self._decode_state(snapshot))
 
-    def has_job(self) -> bool:
-        return self._needs_download() or self._needs_checkpoint()
+    def has_job(self, now: float) -> bool:
+        if now >= self._next_size_check:
+            self._check_size(now)
+        return self._needs_download() or self._applier.replay_cost > self._max_replay_cost
 
     async def run_job(self) -> None:
         if self._needs_download():
-            if (download := await self._download_snapshot()) is not None:
-                await self._install_snapshot(*download)
-        elif self._needs_checkpoint():
-            self._applier.replay_cost = 0
-            snapshot = self._measure_snapshot(self._applier.capture_snapshot())
-            await self._writer.save_checkpoint(snapshot)
-
-    def cancel_download(self) -> None:
-        """Stop waiting for a source that no longer leads."""
-        if self._download_timeout is not None:
-            self._download_timeout.reschedule(0)
-            self._download_timeout = None
+            await self._fetch_state()
+        else:
+            await self._save_checkpoint()
 
     def _needs_download(self) -> bool:
         return self._node.follower.needs_snapshot and self._node.local.leader_id is not None
 
-    def _needs_checkpoint(self) -> bool:
-        # In proportion to the snapshot, so the bytes written per byte logged stay bounded.
-        return self._applier.replay_cost > max(self._snapshot_bytes, MIN_CHECKPOINT_COST)
+    def _reset_thresholds(self, snapshot_bytes: int) -> None:
+        self._snapshot_bytes = snapshot_bytes
+        self._factor = self._runtime.rng.uniform(*_THRESHOLD_FACTORS)
+        self._max_replay_cost = self._compute_max_replay_cost(snapshot_bytes)
 
-    async def _download_snapshot(self) -> tuple[int, Snapshot] | None:
-        local, messenger = self._node.local, self._messenger
-        if local.leader_id is None or (source := messenger.get_peer(local.leader_id)) is None:
-            await asyncio.sleep(_MAX_RETRY_DELAY)
-            return None
-        request = ChunkRequest(
-            group_id=messenger.identity.group_id,
-            receiver_id=local.leader_id,
-            sender_id=local.id,
-            transfer_id=generate_id(self._runtime.rng),
-            chunk_index=0,
+    def _check_size(self, now: float) -> None:
+        self._next_size_check = now + _SIZE_CHECK_PERIOD * self._factor
+        state_bytes = self._applier.machine.estimate_size().byte_count
+        self._max_replay_cost = self._compute_max_replay_cost(state_bytes)
+
+    def _compute_max_replay_cost(self, state_bytes: int) -> float:
+        """Proportional to the state, so the bytes written per byte logged stay bounded.
+
+        The second term gives space back after deletions, which log far less than they free.
+        """
+        snapshot_bytes, factor = self._snapshot_bytes, self._factor
+        max_stored_bytes = (1.5 + factor) * state_bytes + factor * MIN_CHECKPOINT_COST
+        return min(
+            factor * max(snapshot_bytes, MIN_CHECKPOINT_COST), max_stored_bytes - snapshot_bytes
         )
-        try:
-            async with asyncio.timeout(None) as self._download_timeout:
-                try:
-                    return await fetch_snapshot(messenger.endpoint, source, request)
-                finally:
-                    self._download_timeout = None
-        except (TopicringError, TimeoutError) as error:
-            logger.info("could not fetch a snapshot from %s: %r", source.name, error)
-        await asyncio.sleep(self._retry_delay * self._runtime.rng.uniform(0.5, 1.5))
-        self._retry_delay = min(2 * self._retry_delay, _MAX_RETRY_DELAY)
-        return None
 
-    async def _install_snapshot(self, source_term: int, snapshot: Snapshot) -> None:
-        self._retry_delay = _MIN_RETRY_DELAY
-        state = await self._decode_state(snapshot)
-        if not self._node.begin_install(snapshot.point, source_term):
+    async def _save_checkpoint(self) -> None:
+        space = await self._disk.measure_space()
+        byte_count = self._applier.machine.estimate_size().byte_count
+        if space.free_bytes < byte_count + space.margin_bytes // 4:
+            # The log alone is enough, and a checkpoint that filled the disk would fail its writes.
+            self._max_replay_cost = math.inf  # Until the next `_check_size`.
             return
-        await self._writer.replace_log(self._measure_snapshot(snapshot))
-        self._node.finish_install(snapshot.point, self._runtime.get_time())
-        self._applier.install_state(snapshot.point, state)
-        self._messenger.refresh_members()
-        logger.info("installed a snapshot at index %d", snapshot.point.index)
+        self._applier.replay_cost = 0
+        self._reset_thresholds(byte_count)
+        await self._writer.save_checkpoint(self._applier.capture_snapshot())
+
+    async def _fetch_state(self) -> None:
+        local = self._node.local
+        with closing(await self._disk.open_spool()) as spool:
+            leadership = local.term, local.leader_id
+            if (snapshot := await self.downloader.download_snapshot(spool)) is None:
+                return
+            try:
+                state = await self._decode_state(snapshot)
+            except CorruptDataError as error:
+                await self.downloader.handle_failure(error)
+                return
+            while local.leader_id is None:
+                await asyncio.sleep(_LEADER_CHECK_PERIOD)
+            # A recovery election may have started a history without the snapshot's entries.
+            is_current = leadership == (local.term, local.leader_id) or self._forks.has_recoveries(
+                local.leader_id, snapshot.point.configuration
+            )
+            if is_current and self._node.begin_install(snapshot.point, local.term):
+                await self._writer.replace_log(snapshot)
+                self._node.finish_install(snapshot.point, self._runtime.get_time())
+                self._install_state(snapshot, state)
+                self._messenger.refresh_members()
+                logger.info("installed a snapshot at index %d", snapshot.point.index)
+        await self.downloader.finish_install()
 
     async def _decode_state(self, snapshot: Snapshot) -> object:
         machine = self._applier.machine
         return await self._runtime.run_in_worker(lambda: machine.decode_snapshot(snapshot.segments))
 
-    def _measure_snapshot(self, snapshot: Snapshot) -> Snapshot:
-        """Return `snapshot` with segments that add to `_snapshot_bytes` as they are consumed."""
-
-        def count_segments() -> Iterator[bytes]:
-            for segment in snapshot.segments:
-                self._snapshot_bytes += len(segment)
-                yield segment
-
-        self._snapshot_bytes = 0
-        return Snapshot(snapshot.point, count_segments())
+    def _install_state(self, snapshot: Snapshot, state: object) -> None:
+        self._applier.install_state(snapshot.point, state)
+        self._reset_thresholds(self._applier.machine.estimate_size().byte_count)

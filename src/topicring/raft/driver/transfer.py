@@ -1,60 +1,102 @@
-"""Snapshot transfer: a member pulls a fresh capture of the leader's state, chunk by chunk."""
+"""Snapshot transfer: a member pulls a fresh capture of another's state, as a stream of bytes.
+
+The leader chooses the source. Any member's applied state is committed, so every later leader has it
+in its log, and a transfer outlives an election, unless that is a recovery election.
+
+A chunk is sized to take a fraction of a second on the receiver's link. The source keeps it until
+the next one is requested, so a transfer resumes after a broken connection, and ends only when no
+chunk has arrived for a while.
+"""
 
 import asyncio
 import math
-from collections.abc import Iterable
+import threading
+from collections.abc import AsyncIterator, Iterable, Iterator
 
 import msgspec
-import xxhash
 
 from topicring.model.errors import OverloadedError, UnavailableError
-from topicring.model.ring import VOTER_COUNT, MemberId, PeerInfo
+from topicring.model.ring import VOTER_COUNT, Member, MemberId, PeerInfo
+from topicring.raft.core.errors import NotLeaderError
+from topicring.raft.core.leader import Leader
 from topicring.raft.core.node import Node
 from topicring.raft.driver.applier import Applier
-from topicring.raft.driver.messages import FETCH_CHUNK, Chunk, ChunkRequest
-from topicring.raft.storage.disk import CorruptDataError, Snapshot
+from topicring.raft.driver.messages import (
+    FETCH_CHUNK,
+    Chunk,
+    ChunkRequest,
+    SourceReply,
+    SourceRequest,
+)
+from topicring.raft.storage.disk import Snapshot
+from topicring.raft.storage.snapshot_file import encode_segments
 from topicring.runtime.environment import Runtime
 from topicring.transport.endpoint import Endpoint
+from topicring.transport.method import CallError
 
-CHUNK_BYTES = 4 << 20
 MAX_TRANSFERS = 8
-CHUNK_TIMEOUT = 20.0
-_MAX_BYTES_PER_SECOND = 200 << 20  # Over all transfers of one source.
+MIN_CHUNK_BYTES = 32 << 10
+MAX_CHUNK_BYTES = 4 << 20
+_CHUNK_DURATION = 0.5
+_MAX_CHUNK_GROWTH = 8
+_RECONNECT_DELAY = 0.2
+# A transfer waits for its next chunk for as long as it has run, within these bounds.
+MIN_STALL_TIMEOUT = 2.0
+MAX_FIRST_STALL_TIMEOUT = 20.0  # After failed transfers, the minimum rises to this.
+_MAX_STALL_TIMEOUT = 120.0
+
+_MAX_BYTES_PER_SECOND = 200 << 20  # Over all transfers of one source, before compression.
 # A group that answers queries spaces its transfers to this mean rate, which costs the receivers
 # about half a core. See journal/returning-peers.md.
 _PACED_BYTES_PER_SECOND = 16 << 20
 _MIN_PACED_READ_RATE = 10.0
 _MAX_PACED_LOG_BYTES = 32 << 20  # The log is not trimmed while a member waits for its transfer.
+# The leader serves a smaller state itself, which takes less time than a link to another member.
+_MIN_DELEGATED_BYTES = 256 << 10
 
 
-class _Checksum:
-    def __init__(self) -> None:
-        self._hash = xxhash.xxh3_64()
+def format_transfer_label(transfer_id: int) -> str:
+    return f"transfer {transfer_id}"
 
-    def add_segments(self, segments: Iterable[bytes]) -> int:
-        for segment in segments:
-            self._hash.update(len(segment).to_bytes(8, "little"))
-            self._hash.update(segment)
-        return self._hash.intdigest()
+
+def _compute_stall_timeout(elapsed: float, min_timeout: float) -> float:
+    return min(max(elapsed, min_timeout), _MAX_STALL_TIMEOUT)
 
 
 class _Transfer:
-    def __init__(self, transfer_id: int, term: int, snapshot: Snapshot) -> None:
+    def __init__(self, transfer_id: int, snapshot: Snapshot, now: float) -> None:
         self.id = transfer_id
-        self.next_chunk_index = 0
-        self.expiry = math.inf  # Infinite while a chunk is being read.
-        self._term = term
+        self.started_at = now
+        self.expiry = math.inf
         self._point = snapshot.point
-        self._segments = iter(snapshot.segments)
-        self._checksum = _Checksum()
+        self._records = encode_segments(
+            format_transfer_label(transfer_id), self._count_segments(snapshot.segments)
+        )
+        self._segment_bytes = 0
+        self._is_exhausted = False
+        self._offset = 0
+        self._buffer = bytearray()  # From `_offset` on.
+        self._lock = threading.Lock()  # A retry may arrive while the first request is being read.
 
-    def read_chunk(self) -> Chunk:
-        segments, byte_count = [], 0
-        while byte_count < CHUNK_BYTES and (segment := next(self._segments, None)) is not None:
-            segments.append(segment)
-            byte_count += len(segment)
-        checksum = self._checksum.add_segments(segments)
-        return Chunk(self._term, self._point, segments, checksum, byte_count < CHUNK_BYTES)
+    def read_chunk(self, offset: int, max_bytes: int) -> tuple[Chunk, int]:
+        """Also return the size of the segments that this call encoded."""
+        with self._lock:
+            if not self._offset <= offset <= self._offset + len(self._buffer):
+                raise UnavailableError(f"offset {offset} is not next in transfer {self.id:x}")
+            del self._buffer[: offset - self._offset]
+            self._offset, self._segment_bytes = offset, 0
+            while len(self._buffer) < max_bytes and self._segment_bytes < MAX_CHUNK_BYTES:
+                if (record := next(self._records, None)) is None:
+                    self._is_exhausted = True
+                    break
+                self._buffer += record
+            is_last = self._is_exhausted and len(self._buffer) <= max_bytes
+            return Chunk(self._point, bytes(self._buffer[:max_bytes]), is_last), self._segment_bytes
+
+    def _count_segments(self, segments: Iterable[bytes]) -> Iterator[bytes]:
+        for segment in segments:
+            self._segment_bytes += len(segment)
+            yield segment
 
 
 class SnapshotSource:
@@ -67,18 +109,54 @@ class SnapshotSource:
         self._throttled_until = -math.inf
         self._next_paced_start = -math.inf
 
+    def choose_source(self, request: SourceRequest) -> SourceReply:
+        """Prefer a follower in the receiver's region. Only the leader knows who is caught up."""
+        local, leader, now = self._local, self._node.leader, self._runtime.get_time()
+        if leader is None:
+            raise NotLeaderError(f"this member does not lead term {local.term}")
+        size = self._applier.machine.estimate_size()
+        if not size.fits_in(request.free_memory_bytes, request.free_disk_bytes):
+            return SourceReply(None, local.term, 0, size)
+        followers = [
+            follower
+            for follower in leader.tracker.followers.values()
+            if leader.tracker.is_reachable(follower, now)
+            and leader.health.get_impairment(follower, now) is None
+        ]
+        read_rates = [follower.read_rate for follower in followers]
+        if now < self._next_paced_start and self._needs_pacing(leader, read_rates):
+            raise OverloadedError("snapshot transfers are paced while the group answers queries")
+        self._next_paced_start = now + size.byte_count / _PACED_BYTES_PER_SECOND
+
+        def rank_source(member: Member) -> tuple[float, ...]:
+            is_small = size.byte_count < _MIN_DELEGATED_BYTES
+            return (
+                member.id == request.sender_id,
+                member.id in request.avoided_ids,
+                not is_small and member.peer.region != request.region,
+                is_small != (member.id == local.id),
+                self._runtime.rng.random(),
+            )
+
+        members = [each.member for each in (leader.tracker.own, *followers)]
+        return SourceReply(min(members, key=rank_source).id, local.term, local.log.base_index, size)
+
     async def serve_chunk(self, request: ChunkRequest) -> Chunk:
-        transfer = self._claim_transfer(request)
+        transfer = self._find_transfer(request) or self._begin_transfer(request)
         try:
-            chunk = await self._runtime.run_in_worker(transfer.read_chunk)
-            await self._throttle_transfer(sum(map(len, chunk.segments)))
+            chunk, byte_count = await self._runtime.run_in_worker(
+                lambda: transfer.read_chunk(request.offset, request.max_bytes)
+            )
+            await self._throttle_transfer(byte_count)
         finally:
-            transfer.expiry = -math.inf
-        if not chunk.is_last:
-            transfer.next_chunk_index += 1
-            transfer.expiry = self._runtime.get_time() + CHUNK_TIMEOUT
-        self.remove_expired_transfers()
+            now = self._runtime.get_time()
+            timeout = _compute_stall_timeout(now - transfer.started_at, MAX_FIRST_STALL_TIMEOUT)
+            transfer.expiry = now + timeout
         return chunk
+
+    def end_transfer(self, request: ChunkRequest) -> None:
+        if self._find_transfer(request):
+            del self._transfers[request.sender_id]
 
     def remove_expired_transfers(self) -> None:
         now, configuration = self._runtime.get_time(), self._local.log.configuration
@@ -88,71 +166,79 @@ class SnapshotSource:
             if transfer.expiry > now and configuration.get_member(member_id)
         }
 
-    def _claim_transfer(self, request: ChunkRequest) -> _Transfer:
-        if request.chunk_index == 0:
-            return self._begin_transfer(request)
+    def _find_transfer(self, request: ChunkRequest) -> _Transfer | None:
         transfer = self._transfers.get(request.sender_id)
-        if (
-            transfer is None
-            or (transfer.id, transfer.next_chunk_index)
-            != (request.transfer_id, request.chunk_index)
-            or math.isinf(transfer.expiry)
-        ):
-            raise UnavailableError(f"chunk {request.chunk_index} is not next in any transfer")
-        transfer.expiry = math.inf
-        return transfer
+        return transfer if transfer is not None and transfer.id == request.transfer_id else None
 
     def _begin_transfer(self, request: ChunkRequest) -> _Transfer:
+        if request.offset:
+            raise UnavailableError(f"transfer {request.transfer_id:x} has expired")
+        if (self._local.term, self._local.leader_id) != (request.term, request.leader_id):
+            raise UnavailableError(f"this member does not follow the leader of term {request.term}")
+        if self._applier.applied_index < request.min_index:
+            raise UnavailableError(f"min_index {request.min_index} is not applied yet")
         self._transfers.pop(request.sender_id, None)
         self.remove_expired_transfers()
         if len(self._transfers) >= MAX_TRANSFERS:
             raise OverloadedError(f"{MAX_TRANSFERS} snapshot transfers are in progress")
-        now = self._runtime.get_time()
-        if (self._transfers or now < self._next_paced_start) and self._needs_pacing(now):
-            raise OverloadedError("snapshot transfers are paced while the group answers queries")
-        self._next_paced_start = now
         transfer = _Transfer(
-            request.transfer_id, self._local.term, self._applier.capture_snapshot()
+            request.transfer_id, self._applier.capture_snapshot(), self._runtime.get_time()
         )
         self._transfers[request.sender_id] = transfer
         return transfer
 
-    def _needs_pacing(self, now: float) -> bool:
+    def _needs_pacing(self, leader: Leader, read_rates: list[float]) -> bool:
         """A group that is short of caught-up members needs the copies more than low latency."""
-        if (leader := self._node.leader) is None:
-            return False
-        followers = leader.tracker.followers.values()
-        readers = [
-            follower
-            for follower in followers
-            if leader.tracker.is_reachable(follower, now)
-            and leader.health.get_impairment(follower, now) is None
-        ]
         return (
-            1 + len(readers) >= max(VOTER_COUNT, len(followers) / 2)
-            and sum(reader.read_rate for reader in readers) >= _MIN_PACED_READ_RATE
+            1 + len(read_rates) >= max(VOTER_COUNT, len(leader.tracker.followers) / 2)
+            and sum(read_rates) >= _MIN_PACED_READ_RATE
             and self._local.log.byte_count <= _MAX_PACED_LOG_BYTES
         )
 
     async def _throttle_transfer(self, byte_count: int) -> None:
-        self._next_paced_start += byte_count / _PACED_BYTES_PER_SECOND
         now = self._runtime.get_time()
         delay = max(self._throttled_until - now, 0.0)
         self._throttled_until = now + delay + byte_count / _MAX_BYTES_PER_SECOND
         await asyncio.sleep(delay)
 
 
-async def fetch_snapshot(
-    endpoint: Endpoint, source: PeerInfo, request: ChunkRequest
-) -> tuple[int, Snapshot]:
-    """Return the source's term and its verified snapshot. `request` names the first chunk."""
-    segments: list[bytes] = []
-    checksum = _Checksum()
+async def fetch_chunks(
+    runtime: Runtime,
+    endpoint: Endpoint,
+    source: PeerInfo,
+    request: ChunkRequest,
+    min_stall_timeout: float,
+) -> AsyncIterator[Chunk]:
+    """Yield the chunks from `request` on. Raises `UnavailableError` if they stop arriving."""
+    started_at = runtime.get_time()
     while True:
-        chunk = await endpoint.call(source, FETCH_CHUNK, request, CHUNK_TIMEOUT)
-        if checksum.add_segments(chunk.segments) != chunk.checksum:
-            raise CorruptDataError(f"snapshot chunk {request.chunk_index} fails its checksum")
-        segments += chunk.segments
+        sent_at = runtime.get_time()
+        timeout = _compute_stall_timeout(sent_at - started_at, min_stall_timeout)
+        chunk = await _fetch_chunk(endpoint, source, request, timeout)
+        growth = _CHUNK_DURATION / max(runtime.get_time() - sent_at, 1e-6)
+        yield chunk
         if chunk.is_last:
-            return chunk.term, Snapshot(chunk.point, segments)
-        request = msgspec.structs.replace(request, chunk_index=request.chunk_index + 1)
+            return
+        max_bytes = int(len(chunk.data) * min(growth, _MAX_CHUNK_GROWTH))
+        request = msgspec.structs.replace(
+            request,
+            offset=request.offset + len(chunk.data),
+            max_bytes=min(max(max_bytes, MIN_CHUNK_BYTES), MAX_CHUNK_BYTES),
+        )
+
+
+async def _fetch_chunk(
+    endpoint: Endpoint, source: PeerInfo, request: ChunkRequest, timeout: float
+) -> Chunk:
+    """Ask again only after a connection has failed, so that no chunk is in flight twice."""
+    reason = "the link is open, but a chunk does not pass"
+    try:
+        async with asyncio.timeout(timeout):
+            while True:
+                try:
+                    return await endpoint.call(source, FETCH_CHUNK, request, 2 * timeout)
+                except CallError as error:
+                    reason = str(error)
+                await asyncio.sleep(_RECONNECT_DELAY)
+    except TimeoutError:
+        raise UnavailableError(f"no data arrived for {timeout:.0f} s: {reason}") from None

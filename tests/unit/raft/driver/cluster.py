@@ -12,6 +12,7 @@ from topicring.model.manifest import Manifest
 from topicring.model.ring import Member, PeerInfo
 from topicring.raft.core.timing import Timing
 from topicring.raft.driver.log import ReplicatedLog
+from topicring.raft.driver.machine import StateSize
 from topicring.raft.driver.router import LogRouter
 from topicring.raft.driver.startup import create_founder, create_learner, load_replica
 from topicring.raft.storage.disk import Identity
@@ -35,6 +36,10 @@ class ListMachine:
         if entry.command:
             self.commands.append(entry.command)
         return len(self.commands)
+
+    def estimate_size(self):
+        byte_count = sum(map(len, self.commands))
+        return StateSize(byte_count, byte_count)
 
     def capture_snapshot(self):
         return iter(list(self.commands))

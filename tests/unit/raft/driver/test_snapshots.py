@@ -1,4 +1,5 @@
 import asyncio
+import itertools
 
 import pytest
 
@@ -16,7 +17,10 @@ async def test_checkpoints_are_amortised_and_restore_the_state(cluster):
         await cluster[1].propose(LARGE_COMMAND)
         snapshot_indices.add(cluster[2].drive.image.replica.snapshot.point.index)
         await asyncio.sleep(0.05)
-    assert len(snapshot_indices) == 4  # The founder's, then after 8, 16 and 32 MiB.
+    # The founder's, then one after 4 to 12 MiB, and others after a growth by half or more.
+    indices = sorted(snapshot_indices)[1:]
+    assert len(indices) >= 2
+    assert all(later >= 1.4 * earlier for earlier, later in itertools.pairwise(indices))
     await cluster[2].restart()
     assert cluster[2].log.applied_index == max(snapshot_indices)
     await cluster.wait_until_converged()

@@ -1,0 +1,15 @@
+from topicring.runtime import host
+
+
+def test_every_enclosing_cgroup_limits_the_memory(tmp_path):
+    for name, content in {
+        "membership": "4:memory:/hidden/by/a/container\n3:cpu:/\n0::/slice/service\n",
+        "memory/memory.limit_in_bytes": "900\n",
+        "memory/memory.stat": "cache 500\ntotal_rss 100\n",
+        "slice/memory.max": "700\n",
+        "slice/memory.stat": "anon 200\nfile 400\n",
+        "slice/service/memory.max": "max\n",
+    }.items():
+        (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / name).write_text(content)
+    assert list(host._list_cgroup_headroom(tmp_path / "membership", tmp_path)) == [800, 500]
