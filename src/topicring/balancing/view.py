@@ -50,7 +50,11 @@ def get_current_records(range_map: RangeMap) -> dict[GroupId, RangeRecord]:
 
 
 class RingView:
-    """Parallel lists with one item for each range, in key order."""
+    """Parallel lists with one item for each range, in key order.
+
+    Sizes are bytes, in units of the ring's average row. A row's key and vector count too, so small
+    rows are not free.
+    """
 
     def __init__(self, manifest: Manifest, records: dict[GroupId, RangeRecord]) -> None:
         self.manifest = manifest
@@ -106,9 +110,20 @@ class RingView:
         return min(1.0, max(0.0, 6 * write_rate / self.write_limit - 2))
 
 
+def _measure_sizes(records: dict[GroupId, RangeRecord]) -> dict[GroupId, float]:
+    loads = [record.load for record in records.values() if record.load.byte_count]
+    row_count = sum(load.descriptor_count for load in loads)
+    rows_per_byte = row_count / max(1, sum(load.byte_count for load in loads))
+    # A follower's record has a row count only.
+    return {
+        group_id: record.load.byte_count * rows_per_byte or float(record.load.descriptor_count)
+        for group_id, record in records.items()
+    }
+
+
 def _project_handoffs(records: dict[GroupId, RangeRecord]) -> tuple[dict[GroupId, float], int]:
     """Return the row counts after the merges and splits in progress, and the number of splits."""
-    row_counts = {key: float(record.load.descriptor_count) for key, record in records.items()}
+    row_counts = _measure_sizes(records)
     split_count = 0
     for group_id, record in records.items():
         handoff = record.load.handoff

@@ -6,6 +6,7 @@ from topicring.model.ring import RangeRecord
 
 COUNT_TOLERANCE = 0.03
 COUNT_NOISE = 32
+BYTE_NOISE = 128 << 10
 RATE_TOLERANCE = 0.15
 RATE_NOISE_DEVIATIONS = 3
 
@@ -16,12 +17,14 @@ def is_structural_change(old: RangeRecord | None, new: RangeRecord) -> bool:
         return True
     before, after = old.load, new.load
     count_threshold = max(COUNT_NOISE, COUNT_TOLERANCE * before.descriptor_count)
+    byte_threshold = max(BYTE_NOISE, COUNT_TOLERANCE * before.byte_count)
     return (
         before.handoff != after.handoff
         or before.unreachable_ids != after.unreachable_ids
         or before.impairments != after.impairments
         or before.leaderless_groups != after.leaderless_groups
         or abs(after.descriptor_count - before.descriptor_count) > count_threshold
+        or abs(after.byte_count - before.byte_count) > byte_threshold
     )
 
 

@@ -69,6 +69,7 @@ class RangeLoad(msgspec.Struct, frozen=True, array_like=True, gc=False):
     impairments: tuple[tuple[MemberId, Impairment], ...] = ()  # Of members that answer heartbeats.
     handoff: HandoffSummary | None = None
     leaderless_groups: tuple[GroupTerm, ...] = ()  # Of the following ranges.
+    byte_count: int = 0  # Of the descriptors, before compression; 0 if it was not measured.
 
     def is_healthy(self, member_id: MemberId) -> bool:
         return member_id not in self.unreachable_ids and member_id not in dict(self.impairments)
