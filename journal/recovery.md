@@ -75,7 +75,7 @@ recovery. Survey replies therefore carry their fences, and the survey repeats un
 The parent replaces the first rule of the table above, which remains for fences stored without one. The
 second rule now precedes the third. A group that the winner lists as live can still get a void generation,
 for example in a handoff just after the partition ends. It then stops and keeps its copy, and its keys
-have no owner until the next `recover`. Only the predicates are tested for that case.
+had no owner until the next `recover`; see below.
 
 Further seeds showed that correct fences are not enough: in 6 of 24 runs the sides had not converged 200 s
 after the partition ended. In the two that were inspected, neither side had the other's fence after 100 s.
@@ -86,6 +86,22 @@ full gossip round.
 
 Keeping every fenced copy until another group owns its keys was wrong. A member of a winning group that a
 void fence had stopped then waited for ever.
+
+### A live group under a void fence
+
+Two simulated cases never converged. The winner is cut off just before it publishes its fence. A group that it
+found live restarts, which drops its promise, and then takes over keys under the loser, or hands keys to its group.
+
+| Option | Assessment |
+|---|---|
+| Exempt the group, and trim its interval | Reasoned about. No fence says which keys it has since gained or lost legitimately. |
+| The winner commits its generation in every live group | Reasoned about. One busy or slow group of 800 would fail each recovery. |
+| Exchange fences before accepting a handoff | Built. Protects each group that knows the winner, but not the two cases. |
+| **The fenced peers repeat the recovery** | Built. The planner already handles any state, and concurrent runs exclude each other. |
+
+A run without an operator must not turn a partition into a loss, so `is_lossless` admits only plans that replace
+fenced groups while fewer than 3 peers are unaccounted for. A stale map still shows the fenced group as an owner,
+so a void copy is quarantined only after the owners of its keys have answered. Both cases pass with 6 seeds each.
 
 ## Evidence
 

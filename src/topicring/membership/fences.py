@@ -15,10 +15,12 @@ import msgspec
 from topicring.curve.interval import Interval
 from topicring.curve.interval_set import IntervalSet
 from topicring.gossip.gossip import Gossip
+from topicring.membership.messages import IS_CURRENT
 from topicring.model.errors import TopicringError
-from topicring.model.ring import GroupId, Member, PeerInfo
+from topicring.model.ring import GroupId, Member, PeerInfo, RangeRecord
+from topicring.replica.handoff.steps import Handoff
 from topicring.replica.replica import Replica
-from topicring.runtime.tasks import Signal, TaskSet
+from topicring.runtime.tasks import Signal, TaskSet, gather_results
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.method import Method, Sender
 
@@ -102,6 +104,37 @@ class FenceSet:
             return self.fences[0] not in fences and self.is_finished(self.fences[0])
         return all(map(self.is_finished, fences))
 
+    def is_void(self, replica: Replica) -> bool:
+        """Whether the group of `replica` has taken keys over under a void fence."""
+        return self._find_void_origin(replica.state.generation) is not None
+
+    async def confirm_replacement(self, replica: Replica) -> bool:
+        """Like `is_replaced`, but ask the owners of a void copy's keys: they may be void too."""
+        if not self.is_replaced(replica):
+            return False
+        if not self.is_void(replica) or (interval := replica.state.interval) is None:
+            return True
+        range_map, winner = self._gossip.range_map, self.find_covering(replica)[0]
+        if any(map(interval.overlaps, range_map.gaps)):
+            return False
+        for record in range_map.get_records(interval):
+            if record.generation < winner.generation and not await self._probe_owner(record):
+                return False
+        return True
+
+    async def wait_for_conflict(self) -> None:
+        await self._changed.wait_until(lambda: len(self._active_fences) < len(self.fences))
+
+    async def covers_handoff(self, handoff: Handoff) -> bool:
+        """Whether either group is fenced. A handoff would pass a void generation to the other."""
+        source, target = handoff.source, handoff.target
+        if self.fences:  # Just after a partition, each side may know only its own recoveries.
+            voters = [member.peer for member in source.members if member.is_voter]
+            await gather_results(*(self.exchange_fences(peer, FETCH_TIMEOUT) for peer in voters))
+        return self.covers(source.group_id, source.generation, handoff.interval) or self.covers(
+            target.group_id, target.generation, None
+        )
+
     def add_fences(self, fences: Iterable[Fence]) -> None:
         if not (added := [fence for fence in fences if fence not in self.fences]):
             return
@@ -161,6 +194,22 @@ class FenceSet:
             if missing := [p for fence in self.fences for p in fence.peers if p.name not in names]:
                 await self._gossip.dial_address(rng.choice(missing).address)
 
+    async def _probe_owner(self, record: RangeRecord) -> bool:
+        """Return whether the group still serves, although it knows all fences."""
+        for member in record.members:
+            if await self.exchange_fences(member.peer, FETCH_TIMEOUT):
+                with contextlib.suppress(TopicringError):
+                    if await self._endpoint.call(
+                        member.peer, IS_CURRENT, record.group_id, FETCH_TIMEOUT
+                    ):
+                        return True
+        return False
+
+    def _find_void_origin(self, generation: int) -> Fence | None:
+        # Handoffs add far less than a recovery, so `generation` identifies the last one before it.
+        origin = next((fence for fence in self.fences if fence.generation <= generation), None)
+        return None if origin in self._active_fences else origin
+
     def _get_member_names(self) -> set[str]:
         records = self._gossip.range_map.get_records()
         return {member.peer.name for record in records for member in record.members}
@@ -168,9 +217,7 @@ class FenceSet:
     def _match_fences(
         self, group_id: GroupId, generation: int, interval: Interval | None
     ) -> Iterator[Fence]:
-        # Handoffs add far less than a recovery, so `generation` identifies the last one before it.
-        origin = next((fence for fence in self.fences if fence.generation <= generation), None)
-        if origin and origin not in self._active_fences:
+        if origin := self._find_void_origin(generation):
             yield from (fence for fence in self._active_fences if fence.overrides(origin))
             return
         for fence in self._active_fences:

@@ -124,6 +124,9 @@ class MembershipLifecycle:
                         f"the exchange would have fewer than {COPY_COUNT} healthy peers"
                     )
                 await asyncio.sleep(FIRST_JOIN_DELAY)
+        except asyncio.CancelledError:
+            if not self._has_left:  # Otherwise the main loop has ended, and the peer must stop.
+                raise
         finally:
             self._is_leaving = False
 
@@ -281,7 +284,7 @@ class MembershipLifecycle:
         self._stored_group_id = None
 
     async def _hold_fenced_replica(self, replica: Replica) -> None:
-        if self.fences.is_replaced(replica):
+        if await self.fences.confirm_replacement(replica) and not self._recovered_state:
             logger.warning("quarantining the replica of fenced group %x", replica.identity.group_id)
             self.fenced_replica = None
             await self._give_up_copy(replica.identity.group_id, is_redundant=False)

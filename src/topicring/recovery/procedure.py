@@ -5,6 +5,7 @@ import hashlib
 import logging
 import random
 import statistics
+from collections.abc import Callable
 
 import msgspec
 
@@ -45,6 +46,12 @@ class RecoveryProcedure:
     async def preview_recovery(self) -> RecoveryReport:
         """Describe what `recover_ranges` would do, and change nothing."""
         return _build_report(*await self._create_plan(None))
+
+    async def recover_if(self, is_allowed: Callable[[Survey, Plan], bool]) -> None:
+        """Execute the current plan without an operator's confirmation."""
+        survey, plan = await self._create_plan(None)
+        if plan.assignments and is_allowed(survey, plan):
+            await self.recover_ranges(_compute_plan_id(plan))
 
     async def recover_ranges(self, plan_id: str) -> None:
         """Execute the previewed plan `plan_id`, unless the exchange has changed since."""

@@ -20,10 +20,12 @@ from topicring.raft.driver.router import LogRouter
 from topicring.raft.storage.disk import Disk
 from topicring.recovery.procedure import RecoveryProcedure
 from topicring.recovery.service import RecoveryService
+from topicring.recovery.settlement import settle_conflicts
 from topicring.replica.context import Counters, ReplicaContext
 from topicring.replica.handoff.service import HandoffService
 from topicring.replica.service import ReplicaService
 from topicring.runtime.environment import Runtime
+from topicring.runtime.tasks import TaskSet
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.hello import describe_revocation
 from topicring.transport.network import Network
@@ -43,6 +45,7 @@ class Peer:
     ) -> None:
         self.runtime = runtime
         self.manifest = manifest
+        self._tasks = TaskSet()
         self.certificate_expiries: dict[str, int] = {}  # Unix seconds, by "peer" or "https".
         self.endpoint = endpoint = Endpoint(runtime, network, local, manifest)
         self.gossip = Gossip(runtime, endpoint, disk, seeds)
@@ -63,7 +66,7 @@ class Peer:
         )
         self.membership = MembershipLifecycle(self._context, self.gossip, replicas)
         self.recovery = RecoveryProcedure(self._context, self.gossip, self.membership.fences)
-        HandoffService(endpoint, replicas, self.membership.fences.covers)
+        HandoffService(endpoint, replicas, self.membership.fences.covers_handoff)
         RecoveryService(self._context, self.gossip.range_map, self.membership)
         MembershipService(self._context, self.membership, replicas)
 
@@ -75,9 +78,13 @@ class Peer:
         await self.membership.start(stored)
         await self.endpoint.start()
         self.coordinator.start()
+        self._tasks.spawn(
+            settle_conflicts(self.runtime, self.gossip.range_map, self.membership, self.recovery)
+        )
 
     async def stop(self) -> None:
         """Stop for a restart: the peer keeps its membership and its data."""
+        await self._tasks.close()
         await self.coordinator.close()
         await self.membership.close()
         await self.gossip.close()

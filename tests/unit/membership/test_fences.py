@@ -7,6 +7,7 @@ import msgspec
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE, Interval
 from topicring.gossip.range_map import RangeMap
 from topicring.membership.fences import Fence, FenceSet
+from topicring.replica.handoff.steps import Handoff, Participant
 
 MIDDLE = b"\x80".ljust(KEY_BYTES, b"\0")
 LOW, HIGH = Interval(KEY_SPACE.start, MIDDLE), Interval(MIDDLE, KEY_SPACE.end)
@@ -55,3 +56,15 @@ def test_live_group_that_took_over_under_a_void_fence_stops_and_keeps_its_copy()
     assert not fence_set.is_replaced(replica)
     range_map.routes[0] = create_route(30, 300, LOW)
     assert fence_set.is_replaced(replica)
+
+
+async def test_handoff_from_a_void_group_is_refused_before_gossip_brings_its_fence():
+    winner = Fence(200, (HIGH,), (2,), (1, 3), (), 0)
+    void = Fence(100, (KEY_SPACE,), (1, 2, 3), (), (), 0)
+    endpoint = mock.Mock(call=mock.AsyncMock(return_value=[void]))
+    fence_set = FenceSet(endpoint, mock.Mock(range_map=RangeMap()), lambda: None)
+    fence_set.add_fences([winner])
+    members, target = (mock.Mock(is_voter=True),), Participant(1, 1, ())
+    assert not fence_set.covers(10, 100, LOW)
+    assert await fence_set.covers_handoff(Handoff(1, LOW, Participant(10, 100, members), target))
+    assert not await fence_set.covers_handoff(Handoff(1, LOW, Participant(3, 1, members), target))

@@ -1,10 +1,9 @@
 """Answers the other group of a handoff."""
 
 import contextlib
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
-from topicring.curve.interval import Interval
-from topicring.model.ring import VOTER_COUNT, GroupId, PeerInfo
+from topicring.model.ring import VOTER_COUNT, PeerInfo
 from topicring.replica.handoff.messages import (
     GET_PHASE,
     PROPOSE_STEP,
@@ -14,7 +13,7 @@ from topicring.replica.handoff.messages import (
     StepReply,
     StepRequest,
 )
-from topicring.replica.handoff.steps import Reserve, Seal
+from topicring.replica.handoff.steps import Handoff, Reserve, Seal
 from topicring.replica.messages import Redirect
 from topicring.replica.replica import Replica
 from topicring.replica.service import ReplicaService
@@ -30,7 +29,7 @@ class HandoffService:
         self,
         endpoint: Endpoint,
         service: ReplicaService,
-        is_fenced: Callable[[GroupId, int, Interval], bool],
+        is_fenced: Callable[[Handoff], Awaitable[bool]],
     ) -> None:
         self._endpoint = endpoint
         self._is_fenced = is_fenced
@@ -46,12 +45,8 @@ class HandoffService:
                 return await self._endpoint.call(leader, PROPOSE_STEP, relayed, STEP_TIMEOUT)
         if replica is None or not replica.log.is_leader:
             return self._service.redirect_to_leader(request.group_id)
-        if isinstance(request.step, Reserve):
-            handoff = request.step.handoff
-            if self._is_fenced(
-                handoff.source.group_id, handoff.source.generation, handoff.interval
-            ):
-                return StepReply(False, replica.build_record())
+        if isinstance(request.step, Reserve) and await self._is_fenced(request.step.handoff):
+            return StepReply(False, replica.build_record())
         voter_count = sum(member.is_voter for member in replica.log.configuration.members)
         if isinstance(request.step, Seal) and voter_count < VOTER_COUNT:
             return StepReply(False, replica.build_record())
