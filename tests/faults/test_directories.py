@@ -1,6 +1,7 @@
 """Moved, old, cloned and lost data directories, on real processes."""
 
 import asyncio
+import functools
 import shutil
 import signal
 import subprocess
@@ -8,8 +9,8 @@ import tempfile
 
 import pytest
 
-from tests.faults.exchange import TOPICRING, get_followers, wait_until
-from tests.faults.test_disks import copy_disk, delete_watermark
+from tests.faults.exchange import TOPICRING, get_followers, get_loopback_host, wait_until
+from tests.faults.test_disks import copy_disk, delete_watermark, limit_file_size
 
 
 @pytest.fixture
@@ -89,7 +90,13 @@ async def test_clone_answers_no_stale_read(start_exchange, tmp_path, other_host)
     [key_range] = await exchange.wait_until_healthy()
     peer = exchange.cluster.get_peer(get_followers(key_range)[0])
     await copy_disk(exchange, peer.name, tmp_path / "clone")
-    addresses = ["--peer-listen", "127.0.0.1:0", "--http-listen", "127.0.0.1:0"]
+    # The same ports on another loopback address.
+    peer_address, http_address = (
+        f"{get_loopback_host(2)}:{address.rpartition(':')[2]}"
+        for address in (peer.address, peer.url)
+    )
+    addresses = ["--peer-listen", peer_address, "--advertise", peer_address]
+    addresses += ["--http-listen", http_address]
     arguments = peer.command[peer.command.index("serve") :]
     command = [*TOPICRING, *arguments, "--data-dir", tmp_path / "clone", *addresses, *other_host]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as clone:
@@ -125,4 +132,28 @@ async def test_power_cut_after_which_some_voters_return_empty(
     await write_rows(exchange)
     names = [key_range["leader"], *get_followers(key_range)]
     await reboot_peers(exchange, *names, lost_names=names[:lost_count])
+    await exchange.verify_promises()
+
+
+async def test_ring_forms_although_two_founders_die_in_bootstrap(start_exchange):
+    exchange, _ = await start_idle_exchange(start_exchange, 3)
+    first_name, *killed_names = names = list(exchange.running_names)
+    await reboot_peers(exchange, *names, lost_names=names)
+    for name in names:
+        await wait_until(functools.partial(exchange.fetch_status, name), f"{name} listens")
+    for name in killed_names:
+        limit_file_size(exchange, name, 0)  # They answer the offer, but cannot store the group.
+    addresses = [peer.address for peer in exchange.cluster.peers]
+    command = [*TOPICRING, "bootstrap", "--exchange-dir", exchange.cluster.exchange_dir, *addresses]
+
+    async def is_founded():
+        return (await exchange.fetch_status(first_name))["group_id"]
+
+    with subprocess.Popen(command) as bootstrap:
+        try:
+            await wait_until(is_founded, f"{first_name} has stored the group")
+            await exchange.kill_peers(*killed_names)
+        finally:
+            bootstrap.kill()
+    await exchange.start_peers(*killed_names)
     await exchange.verify_promises()

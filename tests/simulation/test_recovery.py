@@ -473,9 +473,12 @@ def test_a_recovery_is_repeated_after_a_crash_of_all_peers(harness, step):
         await asyncio.sleep(LEADER_LOSS_DELAY)
         execution = execute_plan(survivors[0], await preview_recovery(survivors[0]))
         await harness.wait_until(lambda: all(n.peer.membership.fenced_replica for n in survivors))
-        # The founder clears its watermark just before it replaces its replica.
-        while step == "takeover" and not any(b"" in n.drive.watermarks.values() for n in survivors):
-            await asyncio.sleep(0.0001)
+        if step == "takeover":
+            # The founder writes its new watermark just before it replaces its replica.
+            watermarks = [dict(node.drive.watermarks) for node in survivors]
+            await harness.wait_until(
+                lambda: watermarks != [node.drive.watermarks for node in survivors], 0.0001
+            )
         for node in survivors:
             node.kill()
         with pytest.raises(ProcessKilledError):

@@ -70,6 +70,9 @@ class Follower:
             lease.add_grant(append.grant, self._match_index)
         return True
 
+    def has_other_leader(self, leader_id: MemberId) -> bool:
+        return self._leader_id not in (None, leader_id)
+
     def handle_heartbeat(self, leader_id: MemberId, append: Append, now: float) -> None:
         """Process the part of `append` that does not touch the log."""
         local = self._local
@@ -92,7 +95,10 @@ class Follower:
         local, log = self._local, self._local.log
         if log.has_entry(append.previous_index, append.previous_term):
             self._append_entries(append.entries)
-            self._match_index = max(self._match_index, append.previous_index + len(append.entries))
+            matched_index = append.previous_index + len(append.entries)
+            self._match_index = max(self._match_index, matched_index)
+            acknowledged_index = min(append.acknowledged_index, matched_index)
+            local.acknowledged_index = max(local.acknowledged_index, acknowledged_index)
             if append.previous_index:
                 self.needs_snapshot = False
         elif append.is_log_start:
@@ -101,8 +107,6 @@ class Follower:
             self._reject_append(append, now)
         self._leader_commit_index = max(self._leader_commit_index, append.commit_index)
         log.commit_index = max(log.commit_index, min(self._leader_commit_index, self._match_index))
-        acknowledged_index = min(append.acknowledged_index, log.commit_index)
-        local.acknowledged_index = max(local.acknowledged_index, acknowledged_index)
         local.trim_index = append.trim_index
         if self._may_hold_copy and append.sync_index > self.sync_index:
             self.sync_index = append.sync_index

@@ -198,6 +198,10 @@ class Node:
     def _handle_append(self, leader_id: MemberId, append: Append, now: float) -> None:
         if self.leader is not None:
             raise InvariantError(f"member {leader_id} also leads term {append.term}")
+        if self.follower.has_other_leader(leader_id):
+            # 2 of 3 voters have lost their disks, and with them the record of this term.
+            self.local.lease.cancel_requests()
+            self.follower = Follower(self.local)
         self._campaign = None
         self._election_count = 0
         self._reset_election_timer(now)
