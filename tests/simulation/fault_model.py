@@ -47,8 +47,7 @@ class ClockFault:
 class FaultModel:
     """Each `admit_` method records a fault and returns a true value, unless it exceeds a limit."""
 
-    def __init__(self, scheduler, nodes, allows_lost_majority=True):
-        self._allows_lost_majority = allows_lost_majority
+    def __init__(self, scheduler, nodes):
         self._scheduler = scheduler
         self._nodes = nodes
         self._periods = collections.defaultdict(list)  # By group id: its applied configurations.
@@ -61,7 +60,7 @@ class FaultModel:
     def record_configuration(self, group_id, configuration):
         now, periods = self._scheduler.now, self._periods[group_id]
         # A joint configuration also needs the voters of the one before it.
-        if not getattr(configuration, "is_joint", False):
+        if not configuration.is_joint:
             for period in periods:
                 period.end_time = min(period.end_time, now)
         periods.append(_ConfigurationPeriod(configuration.index, configuration.members))
@@ -167,11 +166,7 @@ class FaultModel:
 
     def _can_serve(self, group_id):
         for period in self._get_current_periods(group_id):
-            is_restricted = not self._allows_lost_majority and any(
-                map(self._find_damages, period.members)
-            )
-            names = (member.peer.name for member in period.members)
-            if not is_restricted and self._destroyed_names.isdisjoint(names):
+            if self._destroyed_names.isdisjoint(member.peer.name for member in period.members):
                 continue
             voters = [member for member in period.members if member.is_voter]
             learners = self._get_learners(period)

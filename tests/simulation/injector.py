@@ -26,9 +26,7 @@ class FaultInjector:
     def __init__(self, exchange):
         self.exchange = exchange
         self.rng = exchange.scheduler.create_rng("faults")
-        self.model = FaultModel(
-            exchange.scheduler, exchange.nodes, "lost_majority" in exchange.scenario.faults
-        )
+        self.model = FaultModel(exchange.scheduler, exchange.nodes)
         for group_id, view in exchange.monitor.groups.items():
             self.model.record_configuration(group_id, view.configuration)
         exchange.monitor.configuration_listeners.append(self.model.record_configuration)

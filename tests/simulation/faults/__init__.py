@@ -9,16 +9,10 @@ FAULTS = processes.FAULTS | directories.FAULTS | clocks.FAULTS | network.FAULTS 
 # Each of these can also run alone on the converged ring, where others' writes must resume.
 ISOLATED_FAULTS = ("crash", "pause", "staggered_crash", "empty_clone", *gray.FAULTS)
 # "handoff" starts one of HANDOFF_FAULTS at a step of a handoff.
-FAULT_NAMES = (*FAULTS, "lost_majority", "bootstrap_crash", "handoff", "random_balancer")
+FAULT_NAMES = (*FAULTS, "bootstrap_crash", "handoff", "random_balancer")
 HANDOFF_FAULTS = ("crash", "crash", "pause", "partition", "wipe")
 
 # TLS never drops, repeats or reorders a frame of an open connection, and peers rely on that.
-_OPTIONAL_FAULTS = (
-    "unreliable_frames",
-    # The peers do not survive these yet.
-    *("move", "clone", "empty_clone", "old_backup", "wipe_and_reboot", "blackout_and_wipe"),
-    *("clock_stop", "clock_drift", "shared_wall_clock", "bootstrap_crash", "full_disk"),
-    "lost_majority",
-)
+_OPTIONAL_FAULTS = ("unreliable_frames",)
 DEFAULT_FAULTS = tuple(name for name in FAULT_NAMES if name not in _OPTIONAL_FAULTS)
 DEFAULT_ISOLATED_FAULTS = ("crash", "pause")
