@@ -5,6 +5,7 @@ import contextlib
 import logging
 
 from topicring.model.errors import TopicringError
+from topicring.model.ring import COPY_COUNT
 
 logger = logging.getLogger(__name__)
 
@@ -33,8 +34,11 @@ async def found_ring_with_crashes(exchange, founder_count):
     await exchange.wait_until(lambda: all(node.peer for node in founders))
     if not _has_stored_founder(founders):
         await exchange.run_bootstrap(founders)
-    await exchange.wait_until_converged()
+    await exchange.wait_until(lambda: sum(node.is_ready for node in founders) >= COPY_COUNT)
+    # A founder that stored nothing, and that the ring has since replaced, knows no address of it.
     exchange.has_seeds = True
+    exchange.replace_stale_seeds()
+    await exchange.wait_until_converged()
 
 
 def _has_stored_founder(founders):
