@@ -263,6 +263,7 @@ def run_closed_port(exchange):
         time.sleep(4)
     print("  the faulty peer is a", exchange.connect(faulty).get_status().role)
     print("  batches:", [exchange.register_batch(host, 100, timeout=10) for host in others])
+    time.sleep(10)
     exchange.print_diagnosis(faulty)
 
 
@@ -279,7 +280,7 @@ def run_thin_uplink(exchange):
 
     byte_count = count_sent_bytes()
     with exchange.measure_writes(other, 5):
-        print("  import of 16 MB through it:", exchange.register_batch(leader, 80_000, timeout=30))
+        print("  import of 16 MB through it:", exchange.register_batch(leader, 66_000, timeout=30))
     print(f"  it sent {(count_sent_bytes() - byte_count) / 1e6:.0f} MB")
     exchange.print_diagnosis(leader)
 

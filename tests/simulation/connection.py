@@ -98,6 +98,10 @@ class SimulatedConnection:
     def get_queued_bytes(self):
         return max(0, self._unread_bytes - self._transmitted_bytes - _SOCKET_BUFFER_BYTES)
 
+    def get_missing_bytes(self):
+        shaped = self._remote._shaped
+        return max(0, shaped[0][0] - self._remote._transmitted_bytes) if shaped else 0
+
     def close(self):
         if not self._is_closed and self._process.is_alive:
             self._close_locally()

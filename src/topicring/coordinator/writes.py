@@ -207,7 +207,9 @@ class _SpanWrite:
                     await asyncio.sleep(BACKLOG_POLL_INTERVAL)
                     continue
                 relay = self._choose_relay(route, peer, is_retry=retry_count > 0)
-                may_relay = relay is not None or self._locator.is_relay(peer)
+                # A redirect would make this peer upload the rows once more.
+                is_large_retry = retry_count > 0 and len(self._rows) >= MIN_LARGE_ROWS
+                may_relay = is_large_retry or relay is not None or self._locator.is_relay(peer)
                 if await self._send_attempt(relay or peer, may_relay=may_relay):
                     return
                 if self._locator.is_group_down(route.record):
@@ -273,11 +275,15 @@ class _SpanWrite:
 
     async def _wait_while_leading(self, peer: PeerInfo, call: asyncio.Future[WriteResult]) -> None:
         """A transfer may take any time. Give it up only for a new leader, or with its link."""
-        expected_leaders, delay = (None, peer, self._find_leader()), self._attempt_timeout
+        initial_leader, delay = self._find_leader(), self._attempt_timeout
+        pong: asyncio.Future[bool] | None = None  # It follows the request on its link.
+        is_in_transit = peer != initial_leader  # To a relay, which may know the new leader.
         while not (await asyncio.wait([call], timeout=delay))[0]:
-            if self._find_leader() not in expected_leaders:
+            if not is_in_transit and self._find_leader() not in (None, peer, initial_leader):
                 raise NoReplyError("the range has another leader now")
             if link := self._context.endpoint.get_link(peer.name):
+                pong = pong or link.send_ping()
+                is_in_transit &= not pong.done()
                 link.start_probe()
             self._context.request_refresh(self._get_range())
             delay = LEADER_CHECK_INTERVAL

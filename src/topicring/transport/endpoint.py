@@ -113,7 +113,7 @@ class Endpoint:
         """Discard the bulk messages that have not been sent yet."""
         for link in self._pool.get_links():
             if link.is_bulk:
-                link.close("its queue was discarded")
+                link.reset()
 
     @property
     def ring_id(self) -> RingId | None:

@@ -51,12 +51,12 @@ def decode_header(frame: bytes | memoryview) -> tuple[int, int, int]:
 class FrameReader:
     """Splits a byte stream into frames. Memory follows the bytes received, not a claimed length."""
 
-    __slots__ = ("_chunks", "_missing_bytes", "handle_frame")
+    __slots__ = ("_chunks", "handle_frame", "missing_bytes")
 
     def __init__(self, handle_frame: Callable[[bytes | memoryview], None]) -> None:
         self.handle_frame = handle_frame
         self._chunks: list[bytes] = []  # The start of an incomplete frame.
-        self._missing_bytes = 0
+        self.missing_bytes = 0
 
     @property
     def has_partial_frame(self) -> bool:
@@ -67,8 +67,8 @@ class FrameReader:
         view: bytes | memoryview = data
         if self._chunks:
             self._chunks.append(data)
-            self._missing_bytes -= len(data)
-            if self._missing_bytes > 0:
+            self.missing_bytes -= len(data)
+            if self.missing_bytes > 0:
                 return
             data = b"".join(self._chunks)
             self._chunks.clear()
@@ -83,7 +83,7 @@ class FrameReader:
                 end += length
             if end > size:
                 self._chunks.append(data[start:])
-                self._missing_bytes = end - size
+                self.missing_bytes = end - size
                 return
             self.handle_frame(view[start + LENGTH_BYTES : end])
             start = end

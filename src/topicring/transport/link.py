@@ -192,7 +192,7 @@ class Link:
     def start_probe(self) -> None:
         """Ping until any frame arrives, and close the link if none does."""
         if self._probe_timer is None and not self.is_closed:
-            self._continue_probe(0)
+            self._continue_probe(0, 0, 0)
 
     def send_ping(self) -> asyncio.Future[bool]:
         """The future is True once the remote process answers, and False if the link closes."""
@@ -218,6 +218,10 @@ class Link:
         if not self.is_closed:
             self.health.record_failure(self._get_time())
             self.close(reason)
+
+    def reset(self) -> None:
+        self._connection.reset()
+        self.close("its queue was discarded")
 
     def close(self, reason: str) -> None:
         if self.is_closed:
@@ -317,7 +321,12 @@ class Link:
         self._used_at = now  # The other side gets IDLE_TIMEOUT to close the connection.
         self._owner.withdraw_link(self)
 
-    def _continue_probe(self, ping_count: int) -> None:
+    def _continue_probe(self, ping_count: int, queued_bytes: int, missing_bytes: int) -> None:
+        """The byte counts are those of the last call: a slow transfer is not a silence."""
+        connection = self._connection
+        is_receiving = connection.get_missing_bytes() not in (0, missing_bytes)
+        if is_receiving or connection.get_queued_bytes() < queued_bytes:
+            ping_count = 0
         if ping_count == (BULK_PROBE_COUNT if self.is_bulk else PROBE_COUNT):
             self.fail(f"{ping_count} pings got no reply")
             return
@@ -325,7 +334,11 @@ class Link:
             self.health.record_failure(self._get_time())
         self._send_ping()
         self._probe_timer = asyncio.get_running_loop().call_later(
-            PROBE_INTERVAL, self._continue_probe, ping_count + 1
+            PROBE_INTERVAL,
+            self._continue_probe,
+            ping_count + 1,
+            connection.get_queued_bytes(),
+            connection.get_missing_bytes(),
         )
 
     def _send_ping(self) -> None:

@@ -33,8 +33,14 @@ class Connection(Protocol):
 
     def get_queued_bytes(self) -> int: ...
 
+    def get_missing_bytes(self) -> int:
+        """Return how much of a partly received frame is still to come."""
+
     def close(self) -> None:
         """Close the connection. Both receivers get `handle_close` in a later loop iteration."""
+
+    def reset(self) -> None:
+        """Like `close`, but discard all that is not sent yet, also in the kernel."""
 
 
 class Receiver(Protocol):

@@ -65,8 +65,14 @@ class _LoopbackConnection:
     def get_queued_bytes(self) -> int:
         return 0
 
+    def get_missing_bytes(self) -> int:
+        return 0
+
     def close(self) -> None:
         """There is no other side to notify."""
+
+    def reset(self) -> None:
+        """Nothing is ever queued."""
 
 
 class LinkPool:

@@ -8,6 +8,7 @@ import asyncio
 import logging
 import socket
 import ssl
+import struct
 import time
 from collections.abc import Callable
 from typing import Any, cast
@@ -41,6 +42,8 @@ MAX_QUEUED_HANDSHAKES = 2048
 # For accepted connections that have not presented a certificate yet.
 HANDSHAKE_DESCRIPTOR_SHARE = 1 / 8
 FLUSH_TIMEOUT = 5.0
+# The kernel would otherwise accept megabytes for a slow path, which `get_queued_bytes` cannot see.
+MAX_UNSENT_KERNEL_BYTES = 256 << 10
 KEEPALIVE_INTERVAL = 10  # Between unanswered probes. After 9, the kernel closes the connection.
 # OpenSSL's X509_V_ERR_CERT_NOT_YET_VALID and X509_V_ERR_CERT_HAS_EXPIRED.
 _DATE_ERROR_CODES = (9, 10)
@@ -190,6 +193,9 @@ class _TlsConnection(asyncio.Protocol):
     def get_queued_bytes(self) -> int:
         return 0 if self._is_closed else self._transport.get_write_buffer_size()
 
+    def get_missing_bytes(self) -> int:
+        return self._reader.missing_bytes if self._reader and self._has_partial_frame else 0
+
     def close(self) -> None:
         # Frames carry their length, so truncation is harmless and no close_notify is needed.
         if self._is_closed:
@@ -206,6 +212,13 @@ class _TlsConnection(asyncio.Protocol):
         # Break the reference cycles, so that OpenSSL's memory is freed without a collection.
         self._receiver = self._reader = None
 
+    def reset(self) -> None:
+        if not self._transport.is_closing():
+            tcp_socket = self._transport.get_extra_info("socket")
+            tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            self._transport.abort()
+        self.close()
+
     def schedule_handshake_step(self) -> None:
         self._pacer.schedule_step(self._advance_handshake)
 
@@ -215,6 +228,7 @@ class _TlsConnection(asyncio.Protocol):
         tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_IDLE)
         tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, KEEPALIVE_INTERVAL)
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES)
         self._close_timer = asyncio.get_running_loop().call_later(HANDSHAKE_TIMEOUT, self.close)
         if self._outcome is None:
             self._pacer.add_accepted(self)

@@ -3,6 +3,7 @@ from unittest import mock
 
 import pytest
 
+from tests.simulation.interface import Shaper
 from tests.simulation.network import Partition
 from tests.unit.transport.support import (
     BULK_ECHO,
@@ -16,7 +17,7 @@ from topicring.runtime.overload import OverloadMonitor
 from topicring.transport.channel import MAX_BACKOFF
 from topicring.transport.frames import FINISH, IDLE
 from topicring.transport.hello import DuplicateNameError, IncompatiblePeerError
-from topicring.transport.method import NotSentError
+from topicring.transport.method import NoReplyError, NotSentError
 from topicring.transport.pool import CONNECT_TIMEOUT
 from topicring.transport.warmer import DIAL_PAUSE, MAX_DIAL_PAUSE, WARM_DURATION
 
@@ -76,6 +77,16 @@ async def test_bulk_requests_take_the_link_for_calls_while_dials_fail(fabric, a,
     await a.call(b, BULK_ECHO, timeout=0.1)
     await asyncio.sleep(1)
     assert len(a.network.connections) == 2
+
+
+@simulate
+async def test_link_stays_open_while_a_large_frame_makes_progress(fabric, a, b):
+    await a.call(b)
+    fabric.update_interface(a.host, uplink=Shaper(fabric.scheduler, 50_000))
+    call = a.call(b, request=bytes(1_000_000), timeout=30)
+    with pytest.raises(NoReplyError):
+        await b.call(a, timeout=1)  # The reply waits behind the frame, so `b` probes the link.
+    assert len(await call) == 1_000_000
 
 
 @simulate
