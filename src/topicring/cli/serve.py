@@ -70,7 +70,7 @@ from topicring.server.settings import ProcessSettings
     "--quorum-reads",
     "uses_quorum_reads",
     is_flag=True,
-    help="Confirm each read with a voter majority, not a lease. Slower; relies on no clock.",
+    help="Poll a voter majority for each read, even with a lease. Slower; relies on no clock.",
 )
 @click.option(
     "--runtime-dir",

@@ -93,7 +93,7 @@ def find_unsafe_reason(peer: Status, ring: Ring) -> str | None:
     ranges = [entry for entry in ring.ranges if peer.name in entry.voters + entry.learners]
     if not ranges and peer.group_id is None:
         return None
-    # A lease shows that a majority confirmed the leader recently, so the map is worth trusting.
+    # Readiness shows that a majority confirmed the leader recently, so the map is worth trusting.
     if not peer.ready and peer.role != "failed":
         return f"it is not ready, so its view of its group may be outdated ({peer.unready_reason})"
     if not ranges and peer.role != "failed":
@@ -116,6 +116,7 @@ def _print_summary(peer: Status, ring: Ring, summary: RingSummary) -> None:
     readiness = "ready" if peer.ready else f"not ready: {peer.unready_reason}"
     for label, value in {
         "Peer": f"{peer.name}, {peer.role}{position}, {readiness}",
+        **_describe_reads(peer),
         **_describe_certificates(peer),
         "Ranges": f"{summary.range_count:,}{'' if ring.complete else ' (the map has gaps)'}",
         "Peers": f"{summary.peer_count:,}",
@@ -168,6 +169,21 @@ def _describe_spread(ring: Ring) -> dict[str, str]:
         descriptions[f"{kind.capitalize()}s"] = (
             f"losing {kind} {domain or '(unnamed)'} stops {range_count} of {len(ring.ranges)} "
             f"ranges; {remedy}"
+        )
+    return descriptions
+
+
+def _describe_reads(peer: Status) -> dict[str, str]:
+    descriptions = {}
+    if peer.read_mode == "lease":
+        descriptions["Reads"] = "lease"
+    elif peer.read_mode == "quorum":
+        descriptions["Reads"] = f"quorum, which takes a round trip more: {peer.read_mode_reason}"
+        descriptions["To get leases"] = str(peer.read_mode_remedy)
+    if (error := peer.clock_error_seconds) is not None:
+        descriptions["Clock"] = (
+            f"{abs(error):,.1f} s {'ahead of' if error > 0 else 'behind'} its group's voters; "
+            "synchronize it with NTP"
         )
     return descriptions
 

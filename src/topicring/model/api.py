@@ -223,6 +223,11 @@ class Status(Struct, frozen=True, omit_defaults=True):
     certificate_expires_at: int | None = None  # Unix seconds.
     https_certificate_expires_at: int | None = None
     watermark_path: str | None = None
+    read_mode: str | None = None  # "lease" or "quorum".
+    read_mode_reason: str | None = None  # Why it is "quorum".
+    read_mode_remedy: str | None = None
+    # Present if the wall clock disagrees with those of the group's voters: how far it is ahead.
+    clock_error_seconds: float | None = None
 
 
 class ProbeResponse(Struct, frozen=True):

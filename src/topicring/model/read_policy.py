@@ -13,10 +13,9 @@ class ReadPolicy:
     # under load. Use `always` if CPU is plentiful, and `never` if it is scarce.
     # See journal/predicted-radius.md.
     radius_prediction: RadiusPrediction = "auto"
-    # Confirms every read with the leader and a voter majority, so that no clock affects freshness.
-    # Off, because it adds two round trips within the group to each read, and reads stop while the
-    # group has no leader. Turn it on, on all peers, if monotonic clocks may drift by over 1% or
-    # stop on several hosts at once. See journal/quorum-reads.md.
+    # Ignores leases, so that no clock affects the answers of this coordinator or this replica. Off,
+    # because it adds a round trip to a voter majority to each read. Turn it on if the clocks of 3
+    # or more institutions may fail together. See journal/three-clocks.md.
     uses_quorum_reads: bool = False
 
 

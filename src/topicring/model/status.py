@@ -10,10 +10,15 @@ from topicring.model.ring import GroupId, PeerInfo, RingId
 Role = Literal["joining", "recovering", "learner", "voter", "leader", "failed"]
 
 
+class QuorumReadCause(msgspec.Struct, frozen=True):
+    reason: str
+    remedy: str
+
+
 class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):
     peer: PeerInfo
     role: Role
-    # None if the peer is ready: it holds a read lease and knows an owner for every key.
+    # None if the peer is ready: it is caught up with a leader, and knows an owner for every key.
     unready_reason: str | None
     ring_id: RingId | None = None
     group_id: GroupId | None = None
@@ -23,6 +28,9 @@ class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):
     term: int = 0
     applied_index: int = 0
     leader_name: str | None = None
+    quorum_read_cause: QuorumReadCause | None = None  # None if reads use a lease.
+    # Seconds ahead of the voters' wall clocks; None unless that is too far to check leases.
+    clock_error: float | None = None
     watermark_path: str | None = None
     is_revoked: bool = False
     refusals: dict[str, str] = {}  # By address: why a link to a running peer is refused.

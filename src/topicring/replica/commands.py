@@ -21,13 +21,19 @@ class Takeover(msgspec.Struct, array_like=True, tag=30):
     request_floor: bytes
 
 
+class FloorCorrection(msgspec.Struct, array_like=True, tag=38):
+    """Lowers a `Takeover.request_floor` that came from a fast clock."""
+
+    request_floor: bytes
+
+
 class Eviction(msgspec.Struct, array_like=True, tag=39):
     """Evicts some of the deduplication records that were issued up to this time."""
 
     last_issue_time_ms: int
 
 
-Command = Registration | Deletion | SourceStep | TargetStep | Takeover | Eviction
+Command = Registration | Deletion | SourceStep | TargetStep | Takeover | FloorCorrection | Eviction
 
 _decoder: msgspec.msgpack.Decoder[Command] = msgspec.msgpack.Decoder(Command)
 
@@ -59,7 +65,7 @@ class Write(msgspec.Struct, gc=False):
         return Interval(self.keys[:KEY_BYTES], increment_key(self.keys[-KEY_BYTES:]))
 
 
-DecodedCommand = Write | SourceStep | TargetStep | Takeover | Eviction
+DecodedCommand = Write | SourceStep | TargetStep | Takeover | FloorCorrection | Eviction
 
 
 def decode_write(write: Registration | Deletion, dimensions: int) -> Write:

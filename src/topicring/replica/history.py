@@ -76,6 +76,9 @@ class RequestHistory:
     def raise_floor(self, floor: bytes) -> None:
         self.floor = max(self.floor, floor)
 
+    def lower_floor(self, floor: bytes) -> None:
+        self.floor = min(self.floor, floor)
+
     def add_evicted_spans(self, spans: Iterable[TimeSpan]) -> None:
         """Merge spans across gaps up to RETENTION_MS, then across the narrowest other gaps."""
         merged: list[TimeSpan] = []

@@ -5,7 +5,14 @@ from collections.abc import Callable, Iterable, Iterator, Sequence
 from topicring.model.manifest import Manifest
 from topicring.raft.core.state import Entry
 from topicring.raft.driver.machine import StateSize
-from topicring.replica.commands import DecodedCommand, Eviction, Takeover, Write, decode_command
+from topicring.replica.commands import (
+    DecodedCommand,
+    Eviction,
+    FloorCorrection,
+    Takeover,
+    Write,
+    decode_command,
+)
 from topicring.replica.directory import Directory
 from topicring.replica.handoff.steps import Release, SourceStep
 from topicring.replica.handoff.transitions import apply_source_step, apply_target_step
@@ -67,6 +74,9 @@ def apply_command(state: RangeState, command: DecodedCommand, index: int) -> obj
     if isinstance(command, Eviction):
         if state.can_evict_records(command.last_issue_time_ms):
             state.history.evict_records_until(command.last_issue_time_ms)
+        return None
+    if isinstance(command, FloorCorrection):
+        state.history.lower_floor(command.request_floor)
         return None
     if isinstance(command, Takeover):
         return apply_takeover(state, command)

@@ -3,6 +3,7 @@
 import asyncio
 
 from topicring.curve.interval import KEY_BYTES
+from topicring.model.clocks import MAX_CLOCK_OFFSET
 from topicring.model.errors import (
     ClockSkewError,
     InvalidRequestError,
@@ -13,9 +14,9 @@ from topicring.model.errors import (
     UnavailableError,
 )
 from topicring.model.keys import are_keys_ascending
-from topicring.model.request_id import REQUEST_ID_BYTES, get_issue_time
+from topicring.model.request_id import ISSUE_TIME_BYTES, REQUEST_ID_BYTES, get_issue_time
 from topicring.model.ring import PeerInfo
-from topicring.replica.commands import Write, decode_write
+from topicring.replica.commands import FloorCorrection, Write, decode_write
 from topicring.replica.context import ReplicaContext
 from topicring.replica.messages import (
     WRITE,
@@ -30,7 +31,6 @@ from topicring.replica.messages import (
 from topicring.replica.pacing import compute_lag_batching_period
 from topicring.replica.replica import Replica
 from topicring.replica.state import WriteRejection
-from topicring.runtime.environment import Runtime
 from topicring.transport.calls import resolve_future
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.method import NoReplyError, NotSentError
@@ -62,7 +62,7 @@ async def commit_write(
         if _is_blocked(replica, write):
             await _wait_until_unblocked(replica, write, deadline - runtime.get_time())
             continue
-        _check_admission(runtime, replica, request.write.request_id)
+        _check_admission(replica, request.write.request_id)
         timeout, wall_time = deadline - runtime.get_time(), runtime.get_wall_time()
         if timeout <= 0 or wall_time > request.start_deadline:
             return DeadlinePassed(wall_time)  # The client may have sent a later write by now.
@@ -72,12 +72,14 @@ async def commit_write(
             offset = runtime.rng.randrange(write.row_count) * KEY_BYTES
             replica.written_key_sample.append(write.keys[offset : offset + KEY_BYTES])
             return WriteReply(result)
-        if result is WriteRejection.EXPIRED:
+        if result is WriteRejection.EXPIRED and not await _correct_floor(
+            context, replica, deadline
+        ):
             raise RequestExpiredError(
                 f"Idempotency-Key {request.write.request_id.hex()} is older than the range's "
                 "deduplication records; check the clock that issued it, and use a new key"
             )
-        # Otherwise a Freeze entered the log just ahead of the write.
+        # Otherwise the floor was corrected, or a Freeze entered the log just ahead of the write.
     return None
 
 
@@ -115,12 +117,24 @@ def validate_write(message: Registration | Deletion, dimensions: int) -> Write:
     return write
 
 
-def _check_admission(runtime: Runtime, replica: Replica, request_id: bytes) -> None:
-    clock_lead = get_issue_time(request_id) - runtime.get_wall_time()
+async def _correct_floor(context: ReplicaContext, replica: Replica, deadline: float) -> bool:
+    """Lower a request floor that lies in the future: the recovery that set it had a fast clock."""
+    voter_time = replica.log.get_voter_time()
+    if get_issue_time(replica.state.history.floor) <= voter_time + 2 * MAX_CLOCK_OFFSET:
+        return False
+    # The recovery waited one lease duration after the last write that it may have lost.
+    floor_ms = max(int(1000 * (voter_time - context.timing.lease_duration)), 0)
+    correction = FloorCorrection(floor_ms.to_bytes(ISSUE_TIME_BYTES))
+    await replica.propose(correction, deadline - context.runtime.get_time())
+    return True
+
+
+def _check_admission(replica: Replica, request_id: bytes) -> None:
+    clock_lead = get_issue_time(request_id) - replica.log.get_voter_time()
     if clock_lead > MAX_CLOCK_LEAD:
         raise ClockSkewError(
-            f"Idempotency-Key {request_id.hex()} is {clock_lead:.0f} s ahead of the range "
-            f"leader's clock; the limit is {MAX_CLOCK_LEAD:.0f} s"
+            f"Idempotency-Key {request_id.hex()} is {clock_lead:.0f} s ahead of the median "
+            f"clock of the range's voters; the limit is {MAX_CLOCK_LEAD:.0f} s"
         )
     if replica.log.unapplied_bytes > MAX_UNAPPLIED_BYTES:
         raise OverloadedError(f"the range has {replica.log.unapplied_bytes} uncommitted bytes")

@@ -26,6 +26,7 @@ from topicring.replica.handoff.service import HandoffService
 from topicring.replica.service import ReplicaService
 from topicring.runtime.environment import Runtime
 from topicring.runtime.tasks import TaskSet
+from topicring.server.read_mode import find_quorum_read_cause, report_read_problems
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.hello import describe_revocation
 from topicring.transport.network import Network
@@ -78,6 +79,7 @@ class Peer:
         await self.membership.start(stored)
         await self.endpoint.start()
         self.coordinator.start()
+        self._tasks.spawn(report_read_problems(self.get_status))
         self._tasks.spawn(
             settle_conflicts(self.runtime, self.gossip.range_map, self.membership, self.recovery)
         )
@@ -106,11 +108,14 @@ class Peer:
         return find_leaderless_ids(self.gossip.range_map, local_reports)
 
     def get_status(self) -> PeerStatus:
-        counters = self._context.counters
+        counters, replica = self._context.counters, self.membership.replica
         status = PeerStatus(
             peer=self.endpoint.local,
             role=self._get_role(),
             unready_reason=self._find_unready_reason(),
+            quorum_read_cause=find_quorum_read_cause(
+                self._context.read_policy, replica.log.latest_configuration if replica else None
+            ),
             ring_id=self.endpoint.ring_id,
             is_revoked=self.endpoint.is_revoked,
             refusals=self.endpoint.get_refusals(),
@@ -120,7 +125,7 @@ class Peer:
             handoff_count=counters.handoff_count,
             handoff_row_count=counters.handoff_row_count,
         )
-        if (replica := self.membership.replica) is None:
+        if replica is None:
             return status
         state, log = replica.state, replica.log
         return msgspec.structs.replace(
@@ -129,6 +134,7 @@ class Peer:
             interval=state.interval,
             generation=state.generation,
             descriptor_count=state.table.count_rows(state.interval) if state.interval else 0,
+            clock_error=log.clock_error,
             term=log.term,
             applied_index=log.applied_index,
             leader_name=log.leader.peer.name if log.leader else None,

@@ -31,6 +31,7 @@ def describe_ring(peer: Peer) -> api.Ring:
 
 
 def describe_status(status: PeerStatus, pss_bytes: int | None) -> api.Status:
+    cause = status.quorum_read_cause
     return api.Status(
         name=status.peer.name,
         role=status.role,
@@ -60,6 +61,10 @@ def describe_status(status: PeerStatus, pss_bytes: int | None) -> api.Status:
         certificate_expires_at=status.certificate_expiries.get("peer"),
         https_certificate_expires_at=status.certificate_expiries.get("https"),
         watermark_path=status.watermark_path,
+        read_mode="lease" if cause is None else "quorum",
+        read_mode_reason=None if cause is None else cause.reason,
+        read_mode_remedy=None if cause is None else cause.remedy,
+        clock_error_seconds=status.clock_error,
     )
 
 

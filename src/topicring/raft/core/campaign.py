@@ -116,6 +116,8 @@ class Campaign:
         lossy_count = sum(vote.may_lack_entries for vote in votes)
         if not rules.has_intact_copy(log.configuration, log.last_index, lossy_count):
             return False
+        if not rules.have_one_host_leases_expired(log, self._local.peer, votes):
+            return False
         # Voters that could hold an ordinary election get the time to do so.
         is_delayed = self.is_pre_vote and (
             self._has_voted_quorum() or rules.needs_recovery_delay(log.configuration, votes)

@@ -7,7 +7,14 @@ import math
 from collections.abc import Container, Iterable, Mapping, Sequence
 
 from topicring.model.clocks import CLOCK_QUORUM, MAX_CLOCK_OFFSET, LeaseMode
-from topicring.model.ring import COPY_COUNT, MAX_CLOCK_DRIFT, VOTER_COUNT, Member, MemberId
+from topicring.model.ring import (
+    COPY_COUNT,
+    MAX_CLOCK_DRIFT,
+    VOTER_COUNT,
+    Member,
+    MemberId,
+    PeerInfo,
+)
 from topicring.raft.core.log import EntryLog
 from topicring.raft.core.messages import Status, Vote, VoteRequest
 from topicring.raft.core.progress import LeaseBound, Progress
@@ -107,6 +114,22 @@ def needs_recovery_delay(configuration: Configuration, electors: Iterable[Vote])
     boot_ids = {member.peer.boot_id for member in slots}
     is_host_reboot = len(hosts) == 1 and boot_ids.isdisjoint(peer.boot_id for peer in peers)
     return len(peers) <= COPY_COUNT and not is_host_reboot
+
+
+def have_one_host_leases_expired(
+    log: EntryLog, candidate: PeerInfo, electors: Iterable[Vote]
+) -> bool:
+    """A copy on another host cannot time one-host leases, so the electors on that host must."""
+    clocks = {
+        (member.peer.host, member.peer.boot_id)
+        for configuration in log.get_active_configurations()
+        if configuration.settings.lease_mode is LeaseMode.ONE_HOST
+        for member in configuration.members
+    } - {(candidate.host, candidate.boot_id)}
+    return not any(
+        vote.has_copy and vote.lease_horizon > 0 and (vote.peer.host, vote.peer.boot_id) in clocks
+        for vote in electors
+    )
 
 
 def is_past_tombstone(position: Position, lineage: Lineage | None, tombstone: Tombstone) -> bool:

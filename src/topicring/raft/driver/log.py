@@ -270,13 +270,14 @@ class ReplicatedLog(Driver):
         return lease.deadline if self._runtime.get_time() < lease.expiry else -math.inf
 
     @property
-    def clock_offset(self) -> float:
-        """The seconds by which the local wall clock was last ahead of the voters' median."""
-        return self._local.clock_offset
+    def clock_error(self) -> float | None:
+        """The seconds by which the wall clock is ahead of the voters'; None if it is plausible."""
+        offset = self._local.clock_offset
+        return None if rules.is_clock_plausible(offset) else offset
 
     def read_clock(self) -> ClockReading | None:
         """Return a reading for a coordinator, unless the voters' clocks contradict this one."""
-        if not rules.is_clock_plausible(self._local.clock_offset):
+        if self.clock_error is not None:
             return None
         return ClockReading(self._router.endpoint.local.institution, self._runtime.get_wall_time())
 

@@ -79,7 +79,7 @@ class InspectionHandlers:
         return Response(encode_json(api.ProbeResponse("live")))
 
     async def _check_ready(self, call: Call) -> Response:
-        """Succeed while this peer holds a read lease and knows an owner for every id."""
+        """Succeed while this peer is caught up and knows an owner for every id."""
         reason = self._peer.get_status().unready_reason
         if reason is not None:
             raise UnavailableError(reason)

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from tests.unit.raft.core.group import TIMING, Group, create_member
 from topicring.model.clocks import MAX_CLOCK_OFFSET, LeaseMode
 from topicring.raft.core import rules
-from topicring.raft.core.messages import TimeoutNow
+from topicring.raft.core.messages import TimeoutNow, VoteRequest
 
 HOLDER = 6
 
@@ -280,6 +280,20 @@ def test_member_on_another_host_ends_the_one_host_mode():
     group.isolate_members(HOLDER)
     group[HOLDER].stop_clock(60)
     group.commit_write()
+
+
+def test_copy_on_another_host_does_not_time_the_leases_of_one_host():
+    group = start_group(is_one_host=True)
+    group.isolate_members(HOLDER)
+    group[5].peer = replace(group[5].peer, host="other", boot_id="other")
+    group.intercept_messages(lambda sender, _, m: isinstance(m, VoteRequest) and sender != 5)
+    for member_id in (1, 2, 5):
+        group[member_id].start(has_watermark=False)
+    group.run_until(lambda: group[5].node.leader)
+    for server in group.running:
+        if server.id != 5:
+            server.stop_clock(TIMING.member_timeout - 0.1)
+    group.run_until(lambda: group.leader, timeout=60)
 
 
 @pytest.mark.parametrize("change", [{"host": "other"}, {"boot_id": "other"}, {"boot_id": ""}])

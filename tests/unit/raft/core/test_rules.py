@@ -127,6 +127,10 @@ MUTATIONS = {
         deadlines.test_report_of_a_holder_includes_its_deadline,
     ),
     "can_use_mode": (allow_all, deadlines.test_member_on_another_host_ends_the_one_host_mode),
+    "have_one_host_leases_expired": (
+        allow_all,
+        deadlines.test_copy_on_another_host_does_not_time_the_leases_of_one_host,
+    ),
     "get_granted_mode": (
         lambda log: log.get_active_configurations()[0].settings.lease_mode,
         deadlines.test_holders_drop_their_leases_on_appending_the_quorum_mode,

@@ -1,0 +1,83 @@
+"""Wrong wall clocks stop no writes, and their peers say what is wrong."""
+
+import asyncio
+
+import pytest
+
+from tests.simulation.recovery_harness import RecoveryHarness, sort_leader_last
+from tests.simulation.script import define_script_test, run_script
+from topicring.model.errors import ClockSkewError, RequestExpiredError
+from topicring.model.request_id import generate_request_id
+
+DAY = 86_400
+
+
+@pytest.mark.parametrize("error", [-90, DAY])
+def test_request_ids_are_checked_against_the_voters_and_not_the_leader(error):
+    async def skew_leader_clock(controller):
+        [group_id] = controller.get_group_ids()
+        leader, follower, *others = controller.get_voters(group_id)
+        key = controller.get_key(controller.get_interval(group_id))
+        for node in (leader, others[0]):
+            node.host.wall_clock_error = error
+        await asyncio.sleep(2)
+        await controller.update_key(key, follower)
+        request_id = generate_request_id(
+            follower.host.get_wall_time() + 90, follower.peer.runtime.rng
+        )
+        deletion = follower.peer.coordinator.delete([key], None, request_id, 5.0)
+        [result] = await follower.process.run(deletion)
+        assert isinstance(result, ClockSkewError)
+
+        assert leader.is_leader and follower.peer.get_status().clock_error is None
+        for node in (leader, others[0]):
+            assert node.peer.get_status().clock_error == pytest.approx(error, abs=1)
+            assert node.replica.log.read_clock() is None
+            assert await controller.read_replica(key, node, node)
+            node.host.synchronize_wall_clock()
+
+    run_script(skew_leader_clock, [5])
+
+
+def test_writes_resume_once_the_fast_clock_of_a_recovery_is_corrected(monkeypatch):
+    harness = RecoveryHarness(0, monkeypatch)
+
+    @harness.run_test
+    async def run_steps():
+        [nodes] = await harness.start_groups(1)
+        survivors, lost_nodes = (nodes := sort_leader_last(nodes))[:2], nodes[2:]
+        earlier_request = harness.create_registration(1)
+        harness.destroy_nodes(lost_nodes)
+        for node in survivors:
+            node.host.wall_clock_error = DAY
+        await harness.recover_ranges(survivors[0])
+        harness.add_nodes(3)
+        await harness.wait_until_settled()
+        for node in survivors:
+            node.host.synchronize_wall_clock()
+        await harness.register_rows(10)
+        node = survivors[0]
+        [result] = await node.process.run(earlier_request.send(node.peer.coordinator, 5.0))
+        assert isinstance(result, RequestExpiredError)
+
+
+@define_script_test(5, institution_count=4)
+async def test_group_without_leases_is_live_and_says_why_it_has_none(controller):
+    await asyncio.sleep(20)
+    for node in controller.exchange.nodes.values():
+        status = node.peer.get_status()
+        assert status.unready_reason is None and not node.peer.find_leaderless_ids()
+        assert "belong to 4 institutions" in status.quorum_read_cause.reason
+    leader, *followers = controller.get_voters(controller.get_group_ids()[0])
+    with controller.partition_nodes([leader], followers):
+        await asyncio.sleep(5)
+        assert not leader.is_ready
+
+    newcomer = controller.exchange.add_node()
+    newcomer.kill()
+    newcomer.institution = "fifth"
+    newcomer.start()
+    await controller.exchange.wait_until(
+        lambda: newcomer.is_ready and newcomer.replica.log.has_lease()
+    )
+    assert newcomer.peer.get_status().quorum_read_cause is None

@@ -1,0 +1,171 @@
+"""The check of leased replies, against scripted replicas and witnesses."""
+
+import asyncio
+import itertools
+
+import pytest
+from msgspec.structs import replace
+
+from tests.simulation.runtime import SimulatedRuntime
+from tests.unit.coordinator.fakes import (
+    LOCAL,
+    REFUSED,
+    SILENT,
+    FakeExchange,
+    get_elapsed_time,
+    run_in_virtual_time,
+)
+from topicring.coordinator.coordinator import Coordinator
+from topicring.curve.interval import KEY_SPACE_START
+from topicring.model.clocks import ClockReading, LeaseMode
+from topicring.model.read_policy import ReadPolicy
+from topicring.model.ring import PeerInfo
+from topicring.replica.messages import READ_CLOCK, LeaseClaim
+from topicring.runtime.overload import OverloadMonitor
+
+NOW = 1000.0
+
+
+class LeasedExchange(FakeExchange):
+    """Each peer is an institution of its own name. Witnesses are linked, and hold no range."""
+
+    def __init__(self, witness_count=4, **options):
+        super().__init__(**options)
+        self.deadline = NOW + 2
+        self.wall_times = {}  # By name; None for a peer that gives no reading.
+        self.witnesses = [
+            PeerInfo(name, f"{name}:1", name, "west", name)
+            for name in (f"witness-{index}" for index in range(witness_count))
+        ]
+        self.endpoint.get_connected_peers = lambda: self.witnesses
+        for record in self.true_map.get_records():
+            members = tuple(
+                replace(member, peer=replace(member.peer, institution=member.peer.name))
+                for member in record.members
+            )
+            self.update_group(record.group_id, members=members, lease_mode=LeaseMode.THREE_CLOCK)
+        self.gossip.merge_records(self.true_map.get_records())
+
+    def create_coordinator(self, read_policy=None):
+        runtime = SimulatedRuntime(asyncio.get_running_loop())
+        self.endpoint.overload = OverloadMonitor(runtime)
+        return Coordinator(
+            runtime,
+            self.endpoint,
+            self.manifest,
+            self.gossip,
+            read_policy or ReadPolicy(),
+            lambda: self._read_clock(LOCAL),
+        )
+
+    async def run_query(self, read_policy=None):
+        vector = self.get_vector(0)
+        answer = await self.create_coordinator(read_policy).query(vector, 5, 5.0)
+        assert answer.hits == self.compute_hits(vector, 5) and not answer.missing
+        return answer
+
+    def get_witness_names(self):
+        return [call.name for call in self.endpoint.calls if call.request is None]
+
+    def get_quorum_flags(self):
+        return [call.request.is_quorum_read for call in self.endpoint.calls if call.request]
+
+    def _read_clock(self, peer):
+        wall_time = self.wall_times.get(peer.name, NOW)
+        return None if wall_time is None else ClockReading(peer.institution, wall_time)
+
+    def _handle_call(self, peer, method, request):
+        if method is READ_CLOCK:
+            return self._read_clock(peer)
+        reply = super()._handle_call(peer, method, request)
+        if not request.is_quorum_read:
+            reply.lease = LeaseClaim(self.deadline, self._read_clock(peer))
+        return reply
+
+
+@run_in_virtual_time
+async def test_one_replica_needs_one_witness_in_the_same_round():
+    exchange = LeasedExchange(range_count=1)
+    answer = await exchange.run_query()
+    assert (answer.peers_contacted, len(exchange.get_witness_names())) == (2, 1)
+    assert exchange.get_quorum_flags() == [False]
+    assert get_elapsed_time() == pytest.approx(0.001, abs=0.0005)
+
+
+@run_in_virtual_time
+async def test_readings_of_the_first_round_serve_all_later_ones():
+    exchange = LeasedExchange()
+    rows, _ = await exchange.create_coordinator().list_descriptors(
+        KEY_SPACE_START, 10_000, None, None, 5.0
+    )
+    assert len(rows) == len(exchange.keys)
+    assert exchange.get_quorum_flags() == [False] * 8 and len(exchange.get_witness_names()) == 1
+
+
+@pytest.mark.parametrize("correct_name", ["local", "replica", "witness"])
+@run_in_virtual_time
+async def test_one_clock_past_the_deadline_turns_the_read_into_a_quorum_read(correct_name):
+    exchange = LeasedExchange(range_count=1, witness_count=1)
+    names = {"local": ["local"], "replica": exchange.get_names(0), "witness": ["witness-0"]}
+    exchange.wall_times = dict.fromkeys(names[correct_name], exchange.deadline)
+    await exchange.run_query()
+    assert exchange.get_quorum_flags() == [False, True]
+    assert get_elapsed_time() < 0.005
+
+
+@run_in_virtual_time
+async def test_peers_of_one_institution_give_one_reading():
+    exchange = LeasedExchange(range_count=1)
+    exchange.witnesses = [
+        replace(peer, institution=LOCAL.institution) for peer in exchange.witnesses
+    ]
+    await exchange.run_query()
+    [name] = exchange.get_witness_names()
+    assert name in exchange.get_names(0)
+
+
+@run_in_virtual_time
+async def test_witnesses_replace_withheld_readings():
+    exchange = LeasedExchange(range_count=1)
+    exchange.wall_times = dict.fromkeys(["local", *exchange.get_names(0)])
+    await exchange.run_query()
+    assert exchange.get_quorum_flags() == [False] and len(exchange.get_witness_names()) == 3
+
+
+@pytest.mark.parametrize("fault", [REFUSED, SILENT])
+@run_in_virtual_time
+async def test_failed_witness_is_replaced_soon_and_not_asked_again(fault):
+    exchange = LeasedExchange(range_count=1, witness_count=8)
+    coordinator, vector = exchange.create_coordinator(), exchange.get_vector(0)
+    [first, *_] = coordinator.witnesses.get_witnesses(asyncio.get_running_loop().time())
+    exchange.endpoint.faults[first.name] = fault
+    for _ in range(3):
+        await coordinator.query(vector, 5, 5.0)
+    assert exchange.get_witness_names().count(first.name) == 1
+    assert exchange.get_quorum_flags() == [False] * 3 and get_elapsed_time() < 0.05
+
+
+@run_in_virtual_time
+async def test_reply_without_three_readings_is_not_used():
+    exchange = LeasedExchange(range_count=1)
+    names = itertools.chain(exchange.get_names(0), (peer.name for peer in exchange.witnesses[1:]))
+    exchange.wall_times = dict.fromkeys(names)
+    await exchange.run_query()
+    assert exchange.get_quorum_flags() == [False, True]
+
+
+@run_in_virtual_time
+async def test_lease_is_checked_although_the_record_names_no_lease_mode():
+    exchange = LeasedExchange(range_count=1)
+    exchange.update_group(0, lease_mode=LeaseMode.QUORUM)
+    exchange.gossip.merge_records(exchange.true_map.get_records())
+    exchange.wall_times = {peer.name: NOW + 5 for peer in exchange.witnesses}
+    await exchange.run_query()
+    assert exchange.get_quorum_flags() == [False, True]
+
+
+@run_in_virtual_time
+async def test_coordinator_with_quorum_reads_asks_for_no_lease_and_no_clock():
+    exchange = LeasedExchange(range_count=1)
+    await exchange.run_query(ReadPolicy(uses_quorum_reads=True))
+    assert exchange.get_quorum_flags() == [True] and not exchange.get_witness_names()
