@@ -15,6 +15,7 @@ if TYPE_CHECKING:
     from topicring.model.errors import (
         ClockSkewError,
         ForbiddenError,
+        InsufficientStorageError,
         InvalidRequestError,
         NotFoundError,
         OutcomeUnknownError,
@@ -34,6 +35,7 @@ __all__ = [
     "Descriptor",
     "ForbiddenError",
     "Hit",
+    "InsufficientStorageError",
     "InvalidRequestError",
     "LocalCluster",
     "NotFoundError",

@@ -24,6 +24,7 @@ _REFUSALS = (
     errors.OverloadedError,
     errors.RequestExpiredError,
     errors.ClockSkewError,
+    errors.InsufficientStorageError,
 )
 _EXPECTED_ERRORS = (*_REFUSALS, errors.OutcomeUnknownError, ProcessKilledError)
 

@@ -19,6 +19,7 @@ from topicring.model.api import (
 )
 from topicring.model.errors import (
     ForbiddenError,
+    InsufficientStorageError,
     InvalidRequestError,
     OutcomeUnknownError,
     OverloadedError,
@@ -227,7 +228,8 @@ class Call:
         except (msgspec.DecodeError, UnicodeDecodeError):
             raise _classify_foreign_response(url, reply, lost_reply_type) from None
         error = build_error(detail.code, detail.message)
-        if reply.status >= 500 and not is_retryable(error):
+        is_refusal = is_retryable(error) or isinstance(error, InsufficientStorageError)
+        if reply.status >= 500 and not is_refusal:
             raise lost_reply_type(f"{url} failed: {error}")
         raise error
 

@@ -18,6 +18,7 @@ from topicring.gossip.range_map import Route
 from topicring.model.batch import DescriptorBatch
 from topicring.model.errors import (
     ClockSkewError,
+    InsufficientStorageError,
     InvalidRequestError,
     OutcomeUnknownError,
     OverloadedError,
@@ -65,7 +66,7 @@ LEADER_TIMEOUT_FRACTION = 0.8
 BATCHING_PERIOD_PER_ROW = 50e-6
 BATCHING_PERIOD_PER_PEER = 250e-6
 
-_FINAL_REFUSALS = (RequestExpiredError, ClockSkewError)
+_FINAL_REFUSALS = (RequestExpiredError, ClockSkewError, InsufficientStorageError)
 _NOTHING_WRITTEN = (NotSentError, UnavailableError, OverloadedError, *_FINAL_REFUSALS)
 _OUTCOMES = tuple(RowOutcome)
 _CONFLICT_MESSAGE = (

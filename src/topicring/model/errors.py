@@ -80,6 +80,13 @@ class OutcomeUnknownError(TopicringError):
     http_status = 504
 
 
+class InsufficientStorageError(TopicringError):
+    """The range's disks are nearly full. Nothing was written; deletions and reads still work."""
+
+    code = "insufficient_storage"
+    http_status = 507
+
+
 _ERROR_TYPES = {error_type.code: error_type for error_type in TopicringError.__subclasses__()}
 ERROR_CODES = (TopicringError.code, *_ERROR_TYPES)
 

@@ -142,8 +142,9 @@ SEARCH: Method[SearchRequest, SearchReply | Redirect] = Method(
     20, SearchRequest, SearchReply | Redirect
 )
 SCAN: Method[ScanRequest, ScanReply | Redirect] = Method(21, ScanRequest, ScanReply | Redirect)
-# UnavailableError, OverloadedError, RequestExpiredError and ClockSkewError mean that this attempt
-# wrote nothing. After any other error from the handler, the outcome is unknown.
+# UnavailableError, OverloadedError, RequestExpiredError, ClockSkewError and
+# InsufficientStorageError mean that this attempt wrote nothing. After any other error from the
+# handler, the outcome is unknown.
 WRITE: Method[WriteRequest, WriteResult] = Method(22, WriteRequest, WriteResult)
 # None if the peer is in no group, or its voters' clocks contradict its own.
 READ_CLOCK: Method[None, ClockReading | None] = Method(23, None, ClockReading | None)

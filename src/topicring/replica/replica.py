@@ -16,6 +16,7 @@ from topicring.replica.machine import RangeMachine
 from topicring.replica.messages import Deletion, Registration
 from topicring.replica.meter import RateMeter
 from topicring.replica.pacing import GrowthLimiter, WriteBatcher
+from topicring.replica.space import SpaceMonitor
 from topicring.replica.state import RangeState
 from topicring.runtime.tasks import Signal, TaskSet
 from topicring.transport.calls import fail_future
@@ -49,6 +50,7 @@ class Replica:
             on_failure,
         )
         self.read_policy = context.read_policy
+        self.space = SpaceMonitor(context, self.log, self.machine, on_failure)
         self.is_closed = False
         self.search_meter = RateMeter(context.runtime.get_time())
         self.growth_limiter = GrowthLimiter(context.runtime)
@@ -73,6 +75,7 @@ class Replica:
     async def start(self) -> None:
         await self.log.start()
         self._tasks.spawn(self._maintain_periodically())
+        self._tasks.spawn(self.space.run())
 
     async def close(self) -> None:
         self.is_closed = True
@@ -161,6 +164,7 @@ class Replica:
 
     def _record_command(self, command: DecodedCommand) -> None:
         self._compactor.record_command(command)
+        self.space.record_command(command)
         if type(command) is not Write:
             self.log.control_changed.notify()
 

@@ -5,7 +5,7 @@ from collections.abc import Awaitable
 from topicring.curve.interval import Interval
 from topicring.model.clocks import ClockReading
 from topicring.model.errors import UnavailableError
-from topicring.model.ring import GroupId, PeerInfo
+from topicring.model.ring import GroupId, MemberId, PeerInfo
 from topicring.replica.context import ReplicaContext
 from topicring.replica.landmarks import LandmarkBuilder
 from topicring.replica.messages import (
@@ -31,6 +31,7 @@ from topicring.replica.reads import (
     search_table,
 )
 from topicring.replica.replica import Replica
+from topicring.replica.space import REPORT_LOW_SPACE
 from topicring.replica.writes import commit_write, relay_write, validate_write
 from topicring.transport.method import Sender
 
@@ -48,6 +49,7 @@ class ReplicaService:
         context.endpoint.register(READ_CLOCK, lambda *_: self.read_clock())
         context.endpoint.register(WRITE, self._handle_write)
         context.endpoint.register(GET_LANDMARKS, self._handle_landmarks)
+        context.endpoint.register(REPORT_LOW_SPACE, self._handle_low_space)
 
     def get_replica(self, group_id: GroupId) -> Replica | None:
         replica = self.replica
@@ -118,6 +120,11 @@ class ReplicaService:
         if replica is None or (record := replica.build_record()) is None:
             raise UnavailableError(f"this peer holds no range of group {group_id:x}")
         return await self._landmark_builder.load_landmarks(replica.state.table, record)
+
+    def _handle_low_space(self, ids: tuple[GroupId, MemberId], _: Sender) -> None:
+        group_id, member_id = ids
+        if replica := self.get_replica(group_id):
+            replica.space.record_report(member_id)
 
     def _handle_write(self, request: WriteRequest, _: Sender) -> Awaitable[WriteResult]:
         replica = self.replica

@@ -62,6 +62,8 @@ async def commit_write(
         if _is_blocked(replica, write):
             await _wait_until_unblocked(replica, write, deadline - runtime.get_time())
             continue
+        if write.rows is not None:
+            replica.space.check_room()
         _check_admission(replica, request.write.request_id)
         timeout, wall_time = deadline - runtime.get_time(), runtime.get_wall_time()
         if timeout <= 0 or wall_time > request.start_deadline:

@@ -32,6 +32,7 @@ _ERRORS = {
         401: "unauthenticated",
         403: "forbidden",
         504: "outcome_unknown: retry with the same Idempotency-Key",
+        507: "insufficient_storage: only registrations are refused",
     },
 }
 

@@ -1,0 +1,40 @@
+import asyncio
+
+import pytest
+
+from tests.simulation.script import define_script_test
+from topicring.model.errors import InsufficientStorageError
+from topicring.replica.space import IDLE_CHECK_PERIOD
+
+
+async def fill_disks(nodes):
+    """Leave a tenth free, which is less than the reserve."""
+    for node in nodes:
+        node.drive.update_image(values={**node.drive.image.values, "other": bytes(9 << 20)})
+        node.drive.capacity_bytes = 10 << 20
+    await asyncio.sleep(IDLE_CHECK_PERIOD + 1)
+
+
+@define_script_test(5)
+async def test_full_group_refuses_only_registrations_until_it_has_room(controller):
+    [group_id] = controller.get_group_ids()
+    leader, *followers = controller.get_voters(group_id)
+    client, key = controller.client, controller.get_key(controller.get_interval(group_id))
+    await fill_disks(followers[:2])
+    assert "add space" in followers[0].peer.get_status().warnings[0]
+    await controller.update_key(key, leader)
+
+    await fill_disks(followers[2:3])
+    with pytest.raises(InsufficientStorageError, match=followers[2].name):
+        leader.peer.membership.replica.space.check_room()
+    request = client.create_registration("publisher", [client.history.get_vector(key)], ["new"])
+    row_count = leader.peer.get_status().descriptor_count
+    await client.send_write(request, node=followers[0])
+    assert leader.peer.get_status().descriptor_count == row_count
+    await controller.send_write(client.create_deletion([key], None), followers[0])
+    assert leader.peer.get_status().descriptor_count == row_count - 1
+
+    followers[2].drive.capacity_bytes *= 2
+    await asyncio.sleep(5.0)
+    assert followers[2].peer.get_status().warnings == ()
+    await controller.send_write(request, leader)
