@@ -3,12 +3,14 @@
 import importlib
 import io
 import os
+import signal
 import sys
 from typing import Any
 
 import click
 
 from topicring.model.errors import TopicringError
+from topicring.server.signals import handle_startup_signals
 
 # Command name -> "module:attribute" within topicring.cli, in the order of `--help`.
 _COMMANDS = {
@@ -33,6 +35,13 @@ _COMMANDS = {
 }
 
 
+def _open_closed_streams() -> None:
+    """Otherwise a data file could get descriptor 1 or 2, and be overwritten by a message."""
+    while (descriptor := os.open(os.devnull, os.O_RDWR)) <= 2:
+        os.set_inheritable(descriptor, True)
+    os.close(descriptor)
+
+
 class _LazyGroup(click.Group):
     def list_commands(self, ctx: click.Context) -> list[str]:
         return list(_COMMANDS)
@@ -47,7 +56,18 @@ class _LazyGroup(click.Group):
         command: click.Command = getattr(module, attribute)
         return command
 
+    def resolve_command(
+        self, ctx: click.Context, args: list[str]
+    ) -> tuple[str | None, click.Command | None, list[str]]:
+        """Runs before the command's module is imported, which may take seconds."""
+        if args[0] == "serve":
+            ctx.with_resource(handle_startup_signals())
+        elif os.getpid() == 1:  # The kernel drops a signal to PID 1 unless it has a handler.
+            signal.signal(signal.SIGTERM, signal.default_int_handler)
+        return super().resolve_command(ctx, args)
+
     def invoke(self, ctx: click.Context) -> Any:
+        _open_closed_streams()
         if isinstance(sys.stdout, io.TextIOWrapper):
             # Publishers' text may not fit the locale's encoding.
             sys.stdout.reconfigure(errors="backslashreplace")

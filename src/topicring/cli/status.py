@@ -130,6 +130,8 @@ def _print_summary(peer: Status, ring: Ring, summary: RingSummary) -> None:
         **_describe_spread(ring),
     }.items():
         print_line(f"{label:<18}{value}")
+    for warning in peer.warnings:
+        print_line(f"{'Warning':<18}{warning}")
 
 
 def _print_ranges(ranges: list[RingRange]) -> None:

@@ -32,6 +32,7 @@ class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):
     # Seconds ahead of the voters' wall clocks; None unless that is too far to check leases.
     clock_error: float | None = None
     watermark_path: str | None = None
+    warnings: tuple[str, ...] = ()  # Each names a cause and its remedy.
     is_revoked: bool = False
     refusals: dict[str, str] = {}  # By address: why a link to a running peer is refused.
     certificate_expiries: dict[str, int] = {}  # Unix seconds, by "peer" or "https".

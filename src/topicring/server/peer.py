@@ -1,7 +1,7 @@
 """Assembles one peer from an injected runtime, network and disk."""
 
 import math
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import msgspec
 
@@ -46,6 +46,7 @@ class Peer:
     ) -> None:
         self.runtime = runtime
         self.manifest = manifest
+        self.process_warnings: list[Callable[[], str | None]] = []  # For the status.
         self._tasks = TaskSet()
         self.certificate_expiries: dict[str, int] = {}  # Unix seconds, by "peer" or "https".
         self.endpoint = endpoint = Endpoint(runtime, network, local, manifest)
@@ -120,6 +121,7 @@ class Peer:
             is_revoked=self.endpoint.is_revoked,
             refusals=self.endpoint.get_refusals(),
             certificate_expiries=self.certificate_expiries,
+            warnings=self._list_warnings(),
             watermark_path=self._context.disk.watermark_path,
             search_count=counters.search_count,
             handoff_count=counters.handoff_count,
@@ -139,6 +141,12 @@ class Peer:
             applied_index=log.applied_index,
             leader_name=log.leader.peer.name if log.leader else None,
         )
+
+    def _list_warnings(self) -> tuple[str, ...]:
+        messages = [get_message() for get_message in self.process_warnings]
+        if replica := self.membership.replica:
+            messages += replica.space.warning.message, replica.log.download_warning.message
+        return tuple(filter(None, messages))
 
     def _get_role(self) -> Role:
         if (replica := self.membership.replica) is None:

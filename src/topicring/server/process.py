@@ -4,6 +4,8 @@ import asyncio
 import logging
 import os
 import signal
+import sys
+import threading
 from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack
 from typing import Any
@@ -26,6 +28,8 @@ from topicring.server.peer import Peer
 from topicring.server.preparation import prepare_process
 from topicring.server.revocations import RevocationEnforcer
 from topicring.server.settings import ProcessSettings
+from topicring.server.signals import STOP_SIGNALS, accept_reloads
+from topicring.server.streams import QueuedOutput, replace_standard_error
 from topicring.server.tls_contexts import HttpsContext, PeerContexts
 from topicring.transport.frames import PROTOCOL_VERSION
 from topicring.transport.tls import TlsNetwork
@@ -33,24 +37,28 @@ from topicring.trust.credentials import Credentials
 
 logger = logging.getLogger(__name__)
 
+STOP_TIMEOUT = 20.0
+
 _BOOT_ID_PREFIX_LENGTH = 8  # Every range record repeats it for each member.
 
 
 def run_peer_process(settings: ProcessSettings) -> None:
     """Serve until SIGTERM, SIGINT or `leave`. Raises `TopicringError` if the peer cannot go on."""
-    # Until the reload handler is installed, SIGHUP's default action would end the process.
-    signal.signal(signal.SIGHUP, signal.SIG_IGN)
+    standard_error = replace_standard_error()
     credentials = Credentials.load(settings.credentials_path)
     configure_logging(credentials.name, settings.log_level)
     watermark.check_runtime_directory(settings.runtime_directory)
-    process = _PeerProcess(settings, credentials)
+    process = _PeerProcess(settings, credentials, standard_error)
     logger.info("loading the kernels; the first start compiles them, for up to a minute")
     prepare_process(credentials.manifest)
     uvloop.run(process.serve_until_stopped())
 
 
 class _PeerProcess:
-    def __init__(self, settings: ProcessSettings, credentials: Credentials) -> None:
+    def __init__(
+        self, settings: ProcessSettings, credentials: Credentials, standard_error: QueuedOutput
+    ) -> None:
+        self._standard_error = standard_error
         self._settings = settings
         self._credentials = credentials
         self._stop_requested = asyncio.Event()
@@ -67,11 +75,12 @@ class _PeerProcess:
 
     async def serve_until_stopped(self) -> None:
         loop = asyncio.get_running_loop()
-        loop.add_signal_handler(signal.SIGTERM, self._stop_requested.set)
-        loop.add_signal_handler(signal.SIGINT, self._stop_requested.set)
-        loop.add_signal_handler(signal.SIGHUP, self._reload_certificates)
         async with AsyncExitStack() as cleanup:
             peer = await self._start_components(cleanup)
+            for number in STOP_SIGNALS:
+                loop.add_signal_handler(number, self._stop_requested.set)
+            loop.add_signal_handler(signal.SIGHUP, self._reload_certificates)
+            accept_reloads()
             tasks = TaskSet()
             cleanup.push_async_callback(tasks.close)
             tasks.spawn(release_free_memory(lambda: peer.get_status().group_id))
@@ -80,6 +89,7 @@ class _PeerProcess:
             failure = tasks.spawn(peer.wait_for_fatal_error())
             failure.add_done_callback(lambda _: self._stop_requested.set())
             await self._stop_requested.wait()
+            _start_exit_timer()
             if failure.done():
                 raise failure.result()
             logger.info("stopping")
@@ -92,6 +102,7 @@ class _PeerProcess:
         await claim_data_directory(disk, settings.data_directory, self._credentials)
         peer = self._create_peer(disk)
         peer.certificate_expiries = self._certificate_expiries
+        peer.process_warnings.append(self._standard_error.describe_losses)
         verifier = self._credentials.create_token_verifier()
         RevocationEnforcer(self._credentials, verifier, peer.endpoint, peer.gossip)
         await _start_listener(peer.start, f"the peer on {settings.peer_listen_address}")
@@ -175,6 +186,19 @@ class _PeerProcess:
                 self._certificate_expiries[kind] = context.expires_at
             except TopicringError as error:
                 logger.error("kept the previous certificate: %s", error)
+
+
+def _start_exit_timer() -> None:
+    """A stop waits for the disk and for worker threads, and either may hang."""
+
+    def exit_process() -> None:
+        logger.error("exiting: the stop took over %.0f s; check the disk", STOP_TIMEOUT)
+        sys.stderr.flush()
+        os._exit(1)
+
+    timer = threading.Timer(STOP_TIMEOUT, exit_process)
+    timer.daemon = True
+    timer.start()
 
 
 async def _start_listener(start: Callable[[], Awaitable[None]], description: str) -> None:

@@ -60,6 +60,7 @@ def describe_status(status: PeerStatus, pss_bytes: int | None) -> api.Status:
         refused_links=status.refusals,
         certificate_expires_at=status.certificate_expiries.get("peer"),
         https_certificate_expires_at=status.certificate_expiries.get("https"),
+        warnings=list(status.warnings),
         watermark_path=status.watermark_path,
         read_mode="lease" if cause is None else "quorum",
         read_mode_reason=None if cause is None else cause.reason,

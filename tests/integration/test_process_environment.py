@@ -1,0 +1,100 @@
+"""A peer's standard streams and signals."""
+
+import json
+import os
+import signal
+import subprocess
+import sys
+import time
+import urllib.request
+from pathlib import Path
+
+import psutil
+import pytest
+
+from topicring import LocalCluster
+
+TIMEOUT = 120
+
+
+@pytest.fixture(scope="module")
+def peer():
+    with LocalCluster(3) as cluster:
+        cluster.stop_peer(cluster.peers[0].name)
+        yield cluster.peers[0]
+
+
+@pytest.fixture
+def start_process(peer):
+    processes = []
+
+    def start(prefix=(), **options):
+        processes.append(subprocess.Popen([*prefix, *peer.command], **options))
+        return processes[-1]
+
+    yield start
+    for process in processes:
+        process.kill()
+        process.wait()
+
+
+def wait_until(condition):
+    deadline = time.monotonic() + TIMEOUT
+    while not (result := condition()):
+        assert time.monotonic() < deadline
+        time.sleep(0.01)
+    return result
+
+
+def fetch_status(peer):
+    try:
+        with urllib.request.urlopen(f"{peer.url}/v1/status", timeout=TIMEOUT) as response:
+            return json.load(response)
+    except OSError:
+        return None
+
+
+def catches_sigterm(pid):
+    fields = dict(
+        line.split(":", 1) for line in Path(f"/proc/{pid}/status").read_text().splitlines()
+    )
+    return int(fields["SigCgt"], 16) >> signal.SIGTERM - 1 & 1
+
+
+def test_peer_serves_and_stops_while_nobody_reads_its_standard_error(peer, start_process):
+    reader, writer = os.pipe2(os.O_NONBLOCK)
+    with pytest.raises(BlockingIOError):
+        while True:
+            os.write(writer, b"x")
+    os.set_blocking(writer, True)
+    process = start_process(stderr=writer)
+    wait_until(lambda: catches_sigterm(process.pid))
+    process.send_signal(signal.SIGHUP)
+    wait_until(lambda: (fetch_status(peer) or {}).get("ready"))
+    os.close(reader)
+    [warning] = wait_until(lambda: fetch_status(peer).get("warnings"))
+    assert "log lines were dropped" in warning
+    process.terminate()
+    assert process.wait(TIMEOUT) == 0
+    os.close(writer)
+
+
+def test_no_file_takes_the_descriptor_of_a_closed_stream(peer, start_process):
+    process = start_process(["sh", "-c", 'exec "$@" <&- >&- 2>&-', "sh"])
+    status = wait_until(lambda: fetch_status(peer))
+    assert {str(Path(f"/proc/{process.pid}/fd/{n}").readlink()) for n in range(3)} == {os.devnull}
+    assert status["watermark_path"] == str(peer.find_watermark_path())
+    process.send_signal(signal.SIGINT)
+    assert process.wait(TIMEOUT) == 0
+
+
+def test_pid_1_obeys_sigterm_while_the_kernels_compile(start_process, tmp_path):
+    prefix = ["unshare", "--map-root-user", "--pid", "--fork", "--kill-child"]
+    if subprocess.run([*prefix, sys.executable, "-V"], capture_output=True).returncode:
+        pytest.skip("this user cannot create a pid namespace")
+    environment = {**os.environ, "NUMBA_CACHE_DIR": str(tmp_path)}
+    process = start_process(prefix, stderr=subprocess.PIPE, env=environment)
+    assert b"loading the kernels" in process.stderr.readline()
+    [child] = psutil.Process(process.pid).children()
+    child.terminate()
+    assert (process.stderr.read(), process.wait(TIMEOUT)) == (b"", 0)
