@@ -16,6 +16,8 @@ _DEFAULTS = {
     "slow-host": {"region_count": 1},
     "starved-host": {"region_count": 1},
     "silent-host": {"region_count": 1},
+    "region-cut": {"group_count": 8, "hosts_per_region": 8, "link_weight": 8.0, "fault": 30.0},
+    "bulk-load": {"group_count": 8, "hosts_per_region": 8},
     "overload": {"region_count": 1, "fault": 10.0},
 }
 

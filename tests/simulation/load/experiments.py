@@ -5,12 +5,11 @@ import collections
 import contextlib
 import functools
 import itertools
-from dataclasses import dataclass
+from dataclasses import dataclass, replace
 
 from tests.simulation.convergence import find_unconverged_reason
 from tests.simulation.load.report import Recorder, count_timely_answers
 from tests.simulation.load.ring import (
-    FULL_PEER_COUNT,
     create_hosts,
     create_node,
     generate_rows,
@@ -113,12 +112,10 @@ async def run_bulk_load(exchange, layout, durations):
     if sum(loaded_counts) < len(rows):
         progress_times.append(scheduler.now)
     duration = progress_times[-1] - progress_times[0]
-    weight = layout.row_weight * FULL_PEER_COUNT / layout.peer_count
     stall = max(end - start for start, end in itertools.pairwise(progress_times))
     return (
         f"{recorder.format_table(writes=traffic.writes)}\n"
-        f"loaded {sum(loaded_counts) / len(rows):.0%} in {duration:.0f} s, as for "
-        f"{weight * sum(loaded_counts) / duration:.0f} rows/s at full size; longest stall "
+        f"loaded {sum(loaded_counts) / len(rows):.0%} in {duration:.0f} s; longest stall "
         f"{stall:.1f} s; at most {peaks['handoffs']} handoffs at once, and {peaks['members']} "
         "members in a group"
     )
@@ -148,6 +145,7 @@ def _silence_host(exchange, traffic):
 
 def _cut_region(exchange, traffic):
     """The clients of the first region go on sending to its peers."""
+    traffic.isolated_region = "region0"
     return _isolate_hosts(exchange, [host for host in exchange.hosts if host.region == "region0"])
 
 
@@ -168,9 +166,12 @@ def _exclude_host(exchange, traffic):
 
 
 async def _start_traffic(exchange, layout, durations):
-    await restore_balanced_ring(exchange, layout)
+    # The weight would only prolong the first opening of the links.
+    await restore_balanced_ring(exchange, replace(layout, link_weight=1.0))
     traffic, recorder = Traffic(exchange), Recorder(exchange, layout)
     await recorder.record_phase("idle", durations.idle)
+    for host in exchange.hosts:
+        host.processor.costs = layout.build_costs()
     traffic.start()
     await recorder.record_phase("healthy", durations.healthy)
     return traffic, recorder
@@ -179,7 +180,8 @@ async def _start_traffic(exchange, layout, durations):
 async def _finish_traffic(traffic, recorder):
     traffic.stop()
     await asyncio.sleep(QUERY_TIMEOUT + 1)
-    return recorder.format_table(traffic.queries, traffic.writes)
+    writes = [sample for sample in traffic.writes if sample.region != traffic.isolated_region]
+    return recorder.format_table(traffic.queries, writes)
 
 
 async def _grow_ring(exchange, layout, recorder, hosts):

@@ -45,6 +45,7 @@ class Traffic:
         self.queries, self.writes = [], []
         self.load_factor = 1.0  # Of the peak query rate. The write rate is constant.
         self.excluded_hosts = set()  # No client enters there.
+        self.isolated_region = None  # The report omits its writes.
         self._exchange = exchange
         self._scheduler = exchange.scheduler
         self._rng = exchange.scheduler.create_rng("traffic")
