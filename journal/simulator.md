@@ -146,3 +146,77 @@ converged after 140 CPU-seconds, so the rows are now mostly uniform. The profile
 
 `GLIBC_TUNABLES=glibc.malloc.hugetlb=1 PYTHONMALLOC=malloc` took a run of 300 peers from 43 to 38
 CPU-seconds (one run each). The runs of 4,000 peers used it.
+
+## The faults of the fault model's table
+
+An audit on real processes lost writes with faults that the simulator did not have. Its fault model
+also exempted more than the promises did: reboots counted as lost disks, a `leave` as a loss, and only
+one clock stopped at a time. `fault_model.py` now follows the table. It still has two margins. One
+damaged learner counts as a voter, because its promotion may be on its way. A damaged id stays damaged
+for good, although a refused clone leaves the original's id intact.
+
+Each fault ran alone against the protocol of 0.3.0 (commit 7d7e7a7), with one watermark for each
+directory as that release had, on seeds 1 to 20.
+
+| Fault | Peers | Failing seeds | Violation |
+|---|---|---|---|
+| `move` | 7 | 1, 3, 6, 15 | Stale read, or a missing row |
+| `clone` | 7 | 15 of 20, first 1 | The same |
+| `clock_stop` | 7 | 11 | A missing row |
+| `wipe_and_reboot` | 3 | All | No convergence |
+| `blackout_and_wipe` | 3 | All | No convergence |
+| `bootstrap_crash` | 3 | 5, 8 | No convergence |
+| `old_backup`, `shared_wall_clock` | 7 | None | |
+| Isolated `staggered_crash` | 9 | 1, 5, 8, 9, 11, 15, 16, 17 | Writes stall for over 10 s |
+| Isolated `mtu_black_hole` | 9 | 11 of 20, first 1 | The same |
+| Isolated `blocked_dials` | 9 | 1, 4, 6, 10, 13, 19 | The same |
+| Isolated `cut_link` | 9 | 1, 2, 6, 13, 17, 19 | The same |
+| Isolated `thin_uplink` | 9 | 1, 4, 8, 9, 16 | The same |
+| Isolated `cpu_throttle` | 9 | 2, 9, 10, 19 | The same |
+| Isolated `idle_firewall` | 9 | 9, 11 | The same |
+| Isolated `closed_port`, `empty_clone`, `full_disk`, `hanging_disk`, `slow_host`, `thin_downlink` | 9 | None | |
+
+- `old_backup` cannot reproduce the audit's old founders: two of three restored disks exceed the table.
+  That case is a script.
+- The six isolated faults that found nothing failed on real processes only with a second step, such as
+  an election won by the faulty peer, a `leave`, or all disks full. Those are scripts too.
+- An old copy harms only if it meets the voters that missed the write, without those that have it.
+  Half of the `move` and `rollback` faults arrange that.
+- An outage that ends when the peers return is invisible to a convergence check, and overlapping faults
+  excuse any stall. Liveness is therefore checked under one fault, on the converged ring.
+- With pending deletions of more than 64 keys ignored, seeds 4, 9 and 14 of the first 16 report a stale
+  read. Before, no deletion had more than 10 keys.
+- A wrong check: `bootstrap_crash` first required every founder to join without `--join`. A founder that
+  stored nothing and is down for 30 s has been replaced, and knows no address of the ring.
+
+## CPU cost
+
+A callback still runs at one instant. Its cost makes its process busy and holds one of the host's
+cores, so later timers and frames wait, and the peer's own lag controller sees that. Processes take
+turns event by event. Reserving a core for a whole backlog was rejected on paper: one process would
+then block all cores. Seeded runs have no processor, and pay only for a few attribute tests.
+
+The load experiments keep each peer's rate and CPU share, and shrink the ring. One run each, on the
+routing of 0.3.0; the real figures are those of 1,000 and 4,000 processes.
+
+| | Real | Measured costs alone | With message and search costs doubled (the default) |
+|---|---|---|---|
+| Healthy p99, one region | 82 to 91 ms | 77 ms | 92 ms |
+| Cores above idle at peak load, scaled to 4,000 peers | 15 without writes, one region; 40 in four | 17 | 34 |
+| Slow host: worst 10 s p99; second rounds | 380 ms; 88% | 166 ms; 20% (30 s) | 266 ms; 41% (40 s) |
+| Silent host: worst 10 s p99; longest write | 452 ms; 8.4 s | | 140 ms; 2.7 s |
+| Sustainable rate, in multiples of peak load | About 4 | 14.9 | 7.6 |
+| Share of it answered in time at 2 and 5 times | 0 to 40% | 100%, 63% | 82%, 48% |
+| Second rounds after an overload | 88% | 92% | 93% |
+| Founding through one host | Stuck for minutes | 1 range after 300 s | |
+
+With handshakes at their measured cost, a region's return made the other regions miss no query. On 160
+peers, they missed 1 to 9% with each handshake charged 8 times, and second rounds rose to 88% (real: 51%
+missed). Charged 25 times, the ratio of the peer counts, the whole ring collapsed during the cut and did
+not recover; but one such handshake blocks a loop for 320 ms, which no real one does. The default is 8.
+The load into an empty ring finished (26 s, longest stall 4.3 s), so its real failure is not reproduced
+apart from the founding that preceded it.
+
+The model shows each failure's direction, and understates most: its ring has a twelfth of the links.
+Its first ring had as many ranges as groups of five fit, and the balancer spent the warm-up merging
+them to gain its spare peers; it now takes the balancer's own count.

@@ -28,7 +28,7 @@ PUBLISHER = "load"
 _FULL_CORE_COUNT = 256
 _WIDE_ROUND_TRIPS = (0.08, 0.12, 0.16, 0.16, 0.12, 0.08)  # In the order of the pairs of regions.
 _JITTER = 0.25
-# Hosts at full size also ran the kernel's network path. With this factor, the cores at peak load and
+# Hosts at full size also ran the network stack. With this factor, the cores at peak load and
 # the healthy p99 are near the measured ones. See journal/simulator.md.
 _CONTENTION_FACTOR = 2.0
 _CONTENDED_COSTS = ("event", "frame", "http_request", "coordination", "search", "sync")
