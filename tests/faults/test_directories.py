@@ -96,7 +96,7 @@ async def test_clone_answers_no_stale_read(start_exchange, tmp_path, other_host)
         for address in (peer.address, peer.url)
     )
     addresses = ["--peer-listen", peer_address, "--advertise", peer_address]
-    addresses += ["--http-listen", http_address]
+    addresses += ["--http-listen", http_address, "--pid-file", tmp_path / "clone.pid"]
     arguments = peer.command[peer.command.index("serve") :]
     command = [*TOPICRING, *arguments, "--data-dir", tmp_path / "clone", *addresses, *other_host]
     with subprocess.Popen(command, stderr=subprocess.PIPE, text=True) as clone:

@@ -10,7 +10,7 @@ from collections.abc import Awaitable, Callable, Sequence
 from typing import TypeVar
 
 from topicring.membership.messages import (
-    FOUND_GROUP,
+    CREATE_GROUP,
     OFFER_MEMBERSHIP,
     FoundRequest,
     OfferRequest,
@@ -72,7 +72,7 @@ async def found_ring(runtime: Runtime, endpoint: Endpoint, addresses: Sequence[s
     members = await _retry_after_timeouts(runtime, request_offers)
     ring_id, group_id = generate_id(runtime.rng), generate_id(runtime.rng)
     request = FoundRequest(ring_id, group_id, tuple(members), None)
-    await _retry_after_timeouts(runtime, lambda: found_group(endpoint, request))
+    await _retry_after_timeouts(runtime, lambda: create_group(endpoint, request))
     return ring_id
 
 
@@ -99,13 +99,13 @@ async def request_offer(
     )
 
 
-async def found_group(endpoint: Endpoint, request: FoundRequest) -> None:
+async def create_group(endpoint: Endpoint, request: FoundRequest) -> None:
     """Return once every member has stored the new group."""
 
     async def deliver_request(peer: PeerInfo) -> None:
         for attempts_left in reversed(range(FOUND_ATTEMPT_COUNT)):
             try:
-                await endpoint.call(peer, FOUND_GROUP, request, CALL_TIMEOUT)
+                await endpoint.call(peer, CREATE_GROUP, request, CALL_TIMEOUT)
                 return
             except CallError:
                 if not attempts_left:

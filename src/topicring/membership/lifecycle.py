@@ -159,7 +159,7 @@ class MembershipLifecycle:
         self._offer_expiry = runtime.get_time() + OFFER_LIFETIME
         return self._offered_id
 
-    async def found_group(self, request: FoundRequest) -> None:
+    async def create_group(self, request: FoundRequest) -> None:
         """Become a founder. The sender has committed this peer's removal from its last group."""
         member_ids = [member.id for member in request.members]
         if self._offered_id is not None and self._offered_id in member_ids:
@@ -174,7 +174,7 @@ class MembershipLifecycle:
         if self._service.get_replica(request.group_id) is None:
             raise UnavailableError(f"peer {self._context.endpoint.local.name} withdrew its offer")
 
-    async def found_recovered_group(self, state: RangeState, replaced: Replica | None) -> None:
+    async def create_recovered_group(self, state: RangeState, replaced: Replica | None) -> None:
         """Become the only member of a new group with `state`, in place of a fenced replica."""
         await self._changed.wait_until(lambda: replaced is None or self.replica is not replaced)
         if self.fenced_replica is replaced and not (self.current or self.disk_error):
@@ -208,11 +208,11 @@ class MembershipLifecycle:
                 elif self.current:
                     await self._hold_membership(self.current)
                 elif self._recovered_state:
-                    await self._create_recovered_group(self._recovered_state)
+                    await self._store_recovered_group(self._recovered_state)
                 elif self.fenced_replica:
                     await self._hold_fenced_replica(self.fenced_replica)
                 elif self._founding:
-                    await self._create_group(*self._founding)
+                    await self._store_group(*self._founding)
                 elif self._elector.invitation:
                     await self._create_learner(self._elector.invitation, Configuration(0, ()), 0)
                 else:
@@ -325,7 +325,7 @@ class MembershipLifecycle:
         await self.tombstones.record_membership(identity.group_id, (term, configuration.index))
         await self._open_replica(await create_learner(self._context.disk, identity, configuration))
 
-    async def _create_group(self, request: FoundRequest, member_id: MemberId) -> None:
+    async def _store_group(self, request: FoundRequest, member_id: MemberId) -> None:
         state = RangeState(self._context.manifest)
         if request.incoming is None:
             state.interval, state.generation = KEY_SPACE, 1
@@ -341,7 +341,7 @@ class MembershipLifecycle:
             self._founding = None
             self._changed.notify()
 
-    async def _create_recovered_group(self, state: RangeState) -> None:
+    async def _store_recovered_group(self, state: RangeState) -> None:
         endpoint, rng = self._context.endpoint, self._context.runtime.rng
         if endpoint.ring_id is not None:
             founder = Member(generate_id(rng), endpoint.local, is_voter=True)

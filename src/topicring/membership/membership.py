@@ -7,10 +7,16 @@ from topicring.gossip.gossip import Gossip
 from topicring.membership.fences import FenceSet
 from topicring.membership.health import HealthMonitor
 from topicring.membership.leadership.tasks import LeaderTasks
-from topicring.membership.liveness import LEADERLESS_AFTER, LivenessMonitor
+from topicring.membership.liveness import LivenessMonitor
 from topicring.membership.locator import MemberLocator
-from topicring.membership.messages import NOTIFY_REMOVAL, MemberStatus, RemovalNotice
-from topicring.membership.status import CALL_TIMEOUT, fetch_member_status
+from topicring.membership.messages import (
+    GET_MEMBER_STATUS,
+    NOTIFY_REMOVAL,
+    MemberStatus,
+    MemberStatusReply,
+    RemovalNotice,
+)
+from topicring.membership.status import CALL_TIMEOUT, build_status_request, fetch_member_status
 from topicring.model.errors import TopicringError
 from topicring.model.ring import GroupId
 from topicring.raft.storage.disk import StoredReplica
@@ -21,7 +27,6 @@ from topicring.runtime.tasks import TaskSet
 
 SILENCE_CHECK_PERIOD = 3.0
 LEAVE_REQUEST_PERIOD = 0.5
-ADMISSION_RETRY_DELAY = 0.2
 # The members of a group that has just merged away need a moment to join the remaining one.
 MAX_LEAVE_REFUSALS = 10
 
@@ -157,13 +162,19 @@ class Membership:
                 await self._check_own_record()
 
     async def _request_admission(self) -> None:
-        """A new id counts only once a leader has admitted it, which the status request asks for."""
-        while not self.replica.log.is_admitted:
-            status = await self._check_member_status(is_leaving=False)
-            is_leaderless = self.replica.log.get_leader_silence() >= LEADERLESS_AFTER
-            await asyncio.sleep(
-                SILENCE_CHECK_PERIOD if status or is_leaderless else ADMISSION_RETRY_DELAY
-            )
+        """A new id counts only once a leader has admitted it, which a status request asks for.
+
+        A leader that still lists an earlier id sends it heartbeats. Asking only that leader saves
+        the links to all other members, which after a power cut every member would open at once.
+        """
+        while leader := await self.replica.log.wait_for_admitting_leader():
+            with contextlib.suppress(TopicringError):
+                request = build_status_request(self.replica, is_leaving=False)
+                reply = await self._context.endpoint.call(
+                    leader, GET_MEMBER_STATUS, request, CALL_TIMEOUT
+                )
+                if isinstance(reply, MemberStatusReply):
+                    self._handle_status(reply)
 
     async def _check_own_record(self) -> None:
         """A record of this group that is newer than its leader's comes from a fork of its log."""
@@ -187,10 +198,13 @@ class Membership:
         )
         if reply is None:
             return None
+        self._handle_status(reply)
+        return reply.status
+
+    def _handle_status(self, reply: MemberStatusReply) -> None:
         if reply.status not in (MemberStatus.MEMBER, MemberStatus.IRREPLACEABLE):
             self.is_copy_redundant &= reply.status is MemberStatus.REMOVED
-            identity = replica.identity
+            identity = self.replica.identity
             self.handle_removal_notice(
                 RemovalNotice(identity.group_id, identity.member_id, lineage=reply.lineage)
             )
-        return reply.status

@@ -76,7 +76,7 @@ class LocateReply(msgspec.Struct, array_like=True):
 
 
 OFFER_MEMBERSHIP: Method[OfferRequest, MemberId] = Method(50, OfferRequest, MemberId)
-FOUND_GROUP: Method[FoundRequest, bool] = Method(51, FoundRequest, bool)
+CREATE_GROUP: Method[FoundRequest, bool] = Method(51, FoundRequest, bool)
 JOIN_GROUP: Method[JoinRequest, JoinReply | Redirect] = Method(
     52, JoinRequest, JoinReply | Redirect
 )

@@ -27,7 +27,7 @@ class MembershipService:
         self._membership = membership
         self._replicas = replicas
         endpoint.register(messages.OFFER_MEMBERSHIP, self._handle_offer)
-        endpoint.register(messages.FOUND_GROUP, self._handle_founding)
+        endpoint.register(messages.CREATE_GROUP, self._handle_founding)
         endpoint.register(messages.JOIN_GROUP, self._handle_join)
         endpoint.register(messages.GET_MEMBER_STATUS, self._handle_member_status)
         endpoint.register(messages.NOTIFY_REMOVAL, self._handle_removal_notice)
@@ -48,7 +48,7 @@ class MembershipService:
         return self._membership.offer_member_id(request.current_member_id)
 
     async def _handle_founding(self, request: messages.FoundRequest, _: Sender) -> bool:
-        await self._membership.found_group(request)
+        await self._membership.create_group(request)
         return True
 
     async def _handle_join(self, request: messages.JoinRequest, _: Sender) -> JoinReply | Redirect:

@@ -23,12 +23,16 @@ CALL_TIMEOUT = 3.0
 MIN_SILENCE_BEFORE_SWEEP = 10.0
 
 
+def build_status_request(replica: Replica, is_leaving: bool) -> MemberStatusRequest:
+    identity, lineage = replica.identity, replica.log.build_lineage()
+    return MemberStatusRequest(identity.group_id, identity.member_id, is_leaving, lineage)
+
+
 async def fetch_member_status(
     context: ReplicaContext, range_map: RangeMap, replica: Replica, is_leaving: bool
 ) -> MemberStatusReply | None:
     """Return None if neither the group nor a sweep of the ring determines the status."""
-    group_id, member_id = replica.identity.group_id, replica.identity.member_id
-    request = MemberStatusRequest(group_id, member_id, is_leaving, replica.log.build_lineage())
+    group_id, request = replica.identity.group_id, build_status_request(replica, is_leaving)
     group = GroupCaller(context, group_id, replica.log.list_contacts())
     try:
         return await group.call(GET_MEMBER_STATUS, request, CALL_TIMEOUT)

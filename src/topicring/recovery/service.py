@@ -77,15 +77,15 @@ class RecoveryService:
             if replica and not self._fences.find_covering(replica):
                 is_applied = await replica.propose(request.takeover, STEP_TIMEOUT)
             else:
-                is_applied = await self._found_group(replica, request.takeover)
+                is_applied = await self._create_group(replica, request.takeover)
             if not is_applied:
                 raise UnavailableError(f"the group of peer {self._name} has begun another handoff")
             return True
 
-    async def _found_group(self, replica: Replica | None, takeover: Takeover) -> bool:
+    async def _create_group(self, replica: Replica | None, takeover: Takeover) -> bool:
         state = await self._replay_log(replica)
         if is_applied := apply_takeover(state, takeover):
-            await self._membership.found_recovered_group(state, replica)
+            await self._membership.create_recovered_group(state, replica)
         return is_applied
 
     def _get_replica(self) -> Replica | None:

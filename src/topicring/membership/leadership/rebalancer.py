@@ -8,7 +8,7 @@ from topicring.balancing.cuts import find_edge
 from topicring.balancing.placement import choose_donated_members, choose_split_members
 from topicring.curve.interval import Interval
 from topicring.gossip.range_map import RangeMap
-from topicring.membership.founding import found_group, request_offer
+from topicring.membership.founding import create_group, request_offer
 from topicring.membership.leadership.publisher import RecordPublisher
 from topicring.membership.leadership.reconfigurator import Reconfigurator
 from topicring.membership.messages import NOTIFY_REMOVAL, FoundRequest, RemovalNotice
@@ -140,7 +140,7 @@ class Rebalancer:
         # The new group starts out reserved, so it dissolves if the handoff aborts.
         incoming = Incoming(handoff, outgoing.begin_index)
         ring_id = self._replica.identity.ring_id
-        await found_group(
+        await create_group(
             self._endpoint, FoundRequest(ring_id, target.group_id, target.members, incoming)
         )
         await self._driver.transfer_interval(outgoing)

@@ -70,7 +70,7 @@ class HealthEvaluator:
         return progress is not self._tracker.own and (
             progress.is_closed
             or progress.monitor.is_catching_up
-            or progress.next_index <= self._local.log.base_index  # It needs a snapshot.
+            or progress.stream.next_index <= self._local.log.base_index  # It needs a snapshot.
         )
 
     def _find_fault(self, progress: Progress, now: float) -> Impairment | None:

@@ -405,7 +405,7 @@ class Leader:
         for member_id, follower in followers.items():
             grant = self.grants.update_grant(follower, self._confirmed_round, now)
             is_reachable = self.tracker.is_reachable(follower, now)
-            has_update = follower.sent_commit_index < due_index or (
+            has_update = follower.stream.sent_commit_index < due_index or (
                 grant is not None and follower.is_urgent
             )
             has_sent = is_reachable and self._sender.send_entries(follower)

@@ -53,15 +53,23 @@ class MemberClock:
             timers.append((monotonic_time, received_round))
 
 
+class AppendStream(msgspec.Struct, gc=False):
+    """What has been sent to a member. sender.py owns it."""
+
+    next_index: int
+    window_index: int  # The entries after it, if sent, are in flight.
+    rewind_round: int = 0  # Rejections of rounds up to this one are obsolete.
+    bulk_index: int = 0  # The last index that was sent on the bulk connection.
+    sent_commit_index: int = 0
+
+
 class Progress:
-    # CPython gives an instance with over 30 attributes a hash table of its own.
     __slots__ = (
-        "appended_index", "bulk_index", "can_hold_lease", "clock", "confirmed_request", "grant",
-        "heard_at", "heartbeat_round", "heartbeat_time", "incarnation", "incarnation_round",
-        "is_closed", "is_urgent", "last_request", "lease", "leased_request", "member", "monitor",
-        "needs_heartbeat", "next_index", "pending_requests", "read_rate", "rewind_round", "round",
-        "selected_index", "sent_commit_index", "sequence", "sync_index", "synced_index",
-        "window_index",
+        "appended_index", "can_hold_lease", "clock", "confirmed_request", "grant", "heard_at",
+        "heartbeat_round", "heartbeat_time", "incarnation", "incarnation_round", "is_closed",
+        "is_urgent", "last_request", "lease", "leased_request", "member", "monitor",
+        "needs_heartbeat", "pending_requests", "read_rate", "round", "selected_index", "sequence",
+        "stream", "sync_index", "synced_index",
     )  # fmt: skip
 
     def __init__(self, member: Member, next_index: int, lease: LeaseBound, now: float) -> None:
@@ -71,10 +79,7 @@ class Progress:
         self.read_rate = 0.0
         self.lease = lease
 
-        self.next_index = next_index
-        self.window_index = next_index - 1  # The entries after it, if sent, are in flight.
-        self.rewind_round = 0  # Rejections of rounds up to this one are obsolete.
-        self.sent_commit_index = 0
+        self.stream = AppendStream(next_index, next_index - 1)
         self.sync_index = next_index  # It is asked to sync up to this index at once.
         self.selected_index = 0  # The last entry that had no use for its append without its sync.
         self.needs_heartbeat = True
@@ -90,7 +95,7 @@ class Progress:
         self.round = 0
         self.appended_index = 0
         self.synced_index = 0
-        self.bulk_index = 0  # The last index that was sent on the bulk connection.
+        self.stream.bulk_index = 0
         self.monitor = ProgressMonitor(target_index)
         self.clock = MemberClock()
         self.is_closed = False

@@ -44,28 +44,28 @@ class AppendSender:
 
     def handle_status(self, follower: Progress, status: Status) -> None:
         rejection = status.rejection
-        if rejection is not None and rejection.round > follower.rewind_round:
+        if rejection is not None and rejection.round > follower.stream.rewind_round:
             index = self._local.log.find_possible_match(rejection.index, rejection.term)
-            follower.window_index = index
-            follower.next_index = index + 1
-            follower.bulk_index = 0
-            follower.rewind_round = self.round
+            follower.stream.window_index = index
+            follower.stream.next_index = index + 1
+            follower.stream.bulk_index = 0
+            follower.stream.rewind_round = self.round
             follower.needs_heartbeat = True
-        if status.appended_index > follower.window_index:
-            follower.window_index = status.appended_index
-            if status.appended_index >= follower.next_index:
-                follower.next_index = status.appended_index + 1
+        if status.appended_index > follower.stream.window_index:
+            follower.stream.window_index = status.appended_index
+            if status.appended_index >= follower.stream.next_index:
+                follower.stream.next_index = status.appended_index + 1
 
     def needs_snapshot(self, follower: Progress) -> bool:
-        return follower.next_index <= self._local.log.base_index
+        return follower.stream.next_index <= self._local.log.base_index
 
     def send_entries(self, follower: Progress) -> bool:
         """Send a small batch, which is also a heartbeat, and return True; queue a large one."""
         if not self._can_send_entries(follower):
             return False
-        batch = self._get_batch(follower.next_index - 1)
+        batch = self._get_batch(follower.stream.next_index - 1)
         # A small append follows unacknowledged bulk ones on their connection, to stay in order.
-        if batch.is_bulk or follower.bulk_index > follower.appended_index:
+        if batch.is_bulk or follower.stream.bulk_index > follower.appended_index:
             self.bulk_queue[follower.member.id] = follower
             return False
         self._send_append(follower, batch, batch.entries[-1].index != follower.selected_index)
@@ -77,18 +77,18 @@ class AppendSender:
         while self.bulk_queue and byte_count < _MAX_BULK_BYTES_PER_CALL:
             follower = self.bulk_queue.pop(next(iter(self.bulk_queue)))
             if self._can_send_entries(follower):
-                batch = self._get_batch(follower.next_index - 1)
+                batch = self._get_batch(follower.stream.next_index - 1)
                 needs_reply = batch.entries[-1].index != follower.selected_index
                 self._send_append(follower, batch, needs_reply, is_bulk=True)
                 byte_count += batch.byte_count
-                follower.bulk_index = follower.next_index - 1
+                follower.stream.bulk_index = follower.stream.next_index - 1
                 self.bulk_queue[follower.member.id] = follower
 
     def send_heartbeat(self, follower: Progress, needs_reply: bool) -> None:
         log = self._local.log
-        previous_index = max(follower.next_index - 1, log.base_index)
+        previous_index = max(follower.stream.next_index - 1, log.base_index)
         batch = _Batch(previous_index, log.get_term(previous_index))
-        if follower.bulk_index > follower.appended_index:
+        if follower.stream.bulk_index > follower.appended_index:
             # The heartbeat may overtake bulk appends, so the check for a loss follows them.
             if needs_reply:
                 self._send_append(follower, batch, needs_reply=False, is_bulk=True)
@@ -97,11 +97,13 @@ class AppendSender:
 
     def _can_send_entries(self, follower: Progress) -> bool:
         log = self._local.log
-        if not log.base_index < follower.next_index <= log.last_index:
+        if not log.base_index < follower.stream.next_index <= log.last_index:
             return False
         if log.count_bytes(follower.synced_index, log.last_index) < self._window_bytes:
             return True
-        in_flight_bytes = log.count_bytes(follower.window_index, follower.next_index - 1)
+        in_flight_bytes = log.count_bytes(
+            follower.stream.window_index, follower.stream.next_index - 1
+        )
         unsynced_bytes = log.count_bytes(follower.synced_index, follower.appended_index)
         return in_flight_bytes < self._window_bytes and unsynced_bytes < _MAX_UNSYNCED_BYTES
 
@@ -143,6 +145,6 @@ class AppendSender:
             incarnation=follower.incarnation,
             grant=follower.grant,
         )
-        follower.next_index += len(batch.entries)
-        follower.sent_commit_index = log.commit_index
+        follower.stream.next_index += len(batch.entries)
+        follower.stream.sent_commit_index = log.commit_index
         local.outbox.append((follower.member.id, append, is_bulk))

@@ -145,6 +145,7 @@ class Driver:
             if not self._node.handle_message(envelope.sender_id, message, now):
                 return
         except Exception as error:
+            self._last_contact = peer  # If this log has lost a fork, that peer has the other one.
             self._handle_failure(error)
             return
         self._track_new_entries()
@@ -158,10 +159,10 @@ class Driver:
 
     def _accept_envelope(self, envelope: Envelope, peer: PeerInfo, now: float) -> Message | None:
         message: Message | None = envelope.message
-        if envelope.receiver_id != self._local.id or envelope.stamp is not None:
-            self._last_contact = peer
-            if envelope.receiver_id != self._local.id:
-                message = self._node.convert_misaddressed(envelope.message, now)
+        if envelope.receiver_id != self._local.id:
+            message = self._node.convert_misaddressed(envelope.message, now)
+            if type(envelope.message) is Append:
+                self._last_contact = peer
         if message is None or self._forks.accept_message(
             envelope.sender_id, message, envelope.stamp
         ):

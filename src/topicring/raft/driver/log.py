@@ -104,6 +104,15 @@ class ReplicatedLog(Driver):
     def read_rate(self, rate: float) -> None:
         self._local.read_rate = rate
 
+    async def wait_for_admitting_leader(self) -> PeerInfo | None:
+        """Return the next leader that addresses another id of this peer; None once admitted."""
+        local = self._local
+        heard_at = local.other_leader_heard_at
+        await self._read_progress.wait_until(
+            lambda: self.is_admitted or local.other_leader_heard_at != heard_at
+        )
+        return None if self.is_admitted else self._last_contact
+
     def list_contacts(self) -> list[Member]:
         """Return the members that may know the leader. The log's own may be long outdated."""
         contacts = [Member(0, self._last_contact, is_voter=True)] if self._last_contact else []

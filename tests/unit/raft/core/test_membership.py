@@ -1,4 +1,5 @@
 import pytest
+from msgspec.structs import replace
 
 from tests.unit.raft.core.group import Group, create_member
 from topicring.model.errors import UnavailableError
@@ -77,6 +78,13 @@ def test_change_is_refused_until_the_previous_one_and_the_term_have_committed():
 def test_unsafe_change_is_refused(voter_ids, message):
     with pytest.raises(ValueError, match=message):
         Group().start()[1].change_members(create_member(each, True) for each in voter_ids)
+
+
+def test_peer_gets_no_second_slot():
+    leader = Group().start()[1]
+    second_id = replace(create_member(5, True), id=6)
+    with pytest.raises(ValueError, match="one slot"):
+        leader.change_members([*leader.log.configuration.members, second_id])
 
 
 def test_isolated_leader_cannot_remove_its_way_to_a_majority():
