@@ -13,6 +13,7 @@ from tests.compatibility import write_sample
 from topicring.curve.interval import KEY_SPACE, KEY_SPACE_START
 from topicring.model.batch import build_batch
 from topicring.model.keys import decode_keys
+from topicring.raft.core.timing import Timing
 from topicring.raft.storage.sqlite_disk import SqliteDisk
 from topicring.replica.commands import decode_write
 from topicring.replica.messages import Registration, RowOutcome
@@ -45,12 +46,16 @@ async def start_peer(sample):
     network.connect.side_effect = ConnectionRefusedError
     disk = SqliteDisk(sample / "data", sample / "new-watermark", sample / "watermark")
     await claim_data_directory(disk, sample / "data", credentials)
-    peer = Peer(SystemRuntime(), network, disk, credentials.manifest, write_sample.MEMBER.peer, ())
+    has_watermark = (sample / "watermark").exists()
+    local, timing = write_sample.MEMBER.peer, Timing(recovery_delay=0.0)
+    peer = Peer(SystemRuntime(), network, disk, credentials.manifest, local, (), timing)
     verifier = credentials.create_token_verifier()
     RevocationEnforcer(credentials, verifier, peer.endpoint, peer.gossip)
     await peer.start()
     try:
-        assert peer.membership.replica.identity == write_sample.IDENTITY
+        identity = peer.membership.replica.identity
+        assert identity.group_id == write_sample.IDENTITY.group_id
+        assert (identity == write_sample.IDENTITY) == has_watermark
         async with asyncio.timeout(TIMEOUT):
             while peer.get_status().unready_reason or not peer.membership.replica.log.is_leader:
                 await asyncio.sleep(0.01)
@@ -59,7 +64,10 @@ async def start_peer(sample):
         await peer.stop()
 
 
-async def test_every_descriptor_is_listed_and_keeps_its_id(sample, expected):
+@pytest.mark.parametrize("is_rebooted", [False, True])
+async def test_every_descriptor_is_listed_and_keeps_its_id(sample, expected, is_rebooted):
+    if is_rebooted:
+        (sample / "watermark").unlink(missing_ok=True)
     async with start_peer(sample) as (peer, _):
         coordinator = peer.coordinator
         rows, _ = await coordinator.list_descriptors(KEY_SPACE_START, 1000, None, None, TIMEOUT)
@@ -98,3 +106,15 @@ async def test_revocations_and_fences_survive(sample):
         assert verifier.revocations.token_ids == {"5f0c1d2e3a4b6978"}
         assert verifier.revocations.peer_names == {"tromso"}
         assert peer.membership.fences.covers(write_sample.DEAD_GROUP_ID, 1, None)
+
+
+@pytest.mark.parametrize(
+    "sample", [path for path in SAMPLES if "version-1" not in path.name], indirect=True
+)
+async def test_recoveries_and_tombstones_survive(sample):
+    async with start_peer(sample) as (peer, _):
+        lineage = peer.membership.replica.log.build_lineage()
+        assert lineage.recoveries[0].id == write_sample.RECOVERY_ID
+        assert lineage.acknowledged_index == lineage.recoveries[0].index - 1
+        tombstone = peer.membership.tombstones.get_tombstone(write_sample.OTHER_GROUP_ID)
+        assert (tombstone.is_final, tombstone.winner) == (True, write_sample.WINNER)

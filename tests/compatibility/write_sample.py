@@ -18,8 +18,16 @@ from topicring.model.batch import build_batch
 from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
 from topicring.model.ring import Member, PeerInfo, RangeLoad, RangeRecord
-from topicring.raft.core.state import Configuration, Entry, HardState, SnapshotPoint
-from topicring.raft.driver.watermark import build_watermark, write_watermark
+from topicring.raft.core.state import (
+    Configuration,
+    Entry,
+    HardState,
+    Lineage,
+    Recovery,
+    Settings,
+    SnapshotPoint,
+)
+from topicring.raft.driver.tombstones import TombstoneStore
 from topicring.raft.storage.disk import Identity, Snapshot
 from topicring.raft.storage.sqlite_disk import SqliteDisk
 from topicring.replica.commands import Takeover, decode_command, encode_command
@@ -43,6 +51,8 @@ CONTACT = PeerInfo("bergen", "bergen.invalid:7401", "b", "north")
 ABSENT_MEMBER = Member(7, PeerInfo("alta", "alta.invalid:7401", "c", "north"), False, True)
 REQUEST_FLOOR = (100).to_bytes(6)
 EVICTED_SPAN = (200, 300)
+RECOVERY_ID = 8
+WINNER = Lineage((Recovery(2, 6),), 10, 9)
 FIRST_ISSUE_TIME_MS = 1_700_000_000_000
 
 
@@ -150,10 +160,14 @@ async def write_replica(disk):
     builder.append_command(Takeover(generation, 9, KEY_SPACE, (DEAD_GROUP_ID,), REQUEST_FLOOR))
     builder.register_rows("polar-lab", 1)
 
+    index = builder.entries[-1].index + 1
+    settings = Settings(recoveries=(Recovery(index, RECOVERY_ID),))
+    builder.entries.append(Entry(index, 1, b"", (MEMBER, ABSENT_MEMBER), settings))
+
     await disk.create(IDENTITY, HardState(1), snapshot)
     entries = [entry for entry in builder.entries if entry.index > snapshot.point.index]
-    await disk.append(HardState(1, MEMBER.id), entries)
-    write_watermark(disk, build_watermark(await disk.load()))
+    await disk.append(HardState(1, MEMBER.id, acknowledged_index=index - 1), entries)
+    await TombstoneStore(disk).record_removal(OTHER_GROUP_ID, WINNER)
     return builder
 
 

@@ -24,7 +24,7 @@ from topicring.transport.calls import fail_future
 MAINTENANCE_PERIOD = 4.0
 WRITE_SAMPLE_SIZE = 256
 # An entry that is pending for longer probably waits for the lease of a failed member to expire.
-USUAL_COMMIT_DELAY = 0.25
+COMMIT_WAIT_TIMEOUT = 0.25
 MIN_SHARED_PROPOSAL_BYTES = 64 << 10
 
 
@@ -137,7 +137,7 @@ class Replica:
         def is_finished() -> bool:
             return self.is_closed or log.applied_index >= min(barrier, log.last_index)
 
-        if not await self.changed.wait_for(is_finished, USUAL_COMMIT_DELAY):
+        if not await self.changed.wait_for(is_finished, COMMIT_WAIT_TIMEOUT):
             with contextlib.suppress(UnavailableError):
                 barrier = min(barrier, await log.confirm_read())
         await self.wait_until(is_finished)

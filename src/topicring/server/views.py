@@ -72,7 +72,13 @@ def describe_status(status: PeerStatus, pss_bytes: int | None) -> api.Status:
 def _describe_range(interval: Interval, record: RangeRecord, is_leaderless: bool) -> api.RingRange:
     load, members = record.load, record.members
     voters = [member for member in members if member.is_voter]
-    healthy_voters = [voter.peer.name for voter in voters if load.is_healthy(voter.id)]
+    # After a reboot, a peer's new id is listed last, and votes only once it has replaced the old.
+    latest_ids = {member.peer.name: member.id for member in members}
+    healthy_voters = [
+        voter.peer.name
+        for voter in voters
+        if load.is_healthy(voter.id) and latest_ids[voter.peer.name] == voter.id
+    ]
     names = {member.id: member.peer.name for member in members}
     impairments = {names[key]: value.label for key, value in load.impairments if key in names}
     unreachable = [names[each] for each in load.unreachable_ids if each in names]

@@ -112,7 +112,8 @@ def needs_recovery_delay(configuration: Configuration, electors: Iterable[Vote])
     peers = [vote.peer for vote in electors]
     hosts = {peer.host for peer in peers} | {member.peer.host for member in slots}
     boot_ids = {member.peer.boot_id for member in slots}
-    is_host_reboot = len(hosts) == 1 and boot_ids.isdisjoint(peer.boot_id for peer in peers)
+    # Release 0.3.0 recorded no boot id.
+    is_host_reboot = len(hosts) == 1 and boot_ids.isdisjoint(["", *(p.boot_id for p in peers)])
     return len(peers) <= COPY_COUNT and not is_host_reboot
 
 
