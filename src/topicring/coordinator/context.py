@@ -18,6 +18,7 @@ from topicring.routing.outages import OutageTable
 from topicring.routing.relay import RelayPolicy
 from topicring.routing.selector import ReplicaSelector
 from topicring.routing.token_bucket import TokenBucket
+from topicring.routing.topology import Topology
 from topicring.runtime.environment import Runtime
 from topicring.runtime.tasks import TaskSet
 from topicring.transport.endpoint import Endpoint
@@ -48,6 +49,7 @@ class CoordinatorContext:
         self.gossip = gossip
         self.range_map = gossip.range_map
         self.admission = Admission(runtime, endpoint.overload)
+        self.topology = Topology(endpoint.local, self.range_map)
         self.selector = ReplicaSelector(endpoint)
         self.dial_budget = DialBudget(endpoint, runtime.get_time())
         self.relay_policy = RelayPolicy(endpoint, self.selector)

@@ -45,9 +45,10 @@ class Member(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, g
     id: MemberId
     peer: PeerInfo
     is_voter: bool
-    # A learner that has long been silent. It keeps its id and its copy, but is in no range record.
+    # A learner that has long been silent. It keeps its id and its copy, but serves no request.
     is_absent: bool = False
-    # Unique in the group, and inherited by a replacement. None until a leader has assigned it.
+    # Determines the member's links to other groups. Unique among the group's members of one region,
+    # and inherited by a replacement. None until a leader has assigned it.
     slot: int | None = None
 
 
@@ -88,6 +89,7 @@ class RangeRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
     leader_id: MemberId | None
     load: RangeLoad
     lease_mode: LeaseMode = LeaseMode.QUORUM
+    absent_members: tuple[Member, ...] = ()  # Not in `members`. Listed only for their slots.
 
     @property
     def version(self) -> tuple[int, int, int, int]:
