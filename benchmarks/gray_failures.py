@@ -60,6 +60,9 @@ class Exchange:
         self.run_command("init", "--dimensions", "16")
         self._token = self.run_command("issue-token", "--publisher", "lab").stdout.strip()
 
+    def label_host(self, host):
+        return f"h{host}"
+
     def run_command(self, *arguments, host=None):
         namespace = ["ip", "netns", "exec", f"h{host}"] if host else []
         command = [*namespace, self._python, "-m", "topicring", *arguments]
@@ -96,7 +99,12 @@ class Exchange:
             *("ip", "netns", "exec", f"h{host}", "sh", "-c"),
             f'mount --bind /dev/shm/h{host} /dev/shm && exec "$0" "$@"',
             *(self._python, "-c", LAUNCHER, "serve", "--data-dir", f"data{host}"),
-            *("--credentials", f"{name or f'p{host}'}.credentials.json", "--host", f"h{host}"),
+            *(
+                "--credentials",
+                f"{name or f'p{host}'}.credentials.json",
+                "--host",
+                self.label_host(host),
+            ),
             *("--peer-listen", f"10.0.0.{host}:7401", "--http-listen", f"10.0.0.{host}:7400"),
             *("--join", "10.0.0.1:7401", "--join", "10.0.0.2:7401", "--behind-tls-proxy"),
         ]
@@ -306,6 +314,20 @@ def run_second_process(exchange):
         exchange.start_peer(99, name=f"p{follower}")
     print("  exit code of the second process:", exchange.processes[99].poll())
     exchange.print_diagnosis(follower)
+
+
+def run_staggered_crash(exchange):
+    """One of 3 hosts loses its 2 voters, and its learner a second later."""
+    exchange.label_host = lambda host: f"h{host % 3}"
+    exchange.found_ring(9)
+    leader, *followers = exchange.get_voters()
+    label = statistics.mode(host % 3 for host in followers if host % 3 != leader % 3)
+    crashed = [host for host in exchange.processes if host % 3 == label]
+    for host in sorted(crashed, key=lambda host: host not in followers):
+        time.sleep(0 if host in followers else 1)
+        exchange.processes[host].kill()
+    time.sleep(12)
+    print("  batch:", exchange.register_batch(leader, 10, timeout=10))
 
 
 def run_mtu_black_hole(exchange):

@@ -230,6 +230,7 @@ async def test_leader_with_a_tenth_of_a_core_hands_over(controller):
         await send_queries(controller, [leader], rate=200, duration=MAX_STALL)
     assert leader.replica.log.reported_impairment is Impairment.CPU_STARVED
     assert not leader.is_leader
+    assert any("this peer is impaired" in each for each in leader.peer.get_status().warnings)
     leader.process.set_cpu_share(1.0)
     await asyncio.sleep(3)  # Until the shedding has ended.
 
@@ -246,3 +247,21 @@ async def test_general_overload_demotes_nobody(controller):
     for node in nodes:
         node.process.set_cpu_share(1.0)
     await asyncio.sleep(3)  # Until the shedding has ended.
+
+
+@pytest.mark.parametrize("delay", [0.5, 2.0, 4.9])
+def test_learner_that_dies_after_the_voters_of_its_host_is_not_promoted(delay):
+    async def run_steps(controller):
+        exchange = controller.exchange
+        await asyncio.sleep(10)
+        leader, *followers = get_voters(controller)
+        hosts = [node.host for node in followers if node.host is not leader.host]
+        nodes = [n for n in exchange.nodes.values() if n.host is max(hosts, key=hosts.count)]
+        for node in sorted(nodes, key=lambda node: node not in followers):
+            await asyncio.sleep(0 if node in followers else delay)
+            node.kill()
+        await asyncio.sleep(12)
+        assert [node.is_running for node in get_voters(controller)] == [True] * 5
+        await controller.update_key(get_key(controller), leader)
+
+    run_script(run_steps, (9,), peers_per_host=3)

@@ -144,6 +144,11 @@ class Peer:
 
     def _list_warnings(self) -> tuple[str, ...]:
         messages = [get_message() for get_message in self.process_warnings]
+        replica = self.membership.replica
+        if replica and (impairment := replica.log.verdict or replica.log.reported_impairment):
+            messages.append(f"this peer is impaired: {impairment.describe()}")
+        if duplicate := self.membership.get_duplicate_error():
+            messages.append(str(duplicate))
         if replica := self.membership.replica:
             messages += replica.space.warning.message, replica.log.download_warning.message
         return tuple(filter(None, messages))
