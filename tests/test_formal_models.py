@@ -13,6 +13,7 @@ pytestmark = pytest.mark.skipif(
 
 BOUNDS = {
     "leases": "TERMS=2 ENTRIES=2 LEASE=1 REQUESTS=1 DELAYED_STATUSES=0 RESTARTS=0",
+    "release": "TERMS=2 REQUESTS=2 SLOTS=1 RESTARTS=1",
     "watermark": "IDS=3 STATES=1",
     "disks": "PEERS=3 SLOTS=3 FAULTY=1 ENTRIES=5 FAULTS=1",
     "forks": "LENGTH=3",
