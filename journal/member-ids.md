@@ -41,6 +41,7 @@ Three rules are simpler than first planned:
   and needed an operator. The tombstone now names the winner, and that vote does not count as a lost disk.
 - A snapshot had to include the receiver's admission. After a power cut the leader has applied less than that, and cannot
   commit without the receiver. The limit is gone.
+- A leader named a snapshot's source by its id, for which an old log has no address. Simulator seed 166 never converged.
 - The reconfigurator started once the recovery entry was applied, and planned from a configuration that the next entry
   replaced. A leader now serves only after that entry.
 - A bootstrap with 1 of 5 founders left never committed: lease deadlines need 3 institutions' clocks, and only one was there.

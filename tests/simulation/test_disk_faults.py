@@ -114,6 +114,21 @@ async def test_power_cut_of_the_whole_exchange_copies_no_snapshot(controller):
     assert all(node.is_ready and len(get_recoveries(node)) == 1 for node in nodes)
 
 
+@define_script_test(9)
+async def test_old_disk_fetches_a_snapshot_from_a_member_that_its_log_does_not_list(controller):
+    nodes = list(controller.exchange.nodes.values())
+    node, image = nodes[-1], nodes[-1].drive.image
+    cut_power(nodes)
+    start_nodes(nodes)
+    await asyncio.sleep(15)
+    node.kill()
+    node.drive.restore(image)
+    with mock.patch("topicring.raft.driver.transfer._MIN_DELEGATED_BYTES", 0):
+        node.start()
+        await asyncio.sleep(10)
+        assert node.is_ready
+
+
 @pytest.mark.parametrize("peer_count", [3, 5])
 @pytest.mark.parametrize("delay", [0.0, 0.05, 0.5])
 def test_peer_that_reboots_just_after_replacing_its_lost_disk(peer_count, delay):

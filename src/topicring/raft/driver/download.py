@@ -112,14 +112,14 @@ class SnapshotDownloader:
         )
         leader = self._get_peer(leader_id)
         reply = await endpoint.call(leader, CHOOSE_SOURCE, request, self._stall_timeout)
-        if reply.source_id is None:
+        if (source := reply.source) is None:
             self._warn_about_capacity(reply.size, memory_bytes, disk_bytes)
             await asyncio.sleep(_CAPACITY_RETRY_DELAY)
             return None
-        self._avoided_ids.append(reply.source_id)  # Until an install succeeds.
+        self._avoided_ids.append(source.id)  # Until an install succeeds.
         first_request = ChunkRequest(
             group_id=identity.group_id,
-            receiver_id=reply.source_id,
+            receiver_id=source.id,
             sender_id=identity.member_id,
             transfer_id=generate_id(self._runtime.rng),
             term=reply.term,
@@ -128,7 +128,8 @@ class SnapshotDownloader:
             offset=0,
             max_bytes=MIN_CHUNK_BYTES,
         )
-        snapshot = await self._receive_chunks(spool, self._get_peer(reply.source_id), first_request)
+        peer = self._messenger.get_peer(source.id) or source.peer
+        snapshot = await self._receive_chunks(spool, peer, first_request)
         if self._installs and reply.size.memory_bytes >= MIN_RECORDED_MEMORY_BYTES:
             await self._save_installs(_UnfinishedInstalls(self._installs.count + 1, memory_bytes))
         return snapshot

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from topicring.model.ring import GroupId, MemberId
+from topicring.model.ring import GroupId, Member, MemberId
 from topicring.raft.core.forks import Stamp
 from topicring.raft.core.messages import Message
 from topicring.raft.core.state import SnapshotPoint
@@ -31,7 +31,8 @@ class SourceRequest(msgspec.Struct, frozen=True, array_like=True):
 
 
 class SourceReply(msgspec.Struct, frozen=True, array_like=True):
-    source_id: MemberId | None  # None if the state does not fit.
+    # None if the state does not fit. The sender's log may be too old to list it.
+    source: Member | None
     term: int
     min_index: int  # The leader's log continues from here.
     size: StateSize

@@ -139,7 +139,7 @@ class SnapshotSource:
             )
 
         members = [each.member for each in (leader.tracker.own, *followers)]
-        return SourceReply(min(members, key=rank_source).id, local.term, local.log.base_index, size)
+        return SourceReply(min(members, key=rank_source), local.term, local.log.base_index, size)
 
     async def serve_chunk(self, request: ChunkRequest) -> Chunk:
         transfer = self._find_transfer(request) or self._begin_transfer(request)
