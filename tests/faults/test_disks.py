@@ -10,7 +10,7 @@ import sqlite3
 import psutil
 import pytest
 
-from tests.faults.exchange import get_followers, wait_until
+from tests.faults.exchange import get_followers, run_command, wait_until
 
 
 def delete_watermark(exchange, name):
@@ -138,3 +138,25 @@ async def test_full_disk_does_not_count_as_a_copy(start_exchange):
     await wait_until(lambda: exchange.is_unready(name), f"{name} fails /readyz")
     limit_file_size(exchange, name, resource.RLIM_INFINITY)
     await exchange.verify_promises()
+
+
+async def test_deleted_directory_does_not_count_as_a_copy(start_exchange):
+    exchange = await start_exchange(3, has_load=False)
+    [key_range] = await exchange.wait_until_healthy()
+    name = get_followers(key_range)[0]
+    exchange.wipe_disks(name)
+    write = await exchange.recorder.send_write([exchange.workload.create_row()], timeout_ms=2000)
+    assert write.status in (503, 504)
+    await wait_until(lambda: exchange.is_unready(name), f"{name} fails /readyz")
+    assert "was deleted" in (await exchange.fetch_status(name))["unready_reason"]
+
+
+async def test_second_process_exits_and_leave_removes_the_watermark(start_exchange, tmp_path):
+    exchange = await start_exchange(4, has_load=False)
+    peer = exchange.cluster.peers[3]
+    options = "--data-dir", tmp_path / "clone", "--pid-file", tmp_path / "pid"
+    with pytest.raises(RuntimeError, match="same credentials"):
+        await run_command(*options, program=peer.command)
+    assert peer.find_watermark_path().exists()
+    await exchange.remove_peer(peer.name)
+    assert not peer.find_watermark_path().exists()

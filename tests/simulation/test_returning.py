@@ -8,7 +8,7 @@ from tests.simulation.script import define_script_test
 from topicring.balancing import placement
 from topicring.balancing.placement import ABSENT_AFTER
 from topicring.raft.core import tracker
-from topicring.raft.driver import snapshots
+from topicring.raft.driver import download
 
 _ABSENCE = ABSENT_AFTER + 10.0
 
@@ -30,10 +30,10 @@ def get_published_names(controller):
 @contextlib.contextmanager
 def expect_no_copy(nodes):
     identities = [node.stored_identity for node in nodes]
-    with mock.patch.object(snapshots, "fetch_snapshot", wraps=snapshots.fetch_snapshot) as fetch:
+    with mock.patch.object(download, "fetch_chunks", wraps=download.fetch_chunks) as fetch:
         yield
     assert [node.stored_identity for node in nodes] == identities
-    copying_names = {call.args[0].local.name for call in fetch.call_args_list}
+    copying_names = {call.args[1].local.name for call in fetch.call_args_list}
     assert copying_names.isdisjoint(node.name for node in nodes)
 
 

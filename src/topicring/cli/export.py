@@ -22,6 +22,7 @@ from topicring.cli.terminal import print_json, print_line
 from topicring.client.files.exporting import export_descriptors, open_atomically
 from topicring.client.files.formats import GZIP_SUFFIXES, FileFormat
 from topicring.client.sync_client import Client
+from topicring.runtime.files import is_directory
 
 
 @click.command("export")
@@ -81,7 +82,7 @@ def _compress_output(file: BinaryIO) -> BinaryIO:
 
 @contextlib.contextmanager
 def _open_output(path: Path) -> Iterator[BinaryIO]:
-    if not path.parent.is_dir():
+    if not is_directory(path.parent):
         raise click.BadParameter(f"{str(path.parent)!r} is not a directory", param_hint="--output")
     # As an exception, SIGTERM also removes the partial file or marks the stream as failed.
     previous_handler = signal.signal(signal.SIGTERM, signal.default_int_handler)

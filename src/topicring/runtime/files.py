@@ -41,6 +41,10 @@ def is_directory(path: Path) -> bool:
     return (status := find_status(path)) is not None and stat.S_ISDIR(status.st_mode)
 
 
+def is_regular_file(path: Path) -> bool:
+    return (status := find_status(path)) is not None and stat.S_ISREG(status.st_mode)
+
+
 def is_file_at_path(opened: os.stat_result, path: Path) -> bool:
     """Return False if an open file was deleted, moved, replaced or hidden by a mount."""
     return (status := find_status(path)) is not None and os.path.samestat(opened, status)

@@ -14,7 +14,7 @@ from topicring.client.files.formats import FileFormat, ProgressCallback, ignore_
 from topicring.client.files.listing import list_batches
 from topicring.client.sync_client import Client
 from topicring.model.api import Descriptor
-from topicring.runtime.files import open_replacement, sync_directory
+from topicring.runtime.files import is_regular_file, open_replacement, path_exists, sync_directory
 
 # Invalid at the end of every format: it is not JSON, has too few cells, and is no Parquet footer.
 _FAILURE_MARKER = b"\nEXPORT FAILED\n"
@@ -55,7 +55,7 @@ def export_descriptors(
 @contextlib.contextmanager
 def open_atomically(path: Path) -> Iterator[BinaryIO]:
     """Yield a stream whose content replaces `path` only if the block succeeds."""
-    if path.exists() and not path.is_file():  # A device or FIFO must not be replaced.
+    if path_exists(path) and not is_regular_file(path):  # A device or FIFO must not be replaced.
         with path.open("wb") as stream:
             yield stream
         return
@@ -63,7 +63,7 @@ def open_atomically(path: Path) -> Iterator[BinaryIO]:
     # After SIGKILL this file remains, but its suffix is not that of a readable format.
     partial_path = path.with_name(f".{path.name}.{secrets.token_hex(4)}.partial")
     with open_replacement(path, partial_path) as stream:
-        if path.exists():
+        if path_exists(path):
             shutil.copymode(path, partial_path)
         yield stream
     try:

@@ -5,6 +5,7 @@ import re
 from pathlib import Path
 
 from topicring.client.files.formats import ReadOptions
+from topicring.runtime.files import is_regular_file
 
 HEAD_BYTES = 512
 GZIP_SIGNATURE = b"\x1f\x8b"
@@ -52,7 +53,7 @@ def describe_mismatch(head: bytes, options: ReadOptions) -> str | None:
 
 def describe_unsupported_file(path: Path) -> str | None:
     """Return why no reader can read `path`, if that is known."""
-    if not path.is_file():
+    if not is_regular_file(path):
         return None
     with path.open("rb") as stream:
         return _describe_unsupported_format(stream.read(HEAD_BYTES))

@@ -183,7 +183,10 @@ class ReplicaStore:
                 # The sync of a deleted file succeeds, but is no copy.
                 for path, status in self._files.items():
                     if not files.is_file_at_path(status, path):
-                        raise DiskFailedError(f"{path} was deleted, replaced or unmounted")
+                        raise DiskFailedError(
+                            f"{path} was deleted, replaced or unmounted; restore its volume, "
+                            "and restart the peer"
+                        )
             except Exception:
                 # After a failed fsync, a later one may succeed without writing the lost pages.
                 self.close()

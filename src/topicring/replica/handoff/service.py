@@ -13,7 +13,7 @@ from topicring.replica.handoff.messages import (
     StepReply,
     StepRequest,
 )
-from topicring.replica.handoff.steps import Handoff, Reserve, Seal
+from topicring.replica.handoff.steps import Handoff, Reserve, Seal, Stage
 from topicring.replica.messages import Redirect
 from topicring.replica.replica import Replica
 from topicring.replica.service import ReplicaService
@@ -47,6 +47,8 @@ class HandoffService:
             return self._service.redirect_to_leader(request.group_id)
         if isinstance(request.step, Reserve) and await self._is_fenced(request.step.handoff):
             return StepReply(False, replica.build_record())
+        if isinstance(request.step, Reserve | Stage):
+            replica.space.check_room()
         voter_count = sum(member.is_voter for member in replica.log.configuration.members)
         if isinstance(request.step, Seal) and voter_count < VOTER_COUNT:
             return StepReply(False, replica.build_record())

@@ -31,7 +31,16 @@ async def checkpoint_unsynced_entries(disk):
     stored = await disk.load()
     mark_acknowledgement("load")
     log = EntryLog(stored.snapshot.point, [])
-    local = LocalState(IDENTITY.member_id, stored.hard_state, log, Timing(), random.Random(1), 0.0)
+    local = LocalState(
+        IDENTITY.member_id,
+        stored.hard_state,
+        log,
+        Timing(),
+        random.Random(1),
+        lambda: 0.0,
+        0.0,
+        peer=PeerInfo("follower", "", "", ""),
+    )
     writer = LogWriter(disk, stored, Node(local, 0.0), lambda: mark_acknowledgement("sync"), print)
     log.append(build_entries(2, 5))
     await writer.save_checkpoint(Snapshot(log.get_point(4), [b"state"]))
