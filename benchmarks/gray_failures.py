@@ -89,9 +89,15 @@ class Exchange:
     def add_rule(self, host, rule):
         self.run_on_host(host, f"nft add rule inet filter {rule}")
 
+    def issue_credentials(self, host):
+        """Leases need 5 institutions, except in release 0.3, which has no such option."""
+        has_option = "--institution" in self.run_command("issue-peer", "--help").stdout
+        options = ["--institution", f"institution{host}"] if has_option else []
+        self.run_command("issue-peer", "--name", f"p{host}", *options)
+
     def add_peer(self, host):
         self.add_host(host)
-        self.run_command("issue-peer", "--name", f"p{host}")
+        self.issue_credentials(host)
         self.start_peer(host)
 
     def start_peer(self, host, name=None):
@@ -339,7 +345,7 @@ def run_mtu_black_hole(exchange):
         run_shell(f"ip link set v{host} mtu 9000")
         exchange.run_on_host(host, "ip link set eth0 mtu 9000")
     exchange.add_rule(10, "input 'meta length > 4000 drop'")
-    exchange.run_command("issue-peer", "--name", "p10")
+    exchange.issue_credentials(10)
     with exchange.measure_writes(1, 30):
         exchange.start_peer(10)
     print("  voters:", [entry.voters for entry in exchange.connect(1).get_ring().ranges])

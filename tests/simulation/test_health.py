@@ -261,7 +261,9 @@ def test_learner_that_dies_after_the_voters_of_its_host_is_not_promoted(delay):
             await asyncio.sleep(0 if node in followers else delay)
             node.kill()
         await asyncio.sleep(12)
-        assert [node.is_running for node in get_voters(controller)] == [True] * 5
+        assert len(get_voters(controller)) == 5 and set(nodes).isdisjoint(get_voters(controller))
         await controller.update_key(get_key(controller), leader)
+        for node in nodes:
+            node.start()
 
     run_script(run_steps, (9,), peers_per_host=3)

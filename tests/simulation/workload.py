@@ -121,11 +121,14 @@ class Workload:
         start = bisect.bisect_left(keys, self._choose_key())
         keys = keys[start : start + self._rng.randint(*_LARGE_DELETION_KEY_COUNTS)]
         await self._send_write(self.client.create_deletion(keys, None), read_count=4)
-        publisher = self.client.origins[keys[0]][0]
-        keys = [key for key in keys if self.client.origins[key][0] == publisher]
-        vectors = [self._history.get_vector(key) for key in keys]
-        sources = [self.client.origins[key][1] for key in keys]
-        await self._send_write(self.client.create_registration(publisher, vectors, sources))
+        origins = self.client.origins
+        publishers = list(dict.fromkeys(origins[key][0] for key in keys))
+        # With a fixed key set, no range may stay much smaller than the others.
+        for publisher in publishers if self._exchange.scenario.is_key_set_fixed else publishers[:1]:
+            own_keys = [key for key in keys if origins[key][0] == publisher]
+            vectors = [self._history.get_vector(key) for key in own_keys]
+            sources = [origins[key][1] for key in own_keys]
+            await self._send_write(self.client.create_registration(publisher, vectors, sources))
 
     async def _delete_as_other_publisher(self):
         await self.client.delete_as_other_publisher(self._choose_key())
