@@ -3,6 +3,7 @@
 import functools
 import math
 from bisect import bisect_left
+from types import SimpleNamespace
 
 import numpy as np
 
@@ -75,6 +76,10 @@ class ModelWorkload:
     def count_rows(self, interval):
         samples = self._find_samples(interval)
         return int(self._rows_below[samples.stop] - self._rows_below[samples.start])
+
+    def sample_rows(self, interval, count):
+        """The model's rows all have one size."""
+        return SimpleNamespace(offsets=np.arange(count + 1), dimensions=16)
 
     def get_key_at_rank(self, interval, rank):
         row = self._rows_below[self._find_samples(interval).start] + rank
