@@ -35,8 +35,6 @@ GROUP_SIZE = 10
 
 
 class ReplayEndpoint:
-    local = PeerInfo("coordinator", "", "host", "region")
-
     def __init__(self, tables):
         self.overload = OverloadMonitor(SystemRuntime())
         self._tables = tables
@@ -87,7 +85,9 @@ def build_range_map(intervals):
     range_map = RangeMap()
     for group_id, interval in enumerate(intervals):
         members = tuple(
-            Member(index, PeerInfo(f"peer-{group_id}-{index}", "", "host", "region"), True)
+            Member(
+                index, PeerInfo(f"peer-{group_id}-{index}", "", "host", "region"), True, slot=index
+            )
             for index in range(GROUP_SIZE)
         )
         range_map.merge_record(RangeRecord(group_id, interval, 1, 1, members, 1, 1, 0, RangeLoad()))
@@ -114,8 +114,9 @@ def main(profile, descriptors, ranges):
     queries = list(generate_vectors(profile, QUERY_COUNT, seed=2))
     tables = build_tables(manifest, vectors, ranges)
     grid, partition = Grid(DIMENSIONS, manifest.bounds), build_partition(manifest, list(tables))
-    gossip = SimpleNamespace(range_map=build_range_map(tables))
-    coordinator = Coordinator(SystemRuntime(), ReplayEndpoint(tables), manifest, gossip)
+    gossip, endpoint = SimpleNamespace(range_map=build_range_map(tables)), ReplayEndpoint(tables)
+    endpoint.local = gossip.range_map.routes[0].record.members[0].peer
+    coordinator = Coordinator(SystemRuntime(), endpoint, manifest, gossip)
 
     def compute_bounds():
         for query in queries:

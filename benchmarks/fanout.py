@@ -22,20 +22,25 @@ from benchmarks.distributions import DISTRIBUTIONS
 from tests.batches import encode_vectors
 from tests.unit.balancing import model_workload
 from tests.unit.balancing.ring_model import RingModel
-from topicring.coordinator.coverage import build_partition
+from topicring.coordinator.coverage import Coverage, build_partition
 from topicring.coordinator.prediction import RadiusPredictor
 from topicring.coordinator.search import SearchPlan, SpeculativeSearchPlan
 from topicring.curve.interval import DIGEST_BYTES, KEY_BYTES
 from topicring.index.landmarks import (
     LANDMARK_K,
     choose_landmarks,
+    compute_radius_factor,
     encode_landmarks,
     estimate_radius,
 )
 from topicring.model.grid import build_grid, fit_manifest
 from topicring.model.manifest import MAX_SAMPLE_ROWS, Manifest
 from topicring.oracle.search import find_nearest_rows
-from topicring.replica.landmarks import SAMPLE_ROWS_PER_LANDMARK, compute_landmark_count
+from topicring.replica.landmarks import (
+    CALIBRATION_ROW_COUNT,
+    SAMPLE_ROWS_PER_LANDMARK,
+    compute_landmark_count,
+)
 
 GROUP_SIZE = 10
 MODEL_KEYS_PER_RANGE = 2000
@@ -98,7 +103,11 @@ def build_landmarks(range_count, vectors, owners, range_index):
     rows, count = vectors[owners == range_index], compute_landmark_count(range_count)
     points = choose_landmarks(rows[: SAMPLE_ROWS_PER_LANDMARK * count], count)
     found = find_nearest_rows([rows], points, LANDMARK_K, thread_count=1)
-    return encode_landmarks(points, [max(each.values()) ** 0.5 for each in found], is_cosine=False)
+    data = encode_landmarks(points, [max(each.values()) ** 0.5 for each in found], is_cosine=False)
+    queries = rows[-CALIBRATION_ROW_COUNT:]
+    found = find_nearest_rows([rows], queries, LANDMARK_K + 1, thread_count=1)
+    radii = [max(each.values()) ** 0.5 for each in found]
+    return data, compute_radius_factor(queries, radii, data, is_cosine=False)
 
 
 def group_hits(manifest, partition, squares, owners):
@@ -144,13 +153,14 @@ def measure_ring(manifest, ranges, vectors, queries, nearest, threads):
         queries, homes, home_answers, nearest, strict=True
     ):
         hits = group_hits(manifest, partition, home_answer | expected, owners)
-        plan = SearchPlan(context, query.tobytes(), k)
-        result = predicted_result = run_plan(plan, hits, expected.keys())
-        estimate = estimate_radius(query.tobytes(), landmarks[home], manifest.metric == "cosine")
-        if distribution := predictor.predict_radius(k, estimate):
-            plan = SpeculativeSearchPlan(context, query.tobytes(), k, distribution)
-            predicted_result = run_plan(plan, hits, expected.keys())
-        predictor.record_radius(k, estimate, plan.radius)
+        plan = SearchPlan(context, Coverage(query.tobytes()), k)
+        result = run_plan(plan, hits, expected.keys())
+        (data, factor), is_cosine = landmarks[home], manifest.metric == "cosine"
+        estimate = factor ** (1 + is_cosine) * estimate_radius(query.tobytes(), data, is_cosine)
+        predicted_radius = predictor.predict_radius(k, estimate)
+        plan = SpeculativeSearchPlan(context, Coverage(query.tobytes()), k, predicted_radius)
+        predicted_result = run_plan(plan, hits, expected.keys())
+        predictor.record_radius(k, predicted_radius, plan.radius)
         results.append(result + predicted_result)
         final_radii.append([plan.radius])
     counts, rounds, predicted_counts, predicted_rounds = np.transpose(results)

@@ -13,8 +13,10 @@ from topicring.curve.interval import Interval
 from topicring.gossip.gossip import Gossip
 from topicring.model.manifest import Manifest
 from topicring.model.read_policy import ReadPolicy
+from topicring.routing import replicas
+from topicring.routing.breaker import BreakerTable
 from topicring.routing.dials import DialBudget
-from topicring.routing.outages import OutageTable
+from topicring.routing.hedging import HedgeDelay, RetryBudget
 from topicring.routing.relay import RelayPolicy
 from topicring.routing.selector import ReplicaSelector
 from topicring.routing.token_bucket import TokenBucket
@@ -25,6 +27,9 @@ from topicring.transport.endpoint import Endpoint
 
 # Enough to pass two dead replicas and one redirect without a delay.
 IMMEDIATE_RETRY_COUNT = 3
+# On a local network, shorter delays are the jitter of the scheduler.
+MIN_SEARCH_HEDGE_DELAY = 0.01
+MIN_SCAN_HEDGE_DELAY = 0.2
 MIN_BACKOFF = 0.01
 MAX_BACKOFF = 0.32
 REFRESH_TIMEOUT = 1.0
@@ -56,8 +61,15 @@ class CoordinatorContext:
         self.read_policy = read_policy
         self.witnesses = WitnessPool(runtime, endpoint, read_clock)
         self.radius_predictor = RadiusPredictor()
-        self.landmarks = LandmarkCache(runtime, endpoint, manifest, self.range_map, self.selector)
-        self.outages = OutageTable(self.range_map)
+        self.replicas = replicas.ReplicaSelector(endpoint, self.topology)
+        self.landmarks = LandmarkCache(
+            runtime, endpoint, manifest, self.range_map, self.replicas, read_policy
+        )
+        self.search_hedge_delay = HedgeDelay(MIN_SEARCH_HEDGE_DELAY)
+        self.large_search_hedge_delay = HedgeDelay(MIN_SEARCH_HEDGE_DELAY)
+        self.scan_hedge_delay = HedgeDelay(MIN_SCAN_HEDGE_DELAY)
+        self.retry_budget = RetryBudget(runtime.get_time())
+        self.breakers = self.outages = BreakerTable(self.range_map)
         self.tasks = TaskSet()
         self._partition: Geometry | None = None
         self._layout_version = self.range_map.layout_version
@@ -76,11 +88,6 @@ class CoordinatorContext:
             self._partition = build_partition(self.manifest, ranges, self._partition)
             self._layout_version = self.range_map.layout_version
         return self._partition
-
-    def should_predict(self, service_time: float) -> bool:
-        """Return whether a saved round trip is worth more calls that each take `service_time`."""
-        mode = self.read_policy.radius_prediction
-        return service_time < self.selector.local_round_trip if mode == "auto" else mode == "always"
 
     def start_refresh(self, interval: Interval) -> asyncio.Task[None]:
         """Ask other peers who holds `interval`. Concurrent requests share the returned task."""

@@ -1,7 +1,6 @@
 """The entry point for the requests that a peer serves on behalf of the whole exchange."""
 
 from collections.abc import Sequence
-from functools import partial
 
 import numpy as np
 from numpy.typing import NDArray
@@ -26,12 +25,8 @@ from topicring.model.errors import TopicringError
 from topicring.model.manifest import Manifest
 from topicring.model.read_policy import DEFAULT_READ_POLICY, ReadPolicy
 from topicring.replica.messages import ScanRequest
-from topicring.routing.hedging import HedgePolicy
 from topicring.runtime.environment import Runtime
 from topicring.transport.endpoint import Endpoint
-
-MIN_SEARCH_HEDGE_DELAY = 0.008
-MIN_SCAN_HEDGE_DELAY = 0.2
 
 
 def warm_up_kernels(manifest: Manifest) -> None:
@@ -54,14 +49,11 @@ class Coordinator:
         )
         self.admission = self._context.admission
         self.witnesses = self._context.witnesses
-        self._search_hedging = HedgePolicy(MIN_SEARCH_HEDGE_DELAY, runtime.get_time())
-        self._scan_hedging = HedgePolicy(MIN_SCAN_HEDGE_DELAY, runtime.get_time())
 
     def start(self) -> None:
         context = self._context
-        may_predict = partial(context.should_predict, MIN_SEARCH_HEDGE_DELAY)
         context.tasks.spawn(maintain_links(context))
-        context.tasks.spawn(context.landmarks.maintain_entries(may_predict))
+        context.tasks.spawn(context.landmarks.maintain_entries())
 
     async def close(self) -> None:
         await self._context.tasks.close()
@@ -70,7 +62,7 @@ class Coordinator:
         self, vector: bytes | NDArray[np.float32], k: int, timeout: float
     ) -> QueryAnswer:
         """Return the top `k` for the canonical `vector`. UnavailableError if no range answers."""
-        return await run_search(self._context, self._search_hedging, bytes(vector), k, timeout)
+        return await run_search(self._context, bytes(vector), k, timeout)
 
     async def register(
         self,
@@ -102,7 +94,7 @@ class Coordinator:
     async def get_descriptor(self, key: bytes, timeout: float) -> DescriptorBatch:
         """Return the row with `key`, or an empty batch. UnavailableError if that is unknown."""
         request = ScanRequest(Interval(key, increment_key(key)), 1, None, None, timeout)
-        rows, _ = await run_scan(self._context, self._scan_hedging, request)
+        rows, _ = await run_scan(self._context, request)
         return rows
 
     async def list_descriptors(
@@ -110,4 +102,4 @@ class Coordinator:
     ) -> tuple[DescriptorBatch, bytes | None]:
         """Return a page of at most `limit` matches, and the `start` of the next page if any."""
         request = ScanRequest(Interval(start, KEY_SPACE_END), limit, publisher, source, timeout)
-        return await run_scan(self._context, self._scan_hedging, request)
+        return await run_scan(self._context, request)

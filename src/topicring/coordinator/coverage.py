@@ -1,6 +1,7 @@
 """The coverage proof: an answer is exact once every key is answered for or beyond the radius."""
 
-from collections.abc import Iterator, Sequence
+import math
+from collections.abc import Sequence
 
 from topicring.curve.geometry import Geometry
 from topicring.curve.interval import KEY_SPACE, Interval
@@ -22,7 +23,7 @@ class Coverage:
 
     def __init__(self, vector: bytes) -> None:
         self.answers: list[Interval] = []  # The caller appends each answered interval.
-        self._vector = vector
+        self.vector = vector
         self._answered = IntervalSet()  # The union of the first `_merged_count` answers.
         self._merged_count = 0
         self._partition: Geometry | None = None
@@ -57,16 +58,26 @@ class Coverage:
                         return uncovered
         return uncovered
 
-    def iterate_bounds(self, partition: Geometry) -> Iterator[float]:
-        """Return the bounds of all intervals of `partition`, in ascending order."""
-        self._rank_intervals(partition)
-        return map(self._bounds.__getitem__, self._order)
+    def find_home(self, partition: Geometry) -> Interval:
+        """Return the interval of `partition` with the lowest bound."""
+        if partition is not self._partition:
+            self._rank_intervals(partition)
+        return partition.intervals[self._order[0]]
+
+    def find_nearest(self, partition: Geometry, radius: float) -> tuple[list[Interval], float]:
+        """Return the home interval and the others within `radius`, and the bound of the next."""
+        nearest = [self.find_home(partition)]
+        for rank in range(1, len(self._order)):
+            if self._bounds[index := self._order[rank]] > radius:
+                return nearest, self._bounds[index]
+            nearest.append(partition.intervals[index])
+        return nearest, math.inf
 
     def _rank_intervals(self, partition: Geometry) -> None:
-        self._bounds, self._order = partition.rank_intervals(self._vector)
+        self._bounds, self._order = partition.rank_intervals(self.vector)
         self._partition = partition
 
     def _compute_part_bound(self, partition: Geometry, part: Interval) -> float:
         if part not in self._part_bounds:
-            self._part_bounds[part] = partition.compute_bound(self._vector, part)
+            self._part_bounds[part] = partition.compute_bound(self.vector, part)
         return self._part_bounds[part]

@@ -8,23 +8,24 @@ whose preferred replicas are idle and answer in time never creates its `Failover
 import asyncio
 import math
 from collections.abc import Sequence
-from functools import cached_property
 from typing import Generic, Protocol, TypeVar
 
 import msgspec
 
 from topicring.coordinator.context import CoordinatorContext
-from topicring.coordinator.failover import MIN_FAILOVER_DELAY, Failover, Subrequest
+from topicring.coordinator.failover import Failover, Subrequest
 from topicring.coordinator.leases import LeaseVerifier
 from topicring.curve.interval import Interval
 from topicring.model.clocks import LeaseMode
-from topicring.model.errors import TopicringError
+from topicring.model.errors import OverloadedError, TopicringError
 from topicring.model.ring import PeerInfo, RangeRecord
 from topicring.replica.messages import Redirect, ScanReply, ScanRequest, SearchReply, SearchRequest
-from topicring.routing.hedging import HedgePolicy
+from topicring.routing.hedging import HedgeDelay
 from topicring.transport.method import Method
 
 MAX_STALL_DELAY = 0.25
+# A peer that reaches none of this many ranges is probably cut off, and asks no further ones.
+MAX_UNANSWERED_RANGES = 8
 # A call outlives a shorter deadline, because its expiry makes the endpoint suspect the replica.
 MIN_CALL_TIMEOUT = 1.0
 TIMER_RESOLUTION = 0.001
@@ -51,8 +52,8 @@ class ReadPlan(Protocol[Request, Reply]):
 class _Attempt(msgspec.Struct, gc=False):
     subrequest: Subrequest
     peer: PeerInfo
-    earliest_reply_time: float
-    round_number: int
+    record: RangeRecord
+    send_time: float
 
 
 class Fanout(Generic[Request, Reply]):
@@ -60,19 +61,20 @@ class Fanout(Generic[Request, Reply]):
         self,
         context: CoordinatorContext,
         plan: ReadPlan[Request, Reply],
-        hedging: HedgePolicy,
+        hedge_delay: HedgeDelay,
         timeout: float,
     ) -> None:
         self.contacted_names: set[str] = set()
-        self.round_count = 0  # The longest chain of sequential calls that has completed.
+        self.round_count = 0  # The longest chain of sequential batches that has a result.
         self._context = context
         self._plan = plan
-        self._hedging = hedging
+        self._hedge_delay = hedge_delay
         self._start_time = context.runtime.get_time()
         self._deadline = self._start_time + timeout
         self._stall_delay = min(timeout / 8, MAX_STALL_DELAY)
         self._subrequests: dict[Interval, Subrequest] = {}
         self._has_reply = False
+        self._failover: Failover | None = None
         self._is_quorum_read = context.read_policy.uses_quorum_reads
         self._verifier: LeaseVerifier[tuple[_Attempt, Reply]] | None = None
         self._result: asyncio.Future[list[Interval]] = context.loop.create_future()
@@ -81,11 +83,7 @@ class Fanout(Generic[Request, Reply]):
 
     @property
     def last_failure(self) -> str:
-        return self._failover.last_failure
-
-    @cached_property
-    def _failover(self) -> Failover:
-        return Failover(self._context, self._hedging, self._start_time, self._deadline)
+        return self._ensure_failover().last_failure
 
     async def run(self) -> list[Interval]:
         """Return the intervals that the plan still needed at the deadline; normally none."""
@@ -98,28 +96,27 @@ class Fanout(Generic[Request, Reply]):
             if self._verifier is not None:
                 self._result.cancel()
                 self._verifier.close()
-            if waiters := self._context.outages.waiters:
-                waiters.pop(self._resume_after_outage, None)
+            if self._failover is not None:
+                self._failover.close()
+
+    def _ensure_failover(self) -> Failover:
+        if self._failover is None:
+            self._failover = Failover(
+                self._context, self._start_time, self._deadline, self._resume_subrequests
+            )
+        return self._failover
 
     def _advance_plan(self, now: float) -> None:
         """Make the subrequests match what the plan needs, and send the calls that are due."""
         needed = self._plan.find_needed()
         if not needed or now >= self._deadline:
-            if needed:
-                self._failover.record_deadline(self._subrequests.values(), now)
             self._result.set_result(needed)
             return
         if self._subrequests:
             unasked = self._update_subrequests(needed, now)
-            # A wider search would only add to the lag that makes the replies late.
-            is_round_over = self._is_round_over(now) and not (
-                self._subrequests and self._failover.shedding.is_lag_local(now - self._start_time)
-            )
-            batch = self._plan.select_batch(unasked, is_round_over)
+            batch = self._plan.select_batch(unasked, self._may_start_round(now))
         else:
             batch = self._plan.select_batch(needed, True)
-        if self._has_reply and self._context.outages.entries:
-            batch = self._failover.shedding.filter_batch(batch, self._subrequests)
         self._start_batch(batch, now)
         if self._verifier is not None and not self._is_quorum_read:
             self._verifier.request_readings()
@@ -134,22 +131,34 @@ class Fanout(Generic[Request, Reply]):
                 self._start_attempt(subrequest, now)
         return [interval for interval in needed if interval not in previous]
 
+    def _may_start_round(self, now: float) -> bool:
+        if not self._subrequests:
+            return True
+        if not self._has_reply and len(self._subrequests) >= MAX_UNANSWERED_RANGES:
+            return False
+        # A wider search would only add to an overload that makes the replies late.
+        is_postponed = self._context.admission.monitor.is_lagging() and (
+            now < (self._start_time + self._deadline) / 2
+        )
+        return not is_postponed and self._is_round_over(now)
+
     def _start_batch(self, batch: Sequence[Interval], now: float) -> None:
         context = self._context
-        has_reports = context.admission.monitor.reports
-        excluded_names = self._failover.shedding.admit_batch(batch, now) if has_reports else ()
-        stall_time = now + self._stall_delay
+        if has_reports := bool(context.admission.monitor.reports):
+            self._ensure_failover().admit_batch(batch, now)
+        round_number, stall_time = self.round_count + 1, now + self._stall_delay
         for interval in batch:
-            subrequest = Subrequest(interval, now, stall_time, [*excluded_names], [])
-            self._subrequests[interval] = subrequest
-            route = None if excluded_names else context.range_map.find_route(interval.start)
+            subrequest = self._subrequests[interval] = Subrequest(
+                interval, round_number, stall_time
+            )
+            route = None if has_reports else context.range_map.find_route(interval.start)
             if (
                 route
-                and route.record.group_id not in context.outages.entries
-                and (choice := context.selector.find_idle_first_choice(route.record))
+                and route.record.group_id not in context.breakers.entries
+                and (peer := context.replicas.find_idle_partner(route.record))
             ):
-                peer, latency = choice
-                self._send_call(subrequest, route.record, peer, latency, now)
+                subrequest.retry_time = now + self._hedge_delay.seconds
+                self._send_call(subrequest, route.record, peer, now)
             else:
                 self._start_attempt(subrequest, now)
 
@@ -160,33 +169,28 @@ class Fanout(Generic[Request, Reply]):
         return True
 
     def _start_attempt(self, subrequest: Subrequest, now: float) -> None:
-        if choice := self._failover.choose_replica(subrequest, now):
+        if choice := self._ensure_failover().choose_replica(subrequest, now):
             record, peer = choice
-            latency = self._context.selector.estimate_latency(peer)
-            self._send_call(subrequest, record, peer, latency, now)
-        if subrequest.outage_id is not None:
-            self._context.outages.waiters[self._resume_after_outage] = None
+            delay = self._hedge_delay.seconds
+            if not self._context.replicas.is_direct(peer):
+                delay += self._context.endpoint.get_round_trip(peer) or delay
+            subrequest.retry_time = now + delay * 2 ** len(subrequest.pending_names)
+            self._send_call(subrequest, record, peer, now)
 
-    def _resume_after_outage(self) -> None:
+    def _resume_subrequests(self) -> None:
+        """Reconsider those that have no pending call, because a circuit breaker has closed."""
         now = self._context.runtime.get_time()
         for subrequest in self._subrequests.values():
-            if subrequest.outage_id is not None:
-                subrequest.retry_time = now
+            if not subrequest.pending_names:
+                subrequest.retry_time, subrequest.call_count = now, 0
         self._arm_timer(now)
 
     def _send_call(
-        self,
-        subrequest: Subrequest,
-        record: RangeRecord,
-        peer: PeerInfo,
-        latency: float,
-        now: float,
+        self, subrequest: Subrequest, record: RangeRecord, peer: PeerInfo, now: float
     ) -> None:
-        hedge_delay = latency + self._hedging.delay
-        subrequest.retry_time = now + hedge_delay
-        subrequest.failover_time = now + max(2 * hedge_delay, MIN_FAILOVER_DELAY)
-        subrequest.tried_names.append(peer.name)
-        subrequest.pending_names.append(peer.name)
+        subrequest.call_count += 1
+        subrequest.tried_names += (peer.name,)
+        subrequest.pending_names += (peer.name,)
         self.contacted_names.add(peer.name)
         timeout = self._deadline - now
         request = self._plan.build_request(subrequest.interval, record, timeout)
@@ -200,32 +204,35 @@ class Fanout(Generic[Request, Reply]):
             request,
             max(timeout, MIN_CALL_TIMEOUT),
             self._handle_result,
-            _Attempt(subrequest, peer, now + latency, self.round_count + 1),
+            _Attempt(subrequest, peer, record, now),
         )
 
     def _ensure_verifier(self) -> LeaseVerifier[tuple[_Attempt, Reply]]:
         if self._verifier is None:
             self._verifier = LeaseVerifier(
                 self._context.witnesses,
-                self._hedging.delay,
+                self._hedge_delay.seconds,
                 self.contacted_names,
                 self._handle_verdict,
             )
         return self._verifier
 
     def _handle_result(self, attempt: _Attempt, result: Reply | Redirect | TopicringError) -> None:
-        now, subrequest = self._context.runtime.get_time(), attempt.subrequest
-        if not isinstance(result, TopicringError):
-            # Calls that lost to a hedge count too, or the percentile would miss the slow ones.
-            self._hedging.record_reply(now - attempt.earliest_reply_time)
-            if not isinstance(result, Redirect):
-                if subrequest.outage_id is not None:
-                    self._context.outages.end_outage(subrequest.outage_id)
-                if result.lease is not None and not self._result.done():
-                    subrequest.retry_time = math.inf  # The verifier hedges its own calls.
-                    verifier = self._ensure_verifier()
-                    verifier.submit_reply(attempt.peer, result.lease, (attempt, result))
-                    return
+        context = self._context
+        now = context.runtime.get_time()
+        if isinstance(result, (TopicringError, Redirect)):
+            if not isinstance(result, OverloadedError):
+                context.breakers.record_failure(attempt.record)
+        else:
+            # Calls that lost to a hedge count too, or the median would miss the slow ones.
+            self._hedge_delay.record_call(now - attempt.send_time)
+            context.retry_budget.record_reply()
+            if context.breakers.entries:
+                context.breakers.close_breaker(attempt.record.group_id)
+            if result.lease is not None and not self._result.done():
+                attempt.subrequest.retry_time = math.inf  # The verifier hedges its own calls.
+                self._ensure_verifier().submit_reply(attempt.peer, result.lease, (attempt, result))
+                return
         self._use_result(attempt, result, now)
 
     def _handle_verdict(self, leased: tuple[_Attempt, Reply], is_valid: bool) -> None:
@@ -240,26 +247,36 @@ class Fanout(Generic[Request, Reply]):
         # Only the first reply to a current subrequest is used, so answers never overlap.
         if self._result.done() or self._subrequests.get(subrequest.interval) is not subrequest:
             return
-        if attempt.round_number > self.round_count:
-            self.round_count = attempt.round_number
+        if subrequest.round_number > self.round_count:
+            self.round_count = subrequest.round_number
+        try:
+            if self._apply_result(attempt, result, now):
+                self._advance_plan(now)
+        except Exception as error:
+            self._result.set_exception(error)
+
+    def _apply_result(
+        self, attempt: _Attempt, result: Reply | Redirect | TopicringError | None, now: float
+    ) -> bool:
+        """Return whether the plan should advance now."""
+        subrequest = attempt.subrequest
         if result is None:
             self._is_quorum_read = True
-            self._failover.record_unverified_lease(subrequest, attempt.peer, now)
+            self._ensure_failover().record_unverified_lease(subrequest, attempt.peer, now)
         elif isinstance(result, TopicringError):
-            self._failover.record_error(subrequest, attempt.peer, result, now)
+            self._ensure_failover().record_error(subrequest, attempt.peer, result, now)
         elif isinstance(result, Redirect):
-            self._failover.record_redirect(subrequest, attempt.peer, result, now)
+            self._ensure_failover().record_redirect(subrequest, attempt.peer, result, now)
         else:
             try:
                 self._plan.accept_reply(subrequest.interval, result)
             except (TopicringError, ValueError) as error:
-                self._failover.record_error(subrequest, attempt.peer, error, now)
+                self._ensure_failover().record_error(subrequest, attempt.peer, error, now)
             else:
                 del self._subrequests[subrequest.interval]
                 self._has_reply = True
-                if not self._is_round_over(now):
-                    return
-        self._advance_or_fail(now)
+                return self._is_round_over(now)
+        return True
 
     def _arm_timer(self, now: float) -> None:
         """A timer that is due early stays armed, so a query without delays arms only one."""
@@ -279,10 +296,7 @@ class Fanout(Generic[Request, Reply]):
     def _handle_timer(self) -> None:
         self._timer, self._timer_time = None, math.inf
         if not self._result.done():
-            self._advance_or_fail(self._context.runtime.get_time())
-
-    def _advance_or_fail(self, now: float) -> None:
-        try:
-            self._advance_plan(now)
-        except Exception as error:
-            self._result.set_exception(error)
+            try:
+                self._advance_plan(self._context.runtime.get_time())
+            except Exception as error:
+                self._result.set_exception(error)

@@ -3,22 +3,24 @@
 import asyncio
 import contextlib
 import math
-from collections.abc import Callable
 
-from topicring.curve.geometry import Geometry
+from topicring.curve.interval import Interval
 from topicring.gossip.range_map import RangeMap
 from topicring.index.landmarks import estimate_radius
 from topicring.model.errors import TopicringError
 from topicring.model.manifest import Manifest
+from topicring.model.read_policy import ReadPolicy
 from topicring.model.ring import GroupId, RangeRecord
 from topicring.replica.landmarks import CachedLandmarks
 from topicring.replica.messages import GET_LANDMARKS
-from topicring.routing.selector import ReplicaSelector
+from topicring.routing.replicas import ReplicaSelector
 from topicring.runtime.environment import Runtime
 from topicring.transport.endpoint import Endpoint
 
+# With a shorter round trip, the additional calls cost more than the round that they save.
+MIN_ROUND_TRIP = 0.008
 CHECK_INTERVAL = 5.0
-MAX_FETCHES_PER_CHECK = 20
+MAX_FETCHES_PER_CHECK = 50
 FETCH_TIMEOUT = 5.0
 
 
@@ -30,7 +32,10 @@ class LandmarkCache:
         manifest: Manifest,
         range_map: RangeMap,
         selector: ReplicaSelector,
+        read_policy: ReadPolicy,
     ) -> None:
+        self.is_predicting = False
+        self._mode = read_policy.radius_prediction
         self._runtime = runtime
         self._endpoint = endpoint
         self._is_cosine = manifest.metric == "cosine"
@@ -38,19 +43,24 @@ class LandmarkCache:
         self._selector = selector
         self._entries: dict[GroupId, CachedLandmarks] = {}
 
-    def estimate_radius(self, vector: bytes, partition: Geometry) -> float:
-        """Return the estimate of the home range's landmarks; infinite if there are none."""
-        _, order = partition.rank_intervals(vector)
-        route = self._range_map.find_route(partition.intervals[order[0]].start)
+    def estimate_radius(self, vector: bytes, home: Interval) -> float:
+        """Return the radius that few top-20 queries at `vector` exceed; infinite if unknown."""
+        route = self._range_map.find_route(home.start)
         if route is None or (cached := self._entries.get(route.record.group_id)) is None:
             return math.inf
-        return estimate_radius(vector, cached.landmarks.data, self._is_cosine)
+        landmarks = cached.landmarks
+        return landmarks.radius_factor * estimate_radius(vector, landmarks.data, self._is_cosine)
 
-    async def maintain_entries(self, may_predict: Callable[[], bool]) -> None:
+    async def maintain_entries(self) -> None:
         """Fetch ahead of the queries, so that the first ones of a burst are predicted too."""
-        while True:
+        while self._mode != "never":
             await asyncio.sleep(CHECK_INTERVAL * self._runtime.rng.uniform(0.5, 1.5))
-            if may_predict() and not self._endpoint.overload.shed_level:
+            records = (route.record for route in self._range_map.routes)
+            self.is_predicting = (
+                self._mode == "always"
+                or self._selector.estimate_round_trip(records) > MIN_ROUND_TRIP
+            )
+            if self.is_predicting and not self._endpoint.overload.shed_level:
                 await self._update_entries()
 
     async def _update_entries(self) -> None:
@@ -68,8 +78,8 @@ class LandmarkCache:
     async def _fetch_landmarks(self, record: RangeRecord) -> None:
         """A hint is worth no handshake and no retry before the next check."""
         endpoint, now = self._endpoint, self._runtime.get_time()
-        peer = self._selector.choose_peer(record, (), now)
-        if peer and endpoint.is_connected(peer) and self._selector.is_healthy(peer, now):
+        peer = self._selector.choose_peer(record, ())
+        if peer and endpoint.is_connected(peer) and not endpoint.is_suspected(peer):
             with contextlib.suppress(TopicringError):
                 reply = await endpoint.call(peer, GET_LANDMARKS, record.group_id, FETCH_TIMEOUT)
                 self._entries[record.group_id] = CachedLandmarks(reply, now)

@@ -11,17 +11,16 @@ from topicring.model.batch import DescriptorBatch
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import RangeRecord
 from topicring.replica.messages import SCAN, ScanReply, ScanRequest
-from topicring.routing.hedging import HedgePolicy
 
 MAX_PAGE_BYTES = 8 << 20
 
 
 async def run_scan(
-    context: CoordinatorContext, hedging: HedgePolicy, request: ScanRequest
+    context: CoordinatorContext, request: ScanRequest
 ) -> tuple[DescriptorBatch, bytes | None]:
     """Return one page of matches and the key that follows it; None at the end of the key space."""
     plan = ScanPlan(context, request)
-    fanout = Fanout(context, plan, hedging, request.timeout)
+    fanout = Fanout(context, plan, context.scan_hedge_delay, request.timeout)
     if missing := await fanout.run():
         raise UnavailableError(f"range {missing[0]} is unreachable: {fanout.last_failure}")
     rows = DescriptorBatch.concatenate(plan.batches, context.manifest.dimensions)

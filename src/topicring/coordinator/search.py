@@ -11,17 +11,20 @@ import msgspec
 from topicring.coordinator.context import CoordinatorContext
 from topicring.coordinator.coverage import Coverage
 from topicring.coordinator.fanout import Fanout
-from topicring.coordinator.prediction import RadiusDistribution
 from topicring.curve.interval import Interval
 from topicring.curve.interval_set import IntervalSet
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import RangeRecord
 from topicring.replica.messages import SEARCH, RawHit, SearchReply, SearchRequest
-from topicring.routing.hedging import HedgePolicy
 
 # Until there are k hits, each round asks this many times as many ranges as the last.
 WIDENING_FACTOR = 4
 MAX_BATCH_SIZE = 1024
+# Calls for more hits than this take longer, so they have a median of their own.
+MAX_SMALL_K = 100
+# A speculative request searches at most this multiple of the predicted radius. Without a limit,
+# each range that is not needed would still find and send k hits.
+MAX_SPECULATIVE_FACTOR = 1.25
 
 
 class QueryAnswer(msgspec.Struct, frozen=True, gc=False):
@@ -34,26 +37,28 @@ class QueryAnswer(msgspec.Struct, frozen=True, gc=False):
 
 
 async def run_search(
-    context: CoordinatorContext, hedging: HedgePolicy, vector: bytes, k: int, timeout: float
+    context: CoordinatorContext, vector: bytes, k: int, timeout: float
 ) -> QueryAnswer:
-    # The hedge delay tracks the service time, queueing included, so load turns prediction off.
-    is_predicting = context.should_predict(hedging.delay)
-    estimate, distribution = math.inf, None
-    if is_predicting:
-        estimate = context.landmarks.estimate_radius(vector, context.get_partition())
-        distribution = context.radius_predictor.predict_radius(k, estimate)
-    if distribution is None:
-        plan = SearchPlan(context, vector, k)
+    coverage, predicted_radius = Coverage(vector), math.inf
+    if context.landmarks.is_predicting:
+        estimate = context.landmarks.estimate_radius(
+            vector, coverage.find_home(context.get_partition())
+        )
+        predicted_radius = context.radius_predictor.predict_radius(k, estimate)
+    if predicted_radius < math.inf:
+        plan: SearchPlan = SpeculativeSearchPlan(context, coverage, k, predicted_radius)
     else:
-        plan = SpeculativeSearchPlan(context, vector, k, distribution)
-    fanout = Fanout(context, plan, hedging, timeout)
+        plan = SearchPlan(context, coverage, k)
+    is_small = k <= MAX_SMALL_K
+    hedge_delay = context.search_hedge_delay if is_small else context.large_search_hedge_delay
+    fanout = Fanout(context, plan, hedge_delay, timeout)
     missing = []
     if await fanout.run():
         missing = list(IntervalSet(plan.find_uncovered()))
         if not plan.searched:
             raise UnavailableError(f"ranges {missing} are unreachable: {fanout.last_failure}")
-    elif is_predicting:
-        context.radius_predictor.record_radius(k, estimate, plan.radius)
+    elif predicted_radius < math.inf:
+        context.radius_predictor.record_radius(k, predicted_radius, plan.radius)
     peer_count, range_count = len(fanout.contacted_names), len(plan.searched)
     return QueryAnswer(
         plan.hits, missing, peer_count, range_count, fanout.round_count, plan.searched
@@ -65,13 +70,13 @@ class SearchPlan:
 
     method = SEARCH
 
-    def __init__(self, context: CoordinatorContext, vector: bytes, k: int) -> None:
+    def __init__(self, context: CoordinatorContext, coverage: Coverage, k: int) -> None:
         self.hits: list[RawHit] = []
         self.radius = math.inf
         self._context = context
-        self._vector = vector
+        self._vector = coverage.vector
         self._k = k
-        self._coverage = Coverage(vector)
+        self._coverage = coverage
         self.searched = self._coverage.answers
         self._batch_size = 1
 
@@ -133,14 +138,15 @@ class SpeculativeSearchPlan(SearchPlan):
     """
 
     def __init__(
-        self, context: CoordinatorContext, vector: bytes, k: int, distribution: RadiusDistribution
+        self, context: CoordinatorContext, coverage: Coverage, k: int, predicted_radius: float
     ) -> None:
-        super().__init__(context, vector, k)
+        super().__init__(context, coverage, k)
         self._batch_size = WIDENING_FACTOR
-        self._speculative_radius = distribution.speculative_radius
-        partition = context.get_partition()
-        range_count = distribution.choose_range_count(self._coverage.iterate_bounds(partition))
-        self._first_batch = self._coverage.find_uncovered(partition, math.inf, range_count)
+        self._first_batch, next_bound = coverage.find_nearest(
+            context.get_partition(), predicted_radius
+        )
+        # A radius beyond `next_bound` needs a second round anyway.
+        self._speculative_radius = min(next_bound, MAX_SPECULATIVE_FACTOR * predicted_radius)
         self._speculative_intervals = set(self._first_batch[1:])
         self._withheld_replies: dict[Interval, SearchReply] = {}
 

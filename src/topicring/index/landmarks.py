@@ -19,6 +19,8 @@ from topicring.model.vectors import Vectors
 LANDMARK_K = 20
 # At distance d from a landmark with radius r, the estimate is hypot(r, DISTANCE_WEIGHT * d).
 DISTANCE_WEIGHT = 0.5
+# The share of queries whose radius should be within the prediction.
+PREDICTED_QUANTILE = 0.98
 
 
 @compile_kernel(nogil=True)
@@ -66,6 +68,19 @@ def estimate_radius(vector: bytes, landmarks: bytes, is_cosine: bool) -> float:
         radius = np.float64(matrix[len(query), index])
         least_square = min(least_square, radius**2 + DISTANCE_WEIGHT**2 * square)
     return convert_to_distance(least_square, is_cosine)
+
+
+def compute_radius_factor(
+    queries: Vectors, radii: list[float], landmarks: bytes, is_cosine: bool
+) -> float:
+    """Return the PREDICTED_QUANTILE of the true `radii` over their estimates, or else 1."""
+    estimates = (estimate_radius(query.tobytes(), landmarks, is_cosine) for query in queries)
+    ratios = sorted(
+        radius / estimate
+        for radius, estimate in zip(radii, estimates, strict=True)
+        if radius < math.inf and 0 < estimate < math.inf
+    )
+    return ratios[int(PREDICTED_QUANTILE * len(ratios))] if ratios else 1.0
 
 
 @compile_kernel()

@@ -5,9 +5,15 @@ import math
 from typing import NamedTuple
 
 from topicring.curve.interval import KEY_SPACE
-from topicring.index.landmarks import LANDMARK_K, choose_landmarks, encode_landmarks
+from topicring.index.landmarks import (
+    LANDMARK_K,
+    choose_landmarks,
+    compute_radius_factor,
+    encode_landmarks,
+)
 from topicring.index.table import DescriptorTable
 from topicring.model.ring import RangeRecord
+from topicring.model.vectors import Vectors
 from topicring.replica.context import ReplicaContext
 from topicring.replica.messages import Landmarks
 
@@ -16,6 +22,7 @@ TOTAL_LANDMARK_COUNT = 20_000
 MIN_LANDMARK_COUNT = 64
 MAX_LANDMARK_COUNT = 1024
 SAMPLE_ROWS_PER_LANDMARK = 16
+CALIBRATION_ROW_COUNT = 200
 # Landmarks are replaced after MAX_AGE, or after MIN_AGE if the range has changed.
 MIN_AGE = 15.0
 MAX_AGE = 3600.0
@@ -51,21 +58,29 @@ class LandmarkBuilder:
         get_time = self._context.runtime.get_time
         async with self._lock:
             if self._cached is None or not self._cached.is_current(record, get_time()):
-                data = await self._build_landmarks(table)
+                data, factor = await self._build_landmarks(table)
                 row_count = record.load.descriptor_count
-                landmarks = Landmarks(record.group_id, record.generation, row_count, data)
+                landmarks = Landmarks(record.group_id, record.generation, row_count, data, factor)
                 self._cached = CachedLandmarks(landmarks, get_time())
             return self._cached.landmarks
 
-    async def _build_landmarks(self, table: DescriptorTable) -> bytes:
+    async def _build_landmarks(self, table: DescriptorTable) -> tuple[bytes, float]:
         context = self._context
         count = compute_landmark_count(len(context.directory.range_map.get_records(KEY_SPACE)))
         sample = table.sample_vectors(SAMPLE_ROWS_PER_LANDMARK * count)
         count = min(count, math.ceil(len(sample) / SAMPLE_ROWS_PER_LANDMARK))
         points = await context.runtime.run_in_worker(lambda: choose_landmarks(sample, count))
-        radii = []
-        for point in points:
-            hits = table.search(point.tobytes(), LANDMARK_K, math.inf, KEY_SPACE)
-            radii.append(hits[-1][0] if hits else math.inf)
-            await asyncio.sleep(0)  # Queries go on between the searches.
-        return encode_landmarks(points, radii, context.manifest.metric == "cosine")
+        is_cosine = context.manifest.metric == "cosine"
+        data = encode_landmarks(points, await _measure_radii(table, points, LANDMARK_K), is_cosine)
+        rows = table.sample_vectors(CALIBRATION_ROW_COUNT)
+        radii = await _measure_radii(table, rows, LANDMARK_K + 1)  # A row finds itself too.
+        return data, compute_radius_factor(rows, radii, data, is_cosine)
+
+
+async def _measure_radii(table: DescriptorTable, vectors: Vectors, k: int) -> list[float]:
+    radii = []
+    for vector in vectors:
+        hits = table.search(vector.tobytes(), k, math.inf, KEY_SPACE)
+        radii.append(hits[-1][0] if hits else math.inf)
+        await asyncio.sleep(0)  # Queries go on between the searches.
+    return radii

@@ -80,6 +80,8 @@ class Landmarks(msgspec.Struct, array_like=True, gc=False):
     generation: int
     row_count: int
     data: bytes  # See `index.landmarks`.
+    # A high percentile of the true radius over the estimate, for queries at the range's own rows.
+    radius_factor: float
 
     def __post_init__(self) -> None:
         if len(self.data) % 4:

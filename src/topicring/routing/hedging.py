@@ -1,36 +1,52 @@
-"""When a late read is sent to a second replica, and how many such duplicates are allowed."""
+"""When a late call is sent to a second member, and how many hedges and retries are allowed.
+
+See journal/routing-model.md.
+"""
+
+from collections import deque
 
 from topicring.routing.token_bucket import TokenBucket
 
-MAX_HEDGE_DELAY = 0.3
-# These factors balance when 3% of the samples are above the estimate.
-_DELAY_GROWTH = 1.3
-_DELAY_DECAY = 0.992
+# A slow minority of the members does not move the median call time, and a general overload does.
+HEDGE_FACTOR = 1.25
+MEDIAN_WINDOW = 64
+UPDATE_INTERVAL = 16
 
-TOKENS_PER_REPLY = 0.05
+# One slow host of 16 takes 7%.
+TOKENS_PER_REPLY = 0.2
 TOKENS_PER_SECOND = 2.0
-# The unreserved tokens cover the hedges for the links to one host that falls silent.
-MAX_TOKENS = 140.0
-# Only a failover to a healthy replica may spend these, so hedges never starve one.
-RESERVED_TOKENS = 80.0
+MAX_TOKENS = 100.0
 
 
-class HedgePolicy(TokenBucket):
-    """A running 97th percentile of the service time, and a token bucket for duplicates.
+class HedgeDelay:
+    """Follows the median duration of the recent calls of one kind."""
 
-    Each duplicate of an unanswered call costs one token. However slow the replicas are, duplicates
-    therefore add at most TOKENS_PER_REPLY of the answered load, plus a constant.
-    """
+    __slots__ = ("_durations", "_min_seconds", "_samples_until_update", "seconds")
 
-    def __init__(self, min_delay: float, now: float) -> None:
+    def __init__(self, min_seconds: float) -> None:
+        self.seconds = min_seconds
+        self._min_seconds = min_seconds
+        self._durations: deque[float] = deque(maxlen=MEDIAN_WINDOW)
+        self._samples_until_update = 1
+
+    def record_call(self, duration: float) -> None:
+        self._durations.append(duration)
+        self._samples_until_update -= 1
+        if not self._samples_until_update:
+            durations = sorted(self._durations)
+            self.seconds = max(HEDGE_FACTOR * durations[len(durations) // 2], self._min_seconds)
+            self._samples_until_update = min(len(durations), UPDATE_INTERVAL)
+
+
+class RetryBudget(TokenBucket):
+    """Hedges and retries add at most TOKENS_PER_REPLY of the answered calls, plus a constant."""
+
+    def __init__(self, now: float) -> None:
         super().__init__(MAX_TOKENS, TOKENS_PER_SECOND, now)
-        self.delay = min_delay  # Excludes the network round trip.
-        self._min_delay = min_delay
 
-    def record_reply(self, service_time: float) -> None:
-        # The step ignores the size of the sample, so one paused replica cannot inflate the delay.
-        if service_time > self.delay:
-            self.delay = min(self.delay * _DELAY_GROWTH, MAX_HEDGE_DELAY)
-        elif self.delay > self._min_delay:
-            self.delay *= _DELAY_DECAY
+    def record_reply(self) -> None:
         self._tokens += TOKENS_PER_REPLY
+
+    def admit_call(self, now: float, *, is_urgent: bool) -> bool:
+        """Half of the tokens are for urgent calls, so that needless hedges cannot starve them."""
+        return self.acquire_token(now, 0.0 if is_urgent else MAX_TOKENS / 2)

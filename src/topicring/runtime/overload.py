@@ -67,6 +67,9 @@ class OverloadMonitor:
         """Optional work waits for this, so that it stops before any read is shed."""
         return self.loop_lag <= TARGET_LAG / 2
 
+    def is_lagging(self) -> bool:
+        return self.loop_lag > TARGET_LAG
+
     def is_lag_severe(self) -> bool:
         """One stall is not enough, however long it lasts."""
         return self._late_duration > MAX_SAMPLE_DURATION and self.loop_lag > SEVERE_LAG

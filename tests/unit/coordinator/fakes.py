@@ -22,7 +22,12 @@ from topicring.curve.interval import (
     increment_key,
 )
 from topicring.gossip.range_map import RangeMap
-from topicring.index.landmarks import LANDMARK_K, choose_landmarks, encode_landmarks
+from topicring.index.landmarks import (
+    LANDMARK_K,
+    choose_landmarks,
+    compute_radius_factor,
+    encode_landmarks,
+)
 from topicring.model.batch import DescriptorBatch, build_batch
 from topicring.model.keys import decode_keys, sort_unique_keys
 from topicring.model.manifest import Manifest
@@ -188,6 +193,10 @@ class FakeExchange:
         self.endpoint.overload = OverloadMonitor(runtime)
         return Coordinator(runtime, self.endpoint, self.manifest, self.gossip, self.read_policy)
 
+    def join_group(self, group_id):
+        """Make the coordinator a member, so that it has partners. Call before the first request."""
+        self.endpoint.local = self.true_map.get_record(group_id).members[-1].peer
+
     def get_interval(self, group_id):
         return self.true_map.get_record(group_id).interval
 
@@ -266,7 +275,11 @@ class FakeExchange:
         points = choose_landmarks(self.rows.vectors[self.find_rows(record.interval)], 4)
         radii = [self.compute_hits(point, LANDMARK_K)[-1][0] for point in points]
         data = encode_landmarks(points, radii, self.manifest.metric == "cosine")
-        return Landmarks(record.group_id, record.generation, record.load.descriptor_count, data)
+        queries = self.rows.vectors[self.find_rows(record.interval)]
+        radii = [self.compute_hits(query, LANDMARK_K + 1)[-1][0] for query in queries]
+        factor = compute_radius_factor(queries, radii, data, self.manifest.metric == "cosine")
+        row_count = record.load.descriptor_count
+        return Landmarks(record.group_id, record.generation, row_count, data, factor)
 
     def _scan_rows(self, record, peer, request):
         if request.interval.start not in record.interval:

@@ -15,7 +15,7 @@ from tests.unit.coordinator.test_admission import run_reads
 from tests.unit.coordinator.test_search import check_query
 from tests.unit.coordinator.test_shedding import report_level
 from topicring.model.errors import UnavailableError
-from topicring.routing.outages import MAX_PROBE_INTERVAL
+from topicring.routing.breaker import FAILURE_THRESHOLD, PROBE_INTERVAL
 from topicring.runtime.overload import LEVEL_COUNT, TARGET_LAG, OverloadMonitor
 
 RANGE_COUNT = 16
@@ -38,7 +38,8 @@ async def start_outages(group_ids, fault=NO_LEADER):
     exchange = FakeExchange(RANGE_COUNT, ROW_COUNT)
     for group_id in group_ids:
         exchange.fail_group(group_id, fault)
-    await run_queries(exchange, 1)
+    await run_queries(exchange, FAILURE_THRESHOLD)
+    await asyncio.sleep(3)
     exchange.endpoint.calls.clear()
     return exchange
 
@@ -46,12 +47,12 @@ async def start_outages(group_ids, fault=NO_LEADER):
 @pytest.mark.parametrize("fault", [NO_LEADER, REFUSED, SILENT])
 @pytest.mark.parametrize("group_ids", [[3], [3, 5, 9, 12], ALL_GROUP_IDS])
 @run_in_virtual_time
-async def test_probe_rate_is_independent_of_the_query_and_outage_counts(group_ids, fault):
+async def test_probe_rate_is_independent_of_the_query_count(group_ids, fault):
     exchange = await start_outages(group_ids, fault)
     results = await run_queries(exchange, 100, interval=0.2)
     failed_names = exchange.get_names(*group_ids)
     probe_count = sum(call.name in failed_names for call in exchange.endpoint.calls)
-    assert 10 < probe_count <= get_elapsed_time() / MAX_PROBE_INTERVAL + 1
+    assert 10 < probe_count <= len(group_ids) * get_elapsed_time() / PROBE_INTERVAL
     missing = [exchange.get_interval(group_id) for group_id in group_ids]
     hits = exchange.compute_hits(exchange.get_vector(3), ROW_COUNT, missing)
     if hits:
@@ -69,7 +70,7 @@ async def test_one_successful_probe_completes_all_waiting_queries(fault):
     asyncio.get_running_loop().call_later(0.5, exchange.endpoint.faults.clear)
     vector = exchange.get_vector(3)
     await asyncio.gather(*(check_query(exchange, vector, ROW_COUNT) for _ in range(10)))
-    assert get_elapsed_time() - start_time < 0.55 + MAX_PROBE_INTERVAL
+    assert get_elapsed_time() - start_time < 0.55 + PROBE_INTERVAL
 
 
 @run_in_virtual_time
@@ -108,15 +109,17 @@ async def test_newer_record_ends_an_outage(is_announced):
     assert exchange.get_interval(12) in answer.searched
 
 
+@pytest.mark.parametrize("fault", [NO_LEADER, REFUSED, SILENT])
 @run_in_virtual_time
-async def test_short_timeout_starts_no_outage():
+async def test_failures_count_across_queries_with_short_timeouts(fault):
     exchange = FakeExchange(1, row_count=10)
-    exchange.fail_group(0, NO_LEADER)
-    for _ in range(3):
-        exchange.endpoint.calls.clear()
+    exchange.fail_group(0, fault)
+    for index in range(150):
+        if index == 15:
+            exchange.endpoint.calls.clear()
         with pytest.raises(UnavailableError):
             await exchange.coordinator.query(exchange.get_vector(0), 1, 0.1)
-        assert len(exchange.endpoint.calls) >= 5
+    assert len(exchange.endpoint.calls) <= 13.5 / PROBE_INTERVAL + 1
 
 
 @run_in_virtual_time
@@ -128,17 +131,12 @@ async def test_outage_gives_a_partial_answer_although_its_members_shed():
 
 
 @run_in_virtual_time
-async def test_lagging_peer_defers_the_other_ranges_until_the_outage_ends(monkeypatch):
+async def test_lagging_peer_names_only_the_failed_range_as_missing(monkeypatch):
     exchange = await start_outages([12])
-    vector = exchange.get_vector(3)
     await run_reads(exchange.coordinator.admission)
-    monkeypatch.setattr(OverloadMonitor, "loop_lag", TARGET_LAG)
-    await check_query(exchange, vector, k=1)
+    monkeypatch.setattr(OverloadMonitor, "loop_lag", 2 * TARGET_LAG)
     [answer] = await run_queries(exchange, 1)
-    assert 1 <= answer.ranges_searched < RANGE_COUNT / 2
-    assert answer.hits == exchange.compute_hits(vector, ROW_COUNT, answer.missing)
-    asyncio.get_running_loop().call_later(0.5, exchange.endpoint.faults.clear)
-    await check_query(exchange, vector, ROW_COUNT)
+    assert answer.missing == [exchange.get_interval(12)]
 
 
 @pytest.mark.parametrize("group_id", ALL_GROUP_IDS)

@@ -15,11 +15,14 @@ from tests.unit.coordinator.fakes import (
 from topicring.coordinator.context import REFRESH_BURST, REFRESHES_PER_SECOND
 from topicring.curve.interval import KEY_SPACE
 from topicring.model.errors import OverloadedError, UnavailableError
+from topicring.model.impairment import Impairment
+from topicring.model.ring import RangeLoad
 from topicring.model.vectors import canonicalize_vector
 from topicring.replica.messages import Redirect, SearchReply
 from topicring.routing import hedging
 
-FAULTS = [REFUSED, SILENT, UnavailableError("no lease"), OverloadedError("busy"), Redirect(())]
+FAULTS = [REFUSED, SILENT, UnavailableError("no lease"), Redirect(())]
+BUSY = OverloadedError("busy")
 
 
 async def check_query(exchange, vector, k=20, timeout=2.0):
@@ -70,9 +73,9 @@ async def test_search_widens_in_growing_batches():
     assert (len(answer.hits), answer.ranges_searched, answer.rounds) == (320, 64, 4)
 
 
-@pytest.mark.parametrize("fault", [*FAULTS, SearchReply(KEY_SPACE, [])])
+@pytest.mark.parametrize("fault", [*FAULTS, BUSY, SearchReply(KEY_SPACE, [])])
 @run_in_virtual_time
-async def test_two_failed_replicas_are_bypassed_and_then_avoided(fault):
+async def test_two_failed_replicas_are_bypassed_and_avoided_if_their_links_failed(fault):
     exchange = FakeExchange()
     vector, calls = exchange.get_vector(3), exchange.endpoint.calls
     for _ in range(2):
@@ -83,7 +86,18 @@ async def test_two_failed_replicas_are_bypassed_and_then_avoided(fault):
     start_time = get_elapsed_time()
     assert (await check_query(exchange, vector, k=1)).peers_contacted == 3
     assert get_elapsed_time() - start_time < 0.05
-    assert (await check_query(exchange, vector, k=1)).peers_contacted == 1
+    await asyncio.sleep(2)
+    expected_count = 1 if fault in (REFUSED, SILENT) else 3
+    assert (await check_query(exchange, vector, k=1)).peers_contacted == expected_count
+
+
+@run_in_virtual_time
+async def test_range_whose_members_all_refuse_is_overloaded_rather_than_missing():
+    exchange = FakeExchange()
+    exchange.fail_group(3, BUSY)
+    with pytest.raises(OverloadedError):
+        await exchange.coordinator.query(exchange.get_vector(3), 20, 2.0)
+    assert len(exchange.endpoint.calls) == 5
 
 
 @pytest.mark.parametrize("timeout", [0.05, 2.0])
@@ -159,13 +173,47 @@ async def test_gap_in_the_map_is_missing_until_a_refresh_fills_it():
 
 
 @run_in_virtual_time
-async def test_silent_replica_fails_over_to_a_cold_link_only_after_the_failover_delay():
-    exchange = FakeExchange(1)
-    connected_name, *cold_names = exchange.get_names(0)
-    exchange.endpoint.cold_names.update(cold_names)
-    exchange.endpoint.faults[connected_name] = SILENT
-    assert (await check_query(exchange, exchange.get_vector(0))).peers_contacted == 2
-    assert get_elapsed_time() == pytest.approx(0.2, abs=0.01)
+async def test_hedge_follows_the_median_call_time_despite_a_slow_minority():
+    exchange = FakeExchange(8)
+    exchange.endpoint.delays.default_factory = lambda: 0.04
+    vector, calls = exchange.get_vector(3), exchange.endpoint.calls
+    await check_query(exchange, vector, k=1)
+    await asyncio.sleep(1)
+    exchange.endpoint.delays[calls[0].name] = 0.5
+    for _ in range(30):
+        start_time = get_elapsed_time()
+        await check_query(exchange, vector, k=1)
+        assert get_elapsed_time() - start_time == pytest.approx(0.09, abs=0.002)
+        for group_id in (1, 6):
+            assert (
+                await check_query(exchange, exchange.get_vector(group_id), 1)
+            ).peers_contacted == 1
+        await asyncio.sleep(1)
+
+
+@pytest.mark.parametrize("field", ["impairments", "unreachable_ids"])
+@run_in_virtual_time
+async def test_members_that_their_group_reports_are_called_last(field):
+    exchange = FakeExchange()
+    exchange.join_group(0)
+    record = exchange.true_map.get_record(3)
+    for healthy in record.members:
+        ids = [member.id for member in record.members if member is not healthy]
+        value = [(each, Impairment.SLOW_APPENDS) for each in ids] if field == "impairments" else ids
+        exchange.update_group(3, load=RangeLoad(**{field: tuple(value)}))
+        exchange.gossip.merge_records(exchange.true_map.get_records())
+        await check_query(exchange, exchange.get_vector(3), k=1)
+        assert exchange.endpoint.calls[-1].name == healthy.peer.name
+
+
+@run_in_virtual_time
+async def test_range_is_not_missing_because_the_retry_budget_is_empty(monkeypatch):
+    monkeypatch.setattr(hedging.RetryBudget, "admit_call", lambda *_, **__: False)
+    for fault in FAULTS:
+        exchange = FakeExchange()
+        await check_query(exchange, exchange.get_vector(3), k=1)
+        exchange.endpoint.faults[exchange.endpoint.calls[0].name] = fault
+        await check_query(exchange, exchange.get_vector(3), k=1)
 
 
 @pytest.mark.parametrize("delay", [0.05, 1.5])
@@ -179,7 +227,7 @@ async def test_duplicates_are_bounded_when_every_replica_is_slow(delay):
         await asyncio.sleep(0.005)
     await asyncio.gather(*queries)
     constant = hedging.MAX_TOKENS + hedging.TOKENS_PER_SECOND * get_elapsed_time()
-    assert len(exchange.endpoint.calls) <= 1.05 * len(queries) + constant
+    assert len(exchange.endpoint.calls) <= (1 + hedging.TOKENS_PER_REPLY) * len(queries) + constant
 
 
 @run_in_virtual_time
@@ -198,7 +246,7 @@ async def test_answers_are_exact_outside_missing_ranges_under_random_faults(seed
     rng, exchange = random.Random(seed), FakeExchange(row_count=240)
     for name in exchange.get_names(*range(8)):
         exchange.endpoint.delays[name] = rng.expovariate(50)
-        exchange.endpoint.scripts[name] = rng.choices([*FAULTS, *[None] * 5], k=5)
+        exchange.endpoint.scripts[name] = rng.choices([*FAULTS, BUSY, *[None] * 5], k=5)
     failed_group_ids = rng.sample(range(8), rng.randrange(3))
     for group_id in failed_group_ids:
         exchange.fail_group(group_id, rng.choice(FAULTS))

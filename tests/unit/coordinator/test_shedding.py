@@ -14,7 +14,7 @@ from tests.unit.coordinator.fakes import (
 )
 from tests.unit.coordinator.test_admission import hold_request, run_reads
 from topicring.curve.interval import KEY_SPACE
-from topicring.model.errors import OverloadedError, UnavailableError
+from topicring.model.errors import OverloadedError
 from topicring.runtime.overload import LEVEL_COUNT, REPORT_DOUBLING_TIME, OverloadMonitor
 
 QUERY_COUNT = 200
@@ -96,7 +96,7 @@ async def test_shed_queries_do_not_move_to_a_distant_region():
     await exchange.coordinator.close()
 
 
-@pytest.mark.parametrize("fault", [None, UnavailableError("no lease")])
+@pytest.mark.parametrize("fault", [None, OverloadedError("busy")])
 @run_in_virtual_time
 async def test_overloaded_range_gets_no_hedges_or_retries(fault):
     exchange = FakeExchange()

@@ -1,0 +1,60 @@
+"""The choice of a member for a read.
+
+A coordinator calls one peer too rarely to learn whether it is slow, so it keeps no scores. It uses
+the verdict that the group publishes, and the present state of its own links.
+"""
+
+import statistics
+from collections.abc import Container, Iterable
+
+from topicring.model.ring import Member, PeerInfo, RangeRecord
+from topicring.routing.topology import Topology
+from topicring.transport.endpoint import Endpoint
+
+
+class ReplicaSelector:
+    def __init__(self, endpoint: Endpoint, topology: Topology) -> None:
+        self._endpoint = endpoint
+        self._topology = topology
+        self._region = endpoint.local.region
+
+    def find_idle_partner(self, record: RangeRecord) -> PeerInfo | None:
+        """Return the preferred member if nothing speaks against it, as `choose_peer` would."""
+        if not (linked := self._topology.get_paths(record).linked):
+            return None
+        member, load = linked[0], record.load
+        peer = member.peer
+        link = self._endpoint.get_link(peer.name)
+        if link is None or link.pending_count or link.health.suspected_until is not None:
+            return None
+        if (load.impairments or load.unreachable_ids) and not load.is_healthy(member.id):
+            return None
+        return peer if peer.region == self._region else None
+
+    def choose_peer(self, record: RangeRecord, excluded_names: Container[str]) -> PeerInfo | None:
+        """Return the best member of `record`; None only if all are excluded."""
+        endpoint, paths = self._endpoint, self._topology.get_paths(record)
+
+        def rank_member(member: Member) -> tuple[bool, bool, bool, bool, int]:
+            peer = member.peer
+            return (
+                endpoint.is_suspected(peer),
+                not record.load.is_healthy(member.id),
+                peer.region != self._region,
+                not endpoint.is_connected(peer),
+                endpoint.get_pending_count(peer),
+            )
+
+        members = [m for m in paths.linked + paths.relayed if m.peer.name not in excluded_names]
+        return min(members, key=rank_member).peer if members else None
+
+    def is_direct(self, peer: PeerInfo) -> bool:
+        """Return whether a call to `peer` takes one round trip within this region."""
+        return peer.region == self._region and self._endpoint.is_connected(peer)
+
+    def estimate_round_trip(self, records: Iterable[RangeRecord]) -> float:
+        """Return the median round-trip time to the partners in `records`; 0 if none is known."""
+        paths = map(self._topology.get_paths, records)
+        peers = (member.peer for each in paths for member in each.linked)
+        samples = [each for each in map(self._endpoint.get_round_trip, peers) if each is not None]
+        return statistics.median_high(samples) if samples else 0.0
