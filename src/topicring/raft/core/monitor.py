@@ -60,7 +60,9 @@ class ProgressMonitor:
     def expect_append(self, index: int, start_time: float, max_lag: float) -> None:
         self.append_index = index
         self._append_deadline = start_time + max_lag
-        self._late_at = start_time + min(self._distances) + _DELAY_TOLERANCE
+        # A throttled process can delay every reply alike, which would pass for distance.
+        is_starved = self.reported_impairment is Impairment.CPU_STARVED
+        self._late_at = start_time + _DELAY_TOLERANCE + (0 if is_starved else min(self._distances))
 
     def record_append(self, index: int, now: float) -> None:
         if not 0 < self.append_index <= index:

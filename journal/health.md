@@ -1,0 +1,75 @@
+# Health is progress
+
+## The problem
+
+In 0.3.0 a member was healthy if it answered heartbeats. One peer with a hanging disk, a closed port or a
+thin uplink stopped a range's writes, while every peer reported itself ready. `lag.py` judged appends, for
+leases only. Nothing judged syncs, links or the leader.
+
+## Measurements
+
+`benchmarks/gray_failures.py`: 5 to 11 real peers, each in a network namespace, on a 32-core machine with a
+load average of 10 to 30 from other work. The faults are made with nftables, `tc tbf`, cgroups, and `strace`
+delaying `fsync`. A healthy peer writes one row every 30 ms, and the *stall* is its longest time without an
+acknowledgement. 0.3.0 has one run per case. The new code has two, with quorum reads and with leases.
+
+| Fault | 0.3.0 | Now | What did it |
+|---|---|---|---|
+| `fsync` hangs on 2 of 5 voters, and a third leaves | "safe to stop"; stall from the leave to the end, 19 s | Not safe; `leave` refused; 0.1 s | Syncs are timed |
+| The leader's dials fail; a batch | Stall to the end, 24 s | 1.0 s | Bulk messages take the other link |
+| A firewall drops idle links | 30.7 s | 0.1 s | TCP keepalive |
+| A voter restarts with its port closed | It leads; batches fail through 3 of 6 peers | None fails; it loses its role | Relays; the link check |
+| A leader on 10 Mbit/s imports 16 MB | Failed after 30 s; stall 30 s; 43 MB sent | 22 to 23 s; stall 3.4 to 4.1 s; 26 to 27 MB | See below |
+| The leaders' link is cut at a handoff's Commit | Stall to the end, 24 s | 7.1 to 7.3 s | Followers relay steps |
+| A second process of a follower's name | Stalled for 15 of 30 s | It exits; 0.1 s | A ping before the hello |
+| A newcomer behind an MTU black hole | A voter, by a split | Not admitted | A padded probe |
+| The leader gets 10% of a core | Keeps its role; writes take 270 ms | Hands over in 4.3 s; 6 ms | The leader compares itself |
+| A host's 2 voters die, and its learner 1 s later | No write 12 s later | Writes succeed | A confirmed, joint replacement |
+
+In the simulator (`tests/simulation/test_health.py`), each of these faults fails its test without the change.
+The stalls there are now 1.0 s for failing dials, 6.5 s for a 1 Mbit/s uplink, 2.0 s for the cut (15 s, to
+the end, before), and none for a second process (up to 8.3 s before).
+
+The cut costs 7 s on real processes, probably because the writer's own link to the new owner's leader is the
+one that is cut, and has to time out. With another writer, as in the simulator, only the 2 s of one step remain.
+
+No peer logged an impairment in a bulk load of 400,000 rows and 45 s at 1,500 queries and 200 writes a second,
+on 22 peers. Twenty minutes of peak load with churn have not been run.
+
+## The thin uplink, change by change
+
+| Change | Import | Sent | Stall |
+|---|---|---|---|
+| Handover; a large write waits for its link, and is not repeated in flight (19 MB) | 36 s | 43 MB | 7 to 9 s |
+| Old bulk links are reset, not closed; `TCP_NOTSENT_LOWAT` (16 MB from here on) | 25 s | 29 MB | 3.3 s |
+| A large retry is relayed, not redirected; a probe counts partial frames as progress | 22 s | 26 MB | 3.1 s |
+
+One copy takes 13 s. Most of the rest passes before the handover, about 4.5 s after the import starts.
+
+## Decisions
+
+- **Only a minority is blamed.** While half of the members are impaired, leases lapse as in 0.3.0, but none is
+  revoked and no voter is replaced. The cost: 3 disks of 5 that hang at once are not named.
+- **A slow leader keeps its lease and its vote.** The first design treated it like any impaired member. With
+  thin uplinks everywhere, that would demote one healthy voter after another. A wrong guess now costs one
+  handover, and a group makes at most 2 in 10 minutes.
+- **CPU time tells starved from busy.** A write-hot leader lags too, and its successor would lag alike.
+- **A member checks its own links.** If each new leader dialed its members, every election would start up to 80
+  handshakes.
+- **No `TCP_USER_TIMEOUT`.** Together with keepalive, it would close an idle link after one lost probe.
+- **Founding voters must have copied a range.** A split used to take learners that were still copying, which
+  saved a copy. The cost for a large bulk load is not measured.
+- **The early release needs no clock.** The holder cancels its requests and reports the last one. The leader
+  stops waiting unless it has granted a later one. `formal/release.pml` finds a stale lease without either
+  half, or if a new lease does not clear the report.
+
+## Wrong guesses
+
+- A threshold of 40 ms of timer lag found the throttled leader on real processes, whose cgroup stalls it for
+  90 ms, but not in the simulator: shedding holds the lag near 12 ms there, while write batching starts at 4 ms.
+- After the handover, writes still took 70 ms. The throttled follower delayed every reply alike, so its delay
+  counted as distance. A minimum over 2 minutes fixed nothing with leases on, since the writes were in phase
+  with the throttling. A member that reports a lack of CPU now gets no allowance for distance. A throttled
+  member that has never led can still pass for distant.
+- Closing a link does not stop its traffic: the kernel went on sending megabytes of obsolete entries.
+- The black hole's newcomer was not promoted by mistake. It became a voter by founding the group of a split.
