@@ -13,12 +13,9 @@ from topicring.curve.interval import Interval
 from topicring.gossip.gossip import Gossip
 from topicring.model.manifest import Manifest
 from topicring.model.read_policy import ReadPolicy
-from topicring.routing import replicas
 from topicring.routing.breaker import BreakerTable
-from topicring.routing.dials import DialBudget
 from topicring.routing.hedging import HedgeDelay, RetryBudget
-from topicring.routing.relay import RelayPolicy
-from topicring.routing.selector import ReplicaSelector
+from topicring.routing.replicas import ReplicaSelector
 from topicring.routing.token_bucket import TokenBucket
 from topicring.routing.topology import Topology
 from topicring.runtime.environment import Runtime
@@ -54,14 +51,11 @@ class CoordinatorContext:
         self.gossip = gossip
         self.range_map = gossip.range_map
         self.admission = Admission(runtime, endpoint.overload)
-        self.topology = Topology(endpoint.local, self.range_map)
-        self.selector = ReplicaSelector(endpoint)
-        self.dial_budget = DialBudget(endpoint, runtime.get_time())
-        self.relay_policy = RelayPolicy(endpoint, self.selector)
+        self.topology = Topology(endpoint, gossip, runtime.rng)
         self.read_policy = read_policy
         self.witnesses = WitnessPool(runtime, endpoint, read_clock)
         self.radius_predictor = RadiusPredictor()
-        self.replicas = replicas.ReplicaSelector(endpoint, self.topology)
+        self.replicas = ReplicaSelector(endpoint, self.topology)
         self.landmarks = LandmarkCache(
             runtime, endpoint, manifest, self.range_map, self.replicas, read_policy
         )
@@ -69,7 +63,7 @@ class CoordinatorContext:
         self.large_search_hedge_delay = HedgeDelay(MIN_SEARCH_HEDGE_DELAY)
         self.scan_hedge_delay = HedgeDelay(MIN_SCAN_HEDGE_DELAY)
         self.retry_budget = RetryBudget(runtime.get_time())
-        self.breakers = self.outages = BreakerTable(self.range_map)
+        self.breakers = BreakerTable(self.range_map)
         self.tasks = TaskSet()
         self._partition: Geometry | None = None
         self._layout_version = self.range_map.layout_version

@@ -8,7 +8,6 @@ from numpy.typing import NDArray
 from topicring.coordinator.context import CoordinatorContext
 from topicring.coordinator.coverage import build_partition
 from topicring.coordinator.leases import ReadClock
-from topicring.coordinator.links import maintain_links
 from topicring.coordinator.scan import run_scan
 from topicring.coordinator.search import QueryAnswer, run_search
 from topicring.coordinator.writes import (
@@ -49,10 +48,10 @@ class Coordinator:
         )
         self.admission = self._context.admission
         self.witnesses = self._context.witnesses
+        self.topology = self._context.topology
 
     def start(self) -> None:
         context = self._context
-        context.tasks.spawn(maintain_links(context))
         context.tasks.spawn(context.landmarks.maintain_entries())
 
     async def close(self) -> None:

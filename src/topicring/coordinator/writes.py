@@ -207,11 +207,7 @@ class _SpanWrite:
                     self._locator.record_redirect(peer, peer)
                     await asyncio.sleep(BACKLOG_POLL_INTERVAL)
                     continue
-                relay = self._choose_relay(route, peer, is_retry=retry_count > 0)
-                # A redirect would make this peer upload the rows once more.
-                is_large_retry = retry_count > 0 and len(self._rows) >= MIN_LARGE_ROWS
-                may_relay = is_large_retry or relay is not None or self._locator.is_relay(peer)
-                if await self._send_attempt(relay or peer, may_relay=may_relay):
+                if await self._send_attempt(peer):
                     return
                 if self._locator.is_group_down(route.record):
                     await self._wait_for_refresh()
@@ -219,7 +215,7 @@ class _SpanWrite:
                 if self._can_retry_immediately(retry_count):
                     continue
             backoff = context.compute_backoff(backoff)
-            if route and context.outages.has_outage(route.record):
+            if route and context.breakers.find_open_breaker(route.record):
                 backoff = OUTAGE_BACKOFF * context.runtime.rng.uniform(0.5, 1.0)
             elif self._error_type is not OverloadedError:
                 context.request_refresh(self._get_range())
@@ -232,11 +228,7 @@ class _SpanWrite:
             retry_count <= IMMEDIATE_RETRY_COUNT and self._error_type is not OverloadedError
         )
 
-    def _choose_relay(self, route: Route, leader: PeerInfo, *, is_retry: bool) -> PeerInfo | None:
-        policy, now = self._context.relay_policy, self._context.runtime.get_time()
-        return policy.choose_relay(route.record, leader, len(self._rows), now, is_retry=is_retry)
-
-    async def _send_attempt(self, peer: PeerInfo, *, may_relay: bool) -> bool:
+    async def _send_attempt(self, peer: PeerInfo) -> bool:
         """Set the final result of each row, or return False if another attempt may succeed."""
         runtime = self._context.runtime
         # Read first, so that a pause between the two readings cannot extend the deadline.
@@ -247,9 +239,9 @@ class _SpanWrite:
         request = WriteRequest(
             self._write.encode_rows(self._rows),
             LEADER_TIMEOUT_FRACTION * timeout,
-            may_relay,
-            self._write.batching_period,
-            leader_time + LEADER_TIMEOUT_FRACTION * timeout,
+            may_relay=True,
+            batching_period=self._write.batching_period,
+            start_deadline=leader_time + LEADER_TIMEOUT_FRACTION * timeout,
         )
         try:
             call = self._context.endpoint.call(peer, WRITE, request, timeout)

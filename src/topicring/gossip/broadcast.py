@@ -51,7 +51,9 @@ class Outbox:
         while True:
             await self._changed.wait_until(lambda: self._records or self._items)
             updates = [encode_update(record, base) for record, base in self._records.values()]
-            announcement = Announcement(updates, list(self._items), self._is_urgent)
+            announcement = Announcement(
+                updates, list(self._items), self._is_urgent, self._endpoint.local
+            )
             self._records.clear()
             self._items.clear()
             for peer in self._get_recipients():

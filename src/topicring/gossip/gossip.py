@@ -68,6 +68,15 @@ class Gossip:
         """A sample of the ring's peers that survives a restart."""
         return self._store.contacts
 
+    @property
+    def local_group_id(self) -> GroupId | None:
+        return self._partners.group_id
+
+    @property
+    def local_members(self) -> Sequence[Member]:
+        """The local group's configuration, which its record follows with a delay."""
+        return self._partners.members
+
     async def start(self) -> None:
         await self._store.load_state()
         if self._endpoint.ring_id is None and self._store.ring_id is not None:
@@ -85,11 +94,12 @@ class Gossip:
         if group_id != self._partners.group_id:
             # No leader announced to this peer while it was between groups.
             self._restart_rounds()
+            self.range_map.structure_revision += 1  # This peer's position in the map has changed.
         self._partners.group_id, self._partners.members = group_id, members
 
     def publish_record(self, record: RangeRecord) -> None:
         """Offer the local group's newest `record`. A minor change of load may be left out."""
-        self.set_local_group(record.group_id, record.members)
+        self.set_local_group(record.group_id, record.members + record.absent_members)
         now, range_count = self._runtime.get_time(), len(self.range_map.routes)
         known = self.range_map.get_record(record.group_id)
         is_urgent = is_structural_change(known, record)

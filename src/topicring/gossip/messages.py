@@ -5,7 +5,7 @@ import xxhash
 
 from topicring.curve.interval import Interval
 from topicring.model.clocks import LeaseMode
-from topicring.model.ring import GroupId, Member, MemberId, RangeLoad, RangeRecord
+from topicring.model.ring import GroupId, Member, MemberId, PeerInfo, RangeLoad, RangeRecord
 from topicring.transport.method import Method
 
 FINGERPRINT_BYTES = 4
@@ -35,6 +35,7 @@ class Announcement(msgspec.Struct, array_like=True, gc=False):
     updates: list[Update]
     items: list[SharedItem]
     is_urgent: bool  # A leader forwards urgent updates even if they look insignificant to it.
+    origin: PeerInfo  # Has the whole records.
 
 
 class Digest(msgspec.Struct, array_like=True, gc=False):
@@ -55,9 +56,11 @@ class FetchRequest(msgspec.Struct, array_like=True, gc=False):
     intervals: list[Interval]
 
 
-ANNOUNCE: Method[Announcement, None] = Method(40, Announcement, None)
-COMPARE: Method[Digest, Difference] = Method(41, Digest, Difference)
-FETCH: Method[FetchRequest, list[RangeRecord]] = Method(42, FetchRequest, list[RangeRecord])
+ANNOUNCE: Method[Announcement, None] = Method(40, Announcement, None, may_forward=True)
+COMPARE: Method[Digest, Difference] = Method(41, Digest, Difference, may_forward=True)
+FETCH: Method[FetchRequest, list[RangeRecord]] = Method(
+    42, FetchRequest, list[RangeRecord], may_forward=True
+)
 
 
 def compute_fingerprint(record: RangeRecord) -> bytes:
@@ -73,16 +76,17 @@ def split_fingerprints(digest: Digest) -> list[bytes]:
 def encode_update(record: RangeRecord, base: RangeRecord | None) -> Update:
     """Return `record` without what it shares with `base`, a record of the same group."""
     interval: Interval | None = record.interval
-    members: tuple[Member | int, ...] | None = record.members
+    members: tuple[Member | int, ...] | None = record.members + record.absent_members
     if base is not None:
         if base.generation == record.generation:
             interval = None
         if base.version[:2] == record.version[:2]:
             members = None
         else:
+            known = base.members + base.absent_members
             members = tuple(
-                _hash_member(member) if member in base.members else member
-                for member in record.members
+                _hash_member(member) if member in known else member
+                for member in record.members + record.absent_members
             )
     return Update(
         record.group_id,
@@ -104,24 +108,27 @@ def decode_update(update: Update, base: RangeRecord | None) -> RangeRecord | Non
     members = _decode_members(update, base)
     if interval is None or members is None:
         return None
+    present_count = sum(not member.is_absent for member in members)
     return RangeRecord(
         update.group_id,
         interval,
         generation,
         configuration_index,
-        members,
+        members[:present_count],
         term,
         sequence,
         update.leader_id,
         update.load,
         update.lease_mode,
+        members[present_count:],
     )
 
 
 def _decode_members(update: Update, base: RangeRecord | None) -> tuple[Member, ...] | None:
+    base_members = base.members + base.absent_members if base else ()
     if update.members is None:
-        return base.members if base and base.version[:2] == update.version[:2] else None
-    known = {_hash_member(member): member for member in base.members} if base else {}
+        return base_members if base and base.version[:2] == update.version[:2] else None
+    known = {_hash_member(member): member for member in base_members}
     try:
         return tuple(known[item] if isinstance(item, int) else item for item in update.members)
     except KeyError:

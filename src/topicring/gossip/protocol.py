@@ -120,7 +120,7 @@ class GossipProtocol:
         """Leave out intervals and members: most differences are in the load alone."""
         updates = [encode_update(record, base=record) for record in records]
         items = self._store.get_differing_items(remote.set_hashes)
-        return Announcement(updates, items, is_urgent=False)
+        return Announcement(updates, items, is_urgent=False, origin=self._endpoint.local)
 
     def _apply_announcement(self, announcement: Announcement) -> list[GroupId]:
         """Return the groups whose update is new but cannot be decoded from the local record."""
@@ -154,7 +154,7 @@ class GossipProtocol:
         group_ids = self._apply_announcement(announcement)
         if group_ids and self._fetch_count < MAX_CONCURRENT_FETCHES:
             self._fetch_count += 1
-            self._tasks.spawn(self._fetch_announced_records(sender.peer, group_ids))
+            self._tasks.spawn(self._fetch_announced_records(announcement.origin, group_ids))
 
     def _handle_compare(self, digest: Digest, sender: Sender) -> Difference:
         local = self._get_fingerprints()

@@ -25,6 +25,7 @@ from topicring.model.ring import (
     RingId,
     generate_id,
 )
+from topicring.model.slots import assign_slots
 from topicring.runtime.environment import Runtime
 from topicring.runtime.tasks import gather_results
 from topicring.transport.endpoint import Endpoint
@@ -71,7 +72,7 @@ async def found_ring(runtime: Runtime, endpoint: Endpoint, addresses: Sequence[s
 
     members = await _retry_after_timeouts(runtime, request_offers)
     ring_id, group_id = generate_id(runtime.rng), generate_id(runtime.rng)
-    request = FoundRequest(ring_id, group_id, tuple(members), None)
+    request = FoundRequest(ring_id, group_id, assign_slots(members), None)
     await _retry_after_timeouts(runtime, lambda: create_group(endpoint, request))
     return ring_id
 

@@ -85,10 +85,10 @@ GET_MEMBER_STATUS: Method[MemberStatusRequest, MemberStatusReply | Redirect] = M
 )
 NOTIFY_REMOVAL: Method[RemovalNotice, None] = Method(54, RemovalNotice, None)
 GET_FRESH_RECORD: Method[GroupId, RecordReply | Redirect] = Method(
-    55, GroupId, RecordReply | Redirect
+    55, GroupId, RecordReply | Redirect, may_forward=True
 )
 # Whether the receiver is a member of the group, and caught up with a recently confirmed leader.
-IS_CURRENT: Method[GroupId, bool] = Method(68, GroupId, bool)
+IS_CURRENT: Method[GroupId, bool] = Method(68, GroupId, bool, may_forward=True)
 # Whether the receiver can open a new connection to the sender.
 DIAL_BACK: Method[None, bool] = Method(66, None, bool)
 MEASURE_LAG: Method[None, float] = Method(67, None, float)

@@ -141,13 +141,16 @@ class DeadlinePassed(msgspec.Struct, array_like=True, tag=2, gc=False):
 WriteResult = WriteReply | DeadlinePassed | Redirect
 
 SEARCH: Method[SearchRequest, SearchReply | Redirect] = Method(
-    20, SearchRequest, SearchReply | Redirect
+    20, SearchRequest, SearchReply | Redirect, may_forward=True
 )
-SCAN: Method[ScanRequest, ScanReply | Redirect] = Method(21, ScanRequest, ScanReply | Redirect)
+SCAN: Method[ScanRequest, ScanReply | Redirect] = Method(
+    21, ScanRequest, ScanReply | Redirect, may_forward=True
+)
 # UnavailableError, OverloadedError, RequestExpiredError, ClockSkewError and
 # InsufficientStorageError mean that this attempt wrote nothing. After any other error from the
 # handler, the outcome is unknown.
-WRITE: Method[WriteRequest, WriteResult] = Method(22, WriteRequest, WriteResult)
+WRITE: Method[WriteRequest, WriteResult] = Method(22, WriteRequest, WriteResult, may_forward=True)
+BULK_WRITE: Method[WriteRequest, WriteResult] = Method(28, WriteRequest, WriteResult, is_bulk=True)
 # None if the peer is in no group, or its voters' clocks contradict its own.
 READ_CLOCK: Method[None, ClockReading | None] = Method(23, None, ClockReading | None)
-GET_LANDMARKS: Method[GroupId, Landmarks] = Method(24, GroupId, Landmarks)
+GET_LANDMARKS: Method[GroupId, Landmarks] = Method(24, GroupId, Landmarks, may_forward=True)

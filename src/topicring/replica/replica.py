@@ -160,6 +160,7 @@ class Replica:
                 state.table.count_rows(state.interval), handoff=self._summarize_handoff()
             ),
             lease_mode=log.configuration.settings.lease_mode,
+            absent_members=tuple(each for each in log.configuration.members if each.is_absent),
         )
 
     def _record_command(self, command: DecodedCommand) -> None:

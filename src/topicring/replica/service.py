@@ -9,6 +9,7 @@ from topicring.model.ring import GroupId, MemberId, PeerInfo
 from topicring.replica.context import ReplicaContext
 from topicring.replica.landmarks import LandmarkBuilder
 from topicring.replica.messages import (
+    BULK_WRITE,
     GET_LANDMARKS,
     READ_CLOCK,
     SCAN,
@@ -48,6 +49,7 @@ class ReplicaService:
         context.endpoint.register(SCAN, self._handle_scan)
         context.endpoint.register(READ_CLOCK, lambda *_: self.read_clock())
         context.endpoint.register(WRITE, self._handle_write)
+        context.endpoint.register(BULK_WRITE, self._handle_write)
         context.endpoint.register(GET_LANDMARKS, self._handle_landmarks)
         context.endpoint.register(REPORT_LOW_SPACE, self._handle_low_space)
 
@@ -129,7 +131,7 @@ class ReplicaService:
     def _handle_write(self, request: WriteRequest, _: Sender) -> Awaitable[WriteResult]:
         replica = self.replica
         if request.may_relay and replica and not replica.log.is_leader and replica.log.leader:
-            return relay_write(self._context.endpoint, replica.log.leader.peer, request)
+            return relay_write(self._context.endpoint, replica, replica.log.leader, request)
         return self._commit_or_redirect(request)
 
     async def _commit_or_redirect(self, request: WriteRequest) -> WriteResult:

@@ -10,15 +10,15 @@ from topicring.model.errors import (
     OutcomeUnknownError,
     OverloadedError,
     RequestExpiredError,
-    TopicringError,
     UnavailableError,
 )
 from topicring.model.keys import are_keys_ascending
 from topicring.model.request_id import ISSUE_TIME_BYTES, REQUEST_ID_BYTES, get_issue_time
-from topicring.model.ring import PeerInfo
+from topicring.model.ring import Member
 from topicring.replica.commands import FloorCorrection, Write, decode_write
 from topicring.replica.context import ReplicaContext
 from topicring.replica.messages import (
+    BULK_WRITE,
     WRITE,
     DeadlinePassed,
     Deletion,
@@ -31,7 +31,6 @@ from topicring.replica.messages import (
 from topicring.replica.pacing import compute_lag_batching_period
 from topicring.replica.replica import Replica
 from topicring.replica.state import WriteRejection
-from topicring.transport.calls import resolve_future
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.method import NoReplyError, NotSentError
 
@@ -40,6 +39,9 @@ MAX_CLOCK_LEAD = 60.0
 MAX_UNAPPLIED_BYTES = 16 << 20
 # The leader times out before the relayed call expires, so that its refusal can still arrive.
 RELAYED_TIMEOUT_FRACTION = 0.85
+# A larger write is relayed on the bulk link, so that it delays no reply to a heartbeat.
+MAX_INLINE_BYTES = 32 << 10
+LEADER_CHECK_INTERVAL = 0.5
 # Batches wait while a handoff has this many changed rows left to copy. Otherwise a bulk load can
 # outpace the copy, and the range that most needs to split never does.
 MAX_UNCOPIED_ROWS = 65_536
@@ -85,26 +87,25 @@ async def commit_write(
     return None
 
 
-def relay_write(
-    endpoint: Endpoint, leader: PeerInfo, request: WriteRequest
-) -> asyncio.Future[WriteResult]:
+async def relay_write(
+    endpoint: Endpoint, replica: Replica, leader: Member, request: WriteRequest
+) -> WriteResult:
     """Pass `request` to `leader` unchecked. If it cannot be sent, redirect to `leader`."""
-
-    def finish_relay(
-        future: asyncio.Future[WriteResult],
-        result: WriteResult | TopicringError,
-    ) -> None:
-        if isinstance(result, NotSentError):
-            result = Redirect((), leader)
-        elif isinstance(result, NoReplyError):
-            result = OutcomeUnknownError(str(result))
-        resolve_future(future, result)
-
+    write, log = request.write, replica.log
+    is_bulk = len(write.rows if isinstance(write, Registration) else write.keys) > MAX_INLINE_BYTES
     timeout = RELAYED_TIMEOUT_FRACTION * request.timeout
-    relayed = WriteRequest(request.write, timeout, start_deadline=request.start_deadline)
-    future = asyncio.get_running_loop().create_future()
-    endpoint.start_call(leader, WRITE, relayed, request.timeout, finish_relay, future)
-    return future
+    relayed = WriteRequest(write, timeout, False, request.batching_period, request.start_deadline)
+    call = endpoint.call(leader.peer, BULK_WRITE if is_bulk else WRITE, relayed, request.timeout)
+    while not (await asyncio.wait([call], timeout=LEADER_CHECK_INTERVAL))[0]:
+        # This member hears of an election long before the coordinator does.
+        if log.leader is not None and log.leader.id != leader.id:
+            raise OutcomeUnknownError(f"{leader.peer.name} is no longer the leader")
+    try:
+        return call.result()
+    except NotSentError:
+        return Redirect((), leader.peer)
+    except NoReplyError as error:
+        raise OutcomeUnknownError(str(error)) from None
 
 
 def validate_write(message: Registration | Deletion, dimensions: int) -> Write:

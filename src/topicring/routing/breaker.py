@@ -52,8 +52,6 @@ class BreakerTable:
             return None
         return None if _is_superseded(breaker, record) else breaker
 
-    has_outage = find_open_breaker
-
 
 def _is_superseded(breaker: CircuitBreaker, record: RangeRecord) -> bool:
     """Failures say nothing about a group that has had other keys, members or a leader since."""

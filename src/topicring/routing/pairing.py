@@ -108,9 +108,10 @@ class _Pairing:
         ]
         hosts = [partner.host for partner in partners]
 
-        def rank_candidate(candidate: PeerInfo) -> tuple[bool, int, bool]:
+        def rank_candidate(candidate: PeerInfo) -> tuple[bool, bool, int]:
             others = pairs[candidate.name]
-            return candidate.host in hosts, len(others), any(peer.host == p.host for p in others)
+            is_repeated = len(others) == 1 and others[0].host == peer.host
+            return candidate.host in hosts, is_repeated, len(others)
 
         if available:
             self._add_pair(peer, min(available, key=rank_candidate))

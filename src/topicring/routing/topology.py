@@ -1,11 +1,15 @@
-"""This peer's position in the topology: its group, and its partners in every other group."""
+"""This peer's position in the topology: its partners in other groups, and the paths via them."""
+
+import random
+from collections.abc import Sequence
 
 import msgspec
 import xxhash
 
-from topicring.gossip.range_map import RangeMap
+from topicring.gossip.gossip import Gossip
 from topicring.model.ring import GroupId, Member, PeerInfo, RangeRecord
-from topicring.routing.pairing import GroupLayout, compute_capacity, pair_groups
+from topicring.routing.pairing import GroupLayout, Pairs, compute_capacity, pair_groups
+from topicring.transport.endpoint import Endpoint
 
 
 class Paths(msgspec.Struct, gc=False):
@@ -17,17 +21,23 @@ class Paths(msgspec.Struct, gc=False):
     linked: tuple[Member, ...]
     # The other members, those of this peer's region first. A call to one takes a further hop.
     relayed: tuple[Member, ...]
+    partner_names: tuple[str, ...] = ()  # Includes absent partners. Empty for the own group.
 
 
 class Topology:
-    def __init__(self, local: PeerInfo, range_map: RangeMap) -> None:
-        self._local = local
-        self._seed = xxhash.xxh3_64_intdigest(local.name.encode())
-        self._range_map = range_map
+    def __init__(self, endpoint: Endpoint, gossip: Gossip, rng: random.Random) -> None:
+        self._endpoint = endpoint
+        self._gossip = gossip
+        self._rng = rng
+        self._local = endpoint.local
+        self._seed = xxhash.xxh3_64_intdigest(endpoint.local.name.encode())
+        self._range_map = gossip.range_map
         self._revision = -1  # The structure revision that the fields below were checked against.
         self._layout: GroupLayout | None = None  # Of the last group that listed this peer.
         self._capacity = 0
         self._paths: dict[GroupId, Paths] = {}
+        self._group_ids: dict[str, GroupId] = {}  # By member name. Rebuilt only after a miss.
+        self._indexed_revision = -1
 
     def get_paths(self, record: RangeRecord) -> Paths:
         """Return the same object for as long as the members and their order stay the same."""
@@ -39,27 +49,85 @@ class Topology:
         paths.record = record
         return paths
 
+    def list_linked_siblings(self) -> list[Member]:
+        """Return the other members of this group, except that learners skip remote learners."""
+        local, members = self._local, self._gossip.local_members
+        is_voter = any(member.is_voter and member.peer.name == local.name for member in members)
+        return [
+            member
+            for member in members
+            if member.peer.name != local.name
+            and (is_voter or member.is_voter or member.peer.region == local.region)
+        ]
+
+    def find_relay(self, target: PeerInfo) -> PeerInfo | None:
+        """Return the next hop toward `target`, which has no link; None to dial it."""
+        record = self._find_record(target.name)
+        if record is None or _is_listed(record, self._local.name):
+            return None
+        paths, endpoint = self.get_paths(record), self._endpoint
+        siblings = self._filter_usable(self.list_linked_siblings())
+        local_siblings = [peer for peer in siblings if peer.region == self._local.region]
+        if target.region == self._local.region:
+            # The caller may be avoiding this peer's partners, which this path does not involve.
+            names = [peer.name for peer in self._pair_with(record).get(target.name, ())]
+            if relays := [peer for peer in local_siblings if peer.name in names]:
+                return self._rng.choice(relays)
+        if relays := self._filter_usable(paths.linked) or self._filter_usable(paths.relayed):
+            return self._rng.choice(relays)
+        # Rather open a link of the topology than make a sibling open one that is not.
+        partners = [each.peer for each in paths.linked if not endpoint.is_suspected(each.peer)]
+        if partners:
+            return None if any(peer.name == target.name for peer in partners) else partners[0]
+        if not paths.linked and target.region != self._local.region:
+            local_siblings = [peer for peer in siblings if peer.region == target.region]
+        return self._rng.choice(local_siblings or siblings) if siblings else None
+
+    def _filter_usable(self, members: Sequence[Member]) -> list[PeerInfo]:
+        endpoint = self._endpoint
+        peers = (member.peer for member in members)
+        return [
+            peer
+            for peer in peers
+            if endpoint.is_connected(peer) and not endpoint.is_suspected(peer)
+        ]
+
+    def _find_record(self, name: str) -> RangeRecord | None:
+        range_map = self._range_map
+        record = range_map.get_record(self._group_ids.get(name))
+        if record and _is_listed(record, name):
+            return record
+        if self._indexed_revision == range_map.structure_revision:
+            return None
+        self._indexed_revision = range_map.structure_revision
+        records = [range_map.get_record(route.record.group_id) for route in range_map.routes]
+        self._group_ids = {
+            member.peer.name: record.group_id
+            for record in filter(None, records)
+            for member in record.members
+        }
+        return range_map.get_record(self._group_ids.get(name))
+
     def _update_position(self) -> None:
-        self._revision = self._range_map.structure_revision
-        capacity = compute_capacity(len(self._range_map.routes))
-        old_layout, record = self._layout, self._find_local_record()
-        layout = GroupLayout(record) if record else old_layout
-        if capacity != self._capacity or not _is_same_layout(layout, old_layout):
+        range_map = self._range_map
+        self._revision = range_map.structure_revision
+        capacity = compute_capacity(len(range_map.routes))
+        # A former group may still list this peer, and an absent member keeps its partners.
+        record = range_map.get_record(self._gossip.local_group_id)
+        layout = GroupLayout(record) if record else self._layout
+        if capacity != self._capacity or not _is_same_layout(layout, self._layout):
             self._layout, self._capacity = layout, capacity
             self._paths.clear()
+        elif len(self._paths) > 2 * len(range_map.routes):  # Most are of dissolved groups.
+            self._paths.clear()
 
-    def _find_local_record(self) -> RangeRecord | None:
-        record = self._range_map.get_record(self._layout.group_id) if self._layout else None
-        if record and self._is_listed(record):
-            return record
-        records = (route.record for route in self._range_map.routes)
-        return next(filter(self._is_listed, records), None)
-
-    def _is_listed(self, record: RangeRecord) -> bool:
-        return any(member.peer.name == self._local.name for member in record.members)
+    def _pair_with(self, record: RangeRecord) -> Pairs:
+        if self._layout is None or self._layout.group_id == record.group_id:
+            return {}
+        return pair_groups(self._layout, GroupLayout(record), self._capacity, self._local.region)
 
     def _compute_paths(self, record: RangeRecord) -> Paths:
-        local, layout = self._local, self._layout
+        local = self._local
         members = sorted(
             record.members,
             key=lambda member: (
@@ -68,14 +136,16 @@ class Topology:
                 xxhash.xxh3_64_intdigest(member.peer.name.encode(), self._seed),
             ),
         )
-        if self._is_listed(record) or (layout and layout.group_id == record.group_id):
+        if self._layout and self._layout.group_id == record.group_id:
             return Paths(record, tuple(members), ())
-        pairs = (
-            pair_groups(layout, GroupLayout(record), self._capacity, local.region) if layout else {}
-        )
-        names = [peer.name for peer in pairs.get(local.name, ())]
+        names = tuple(peer.name for peer in self._pair_with(record).get(local.name, ()))
         linked = tuple(member for member in members if member.peer.name in names)
-        return Paths(record, linked, tuple(each for each in members if each.peer.name not in names))
+        relayed = tuple(member for member in members if member.peer.name not in names)
+        return Paths(record, linked, relayed, names)
+
+
+def _is_listed(record: RangeRecord, name: str) -> bool:
+    return any(member.peer.name == name for member in record.members)
 
 
 def _has_same_members(old: RangeRecord, new: RangeRecord) -> bool:

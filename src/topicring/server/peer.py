@@ -24,6 +24,7 @@ from topicring.recovery.settlement import settle_conflicts
 from topicring.replica.context import Counters, ReplicaContext
 from topicring.replica.handoff.service import HandoffService
 from topicring.replica.service import ReplicaService
+from topicring.routing.links import LinkMaintainer
 from topicring.runtime.environment import Runtime
 from topicring.runtime.tasks import TaskSet
 from topicring.server.read_mode import find_quorum_read_cause, report_read_problems
@@ -66,6 +67,10 @@ class Peer:
         self.coordinator = Coordinator(
             runtime, endpoint, manifest, self.gossip, read_policy, replicas.read_clock
         )
+        endpoint.set_router(self.coordinator.topology.find_relay)
+        self._link_maintainer = LinkMaintainer(
+            runtime, endpoint, self.gossip, self.coordinator.topology
+        )
         self.membership = MembershipLifecycle(self._context, self.gossip, replicas)
         self.recovery = RecoveryProcedure(self._context, self.gossip, self.membership.fences)
         HandoffService(endpoint, replicas, self.membership.fences.covers_handoff)
@@ -80,6 +85,7 @@ class Peer:
         await self.membership.start(stored)
         await self.endpoint.start()
         self.coordinator.start()
+        self._tasks.spawn(self._link_maintainer.run())
         self._tasks.spawn(report_read_problems(self.get_status))
         self._tasks.spawn(
             settle_conflicts(self.runtime, self.gossip.range_map, self.membership, self.recovery)

@@ -11,10 +11,19 @@ import msgspec
 from topicring.model.errors import OverloadedError, TopicringError, UnavailableError, build_error
 from topicring.runtime.tasks import cancel_tasks
 from topicring.transport.frames import ERROR, REPLY, UndecodableBodyError
-from topicring.transport.method import Method, Sender
+from topicring.transport.method import (
+    Method,
+    NoReplyError,
+    NotSentError,
+    RelayNoReplyError,
+    RelayNotSentError,
+    Sender,
+)
 
 # Per method, so that a flood of queries cannot make a peer refuse replication calls.
 MAX_RUNNING_HANDLERS = 4096
+
+_RELAY_ERRORS = {RelayNotSentError.code: NotSentError, RelayNoReplyError.code: NoReplyError}
 
 Body = bytes | memoryview
 
@@ -47,7 +56,8 @@ class Dispatcher:
         return self.encode_body((error.code, str(error)))
 
     def decode_error(self, body: Body) -> TopicringError:
-        return build_error(*self._error_decoder.decode(body))
+        code, message = self._error_decoder.decode(body)
+        return _RELAY_ERRORS[code](message) if code in _RELAY_ERRORS else build_error(code, message)
 
     def handle_request(self, origin: Origin, number: int, call_id: int | None, body: Body) -> None:
         """Run the handler of method `number`. A one-way message has no `call_id`."""

@@ -9,13 +9,13 @@ from topicring.model.manifest import Manifest
 from topicring.model.ring import PeerInfo, RingId
 from topicring.runtime.environment import Runtime
 from topicring.transport.calls import Call, refuse_request, resolve_future
+from topicring.transport.forwarding import Forwarder
 from topicring.transport.frames import MAX_BODY_BYTES, RING
 from topicring.transport.hello import DuplicateNameError, Hello
 from topicring.transport.link import Link
 from topicring.transport.method import Method, Reply, Request, Sender
 from topicring.transport.network import Network
 from topicring.transport.pool import LinkPool
-from topicring.transport.warmer import LinkWarmer
 
 Argument = TypeVar("Argument")
 
@@ -35,7 +35,7 @@ class Endpoint:
         # Set when a dial fails, or is late, although another link to that peer is open.
         self.has_diverted = self._pool.has_diverted
         self._pool.negotiator.on_revocation = self._close_revoked_links
-        self._warmer = LinkWarmer(self._pool)
+        self._forwarder = Forwarder(self._pool)
         self._remotes = self._pool.remotes
         self._encode_body = self._pool.dispatcher.encode_body
 
@@ -143,9 +143,31 @@ class Endpoint:
         """Return, by address, why links to running peers that are not revoked were refused."""
         return self._pool.negotiator.refusals.get_reasons()
 
-    def warm_link(self, peer: PeerInfo) -> None:
-        """Open a link to `peer` soon, and keep it open for the next 5 minutes."""
-        self._warmer.warm_link(peer)
+    def set_router(self, find_relay: Callable[[PeerInfo], PeerInfo | None]) -> None:
+        """`find_relay` returns the next hop toward a peer without a link, or None to dial it."""
+        self._forwarder.find_relay = find_relay
+
+    def pin_links(self, names: set[str]) -> None:
+        """Keep the links to exactly these peers open while they are idle. Dials nothing."""
+        self._pool.pin_links(names)
+
+    def start_dial(self, peer: PeerInfo) -> asyncio.Task[None] | None:
+        """Return the task of a new dial, which never raises; None if one is in progress."""
+        return None if self._pool.negotiator.is_closed else self._pool.start_dial(peer, False)
+
+    @property
+    def link_count(self) -> int:
+        return self._pool.link_count
+
+    @property
+    def lost_link_count(self) -> int:
+        """Rises whenever a pinned link closes."""
+        return self._pool.lost_link_count
+
+    @property
+    def forwarded_count(self) -> int:
+        """The requests that this peer has sent through a relay."""
+        return self._forwarder.forwarded_count
 
     def get_link(self, name: str) -> Link | None:
         """Return the link that carries non-bulk calls to the peer `name` now, if there is one."""
@@ -196,5 +218,5 @@ class Endpoint:
             refuse_request(call, f"a request of {len(body)} bytes exceeds {MAX_BODY_BYTES}")
         elif remote is not None and (link := remote.channels[method.is_bulk].link) is not None:
             link.send_request(method, body, call)
-        else:
-            self._pool.send_when_connected(peer, method, body, call)
+        elif not (method.may_forward and self._forwarder.forward_request(peer, method, body, call)):
+            self._pool.send_request(peer, method, body, call)

@@ -26,8 +26,7 @@ MESSAGE: Final = 4
 PING: Final = 5  # A sequence number.
 PONG: Final = 6  # The ping's sequence number.
 RING: Final = 7  # The ring id that the sender has adopted since its hello.
-IDLE: Final = 8  # The sender has no use for the link, but may still start a call on it.
-FINISH: Final = 9  # The sender has no pending call on the link, and will start none.
+FINISH: Final = 8  # The sender has no pending call on the link, and will start none.
 
 
 class ProtocolError(Exception):

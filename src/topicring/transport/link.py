@@ -1,13 +1,11 @@
-"""An open link: calls in both directions, pings and the orderly close of an idle link.
+"""An open link: calls in both directions, pings and the orderly close of an unused link.
 
-An idle link closes in three steps, so that no call fails. One side sends IDLE. If the other has no
-use for the link either, it stops calling and sends FINISH. The first side then stops calling too,
-and closes the connection once its own pending calls have ended.
+So that no call fails, the side that retires a link stops calling and sends FINISH. The other side
+then stops calling too, and closes the connection once its own pending calls have ended.
 """
 
 import asyncio
 import logging
-import math
 from typing import Any, Protocol
 
 from topicring.model.errors import TopicringError
@@ -43,8 +41,6 @@ PROBE_AFTER_SECONDS = 2.0
 PROBE_INTERVAL = 1.0
 PROBE_COUNT = 5
 BULK_PROBE_COUNT = 30  # A ping may wait behind megabytes.
-IDLE_TIMEOUT = 90.0
-IDLE_REPEAT_INTERVAL = 600.0
 
 _REPLAY_WINDOW = 256
 _REPLAY_MASK = (1 << _REPLAY_WINDOW) - 1
@@ -56,8 +52,6 @@ class LinkOwner(Protocol):
     call_table: CallTable
     dispatcher: Dispatcher
     overload: OverloadMonitor
-
-    def is_kept_warm(self, link: "Link") -> bool: ...
 
     def check_ring_id(self, link: "Link") -> None: ...
 
@@ -93,8 +87,7 @@ class Link:
         self._last_call_id = owner.call_table.reserve_call_ids()
         self._highest_request_id = 0
         self._missing_requests = 0  # Bit i: request `_highest_request_id - i` has not arrived.
-        self._used_at = self._get_time()
-        self._idle_sent_at = -math.inf
+        self.used_at = self._get_time()
         self._has_remote_finished = False
         self._unanswered_count = 0  # Frames that expect traffic, since the last received frame.
         self._unanswered_since = 0.0
@@ -114,7 +107,7 @@ class Link:
         ):
             refuse_request(call, f"the queue for {self.peer.name} is full")
             return
-        now = self._used_at = self._get_time()
+        now = self.used_at = self._get_time()
         if call is None:
             header = HEADER.pack(MESSAGE, method.number, 0)
         else:
@@ -161,10 +154,10 @@ class Link:
                     self._highest_request_id = argument
                 elif not self._accept_unordered_id(argument):
                     return
-                self._used_at = now
+                self.used_at = now
                 self._dispatcher.handle_request(self, number, argument, frame[HEADER_BYTES:])
             elif kind == MESSAGE:
-                self._used_at = now
+                self.used_at = now
                 self._dispatcher.handle_request(self, number, None, frame[HEADER_BYTES:])
             elif kind in (REPLY, ERROR):
                 if number or self._overload.reports:
@@ -197,22 +190,19 @@ class Link:
     def send_ping(self) -> asyncio.Future[bool]:
         """The future is True once the remote process answers, and False if the link closes."""
         future = asyncio.get_running_loop().create_future()
-        self._send_ping()
+        self.measure_round_trip()
         self._ping_waiters += ((self._ping_sequence, future),)
         return future
 
-    def check_idleness(self, now: float) -> None:
-        if not self._is_idle(now):
-            return
-        if self.is_finishing:
-            self.close("the link was idle")
-            return
-        if self._idle_sent_at > self._used_at:
-            if now < self._idle_sent_at + IDLE_REPEAT_INTERVAL:
-                return
-            self.start_probe()  # The other side keeps the link warm, or else it is gone.
-        self._idle_sent_at = now
-        self.send_control(frames.IDLE)
+    def measure_round_trip(self) -> None:
+        self._ping_sent_at = self._get_time()
+        self._ping_sequence += 1
+        self.send_control(frames.PING, self._ping_sequence)
+
+    def finish(self) -> None:
+        """Start the orderly close. Only for a link without pending calls."""
+        self._stop_calling(self._get_time())
+        self.send_control(frames.FINISH)
 
     def fail(self, reason: str) -> None:
         if not self.is_closed:
@@ -289,10 +279,6 @@ class Link:
         elif kind == frames.RING:
             self.ring_id = argument
             self._owner.check_ring_id(self)
-        elif kind == frames.IDLE:
-            if self._is_idle(now):
-                self._stop_calling(now)
-                self.send_control(frames.FINISH)
         elif kind == frames.FINISH:
             self._stop_calling(now)
             self._has_remote_finished = True
@@ -312,13 +298,9 @@ class Link:
         if self._has_remote_finished and not self.pending_count:
             self.close("the link was idle")
 
-    def _is_idle(self, now: float) -> bool:
-        is_unused = not self.pending_count and now - self._used_at > IDLE_TIMEOUT
-        return is_unused and not self._owner.is_kept_warm(self)
-
     def _stop_calling(self, now: float) -> None:
         self.is_finishing = True
-        self._used_at = now  # The other side gets IDLE_TIMEOUT to close the connection.
+        self.used_at = now  # The other side gets an idle timeout to close the connection.
         self._owner.withdraw_link(self)
 
     def _continue_probe(self, ping_count: int, queued_bytes: int, missing_bytes: int) -> None:
@@ -332,7 +314,7 @@ class Link:
             return
         if ping_count and not self.is_bulk:
             self.health.record_failure(self._get_time())
-        self._send_ping()
+        self.measure_round_trip()
         self._probe_timer = asyncio.get_running_loop().call_later(
             PROBE_INTERVAL,
             self._continue_probe,
@@ -340,11 +322,6 @@ class Link:
             connection.get_queued_bytes(),
             connection.get_missing_bytes(),
         )
-
-    def _send_ping(self) -> None:
-        self._ping_sent_at = self._get_time()
-        self._ping_sequence += 1
-        self.send_control(frames.PING, self._ping_sequence)
 
     def _stop_probe(self) -> None:
         if self._probe_timer is not None:

@@ -19,13 +19,21 @@ class Method(Generic[Request, Reply]):
     """
 
     def __init__(
-        self, number: int, request_type: Any, reply_type: Any, *, is_bulk: bool = False
+        self,
+        number: int,
+        request_type: Any,
+        reply_type: Any,
+        *,
+        is_bulk: bool = False,
+        may_forward: bool = False,
     ) -> None:
         self.number = number
         self.decode_request = msgspec.msgpack.Decoder(request_type).decode
         self.decode_reply = msgspec.msgpack.Decoder(reply_type).decode
         # Bulk calls use a connection of their own, so that they delay no heartbeat or query.
         self.is_bulk = is_bulk
+        # The request takes a relay rather than a new link. The handler's `Sender` is that relay.
+        self.may_forward = may_forward
 
 
 class Sender(Protocol):
@@ -45,3 +53,13 @@ class NotSentError(CallError):
 
 class NoReplyError(CallError):
     """The request was sent, and may have been handled."""
+
+
+# Only a relay raises these two. A handler's own failed call says nothing about its request, and
+# reaches the caller as an internal error.
+class RelayNotSentError(NotSentError):
+    code = "relay_not_sent"
+
+
+class RelayNoReplyError(NoReplyError):
+    code = "relay_no_reply"

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import logging
-import math
 from typing import Any
 
 from topicring.model.manifest import Manifest
@@ -24,7 +23,13 @@ from topicring.transport.network import Network, Receiver
 logger = logging.getLogger(__name__)
 
 CONNECT_TIMEOUT = 5.0
-SWEEP_INTERVAL = 30.0
+SWEEP_INTERVAL = 20.0
+# A link that is not pinned closes after this long without a request.
+IDLE_TIMEOUT = 60.0
+# Above this many links, or this many more than are pinned, it closes as soon as another opens.
+MAX_LINK_COUNT = 490
+MIN_UNPINNED_LINK_COUNT = 16
+MIN_IDLE_TIMEOUT = 1.0
 # After this long without a bulk link, bulk requests take the link for calls.
 BULK_LINK_TIMEOUT = 1.0
 # A process that answers no ping for this long loses its name to a new one.
@@ -34,13 +39,12 @@ DUPLICATE_PING_TIMEOUT = 1.0
 class Remote:
     """Everything that the pool keeps for one peer name."""
 
-    __slots__ = ("channels", "health", "incarnation", "warm_until")
+    __slots__ = ("channels", "health", "incarnation")
 
     def __init__(self, name: str) -> None:
         self.channels = (Channel(name), Channel(name))  # Indexed by `is_bulk`.
         self.health = PeerHealth()
         self.incarnation: int | None = None
-        self.warm_until = -math.inf
 
     def get_links(self) -> list[Link]:
         return self.channels[False].links + self.channels[True].links
@@ -88,6 +92,9 @@ class LinkPool:
             runtime, network, local, manifest, self._open_link, self._find_duplicate
         )
         self.remotes: dict[str, Remote] = {}
+        self.pinned_names: set[str] = set()
+        self.link_count = 0
+        self.lost_link_count = 0  # Pinned links that have closed.
         self.tasks = TaskSet()
         self.has_diverted = asyncio.Event()
         self._sweeper: asyncio.Task[None] | None = None
@@ -102,7 +109,28 @@ class LinkPool:
     def get_links(self) -> list[Link]:
         return [link for remote in self.remotes.values() for link in remote.get_links()]
 
-    def send_when_connected(
+    def get_link(self, name: str) -> Link | None:
+        remote = self.remotes.get(name)
+        return None if remote is None else remote.channels[False].link
+
+    def pin_links(self, names: set[str]) -> None:
+        now = self.runtime.get_time()
+        for name in self.pinned_names - names:
+            if link := self.get_link(name):
+                link.used_at = now  # The other side may not have seen the change yet.
+        self.pinned_names = names
+
+    def send_request(
+        self, peer: PeerInfo, method: Method[Any, Any], body: bytes, call: Call | None
+    ) -> None:
+        """Send on the open link to `peer`, or else on a new one."""
+        remote = self.remotes.get(peer.name)
+        if remote is not None and (link := remote.channels[method.is_bulk].link) is not None:
+            link.send_request(method, body, call)
+        else:
+            self._send_when_connected(peer, method, body, call)
+
+    def _send_when_connected(
         self, peer: PeerInfo, method: Method[Any, Any], body: bytes, call: Call | None
     ) -> None:
         if self.negotiator.is_closed:
@@ -135,16 +163,14 @@ class LinkPool:
         self.overload.request_sample()  # A handshake costs as much CPU as many requests.
         return self.tasks.spawn(self._dial_peer(peer, remote, is_bulk))
 
-    def is_kept_warm(self, link: Link) -> bool:
-        remote = self.remotes[link.peer.name]
-        return remote.channels[False].link is link and self.runtime.get_time() < remote.warm_until
-
     def check_ring_id(self, link: Link) -> None:
         if self.negotiator.is_other_ring(link.ring_id):
             link.fail(f"it has ring id {link.ring_id}, not {self.negotiator.ring_id}")
 
     def withdraw_link(self, link: Link) -> None:
         self.remotes[link.peer.name].channels[link.is_bulk].withdraw_link(link)
+        self.link_count -= link.is_closed
+        self.lost_link_count += link.peer.name in self.pinned_names and not link.is_bulk
 
     async def close(self) -> None:
         self.negotiator.is_closed = True
@@ -211,6 +237,7 @@ class LinkPool:
         connection = _LoopbackConnection(self.local.name)
         link = Link(self, connection, self.local, PeerHealth(), is_bulk=is_bulk)
         connection.set_receiver(link)
+        self.link_count += 1
         return link
 
     def _open_link(self, negotiation: Negotiation, hello: Hello) -> Link:
@@ -239,20 +266,42 @@ class LinkPool:
             link.send_control(RING, self.negotiator.ring_id)
         is_dialed_by_lower_name = negotiation.is_dialer == (self.local.name < hello.peer.name)
         remote.channels[link.is_bulk].add_link(link, now, wins_tie=is_dialed_by_lower_name)
+        if not (negotiation.is_dialer or link.is_bulk or hello.peer.host == self.local.host):
+            link.measure_round_trip()
+        self.link_count += 1
+        limit = max(MAX_LINK_COUNT, len(self.pinned_names) + MIN_UNPINNED_LINK_COUNT)
+        if self.link_count > limit:
+            links = [
+                each for each in self._find_idle_links(MIN_IDLE_TIMEOUT) if not each.is_finishing
+            ]
+            for each in sorted(links, key=lambda each: each.used_at)[:MIN_UNPINNED_LINK_COUNT]:
+                each.finish()
         return link
+
+    def _find_idle_links(self, timeout: float) -> list[Link]:
+        cutoff = self.runtime.get_time() - timeout
+        return [
+            link
+            for name, remote in self.remotes.items()
+            for link in remote.get_links()
+            if not (name in self.pinned_names and link is remote.channels[False].link)
+            and link.used_at < cutoff
+            and not link.pending_count
+        ]
 
     async def _sweep_remotes(self) -> None:
         """Retire idle links, and forget the peers about which nothing is worth keeping."""
         while True:
             await asyncio.sleep(SWEEP_INTERVAL * self.runtime.rng.uniform(0.8, 1.2))
+            for link in self._find_idle_links(IDLE_TIMEOUT):
+                if link.is_finishing:
+                    link.close("the link was idle")
+                else:
+                    link.finish()
             now = self.runtime.get_time()
             for name, remote in list(self.remotes.items()):
-                links = remote.get_links()
-                for link in links:
-                    link.check_idleness(now)
                 if not (
-                    links
-                    or now < remote.warm_until
+                    remote.get_links()
                     or remote.health.is_suspected(now)
                     or any(channel.dialed_addresses for channel in remote.channels)
                 ):

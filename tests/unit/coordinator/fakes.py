@@ -29,6 +29,7 @@ from topicring.index.landmarks import (
     encode_landmarks,
 )
 from topicring.model.batch import DescriptorBatch, build_batch
+from topicring.model.errors import OutcomeUnknownError
 from topicring.model.keys import decode_keys, sort_unique_keys
 from topicring.model.manifest import Manifest
 from topicring.model.read_policy import ReadPolicy
@@ -90,7 +91,6 @@ class FakeEndpoint:
         self.pending_counts = collections.Counter()
         self.suspected_names = set()
         self.cold_names = set()
-        self.warmed_names = set()
         self._handle_call = handle_call
 
     def call(self, peer, method, request, timeout):
@@ -105,10 +105,11 @@ class FakeEndpoint:
             self.suspected_names.discard(name)
             if fault in (SILENT, REFUSED):
                 self.suspected_names.add(name)
-            if isinstance(fault, Exception):
-                future.set_exception(type(fault)(str(fault)))
+            result = fault or self._handle_call(peer, method, request)
+            if isinstance(result, Exception):
+                future.set_exception(type(result)(str(result)))
             else:
-                future.set_result(fault or self._handle_call(peer, method, request))
+                future.set_result(result)
 
         self.calls.append(Call(name, request))
         self.pending_counts[name] += 1
@@ -131,10 +132,6 @@ class FakeEndpoint:
         health.suspected_until = math.inf if name in self.suspected_names else None
         return SimpleNamespace(pending_count=self.pending_counts[name], health=health)
 
-    def warm_link(self, peer):
-        self.warmed_names.add(peer.name)
-        self.cold_names.discard(peer.name)
-
     def is_connected(self, peer):
         return peer.name not in self.cold_names
 
@@ -153,6 +150,7 @@ class FakeGossip:
     true_map: RangeMap
     range_map: RangeMap = field(default_factory=RangeMap)
     can_refresh: bool = True
+    local_group_id: int | None = None
 
     def merge_records(self, records):
         return sum(map(self.range_map.merge_record, records)) > 0
@@ -196,6 +194,7 @@ class FakeExchange:
     def join_group(self, group_id):
         """Make the coordinator a member, so that it has partners. Call before the first request."""
         self.endpoint.local = self.true_map.get_record(group_id).members[-1].peer
+        self.gossip.local_group_id = group_id
 
     def get_interval(self, group_id):
         return self.true_map.get_record(group_id).interval
@@ -303,8 +302,9 @@ class FakeExchange:
         if not all(key in record.interval for key in rows):
             return None
         leader = record.get_leader()
-        if peer != leader and not request.may_relay:
-            return Redirect((), leader)
+        if peer != leader and (fault := self.endpoint.faults.get(leader.name)):
+            relay_results = {REFUSED: Redirect((), leader), SILENT: OutcomeUnknownError("timeout")}
+            return relay_results.get(fault, fault)
         return WriteReply(bytes(self._apply_row(key, payload) for key, payload in rows.items()))
 
     def _apply_row(self, key, payload):

@@ -20,7 +20,6 @@ from topicring.model.errors import (
     UnavailableError,
 )
 from topicring.replica.messages import MAX_WRITE_BYTES, RowOutcome, WriteReply
-from topicring.routing.relay import MAX_RELAYED_ROWS, MAX_RELAYS_PER_WINDOW, RELAY_WINDOW
 
 REQUEST_ID = bytes(range(16))
 APPLIED, ABSENT = RowOutcome.APPLIED, RowOutcome.ABSENT
@@ -170,13 +169,9 @@ async def test_attempt_timeout_grows_until_a_slow_leader_can_reply():
 
 
 @run_in_virtual_time
-async def test_only_an_occasional_small_write_avoids_the_handshake_with_the_leader():
+async def test_write_takes_an_open_link_to_a_follower_rather_than_a_new_one():
     exchange = FakeExchange(1)
-    exchange.endpoint.cold_names.add("g0-0")
-    for row in range(MAX_RELAYS_PER_WINDOW + 1):
-        assert await register_rows(exchange, [row]) == [APPLIED]
-    await asyncio.sleep(RELAY_WINDOW)
-    exchange.endpoint.cold_names.add("g0-0")
-    await register_rows(exchange, range(MAX_RELAYED_ROWS + 1))
-    attempts = [(call.name == "g0-0", call.request.may_relay) for call in exchange.endpoint.calls]
-    assert attempts == [(False, True)] * MAX_RELAYS_PER_WINDOW + [(True, False)] * 2
+    exchange.endpoint.cold_names.update(["g0-0", "g0-1", "g0-3", "g0-4"])
+    for rows in ([0], range(1, 800)):
+        assert await register_rows(exchange, rows) == [APPLIED] * len(rows)
+    assert [call.name for call in exchange.endpoint.calls] == ["g0-2"] * 2

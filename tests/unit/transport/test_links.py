@@ -4,7 +4,6 @@ from unittest import mock
 import pytest
 
 from tests.simulation.interface import Shaper
-from tests.simulation.network import Partition
 from tests.unit.transport.support import (
     BULK_ECHO,
     DELAY,
@@ -13,13 +12,11 @@ from tests.unit.transport.support import (
     start_node,
 )
 from topicring.model.manifest import Manifest
-from topicring.runtime.overload import OverloadMonitor
 from topicring.transport.channel import MAX_BACKOFF
-from topicring.transport.frames import FINISH, IDLE
+from topicring.transport.frames import FINISH
 from topicring.transport.hello import DuplicateNameError, IncompatiblePeerError
 from topicring.transport.method import NoReplyError, NotSentError
-from topicring.transport.pool import CONNECT_TIMEOUT
-from topicring.transport.warmer import DIAL_PAUSE, MAX_DIAL_PAUSE, WARM_DURATION
+from topicring.transport.pool import CONNECT_TIMEOUT, IDLE_TIMEOUT, SWEEP_INTERVAL
 
 
 @simulate
@@ -134,83 +131,41 @@ async def test_call_that_races_with_an_idle_close_succeeds(fabric, a, b):
             receiver.handle_frame = observe_frame
         await is_sent.wait()
 
-    for kind in (IDLE, FINISH):
-        await a.call(b)
-        await wait_for_frame(kind)
-        assert await asyncio.gather(a.call(b, SLEEP, 1.0), b.call(a, SLEEP, 1.0)) == [1.0, 1.0]
-        await asyncio.sleep(300)
-        assert not a.network.connections
-        assert not a.endpoint.is_suspected(b.peer)
-        assert not b.endpoint.is_suspected(a.peer)
-
-
-@simulate
-async def test_warm_links_are_paced_measured_and_lapse(fabric, a, b):
-    others = [await start_node(fabric, f"peer-{index}") for index in range(20)]
-    for other in others:
-        await a.run_function(a.endpoint.warm_link, other.peer)
-    await asyncio.sleep(5 * DIAL_PAUSE)
-    assert 1 <= len(a.network.connections) <= 5
-    await asyncio.sleep(WARM_DURATION - 10)
-    for other in others:
-        assert a.endpoint.is_connected(other.peer)
-        assert a.endpoint.get_round_trip(other.peer) == pytest.approx(2 * DELAY, rel=0.25)
-    await asyncio.sleep(200)
-    assert not a.network.connections
-
-
-@simulate
-async def test_lagging_peer_warms_links_slowly(fabric, a, b):
-    with mock.patch.object(OverloadMonitor, "loop_lag", 0.05):
-        for index in range(10):
-            other = await start_node(fabric, f"peer-{index}")
-            await a.run_function(a.endpoint.warm_link, other.peer)
-        await asyncio.sleep(2.5 * MAX_DIAL_PAUSE)
-    assert len(a.network.connections) == 3
-
-
-@simulate
-async def test_unreachable_warm_peers_are_redialed_one_at_a_time(fabric, a, b):
-    others = [await start_node(fabric, f"peer-{index}") for index in range(10)]
-    partition = Partition(frozenset({"a"}), frozenset(other.peer.name for other in others))
-    fabric.add_partition(partition)
-    for other in others:
-        await a.run_function(a.endpoint.warm_link, other.peer)
-    await asyncio.sleep(2 * CONNECT_TIMEOUT)
-    with mock.patch.object(a.network, "connect", wraps=a.network.connect) as connect:
-        await asyncio.sleep(12 * CONNECT_TIMEOUT)
-    assert 11 <= connect.call_count <= 13
-    await a.run_function(a.endpoint.warm_link, b.peer)
-    await asyncio.sleep(3 * DIAL_PAUSE)
-    assert a.endpoint.is_connected(b.peer)
-    fabric.remove_partition(partition)
-    await asyncio.sleep(CONNECT_TIMEOUT + 15 * DIAL_PAUSE)
-    assert all(a.endpoint.is_connected(other.peer) for other in others)
-
-
-@simulate
-async def test_warm_link_carries_only_rare_pings_for_its_round_trip_time(fabric, a, b):
-    await a.run_function(a.endpoint.warm_link, b.peer)
-    for _ in range(20):
-        await a.call(b)
-        await asyncio.sleep(10)
-    assert fabric.frame_count == 2 + 2 * 20 + 2 * 2  # Hellos, calls and pings.
-
-
-@simulate
-async def test_idle_link_to_another_host_carries_no_frames(fabric, a, b):
     await a.call(b)
-    await asyncio.sleep(80)
-    assert a.endpoint.is_connected(b.peer) and fabric.frame_count == 2 + 2
+    await wait_for_frame(FINISH)
+    assert await asyncio.gather(a.call(b, SLEEP, 1.0), b.call(a, SLEEP, 1.0)) == [1.0, 1.0]
+    await asyncio.sleep(300)
+    assert not a.network.connections
+    assert not a.endpoint.is_suspected(b.peer)
+    assert not b.endpoint.is_suspected(a.peer)
 
 
 @simulate
-async def test_warm_link_on_one_host_carries_no_pings(fabric, a, b):
-    neighbor = await start_node(fabric, "neighbor", host=a.host)
-    await a.run_function(a.endpoint.warm_link, neighbor.peer)
-    await asyncio.sleep(WARM_DURATION - 10)
-    assert a.endpoint.is_connected(neighbor.peer)
-    assert fabric.frame_count == 3  # Two hellos, and the neighbor's IDLE.
+async def test_pinned_link_stays_open_and_carries_no_frames(fabric, a, b):
+    await a.run_function(a.endpoint.pin_links, {"b"})
+    await b.run_function(b.endpoint.pin_links, {"a"})
+    await a.run_function(a.endpoint.start_dial, b.peer)
+    await asyncio.sleep(1000)
+    assert fabric.frame_count == 2 + 2  # The hellos, and the acceptor's one ping.
+    for local, remote in [(a, b), (b, a)]:
+        assert local.endpoint.get_round_trip(remote.peer) == pytest.approx(2 * DELAY, rel=0.25)
+    await a.run_function(a.endpoint.pin_links, set())
+    await asyncio.sleep(IDLE_TIMEOUT - 1)
+    assert a.endpoint.is_connected(b.peer)
+    await asyncio.sleep(2 * SWEEP_INTERVAL)
+    assert not a.network.connections and b.endpoint.lost_link_count
+
+
+@simulate
+async def test_unpinned_links_close_at_the_link_limit(fabric, a, b):
+    await a.run_function(a.endpoint.pin_links, {"b"})
+    await a.call(b)
+    with mock.patch("topicring.transport.pool.MAX_LINK_COUNT", 20):
+        for index in range(50):
+            await (await start_node(fabric, f"peer-{index}")).call(a)
+            await asyncio.sleep(0.2)
+            assert a.endpoint.link_count == len(a.network.connections) <= 20
+    assert a.endpoint.is_connected(b.peer)
 
 
 @simulate

@@ -14,6 +14,7 @@ from topicring.membership.leadership.reconfigurator import Reconfigurator
 from topicring.membership.messages import NOTIFY_REMOVAL, FoundRequest, RemovalNotice
 from topicring.model.errors import TopicringError
 from topicring.model.ring import VOTER_COUNT, RangeRecord, generate_id
+from topicring.model.slots import assign_slots
 from topicring.replica.commands import encode_command
 from topicring.replica.context import ReplicaContext
 from topicring.replica.handoff.driver import HandoffDriver
@@ -131,7 +132,7 @@ class Rebalancer:
         founders = await gather_results(
             *(request_offer(self._endpoint, m.peer, m.id, is_voter=m.is_voter) for m in learners)
         )
-        target = Participant(generate_id(self._runtime.rng), 0, tuple(founders))
+        target = Participant(generate_id(self._runtime.rng), 0, assign_slots(founders))
         handoff = Handoff(generate_id(self._runtime.rng), edge, _build_participant(own), target)
         await self._reconfigurator.remove_learners(
             learners, encode_command(Begin(handoff.id, handoff))

@@ -32,6 +32,7 @@ from topicring.model.errors import (
     UnavailableError,
 )
 from topicring.model.ring import COPY_COUNT, GroupId, Member, MemberId, PeerInfo
+from topicring.model.slots import assign_slots
 from topicring.raft.core.state import Configuration
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import Replica
@@ -208,10 +209,8 @@ class Reconfigurator:
     def _add_requested_changes(self, members: tuple[Member, ...]) -> tuple[Member, ...]:
         joiners, self._joiners = self._joiners, {}
         configuration = self._log.configuration
-        return (
-            *map(self._update_address, members),
-            *(m for m in joiners.values() if configuration.get_member(m.id) is None),
-        )
+        admitted = [m for m in joiners.values() if configuration.get_member(m.id) is None]
+        return assign_slots([*map(self._update_address, members), *admitted])
 
     def _update_address(self, member: Member) -> Member:
         peer = self._log.get_member_health(member.id).peer

@@ -100,7 +100,6 @@ class Driver:
         self._maintenance_deadline = -math.inf
         # It differs between members, because maintenance may start a checkpoint.
         self._maintenance_interval = _MAINTENANCE_INTERVAL * runtime.rng.uniform(0.75, 1.25)
-        self._maintained_configuration = self._log.configuration
         self._notified_state: tuple[object, ...] = ()
         self._read_progress = Signal()
         self._notified_control: tuple[object, ...] = ()
@@ -257,11 +256,8 @@ class Driver:
     def _start_jobs(self, now: float) -> None:
         if self._snapshot_job is None and self._snapshots.has_job(now):
             self._snapshot_job = self._tasks.spawn(self._run_snapshot_job())
-        configuration = self._log.configuration
-        if now >= self._maintenance_deadline or configuration is not self._maintained_configuration:
+        if now >= self._maintenance_deadline:
             self._maintenance_deadline = now + self._maintenance_interval
-            self._maintained_configuration = configuration
-            self._messenger.warm_voter_links()
             self.snapshot_source.remove_expired_transfers()
 
     async def _run_snapshot_job(self) -> None:

@@ -91,10 +91,3 @@ class Messenger:
                     identity.group_id, member.id, identity.member_id, message, stamp
                 )
                 self.endpoint.send(member.peer, SEND_MESSAGE, envelope)
-
-    def warm_voter_links(self) -> None:
-        """Keep links to possible leaders open: handshakes over a WAN would outlast the leases."""
-        for member in self._log.configuration.members:
-            peer = self.get_peer(member.id)
-            if member.is_voter and peer is not None and peer.host != self.endpoint.local.host:
-                self.endpoint.warm_link(peer)

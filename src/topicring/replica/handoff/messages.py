@@ -41,5 +41,5 @@ PROPOSE_STEP: Method[StepRequest, StepReply | Redirect] = Method(
     30, StepRequest, StepReply | Redirect, is_bulk=True
 )
 GET_PHASE: Method[PhaseRequest, PhaseReply | Redirect] = Method(
-    31, PhaseRequest, PhaseReply | Redirect
+    31, PhaseRequest, PhaseReply | Redirect, may_forward=True
 )

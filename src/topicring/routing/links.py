@@ -1,0 +1,129 @@
+"""The one dialer: it keeps this peer's links equal to the topology.
+
+Both sides of a missing link plan its dial for a random time, so that they seldom dial at once. The
+times are spread in proportion to the number of links, which also paces the dials that all other
+peers make to one that has just joined or restarted.
+"""
+
+import asyncio
+import math
+from collections import deque
+from dataclasses import dataclass
+
+from topicring.gossip.gossip import Gossip
+from topicring.model.ring import GroupId, PeerInfo, RangeRecord
+from topicring.routing.topology import Paths, Topology
+from topicring.runtime.environment import Runtime
+from topicring.transport.endpoint import Endpoint
+
+CHECK_INTERVAL = 2.0
+DIAL_SPACING = 0.05
+# The next dial starts after this long, even if the last one hangs.
+MAX_DIAL_WAIT = 0.5
+# Dials yield to other work, but continue at this interval during a lasting overload.
+MAX_OVERLOAD_PAUSE = 2.0
+MIN_REDIAL_DELAY = 2.0
+MAX_REDIAL_DELAY = 60.0
+# While the numbers of groups or members change by this share within the window, most new links to
+# other groups would be obsolete in seconds. Requests open those that they need meanwhile.
+REGROUPING_SHARE = 0.1
+REGROUPING_WINDOW = 6.0
+RECORDS_PER_ITERATION = 16  # Pairing takes about 0.1 ms for each.
+
+
+@dataclass(slots=True)
+class _MissingLink:
+    dial_time: float
+    redial_delay: float = MIN_REDIAL_DELAY
+
+
+class LinkMaintainer:
+    def __init__(
+        self, runtime: Runtime, endpoint: Endpoint, gossip: Gossip, topology: Topology
+    ) -> None:
+        self._runtime = runtime
+        self._endpoint = endpoint
+        self._gossip = gossip
+        self._topology = topology
+        self._missing: dict[PeerInfo, _MissingLink] = {}
+        self._samples: deque[tuple[float, set[GroupId], int]] = deque()  # With member counts.
+
+    async def run(self) -> None:
+        runtime, planned_state = self._runtime, None
+        while True:
+            check_time = runtime.get_time() + CHECK_INTERVAL * runtime.rng.uniform(0.75, 1.25)
+            state = (
+                self._gossip.range_map.structure_revision,
+                self._gossip.local_members,
+                self._endpoint.lost_link_count,
+            )
+            if state != planned_state:
+                planned_state = state if await self._plan_dials() else None
+            await self._dial_until(check_time)
+
+    async def _plan_dials(self) -> bool:
+        """Return False if some dials were postponed."""
+        records = [route.record for route in self._gossip.range_map.routes]
+        all_paths: list[Paths] = []
+        for record in records:
+            all_paths.append(self._topology.get_paths(record))
+            if len(all_paths) % RECORDS_PER_ITERATION == 0:
+                await asyncio.sleep(0)
+        siblings = self._topology.list_linked_siblings()
+        names = {name for paths in all_paths for name in paths.partner_names}
+        self._endpoint.pin_links(names.union(member.peer.name for member in siblings))
+
+        is_stable = self._is_ring_stable(records)
+        peers = [member.peer for member in siblings if not member.is_absent]
+        spreads = dict.fromkeys(peers, DIAL_SPACING * len(peers))
+        for paths in all_paths if is_stable else ():
+            for member in paths.linked:
+                is_live = member.id not in paths.record.load.unreachable_ids
+                if is_live and member.peer.name in paths.partner_names:
+                    spreads[member.peer] = DIAL_SPACING * len(names)
+        now, rng = self._runtime.get_time(), self._runtime.rng
+        self._missing = {
+            peer: self._missing.get(peer) or _MissingLink(now + rng.uniform(0, spread))
+            for peer, spread in spreads.items()
+            if not self._endpoint.is_connected(peer)
+        }
+        return is_stable
+
+    def _is_ring_stable(self, records: list[RangeRecord]) -> bool:
+        now, samples = self._runtime.get_time(), self._samples
+        group_ids = {record.group_id for record in records}
+        member_count = sum(len(each.members) + len(each.absent_members) for each in records)
+        samples.append((now, group_ids, member_count))
+        while len(samples) > 1 and samples[1][0] <= now - REGROUPING_WINDOW:
+            samples.popleft()
+        _, old_ids, old_count = samples[0]
+        return (
+            len(group_ids ^ old_ids) <= REGROUPING_SHARE * len(group_ids)
+            and abs(member_count - old_count) <= REGROUPING_SHARE * member_count
+        )
+
+    async def _dial_until(self, end_time: float) -> None:
+        get_time, missing = self._runtime.get_time, self._missing
+        for peer in sorted(missing, key=lambda peer: missing[peer].dial_time):
+            link = missing[peer]
+            if max(link.dial_time, get_time()) >= end_time:
+                break
+            if not self._endpoint.is_connected(peer):
+                await asyncio.sleep(link.dial_time - get_time())
+                await self._wait_for_spare_capacity()
+            if self._endpoint.is_connected(peer):
+                del missing[peer]
+                continue
+            link.dial_time = get_time() + link.redial_delay * self._runtime.rng.uniform(1, 2)
+            link.redial_delay = min(2 * link.redial_delay, MAX_REDIAL_DELAY / 2)
+            if dial := self._endpoint.start_dial(peer):
+                await asyncio.wait([dial], timeout=MAX_DIAL_WAIT)
+        await asyncio.sleep(end_time - get_time())
+
+    async def _wait_for_spare_capacity(self) -> None:
+        overload = self._endpoint.overload
+        for _ in range(math.ceil(MAX_OVERLOAD_PAUSE / MAX_DIAL_WAIT)):
+            if overload.has_spare_capacity():
+                return
+            overload.request_sample()
+            await asyncio.sleep(MAX_DIAL_WAIT)

@@ -1,0 +1,106 @@
+"""Sends a request for a peer without a link through a peer that has one.
+
+The relay passes the encoded request and reply on unchanged. Each hop sends a request at most once,
+so a forwarded call also runs its handler at most once.
+"""
+
+import asyncio
+from collections.abc import Callable
+from typing import Any
+
+import msgspec
+
+from topicring.model.errors import TopicringError
+from topicring.model.ring import PeerInfo
+from topicring.transport.calls import Call, resolve_future
+from topicring.transport.method import (
+    CallError,
+    Method,
+    NoReplyError,
+    NotSentError,
+    RelayNoReplyError,
+    RelayNotSentError,
+    Sender,
+)
+from topicring.transport.pool import LinkPool
+
+# One in the sender's group, and one in the target's.
+MAX_RELAY_COUNT = 2
+# A relay gives up first, so that the sender does not suspect it for the silence of the target.
+RELAYED_TIMEOUT_FRACTION = 0.9
+
+
+class Forward(msgspec.Struct, array_like=True, gc=False):
+    target: PeerInfo
+    method_number: int
+    body: bytes
+    timeout: float | None  # None for a one-way message.
+    relay_count: int  # Including the receiver.
+
+
+FORWARD: Method[Forward, Any] = Method(0, Forward, Any)
+
+
+class Forwarder:
+    def __init__(self, pool: LinkPool) -> None:
+        # Returns the next hop toward a peer, or None to dial that peer.
+        self.find_relay: Callable[[PeerInfo], PeerInfo | None] = lambda _: None
+        self.forwarded_count = 0
+        self._pool = pool
+        self._raw_methods: dict[int, Method[Any, Any]] = {}
+        pool.dispatcher.register_handler(FORWARD, self._handle_forward)
+
+    def forward_request(
+        self,
+        target: PeerInfo,
+        method: Method[Any, Any],
+        body: bytes,
+        call: Call | None,
+        relay_count: int = 0,
+    ) -> bool:
+        """Return False, and do nothing, if `target` must be dialed."""
+        if relay_count == MAX_RELAY_COUNT or (relay := self.find_relay(target)) is None:
+            return False
+        pool, timeout = self._pool, None
+        if call is not None:
+            timeout = RELAYED_TIMEOUT_FRACTION * (call.deadline - pool.runtime.get_time())
+            call = Call(method, call.deadline, self._finish_call, (target.name, call))
+        forward = Forward(target, method.number, body, timeout, relay_count + 1)
+        self.forwarded_count += 1
+        pool.send_request(relay, FORWARD, pool.dispatcher.encode_body(forward), call)
+        return True
+
+    def _finish_call(self, argument: tuple[str, Call], result: object) -> None:
+        name, call = argument
+        if isinstance(result, CallError):
+            self._pool.ensure_remote(name).health.record_failure(self._pool.runtime.get_time())
+        elif remote := self._pool.remotes.get(name):
+            remote.health.suspected_until = None
+        call.callback(call.argument, result)
+
+    def _handle_forward(self, forward: Forward, _: Sender) -> asyncio.Future[Any] | None:
+        pool, target = self._pool, forward.target
+        method, future, call = self._get_raw_method(forward.method_number), None, None
+        if forward.timeout is not None:
+            future = asyncio.get_running_loop().create_future()
+            call = Call(method, pool.runtime.get_time() + forward.timeout, _finish_relay, future)
+        if pool.get_link(target.name) or not self.forward_request(
+            target, method, forward.body, call, forward.relay_count
+        ):
+            pool.send_request(target, method, forward.body, call)
+        return future
+
+    def _get_raw_method(self, number: int) -> Method[Any, Any]:
+        if number not in self._raw_methods:
+            self._raw_methods[number] = Method(number, msgspec.Raw, msgspec.Raw)
+        return self._raw_methods[number]
+
+
+def _finish_relay(future: asyncio.Future[Any], result: msgspec.Raw | TopicringError) -> None:
+    if isinstance(result, msgspec.Raw):
+        result = result.copy()  # It refers to the received frame.
+    elif isinstance(result, NotSentError):
+        result = RelayNotSentError(str(result))
+    elif isinstance(result, NoReplyError):
+        result = RelayNoReplyError(str(result))
+    resolve_future(future, result)
