@@ -18,11 +18,16 @@ from topicring.bench.history import (
     Write,
     derive_write_vector,
     is_write_source,
+)
+from topicring.bench.rows import (
+    RowSize,
+    derive_metadata,
+    format_loaded_source,
     parse_loaded_source,
 )
 from topicring.bench.settings import Settings
-from topicring.bench.workload import DIMENSIONS, Vectors, format_source
-from topicring.model.api import Descriptor, QueryResponse
+from topicring.bench.workload import DIMENSIONS, Vectors
+from topicring.model.api import Descriptor, Hit, QueryResponse
 from topicring.oracle import reads, registers
 from topicring.oracle.distances import compute_distances, convert_to_stored
 from topicring.oracle.registers import Register, Span
@@ -55,6 +60,7 @@ def check_answers(settings: Settings, history: History) -> Iterator[Violation]:
 class _WrittenRegisters:
     def __init__(self, settings: Settings, writes: list[Write]) -> None:
         self._profile = settings.profile
+        self.row_size = settings.row_size
         self._by_source = {write.source: self._create_register(write) for write in writes}
         self.own = list(self._by_source.values())
         self.vectors = np.array([each.vector for each in self.own], np.float32).reshape(
@@ -88,7 +94,8 @@ def _find_nearest_loaded(settings: Settings, queries: Vectors) -> list[dict[str,
     loaded, start = {}, 0
     for chunk in _generate_loaded_chunks(settings):
         for row in indexes[(start <= indexes) & (indexes < start + len(chunk))].tolist():
-            loaded[row] = Register(format_source(row), chunk[row - start].copy(), None, _PRESENT)
+            source = format_loaded_source(row, settings.row_size)
+            loaded[row] = Register(source, chunk[row - start].copy(), None, _PRESENT)
         start += len(chunk)
     return [{loaded[row].name: loaded[row] for row in rows} for rows in all_rows]
 
@@ -110,6 +117,7 @@ def _check_answer(
         )
         for hit in results
     ]
+    yield from _check_metadata(results, written.row_size)
     span = Span(answer.sent_at, answer.answered_at)
     yield from _classify_violations(reads.check_hits(query, hits, span))
     near = list(loaded.values())
@@ -121,6 +129,12 @@ def _check_answer(
     for violation in reads.check_omitted_neighbours(query, hits, neighbours, span):
         is_written = violation.register is not None and violation.register.writes
         yield Violation("stale" if is_written else "lost", violation.message)
+
+
+def _check_metadata(rows: Iterable[Hit | Descriptor], row_size: RowSize) -> Iterator[Violation]:
+    for row in rows:
+        if row.metadata != (derive_metadata(row.source, row_size) or {}):
+            yield Violation("wrong", f"{row.source!r} has other metadata than was registered")
 
 
 def _classify_violations(violations: Iterable[registers.Violation]) -> Iterator[Violation]:
@@ -141,15 +155,17 @@ class ListingChecker:
         self._is_listed = bytearray(settings.descriptor_count)
         self._written_rows: dict[str, reads.Row] = {}
         self._last_id = ""
+        self._row_size = settings.row_size
 
     def check_page(self, descriptors: list[Descriptor]) -> Iterator[Violation]:
         rows, vectors = [], []
+        yield from _check_metadata(descriptors, self._row_size)
         for descriptor in descriptors:
             source = descriptor.source
             if descriptor.id < self._last_id:
                 yield Violation("wrong", f"{source!r} is listed out of order")
             self._last_id = descriptor.id
-            row = parse_loaded_source(source)
+            row = parse_loaded_source(source, self._row_size)
             if row is not None and row < len(self._is_listed):
                 is_repeated, self._is_listed[row] = bool(self._is_listed[row]), True
                 rows.append(row)
@@ -168,11 +184,12 @@ class ListingChecker:
                 yield Violation("duplicated", f"{source} is listed twice")
         fingerprints = _compute_fingerprints(np.array(vectors, np.float32).reshape(-1, DIMENSIONS))
         for index in np.flatnonzero(fingerprints != self._fingerprints[rows]):
-            yield Violation("wrong", f"{format_source(rows[index])} is listed with another vector")
+            source = format_loaded_source(rows[index], self._row_size)
+            yield Violation("wrong", f"{source} is listed with another vector")
 
     def check_completeness(self) -> Iterator[Violation]:
         for row in np.flatnonzero(np.array(self._is_listed) == 0).tolist():
-            yield Violation("lost", f"{format_source(row)} is not listed")
+            yield Violation("lost", f"{format_loaded_source(row, self._row_size)} is not listed")
         rows = list(self._written_rows.values())
         yield from _classify_violations(
             reads.check_omissions(rows, self._written.own, _AFTER_ALL_WRITES)

@@ -211,7 +211,7 @@ class _Driver:
         key = api.generate_idempotency_key(self._rng)
         write = Write(source, key, time.monotonic())
         self.history.writes.append(write)
-        body = encode_registration(self._settings.profile, source)
+        body = encode_registration(self._settings, source)
         if response := await self._send_write("POST", "/v1/descriptors", body, key, scheduled_at):
             write.registered_at = time.monotonic()
             write.id = msgspec.json.decode(response, type=RegisterResponse).id

@@ -9,7 +9,9 @@ import re
 
 import msgspec
 
-from topicring.bench.workload import Vectors, format_source, generate_vectors
+from topicring.bench.rows import derive_metadata
+from topicring.bench.settings import Settings
+from topicring.bench.workload import Vectors, generate_vectors
 from topicring.model.api import RegisterRequest
 
 _BLOCK_ROWS = 256
@@ -58,15 +60,10 @@ def derive_write_vector(profile: str, source: str) -> Vectors:
     return vector
 
 
-def encode_registration(profile: str, source: str) -> bytes:
-    vector = derive_write_vector(profile, source)
-    return msgspec.json.encode(RegisterRequest(vector.tolist(), source))
-
-
-def parse_loaded_source(source: str) -> int | None:
-    """Return the row index of a bulk-loaded descriptor; None for any other source."""
-    digits = source[-12:]
-    return int(digits) if digits.isdecimal() and source == format_source(int(digits)) else None
+def encode_registration(settings: Settings, source: str) -> bytes:
+    vector = derive_write_vector(settings.profile, source)
+    metadata = derive_metadata(source, settings.row_size)
+    return msgspec.json.encode(RegisterRequest(vector.tolist(), source, metadata))
 
 
 @functools.lru_cache(maxsize=256)

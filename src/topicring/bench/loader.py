@@ -12,6 +12,7 @@ from numpy.typing import NDArray
 from topicring.bench import workload
 from topicring.bench.api import ExchangeApi
 from topicring.bench.http_client import HttpClient
+from topicring.bench.rows import RowSize, derive_metadata, format_loaded_source
 from topicring.bench.settings import Settings, Target
 from topicring.model.api import BatchRegisterRequest, RegisterRequest
 
@@ -30,7 +31,7 @@ async def load_share(target: Target, settings: Settings, worker_index: int) -> f
 
     async def send_batches(api: ExchangeApi) -> None:
         for batch in batches:
-            await api.write_json("/v1/descriptors/batch", _encode_batch(batch))
+            await api.write_json("/v1/descriptors/batch", _encode_batch(batch, settings.row_size))
 
     async with HttpClient(target.urls) as client:
         apis = [ExchangeApi(client, target.token) for _ in range(settings.load_concurrency)]
@@ -64,8 +65,9 @@ def generate_sorted_batches(settings: Settings, worker_index: int) -> Iterator[B
         yield rows * stride + worker_index, vectors[rows]
 
 
-def _encode_batch(batch: Batch) -> bytes:
+def _encode_batch(batch: Batch, row_size: RowSize) -> bytes:
     indices, vectors = batch
-    sources = map(workload.format_source, indices.tolist())
-    descriptors = list(map(RegisterRequest, vectors.tolist(), sources))
+    sources = [format_loaded_source(index, row_size) for index in indices.tolist()]
+    metadata = [derive_metadata(source, row_size) for source in sources]
+    descriptors = list(map(RegisterRequest, vectors.tolist(), sources, metadata))
     return msgspec.json.encode(BatchRegisterRequest(descriptors))

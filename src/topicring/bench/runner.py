@@ -15,6 +15,7 @@ from topicring.bench.history import History, Write, encode_registration
 from topicring.bench.http_client import HttpClient
 from topicring.bench.loader import load_share
 from topicring.bench.measurements import Load, Measurements, Stage, increment_count, merge_traffic
+from topicring.bench.rows import format_loaded_source
 from topicring.bench.settings import BenchmarkError, Settings, Target
 from topicring.bench.workers import WorkerPool
 from topicring.model import api as bodies
@@ -107,7 +108,8 @@ class _Benchmark:
         if not hits:
             return True
         count = await self._count_descriptors()
-        has_first_row = (hits[0].source, hits[0].distance) == (workload.format_source(0), 0.0)
+        first_source = format_loaded_source(0, settings.row_size)
+        has_first_row = (hits[0].source, hits[0].distance) == (first_source, 0.0)
         # The count is gossiped, so it is approximate.
         if has_first_row and math.isclose(count, settings.descriptor_count, rel_tol=0.05):
             self._report_progress("The profile is already loaded")
@@ -186,7 +188,7 @@ class _Benchmark:
 
     async def _repeat_registration(self, write: Write) -> str:
         """Return the id. Repeating the key also keeps a delayed copy from taking effect later."""
-        body = encode_registration(self._settings.profile, write.source)
+        body = encode_registration(self._settings, write.source)
         reply = await self._api.write_json("/v1/descriptors", body, write.idempotency_key)
         return msgspec.json.decode(reply, type=bodies.RegisterResponse).id
 

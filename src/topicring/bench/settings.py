@@ -4,6 +4,7 @@ from typing import Literal
 
 import msgspec
 
+from topicring.bench.rows import RowSize
 from topicring.model.errors import TopicringError
 
 
@@ -22,6 +23,7 @@ class Settings(msgspec.Struct, frozen=True, kw_only=True):
 
     profile: str = "topics"
     descriptor_count: int = 100_000
+    row_size: RowSize = "tiny"
     data_seed: int = 1
     load: Literal["auto", "always", "never"] = "auto"
     load_order: Literal["random", "topic"] = "random"

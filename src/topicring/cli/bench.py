@@ -69,6 +69,7 @@ def _parse_rates(context: click.Context, option: click.Parameter, text: str) -> 
 @click.option("--token", envvar="TOPICRING_TOKEN", help="A publisher token.")
 @_add_setting("--profile", click.Choice(workload.PROFILES), "The distribution of vectors.")
 @_add_setting("--descriptors", _COUNT, "The number of descriptors to load.", "descriptor_count")
+@_add_setting("--row-size", click.Choice(["tiny", "realistic"]), "realistic adds up to 1 KiB.")
 @_add_setting("--data-seed", _COUNT, "Selects the loaded descriptors.")
 @_add_setting("--load", click.Choice(["auto", "always", "never"]), "auto loads an empty exchange.")
 @_add_setting("--load-order", click.Choice(["random", "topic"]), "The order of the loaded rows.")

@@ -29,6 +29,7 @@ from topicring.server.preparation import prepare_process
 from topicring.server.revocations import RevocationEnforcer
 from topicring.server.settings import ProcessSettings
 from topicring.server.signals import STOP_SIGNALS, accept_reloads
+from topicring.server.stalls import log_stalls
 from topicring.server.streams import QueuedOutput, replace_standard_error
 from topicring.server.tls_contexts import HttpsContext, PeerContexts
 from topicring.transport.frames import PROTOCOL_VERSION
@@ -84,6 +85,7 @@ class _PeerProcess:
             tasks = TaskSet()
             cleanup.push_async_callback(tasks.close)
             tasks.spawn(release_free_memory(lambda: peer.get_status().group_id))
+            tasks.spawn(log_stalls())
             for context in self._tls_contexts.values():
                 tasks.spawn(context.monitor_expiry())
             failure = tasks.spawn(peer.wait_for_fatal_error())

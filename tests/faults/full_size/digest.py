@@ -4,7 +4,7 @@ import numpy as np
 
 from tests.faults.history import Digest
 from tests.faults.recorder import parse_version
-from topicring.bench.history import parse_loaded_source
+from topicring.bench.rows import parse_loaded_source
 
 LOADED_VERSION = parse_version({})
 PREFIX_DIGITS = 16
@@ -30,7 +30,8 @@ def reduce_answer(query):
     ranks = [(row.distance, row.id) for row in query.rows]
     indexes, prefixes, distances, other_rows = [], [], [], []
     for row in query.rows:
-        if (index := parse_loaded_source(row.source)) is None or row.version != LOADED_VERSION:
+        index = parse_loaded_source(row.source, "tiny")
+        if index is None or row.version != LOADED_VERSION:
             other_rows.append(row)
         else:
             indexes.append(index)

@@ -15,7 +15,7 @@ from tests.faults.full_size.checker import LoadedRows
 from tests.faults.full_size.digest import CHECKSUM_MODULUS, compute_checksum, parse_prefix
 from tests.faults.history import Digest, History, Listing
 from tests.faults.recorder import parse_row
-from topicring.bench.history import parse_loaded_source
+from topicring.bench.rows import parse_loaded_source
 from topicring.server.http.cursor import encode_cursor
 
 SEGMENT_COUNT = 192
@@ -89,7 +89,8 @@ def fetch_segment(urls, start, end):
 def reduce_page(documents, previous_id):
     indexes, prefixes, vectors, written_rows = [], [], [], []
     for document in documents:
-        if (index := parse_loaded_source(document["source"])) is None or document["metadata"]:
+        index = parse_loaded_source(document["source"], "tiny")
+        if index is None or document["metadata"]:
             written_rows.append(parse_row(document))
         else:
             indexes.append(index)
