@@ -26,7 +26,8 @@ acknowledgement. 0.3.0 has one run per case. The new code has two, with quorum r
 | The leader gets 10% of a core | Keeps its role; writes take 270 ms | Hands over in 4.3 s; 6 ms | The leader compares itself |
 | A host's 2 voters die, and its learner 1 s later | No write 12 s later | Writes succeed | A confirmed, joint replacement |
 
-In the simulator (`tests/simulation/test_health.py`), each of these faults fails its test without the change.
+In the simulator (`tests/simulation/test_health.py`), the code before this change fails the test of each fault;
+that of the throttled leader only for lack of a report.
 The stalls there are now 1.0 s for failing dials, 6.5 s for a 1 Mbit/s uplink, 2.0 s for the cut (15 s, to
 the end, before), and none for a second process (up to 8.3 s before).
 
