@@ -27,6 +27,8 @@ LEADER_ROUND_INTERVAL = 3.0
 MEMBER_ROUND_INTERVAL = 12.0
 # A seed may have the handshakes of 1,000 joining peers queued.
 SEED_TIMEOUT = 15.0
+# A further seed is dialed only after this long: the seeds may be slow because all peers dial them.
+SEED_DIAL_INTERVAL = 5.0
 # A leader's rounds that go to a seed or contact. They reunite maps that list no common live peer.
 SEED_PROBABILITY = 0.01
 REFRESH_INTERVAL = 0.25
@@ -53,7 +55,8 @@ class Gossip:
         self._tasks = TaskSet()
         self._changed = Signal()
         self._round_interval = MIN_ROUND_INTERVAL
-        self._dialing_addresses: set[str] = set()
+        self._dial_times: dict[str, float] = {}  # By address, of the dials in progress.
+        self._seed_names: dict[str, str] = {}  # By address.
         self._seed_errors: dict[str, str] = {}
         self._next_contact_check = -math.inf
         self._refresh_intervals: dict[Interval, None] = {}
@@ -186,28 +189,37 @@ class Gossip:
         contacts = [contact.address for contact in self._store.contacts]
         if not (self._seeds or contacts) and self._protocol.last_announcer is not None:
             contacts = [self._protocol.last_announcer.address]  # A founder that lost its disk.
+        now, dial_times = self._runtime.get_time(), self._dial_times
+        is_dialing = any(
+            now < dial_times.get(each, -math.inf) + SEED_DIAL_INTERVAL for each in self._seeds
+        )
         # One of each kind: all seeds may have left, or all contacts may have new addresses.
-        for addresses in (self._seeds, contacts):
-            if undialed := [each for each in addresses if each not in self._dialing_addresses]:
+        for addresses in (() if is_dialing else self._seeds, contacts):
+            if undialed := [each for each in addresses if each not in dial_times]:
                 self._tasks.spawn(self.dial_address(rng.choice(undialed)))
 
     async def dial_address(self, address: str) -> None:
         """Reconcile with whichever peer listens at `address`, and adopt its ring id if needed."""
-        timeout = SEED_TIMEOUT if address in self._seeds else CALL_TIMEOUT
-        self._dialing_addresses.add(address)
+        endpoint, is_seed = self._endpoint, address in self._seeds
+        timeout = SEED_TIMEOUT if is_seed else CALL_TIMEOUT
+        self._dial_times[address] = self._runtime.get_time()
         try:
-            hello = await self._endpoint.identify(address, timeout)
-            if hello.ring_id is None or hello.peer.name == self._endpoint.local.name:
+            if (link := endpoint.get_link(self._seed_names.get(address, ""))) is None:
+                name = (await endpoint.open_link(address, timeout)).peer.name
+                if is_seed:
+                    self._seed_names[address] = name
+                link = endpoint.get_link(name)
+            if link is None or link.ring_id is None:
                 return
-            if self._endpoint.ring_id is None:
-                self._endpoint.set_ring_id(hello.ring_id)
-            await self._protocol.reconcile_with(hello.peer, timeout)
+            if endpoint.ring_id is None:
+                endpoint.set_ring_id(link.ring_id)
+            await self._protocol.reconcile_with(link.peer, timeout)
         except TopicringError as error:
             if not self.range_map.routes and self._seed_errors.get(address) != str(error):
                 self._seed_errors[address] = str(error)
                 logger.warning("cannot reach the ring through %s, retrying: %s", address, error)
         finally:
-            self._dialing_addresses.discard(address)
+            self._dial_times.pop(address, None)
 
     def _update_contacts(self) -> None:
         """Replace the saved contacts once a quarter of them are missing. Each save is an fsync."""

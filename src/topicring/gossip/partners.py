@@ -64,6 +64,11 @@ class Partners:
 
     def choose_partner(self) -> PeerInfo | None:
         """Return the peer for a periodic comparison of digests."""
+        if self.group_id is None and self._range_map.is_complete:
+            # Thousands of peers may be waiting to join, so they must not dial for this.
+            peers = list(filter(self._is_usable, self._endpoint.get_connected_peers()))
+            if peers:
+                return self._rng.choice(peers)
         leader = self._get_own_leader()
         if leader is not None and self._rng.random() < LEADER_PARTNER_PROBABILITY:
             leaders = self._get_announcers(leader)

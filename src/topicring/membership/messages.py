@@ -78,7 +78,7 @@ class LocateReply(msgspec.Struct, array_like=True):
 OFFER_MEMBERSHIP: Method[OfferRequest, MemberId] = Method(50, OfferRequest, MemberId)
 CREATE_GROUP: Method[FoundRequest, bool] = Method(51, FoundRequest, bool)
 JOIN_GROUP: Method[JoinRequest, JoinReply | Redirect] = Method(
-    52, JoinRequest, JoinReply | Redirect
+    52, JoinRequest, JoinReply | Redirect, may_forward=True
 )
 GET_MEMBER_STATUS: Method[MemberStatusRequest, MemberStatusReply | Redirect] = Method(
     53, MemberStatusRequest, MemberStatusReply | Redirect

@@ -10,8 +10,10 @@ import math
 from collections import deque
 from dataclasses import dataclass
 
+from topicring.balancing.view import compute_range_count
 from topicring.gossip.gossip import Gossip
-from topicring.model.ring import GroupId, PeerInfo, RangeRecord
+from topicring.model.manifest import Manifest
+from topicring.model.ring import GroupId, PeerInfo, RangeRecord, get_live_members
 from topicring.routing.topology import Paths, Topology
 from topicring.runtime.environment import Runtime
 from topicring.transport.endpoint import Endpoint
@@ -24,8 +26,8 @@ MAX_DIAL_WAIT = 0.5
 MAX_OVERLOAD_PAUSE = 2.0
 MIN_REDIAL_DELAY = 2.0
 MAX_REDIAL_DELAY = 60.0
-# While the numbers of groups or members change by this share within the window, most new links to
-# other groups would be obsolete in seconds. Requests open those that they need meanwhile.
+# While this share of the groups or members is new within the window, or is due to be, most new
+# links would be obsolete in seconds. Requests open those that they need meanwhile.
 REGROUPING_SHARE = 0.1
 REGROUPING_WINDOW = 6.0
 RECORDS_PER_ITERATION = 16  # Pairing takes about 0.1 ms for each.
@@ -39,8 +41,14 @@ class _MissingLink:
 
 class LinkMaintainer:
     def __init__(
-        self, runtime: Runtime, endpoint: Endpoint, gossip: Gossip, topology: Topology
+        self,
+        runtime: Runtime,
+        endpoint: Endpoint,
+        manifest: Manifest,
+        gossip: Gossip,
+        topology: Topology,
     ) -> None:
+        self._manifest = manifest
         self._runtime = runtime
         self._endpoint = endpoint
         self._gossip = gossip
@@ -74,7 +82,14 @@ class LinkMaintainer:
         self._endpoint.pin_links(names.union(member.peer.name for member in siblings))
 
         is_stable = self._is_ring_stable(records)
-        peers = [member.peer for member in siblings if not member.is_absent]
+        local_name = self._endpoint.local.name
+        is_voter = any(m.is_voter and m.peer.name == local_name for m in self._gossip.local_members)
+        peers = [
+            member.peer
+            for member in siblings
+            # An election needs the links between voters at any time.
+            if not member.is_absent and (is_stable or (is_voter and member.is_voter))
+        ]
         spreads = dict.fromkeys(peers, DIAL_SPACING * len(peers))
         for paths in all_paths if is_stable else ():
             for member in paths.linked:
@@ -96,9 +111,13 @@ class LinkMaintainer:
         samples.append((now, group_ids, member_count))
         while len(samples) > 1 and samples[1][0] <= now - REGROUPING_WINDOW:
             samples.popleft()
-        _, old_ids, old_count = samples[0]
+        sample_time, old_ids, old_count = samples[0]
+        live_count = sum(len(get_live_members(record)) for record in records)
+        due_count = compute_range_count(self._manifest, live_count) - len(group_ids)
         return (
-            len(group_ids ^ old_ids) <= REGROUPING_SHARE * len(group_ids)
+            sample_time <= now - REGROUPING_WINDOW
+            and len(group_ids ^ old_ids) + max(0, due_count)
+            <= 1 + REGROUPING_SHARE * len(group_ids)
             and abs(member_count - old_count) <= REGROUPING_SHARE * member_count
         )
 

@@ -1,11 +1,12 @@
 """Which members of two groups are linked. Pure, and both groups compute the same pairs.
 
 Within a region, slot i of the group with the lower id is paired with slots i and i + 1 of the
-other. A member that then has fewer than two partners takes those with the fewest links, up to their
-capacity. So a change of one member changes only a few pairs, and no member exceeds the capacity.
-See journal/topology.md.
+other, which are on different hosts if possible. A member that then has fewer than two partners
+takes those with the fewest links, up to their capacity. So a change of one member changes only a
+few pairs, and no member exceeds the capacity. See journal/topology.md.
 """
 
+import itertools
 from collections import defaultdict
 from collections.abc import Sequence
 
@@ -35,9 +36,30 @@ class GroupLayout:
         for member in members:
             if member.slot is not None:
                 self.regions.setdefault(member.peer.region, {}).setdefault(member.slot, member.peer)
+        for peers in self.regions.values():
+            _separate_hosts(peers)
 
     def list_peers(self) -> list[PeerInfo]:
         return [peer for slots in self.regions.values() for peer in slots.values()]
+
+
+def _separate_hosts(peers: dict[int, PeerInfo]) -> None:
+    """Swap peers until few adjacent slots, the last and first included, share a host."""
+    slots = sorted(peers)
+    hosts = [peers[slot].host for slot in slots]
+
+    def count_conflicts(*indices: int) -> int:
+        return sum(hosts[i] == hosts[(i + step) % len(hosts)] for i in indices for step in (-1, 1))
+
+    for first, second in itertools.permutations(range(len(slots)), 2):
+        if hosts[first] == hosts[first - 1] != hosts[second]:
+            conflict_count = count_conflicts(first, second)
+            hosts[first], hosts[second] = hosts[second], hosts[first]
+            if count_conflicts(first, second) < conflict_count:
+                low, high = slots[first], slots[second]
+                peers[low], peers[high] = peers[high], peers[low]
+            else:
+                hosts[first], hosts[second] = hosts[second], hosts[first]
 
 
 def compute_capacity(group_count: int) -> int:
@@ -84,12 +106,8 @@ class _Pairing:
     def pair_region(self, low: dict[int, PeerInfo], high: dict[int, PeerInfo]) -> None:
         for offset in range(PARTNER_COUNT):
             for slot in sorted(low):
-                peer, partner = low[slot], high.get(slot + offset)
-                if partner and not (
-                    self._repeats_host(peer, partner, high)
-                    or self._repeats_host(partner, peer, low)
-                ):
-                    self._add_pair(peer, partner)
+                if partner := high.get(slot + offset):
+                    self._add_pair(low[slot], partner)
         sides = self._order_slots(low), self._order_slots(high)
         for partner_count in range(1, PARTNER_COUNT + 1):
             for peers, candidates in (sides, sides[::-1]):
@@ -127,12 +145,6 @@ class _Pairing:
 
     def _order_slots(self, peers: dict[int, PeerInfo]) -> list[PeerInfo]:
         return [peers[slot] for slot in sorted(peers, key=lambda each: _mix_bits(self._seed, each))]
-
-    def _repeats_host(self, peer: PeerInfo, partner: PeerInfo, others: dict[int, PeerInfo]) -> bool:
-        """Return whether `peer` would have two partners on one host, although there are others."""
-        return any(each.host == partner.host for each in self.pairs[peer.name]) and any(
-            each.host != partner.host for each in others.values()
-        )
 
     def _add_pair(self, peer: PeerInfo, partner: PeerInfo) -> None:
         # A peer that is moving from one group to the other may be listed by both.

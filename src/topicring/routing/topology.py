@@ -79,7 +79,10 @@ class Topology:
         partners = [each.peer for each in paths.linked if not endpoint.is_suspected(each.peer)]
         if partners:
             return None if any(peer.name == target.name for peer in partners) else partners[0]
-        if not paths.linked and target.region != self._local.region:
+        if not self._gossip.local_members:  # A joining peer uses its link to a seed.
+            peers = endpoint.get_connected_peers()
+            siblings = [peer for peer in peers if not endpoint.is_suspected(peer)]
+        elif not paths.linked and target.region != self._local.region:
             local_siblings = [peer for peer in siblings if peer.region == target.region]
         return self._rng.choice(local_siblings or siblings) if siblings else None
 

@@ -69,7 +69,7 @@ class Peer:
         )
         endpoint.set_router(self.coordinator.topology.find_relay)
         self._link_maintainer = LinkMaintainer(
-            runtime, endpoint, self.gossip, self.coordinator.topology
+            runtime, endpoint, manifest, self.gossip, self.coordinator.topology
         )
         self.membership = MembershipLifecycle(self._context, self.gossip, replicas)
         self.recovery = RecoveryProcedure(self._context, self.gossip, self.membership.fences)

@@ -95,6 +95,10 @@ class Endpoint:
         """
         return await self._pool.negotiator.dial(address, None, "identify", timeout)
 
+    async def open_link(self, address: str, timeout: float) -> Hello:
+        """Like `identify`, but keep the connection as a link, unless this peer itself answers."""
+        return await self._pool.negotiator.dial(address, None, "calls", timeout)
+
     async def probe_address(self, peer: PeerInfo, timeout: float) -> Hello:
         """Like `identify`, but require the name of `peer`, and large packets in both directions."""
         return await self._pool.negotiator.dial(peer.address, peer.name, "probe", timeout)

@@ -141,7 +141,9 @@ class Negotiator:
 
         def create_receiver(connection: Connection) -> Receiver:
             negotiation = Negotiation(self, connection, answer)
-            if name is None or name == connection.remote_name:
+            if name is None and connection.remote_name == self._local.name:
+                negotiation.send_hello("identify")  # The address is an alias of this peer's own.
+            elif name is None or name == connection.remote_name:
                 negotiation.send_hello(purpose)
             else:
                 message = f"the peer at {address} is {connection.remote_name}, not {name}"

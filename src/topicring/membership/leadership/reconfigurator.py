@@ -31,7 +31,7 @@ from topicring.model.errors import (
     TopicringError,
     UnavailableError,
 )
-from topicring.model.ring import COPY_COUNT, GroupId, Member, MemberId, PeerInfo
+from topicring.model.ring import COPY_COUNT, GroupId, Member, MemberId
 from topicring.model.slots import assign_slots
 from topicring.raft.core.state import Configuration
 from topicring.replica.context import ReplicaContext
@@ -46,6 +46,9 @@ CHECK_PERIOD = 1.0
 FIRST_CHECK_DELAY = 0.1
 CHANGE_TIMEOUT = 7.0
 ADDRESS_CHECK_TIMEOUT = 4.0
+# Each new peer costs its leader three handshakes and a snapshot. With more at once, all time out.
+MAX_CONCURRENT_ADMISSIONS = 8
+MAX_ADMISSION_DURATION = 15.0
 # A member that does not confirm its health counts as impaired well before this timeout.
 CONFIRMATION_TIMEOUT = 7.0
 FIRST_CONFIRMATION_DELAY = 0.005
@@ -62,6 +65,7 @@ class Reconfigurator:
         self._replica = replica
         self._log = replica.log
         self._joiners: dict[MemberId, Member] = {}
+        self._admission_expiries: dict[MemberId, float] = {}  # Of new peers, until they catch up.
         self._leave_expiries: dict[MemberId, float] = {}
         self._has_requests = Signal()
         # Held from reading the configuration until its successor is applied.
@@ -109,7 +113,8 @@ class Reconfigurator:
         if self._log.configuration.get_member(member.id) is None:
             if request.verify_address:
                 self._check_capacity()
-                await self._verify_address(member.peer)
+                self._begin_admission(member.id)
+                await self._verify_address(member)
             self._check_capacity()
             self._joiners[member.id] = member
             self._has_requests.notify()
@@ -265,11 +270,24 @@ class Reconfigurator:
         if member_count + len(self._joiners) >= capacity:
             raise OverloadedError(f"the group has its limit of {capacity} members")
 
-    async def _verify_address(self, peer: PeerInfo) -> None:
-        endpoint = self._context.endpoint
+    def _begin_admission(self, member_id: MemberId) -> None:
+        now, log = self._context.runtime.get_time(), self._log
+        expiries = self._admission_expiries = {
+            key: expiry
+            for key, expiry in self._admission_expiries.items()
+            if expiry > now
+            and not (log.configuration.get_member(key) and log.get_member_health(key).synced_index)
+        }
+        if len(expiries) >= MAX_CONCURRENT_ADMISSIONS and member_id not in expiries:
+            raise OverloadedError(f"the group is admitting {len(expiries)} other peers")
+        expiries[member_id] = now + MAX_ADMISSION_DURATION
+
+    async def _verify_address(self, member: Member) -> None:
+        endpoint, peer = self._context.endpoint, member.peer
         try:
             await endpoint.probe_address(peer, ADDRESS_CHECK_TIMEOUT)
         except CallError as error:
+            self._admission_expiries.pop(member.id, None)
             raise InvalidRequestError(
                 f"peer {endpoint.local.name} cannot reach the advertised address {peer.address}: "
                 f"{error}; check --advertise, --peer-listen, the firewall and the path's MTU"
