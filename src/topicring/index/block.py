@@ -5,13 +5,14 @@ outlier coarsens one block only. Let x' be the point that the codes of x denote,
 diagonal, and `error` the largest |x - x'| in the block plus 2^-18 D.
 
 The filter passes every row within r of the query q. By the triangle inequality such a row has
-|x' - q| <= r + error - 2^-18 D. The filter computes x' - q in float32 as `offset + code * step`.
-On each axis both terms are at most the box's extent plus |x' - q|, so the rounding errors have a
-norm below 2^-21 (D + r + error). The margin in `error` absorbs the first part. _SCORE_MARGIN
-absorbs the rest, the rounding of up to 32 squares and sums (below 2^-18), and all float64 rounding.
+|x' - q| <= r + error. With `offset` = low - q on each axis, |x' - q|^2 is the sum of offset^2,
+which is the same for all rows and stays in float64, plus a row's *score*: the sum of
+code * (2 offset step + code step^2), in float32. Rounding errors thus scale with the box and not
+with its distance, so the filter still separates near-duplicates that are far from q.
 
-The unit of these float32 values is `error` plus the distance from q to the box. Every term is then
-below 2^19 and the limit is at least 1, so nothing overflows and an underflow is negligible.
+The unit of a score is the sum of extent * (2 |offset| + extent), which bounds the sum of its terms'
+magnitudes. So nothing overflows, an underflow is negligible, and the rounding errors of up to 32
+axes stay below 2^-18. _SCORE_MARGIN absorbs those, and _SQUARE_MARGIN all float64 rounding.
 """
 
 import math
@@ -30,7 +31,8 @@ AXES_PER_WORD = 32 // CODE_BITS
 
 _MAX_CODE = (1 << CODE_BITS) - 1
 _ROUNDING_MARGIN = 2.0**-18
-_SCORE_MARGIN = 1 + 2.0**-16
+_SCORE_MARGIN = 2.0**-17
+_SQUARE_MARGIN = 1 + 2.0**-44
 # Far below the smallest float32, and avoids a division by zero.
 _MIN_ERROR = 1e-100
 
@@ -70,18 +72,37 @@ def compute_coefficients(
     query: NDArray[np.float64],
     boxes: NDArray[np.float32],
     block_count: int,
+    square_offsets: NDArray[np.float64],
     scales: NDArray[np.float64],
     coefficients: NDArray[np.float32],
 ) -> None:
-    """Compute each axis's offset and step for a branch's blocks. `scales` are the inverse units."""
+    """For each block of a branch, compute the sum of offset^2, the inverse unit and the factors."""
+    for block in range(block_count):
+        square_offsets[block], scales[block] = 0.0, _MIN_ERROR * _MIN_ERROR
     for axis in range(len(query)):
         coordinate = query[axis]
         for block in range(block_count):
             low = np.float64(boxes[np.uint64(2 * axis * block_count + block)])
-            high = np.float64(boxes[np.uint64((2 * axis + 1) * block_count + block)])
-            scale, index = scales[block], 2 * axis * BRANCH_BLOCKS + block
-            coefficients[np.uint64(index)] = (low - coordinate) * scale
-            coefficients[np.uint64(index + BRANCH_BLOCKS)] = (high - low) * scale * (1 / _MAX_CODE)
+            extent = boxes[np.uint64((2 * axis + 1) * block_count + block)] - low
+            square_offsets[block] += (low - coordinate) * (low - coordinate)
+            scales[block] += extent * (2 * abs(low - coordinate) + extent)
+    for block in range(block_count):
+        scales[block] = 1 / scales[block]
+    for axis in range(len(query)):
+        coordinate = query[axis]
+        for block in range(block_count):
+            low = np.float64(boxes[np.uint64(2 * axis * block_count + block)])
+            step = (boxes[np.uint64((2 * axis + 1) * block_count + block)] - low) * (1 / _MAX_CODE)
+            scaled_step, index = step * scales[block], 2 * axis * BRANCH_BLOCKS + block
+            coefficients[np.uint64(index)] = 2 * (low - coordinate) * scaled_step
+            coefficients[np.uint64(index + BRANCH_BLOCKS)] = step * scaled_step
+
+
+@compile_kernel(forceinline=True)
+def compute_score_limit(distance: float, square_offset: float, scale: float) -> np.float32:
+    """Return the highest score of a row whose x' is within `distance` of the query."""
+    excess = distance * distance * _SQUARE_MARGIN - square_offset * (1 / _SQUARE_MARGIN)
+    return np.float32(excess * scale + _SCORE_MARGIN)
 
 
 @compile_kernel(fastmath={"contract"}, forceinline=True)
@@ -89,14 +110,14 @@ def filter_block(
     codes: NDArray[np.uint32],
     block: int,
     coefficients: NDArray[np.float32],
-    limit: float,
+    score_limit: np.float32,
     scores: NDArray[np.float32],
     candidates: NDArray[np.int64],
     candidate_count: int,
 ) -> int:
     """Append the tree positions of the rows that pass to `candidates`; return the new count.
 
-    `limit` is r + error in the block's unit. `coefficients` is zero beyond the last axis.
+    `coefficients` is zero beyond the last axis.
     """
     for index in range(BLOCK_ROWS):
         scores[index] = 0
@@ -106,13 +127,11 @@ def filter_block(
             packed = codes[block, np.uint64(word * BLOCK_ROWS + index)]
             score = scores[index]
             for lane in range(AXES_PER_WORD):
-                offset = coefficients[np.uint64(first + 2 * lane * BRANCH_BLOCKS)]
-                step = coefficients[np.uint64(first + (2 * lane + 1) * BRANCH_BLOCKS)]
+                linear = coefficients[np.uint64(first + 2 * lane * BRANCH_BLOCKS)]
+                quadratic = coefficients[np.uint64(first + (2 * lane + 1) * BRANCH_BLOCKS)]
                 code = np.float32(np.int32((packed >> (lane * CODE_BITS)) & _MAX_CODE))
-                difference = offset + code * step
-                score += difference * difference
+                score += code * (linear + code * quadratic)
             scores[index] = score
-    score_limit = np.float32(limit * limit * _SCORE_MARGIN)
     start, stop = np.int32(BLOCK_ROWS), np.int32(0)
     for index in range(BLOCK_ROWS):
         is_match = scores[index] <= score_limit

@@ -13,7 +13,13 @@ from numba.experimental import structref
 from numpy.typing import NDArray
 
 from topicring.curve.jit import compile_kernel
-from topicring.index.block import BLOCK_ROWS, BRANCH_BLOCKS, compute_coefficients, filter_block
+from topicring.index.block import (
+    BLOCK_ROWS,
+    BRANCH_BLOCKS,
+    compute_coefficients,
+    compute_score_limit,
+    filter_block,
+)
 from topicring.index.columns import (
     CACHE_LINE_BYTES,
     COLUMNS_TYPE,
@@ -56,6 +62,7 @@ class Searcher(structref.StructRefProxy):  # type: ignore[misc]
     query: NDArray[np.float64]
     heap: Hits
     block_distances: NDArray[np.float64]
+    square_offsets: NDArray[np.float64]
     scales: NDArray[np.float64]
     coefficients: NDArray[np.float32]
     scores: NDArray[np.float32]
@@ -75,6 +82,7 @@ _SEARCHER_TYPE = _SearcherType(
         ("query", types.float64[::1]),
         ("heap", from_dtype(HIT_DTYPE)[::1]),
         ("block_distances", types.float64[::1]),
+        ("square_offsets", types.float64[::1]),
         ("scales", types.float64[::1]),
         ("coefficients", types.float32[::1]),
         ("scores", types.float32[::1]),
@@ -89,6 +97,7 @@ def create_searcher(segments: list[Columns], is_cosine: bool) -> Searcher:
     searcher.segments = segments
     searcher.is_cosine = is_cosine
     searcher.block_distances = np.empty(BRANCH_BLOCKS, np.float64)
+    searcher.square_offsets = np.empty(BRANCH_BLOCKS, np.float64)
     searcher.scales = np.empty(BRANCH_BLOCKS, np.float64)
     searcher.coefficients = np.zeros(2 * MAX_DIMENSIONS * BRANCH_BLOCKS, np.float32)
     searcher.scores = np.empty(BLOCK_ROWS, np.float32)
@@ -160,11 +169,10 @@ def _search_branch(
     compute_box_distances(query, boxes, block_count, is_cosine, distances)
     nearest = 0
     for sibling in range(block_count):
-        unit = convert_to_euclidean(distances[sibling], is_cosine) + errors[first_block + sibling]
-        scales[sibling] = 1 / unit
         if distances[sibling] < distances[nearest]:
             nearest = sibling
-    compute_coefficients(query, boxes, block_count, scales, coefficients)
+    square_offsets = searcher.square_offsets
+    compute_coefficients(query, boxes, block_count, square_offsets, scales, coefficients)
     scores[0] = _prefetch_blocks(codes, first_block, block_count, distances, heap[0].distance)
     count = 0
     for step in range(BRANCH_BLOCKS):
@@ -175,7 +183,9 @@ def _search_branch(
         ):
             continue
         radius = convert_to_euclidean(heap[0].distance, is_cosine)
-        limit = (radius + errors[block]) * scales[sibling]
+        limit = compute_score_limit(
+            radius + errors[block], square_offsets[sibling], scales[sibling]
+        )
         count = filter_block(codes, block, coefficients, limit, scores, candidates, count)
         if count >= _CANDIDATE_BATCH_SIZE:
             _check_candidates(searcher, columns, span, count)

@@ -79,6 +79,7 @@ DISTRIBUTIONS = {
         rng.choice([-1, 1], shape) * 10 ** (rng.uniform(-44, 14, (shape[0], 1)) + rng.random(shape))
     ),
     "adjacent_floats": lambda rng, shape: 1024 + rng.integers(0, 16, shape) * 2.0**-13,
+    "near_duplicates": lambda rng, shape: rng.random(shape[1]) + rng.normal(0, 2e-7, shape),
     "outliers": generate_outliers,
 }
 
