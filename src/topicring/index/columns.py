@@ -41,7 +41,9 @@ class Columns(structref.StructRefProxy):  # type: ignore[misc]
     keys: NDArray[np.uint64]  # The keys' bytes, viewed as words.
     vectors: NDArray[np.float32]
     checksums: NDArray[np.uint32]
-    source_hashes: Bytes  # Lets a scan for one source skip most records.
+    # With these, a scan for one publisher or source skips most records.
+    publisher_hashes: Bytes
+    source_hashes: Bytes
     bloom_filter: NDArray[np.uint64]
 
     branch_count: int
@@ -69,6 +71,7 @@ COLUMNS_TYPE = _ColumnsType(
         ("keys", types.uint64[:, ::1]),
         ("vectors", types.float32[:, ::1]),
         ("checksums", types.uint32[::1]),
+        ("publisher_hashes", types.uint8[::1]),
         ("source_hashes", types.uint8[::1]),
         ("bloom_filter", types.uint64[::1]),
         ("branch_count", types.int64),
@@ -100,8 +103,9 @@ def compute_column_offsets(row_count: int, dimensions: int, payload_bytes: int) 
         row_count * 4,
         -(-row_count // BLOOM_ROWS_PER_WORD) * 8,
         min(row_count, MAX_TEMPLATE_COUNT) * 4,
-        (row_count + 1) * 4,
         row_count,
+        row_count,
+        (row_count + 1) * 4,
         row_count * RECORD_HEADER_BYTES + payload_bytes,
     )
     offsets = np.empty(len(sizes) + 1, np.int64)
@@ -133,9 +137,10 @@ def create_columns(
     columns.checksums = memory[offsets[7] : offsets[8]].view(np.uint32)
     columns.bloom_filter = memory[offsets[8] : offsets[9]].view(np.uint64)
     columns.template_rows = memory[offsets[9] : offsets[10]].view(np.uint32)
-    columns.record_offsets = memory[offsets[10] : offsets[11]].view(np.uint32)
+    columns.publisher_hashes = memory[offsets[10] : offsets[11]]
     columns.source_hashes = memory[offsets[11] : offsets[12]]
-    columns.records = memory[offsets[12] :]
+    columns.record_offsets = memory[offsets[12] : offsets[13]].view(np.uint32)
+    columns.records = memory[offsets[13] :]
     return columns
 
 

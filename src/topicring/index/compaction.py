@@ -5,8 +5,9 @@ from typing import NamedTuple
 
 import numpy as np
 
-from topicring.index.rows import count_payload_bytes, merge_rows
-from topicring.index.segment import Segment, allocate_memory, list_columns
+from topicring.index.memory import allocate_memory
+from topicring.index.rows import count_payload_bytes, gather_states, merge_rows
+from topicring.index.segment import Segment, list_columns
 
 # Keeps a segment's record offsets within 32 bits.
 MAX_SEGMENT_PAYLOAD_BYTES = 3 << 30
@@ -73,7 +74,8 @@ class Compaction:
             return segments
         for merged in self._merged:
             # Rows that were deleted or replaced during the merge are deleted in its result.
-            merged.set_states(self._concatenate_states()[self._origins])
+            gather_states(self._concatenate_states(), self._origins, merged.states)
+            merged.update_live_count()
         return [segment for segment in segments if segment not in self.sources] + self._merged
 
     def _concatenate_states(self) -> np.typing.NDArray[np.uint8]:

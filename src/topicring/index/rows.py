@@ -67,34 +67,37 @@ def _fill_bloom_filter(columns: Columns) -> None:
         bloom_filter[word] |= mask
 
 
-@compile_kernel()
+@compile_kernel(nogil=True)
 def write_rows(
     target: Columns,
+    first_row: int,
     keys: Keys,
     vectors: Vectors,
     offsets: NDArray[np.uint32],
-    payloads: bytes,
+    payloads: Bytes,
     bounds: tuple[float, float],
 ) -> None:
-    """Fill `target` from the columns of a batch."""
-    words, payload_bytes = keys.view(np.uint64), np.frombuffer(payloads, np.uint8)
-    for row in range(len(words)):
-        _copy_row(words, vectors, row, target.keys, target.vectors, row)
+    """Append the columns of a batch to `target`, which has `first_row` rows so far."""
+    words = keys.view(np.uint64)
+    for index in range(len(words)):
+        row = first_row + index
+        _copy_row(words, vectors, index, target.keys, target.vectors, row)
         is_inside = True
         for axis in range(vectors.shape[1]):
-            is_inside &= (bounds[0] <= vectors[row, axis]) & (vectors[row, axis] <= bounds[1])
+            is_inside &= (bounds[0] <= vectors[index, axis]) & (vectors[index, axis] <= bounds[1])
         target.states[row] = INSIDE_BOUNDS if is_inside else OUTSIDE_BOUNDS
 
-        start, stop = offsets[row], offsets[row + 1]
-        checksum = hash_key(words, row)
+        start, stop = offsets[index], offsets[index + 1]
+        checksum = hash_key(words, index)
         for offset in range(start, stop):
-            checksum = (checksum ^ payload_bytes[np.uint64(offset)]) * HASH_MULTIPLIER
+            checksum = (checksum ^ payloads[np.uint64(offset)]) * HASH_MULTIPLIER
         target.checksums[row] = checksum >> np.uint64(32)
-        source_start = hash_field(payload_bytes, start, stop)[1]
-        target.source_hashes[row] = hash_field(payload_bytes, source_start, stop)[0]
+        target.publisher_hashes[row], source_start = hash_field(payloads, start, stop)
+        target.source_hashes[row] = hash_field(payloads, source_start, stop)[0]
         offset = target.record_offsets[row] + RECORD_HEADER_BYTES
-        compress_record(target, row, copy_bytes(payload_bytes, start, stop, target.records, offset))
-    _fill_bloom_filter(target)
+        compress_record(target, row, copy_bytes(payloads, start, stop, target.records, offset))
+    if first_row + len(words) == len(target.keys):
+        _fill_bloom_filter(target)
 
 
 @compile_kernel(forceinline=True)
@@ -142,6 +145,7 @@ def merge_rows(
                 source.keys, source.vectors, int(row), target.keys, target.vectors, target_row
             )
             target.checksums[target_row] = source.checksums[row]
+            target.publisher_hashes[target_row] = source.publisher_hashes[row]
             target.source_hashes[target_row] = source.source_hashes[row]
             offset = target.record_offsets[target_row] + RECORD_HEADER_BYTES
             compress_record(
@@ -149,6 +153,13 @@ def merge_rows(
             )
             target_row += 1
     _fill_bloom_filter(target)
+
+
+@compile_kernel()
+def gather_states(source_states: Bytes, origins: NDArray[np.uint32], states: Bytes) -> None:
+    """Like `np.take`, which would first convert `origins` to 8 bytes a row."""
+    for row in range(len(states)):
+        states[row] = source_states[origins[row]]
 
 
 @compile_kernel()
@@ -171,23 +182,29 @@ def delete_rows(searcher: Searcher, keys: bytes, payload_prefix: bytes) -> bytes
 
 @compile_kernel()
 def filter_rows(
-    columns: Columns, start: int, stop: int, limit: int, payload_prefix: bytes, source_field: bytes
+    columns: Columns,
+    span: tuple[int, int],
+    limit: int,
+    max_bytes: int,
+    payload_prefix: bytes,
+    source_field: bytes,
 ) -> Rows:
-    """Return the first `limit` live rows in `start:stop` that match. An empty filter matches."""
-    states, records, offsets = columns.states, columns.records, columns.record_offsets
+    """Return the first `limit` live rows in `span` that match. An empty filter matches.
+
+    The result ends early with the row that takes its encoded size to `max_bytes`.
+    """
+    start, stop = span
+    states, fixed_bytes = columns.states, KEY_BYTES + 4 * columns.vectors.shape[1] + 4
     publisher_hash = hash_field(np.frombuffer(payload_prefix, np.uint8), 0, len(payload_prefix))[0]
     source_hash = hash_field(np.frombuffer(source_field, np.uint8), 1, len(source_field))[0]
-    template_index = publisher_hash % len(columns.template_rows)
-    source_hashes = columns.source_hashes
+    publisher_hashes, source_hashes = columns.publisher_hashes, columns.source_hashes
     rows = np.empty(min(limit, stop - start), np.int64)
-    row_count = 0
+    row_count = byte_count = 0
     for row in range(start, stop):
-        if row_count == limit:
-            break
         if states[row] == DELETED or (len(source_field) and source_hashes[row] != source_hash):
             continue
         if len(payload_prefix) and not (
-            records[offsets[row]] == template_index
+            publisher_hashes[row] == publisher_hash
             and has_bytes_at(columns, row, 0, payload_prefix)
         ):
             continue
@@ -197,6 +214,9 @@ def filter_rows(
                 continue
         rows[row_count] = row
         row_count += 1
+        byte_count += fixed_bytes + get_payload_length(columns, row)
+        if row_count == limit or byte_count >= max_bytes:
+            break
     return rows[:row_count]
 
 

@@ -1,10 +1,11 @@
 """A segment: rows sorted by key, immutable except that a row can be marked as deleted."""
 
-import contextlib
-import mmap
+from collections import deque
 from collections.abc import Iterable, Iterator
+from typing import Any, NamedTuple
 
 import numpy as np
+from numpy.typing import NDArray
 
 from topicring.curve.interval import KEY_BYTES, Interval
 from topicring.index.columns import (
@@ -18,36 +19,43 @@ from topicring.index.columns import (
     create_columns_list,
 )
 from topicring.index.keys import find_boundary_row
+from topicring.index.memory import allocate_memory
 from topicring.index.rows import read_rows, write_rows
 from topicring.index.tree import encode_nodes, order_rows
 from topicring.model.batch import DescriptorBatch
+from topicring.model.keys import Keys
+from topicring.model.vectors import Vectors
 
-_MIN_MAPPING_BYTES = 128 << 10
-_HUGE_PAGE_BYTES = 2 << 20
 _EXPORT_ROWS = 4096
-
-
-def allocate_memory(byte_count: int, dense_bytes: int = 0) -> Bytes:
-    """Return zeroed memory, of which the caller will write at least the first `dense_bytes`.
-
-    A large allocation gets its own mapping: unlike the C heap, that returns to the operating
-    system when freed, and its unwritten pages cost nothing. Huge pages save a search TLB misses.
-    """
-    if byte_count < _MIN_MAPPING_BYTES:
-        return np.zeros(byte_count, np.uint8)
-    # Linux aligns a mapping for huge pages only if its length is a multiple of their size.
-    length = -(-byte_count // _HUGE_PAGE_BYTES) * _HUGE_PAGE_BYTES
-    has_huge_pages = dense_bytes >= _HUGE_PAGE_BYTES
-    mapping = mmap.mmap(-1, length if has_huge_pages else byte_count, mmap.MAP_PRIVATE)
-    if has_huge_pages:
-        with contextlib.suppress(OSError):  # The kernel may be built without huge pages.
-            mapping.madvise(mmap.MADV_HUGEPAGE, 0, dense_bytes)
-    return np.frombuffer(mapping, np.uint8, byte_count)
 
 
 def count_fixed_bytes(dimensions: int) -> int:
     """Return the encoded size of a row without its payload: a key, a vector and an offset."""
     return KEY_BYTES + 4 * dimensions + 4
+
+
+class BatchColumns(NamedTuple):
+    """The columns of a batch, as read-only arrays."""
+
+    keys: Keys
+    vectors: Vectors
+    offsets: NDArray[np.uint32]
+    payloads: Bytes
+
+    @classmethod
+    def view_batch(cls, batch: DescriptorBatch) -> "BatchColumns":
+        payloads = np.frombuffer(batch.payloads, np.uint8)
+        return cls(batch.keys, batch.vectors, batch.offsets, payloads)
+
+    def move_off_heap(self) -> "BatchColumns":
+        """Return a copy in one allocation, which returns to the operating system when freed."""
+        originals: list[NDArray[Any]] = [self.keys, self.vectors, self.offsets, self.payloads]
+        columns = [column.ravel().view(np.uint8) for column in originals]
+        memory = np.concatenate(columns, out=allocate_memory(sum(map(len, columns))))
+        memory.flags.writeable = False
+        copies = np.split(memory, np.cumsum(list(map(len, columns[:-1]))))
+        pairs = zip(copies, originals, strict=True)
+        return BatchColumns(*(copy.view(old.dtype).reshape(old.shape) for copy, old in pairs))
 
 
 class Segment:
@@ -71,15 +79,18 @@ class Segment:
         self._live_count = np.array([row_count], np.int64)
         self._dense_bytes = offsets.item(-2)
         # A view of the last record offset, which is set once the rows are written.
-        self._record_bytes = memory[offsets[-4] : offsets[-3]].view(np.uint32)[row_count:][:1]
+        self._record_bytes = memory[offsets[-3] : offsets[-2]].view(np.uint32)[row_count:][:1]
         self.columns = create_columns(memory, offsets, dimensions, self.states, self._live_count)
 
     @classmethod
-    def from_batch(cls, batch: DescriptorBatch, bounds: tuple[float, float]) -> "Segment":
-        segment = cls(len(batch), batch.vectors.shape[1], len(batch.payloads))
-        write_rows(
-            segment.columns, batch.keys, batch.vectors, batch.offsets, batch.payloads, bounds
-        )
+    def from_parts(cls, parts: deque[BatchColumns], bounds: tuple[float, float]) -> "Segment":
+        """Consume `parts`, whose keys ascend. Each is freed as soon as it has been copied."""
+        row_count = sum(len(part.keys) for part in parts)
+        payload_bytes = sum(len(part.payloads) for part in parts)
+        segment, first_row = cls(row_count, parts[0].vectors.shape[1], payload_bytes), 0
+        while parts:
+            write_rows(segment.columns, first_row, *parts[0], bounds)
+            first_row += len(parts.popleft().keys)
         segment.build_tree()
         return segment
 
@@ -98,9 +109,8 @@ class Segment:
         memory_bytes = self._dense_bytes + self._record_bytes.item()
         return encoded_bytes * live_count // row_count, memory_bytes * live_count // row_count
 
-    def set_states(self, states: Bytes) -> None:
-        self.states[:] = states
-        self._live_count[0] = np.count_nonzero(states)
+    def update_live_count(self) -> None:
+        self._live_count[0] = np.count_nonzero(self.states)
 
     def find_span(self, interval: Interval) -> slice:
         """Return the rows whose keys are in `interval`."""
@@ -126,8 +136,10 @@ class Segment:
 
     def export_batches(self, states: Bytes, max_bytes: int) -> Iterator[DescriptorBatch]:
         """Yield the rows that are live in `states`, an earlier copy of this segment's states."""
-        for start in range(0, len(states), _EXPORT_ROWS):
-            rows = start + np.flatnonzero(states[start : start + _EXPORT_ROWS])
+        mean_row_bytes = count_fixed_bytes(self.dimensions) + self.payload_bytes // len(states)
+        step = max(1, min(_EXPORT_ROWS, max_bytes * 7 // 8 // mean_row_bytes))
+        for start in range(0, len(states), step):
+            rows = start + np.flatnonzero(states[start : start + step])
             yield from self.read_rows(rows).split(max_bytes)
 
 

@@ -3,6 +3,8 @@
 import bisect
 import functools
 import math
+import sys
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator
 
 import msgspec
@@ -12,7 +14,13 @@ from topicring.curve.interval import KEY_BYTES, KEY_SPACE, Interval
 from topicring.curve.jit import bind_kernel
 from topicring.index.buffer import WriteBuffer
 from topicring.index.columns import OUTSIDE_BOUNDS, append_columns
-from topicring.index.compaction import BUSY_POLICY, IDLE_POLICY, Compaction, choose_sources
+from topicring.index.compaction import (
+    BUSY_POLICY,
+    IDLE_POLICY,
+    MAX_SEGMENT_PAYLOAD_BYTES,
+    Compaction,
+    choose_sources,
+)
 from topicring.index.distance import is_any_within
 from topicring.index.keys import ABSENT_ROW, find_rows
 from topicring.index.rows import (
@@ -23,7 +31,7 @@ from topicring.index.rows import (
     sum_checksums,
 )
 from topicring.index.search import create_searcher, search_segments
-from topicring.index.segment import Segment, list_columns
+from topicring.index.segment import BatchColumns, Segment, count_fixed_bytes, list_columns
 from topicring.model.batch import DescriptorBatch, build_batch
 from topicring.model.descriptor import encode_payload_prefix, encode_source_field
 from topicring.model.keys import are_keys_ascending, count_keys, sort_unique_keys
@@ -57,12 +65,29 @@ class DescriptorTable:
 
     @classmethod
     def from_segments(cls, manifest: Manifest, segments: Iterable[bytes]) -> "DescriptorTable":
-        """Return a compacted table of the encoded batches that `capture_segments` yielded."""
+        """Return a table of the encoded batches that `capture_segments` yielded.
+
+        Each run of ascending keys becomes one segment, so no row is indexed or held twice.
+        """
         table = cls(manifest)
+        run: deque[BatchColumns] = deque()
+        last_key, payload_bytes = b"", 0
         for data in segments:
-            table.upsert(DescriptorBatch.decode(data, manifest.dimensions))
-        table._flush_buffer()
-        table._merge_segments(choose_sources(table._segments, IDLE_POLICY))
+            batch = DescriptorBatch.decode(data, manifest.dimensions)
+            if not len(batch):
+                continue
+            if not are_keys_ascending(batch.key_data):
+                raise ValueError("batch.keys must be strictly ascending")
+            payload_bytes += len(batch.payloads)
+            if run and (batch.get_key(0) <= last_key or payload_bytes > MAX_SEGMENT_PAYLOAD_BYTES):
+                table._add_segment(Segment.from_parts(run, manifest.bounds))
+                payload_bytes = len(batch.payloads)
+            table._delete_rows(table._searcher, batch.key_data, b"")
+            run.append(BatchColumns.view_batch(batch).move_off_heap())
+            last_key = batch.get_key(-1)
+        if run:
+            table._add_segment(Segment.from_parts(run, manifest.bounds))
+        table._set_segments(table._segments)
         return table
 
     @property
@@ -159,8 +184,12 @@ class DescriptorTable:
         limit: int,
         publisher: str | None = None,
         source: str | None = None,
+        max_bytes: int = sys.maxsize,
     ) -> DescriptorBatch:
-        """Return the first `limit` rows in `interval` that match the filters, in key order."""
+        """Return the first `limit` rows in `interval` that match the filters, in key order.
+
+        A result whose `byte_count` is at least `max_bytes` may end early, as one at `limit` does.
+        """
         if limit < 1:
             raise ValueError(f"limit must be at least 1, got {limit}")
         prefix = b"" if publisher is None else encode_payload_prefix(publisher)
@@ -171,11 +200,17 @@ class DescriptorTable:
             span = segment.find_span(interval)
             row_limit = min(limit, len(segment.states))
             rows = filter_rows(
-                segment.columns, span.start, span.stop, row_limit, prefix, source_field
+                segment.columns, (span.start, span.stop), row_limit, max_bytes, prefix, source_field
             )
-            if len(rows):
-                matches = self._merge_batches([matches, segment.read_rows(rows)], limit)
-            if len(matches) == limit:  # The other segments matter only below the last match.
+            if not len(rows):
+                continue
+            matches = self._merge_batches([matches, segment.read_rows(rows)], limit)
+            if matches.byte_count > max_bytes:
+                fixed_bytes = count_fixed_bytes(self._dimensions) * np.arange(len(matches) + 1)
+                row_count = (matches.offsets + fixed_bytes).searchsorted(max_bytes)
+                matches = matches.slice(0, int(row_count))
+            # The other segments matter only below the last match.
+            if len(matches) == limit or matches.byte_count >= max_bytes:
                 if matches.get_key(-1) == interval.start:
                     break
                 interval = Interval(interval.start, matches.get_key(-1))
@@ -268,7 +303,7 @@ class DescriptorTable:
     def _flush_buffer(self) -> None:
         if batches := self._buffer.list_contents():
             batch = self._merge_batches(batches, sum(map(len, batches)))
-            segment = Segment.from_batch(batch, self._bounds)
+            segment = Segment.from_parts(deque([BatchColumns.view_batch(batch)]), self._bounds)
             self._delete_rows(self._searcher, batch.key_data, b"")
             self._buffer = WriteBuffer()
             self._add_segment(segment)

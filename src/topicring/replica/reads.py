@@ -11,8 +11,13 @@ import math
 from collections.abc import Awaitable, Callable, Collection
 from typing import TypeVar
 
+import numpy as np
+
 from topicring.curve.interval import Interval, increment_key
+from topicring.model.batch import DescriptorBatch
+from topicring.model.descriptor import encode_payload_prefix, encode_source_field
 from topicring.model.errors import UnavailableError
+from topicring.model.keys import KEY_STRING, decode_keys, search_keys
 from topicring.raft.core import rules
 from topicring.replica.commands import DecodedCommand, Write
 from topicring.replica.handoff.steps import Release
@@ -28,9 +33,9 @@ from topicring.replica.messages import (
 from topicring.replica.replica import Replica
 from topicring.replica.state import RangeState, remove_edge
 
-MAX_SCAN_BYTES = 2 << 20
-# Waiting for a larger pending deletion is cheaper than comparing its keys with the hits.
-MAX_COMPARED_KEYS = 64
+MAX_SCAN_BYTES = 1 << 20
+# Up to this many deleted keys, searching their bytes costs less than a NumPy call.
+_MAX_UNSORTED_KEYS = 16
 # With less time to its deadline, a lease would probably fail the coordinator's check.
 MIN_LEASE_REMAINING = 0.1
 
@@ -140,17 +145,42 @@ def search_table(
 
 
 def _may_delete_hit(deletion: Write, hits: list[RawHit]) -> bool:
-    return deletion.row_count > MAX_COMPARED_KEYS or any(key in deletion.keys for _, key, _ in hits)
+    if deletion.row_count <= _MAX_UNSORTED_KEYS:
+        return any(key in deletion.keys for _, key, _ in hits)
+    return _has_any_key(deletion, b"".join([key for _, key, _ in hits]))
+
+
+def _has_any_key(write: Write, key_data: bytes) -> bool:
+    written, keys = np.frombuffer(write.keys, KEY_STRING), np.frombuffer(key_data, KEY_STRING)
+    return bool((written.take(written.searchsorted(keys), mode="clip") == keys).any())
 
 
 def scan_table(
     state: RangeState, pending: Pending, request: ScanRequest, interval: Interval
 ) -> ScanReply | None:
+    limit, end = request.limit, interval.end
+    rows = state.table.scan(interval, limit, request.publisher, request.source, MAX_SCAN_BYTES)
+    if len(rows) == limit or rows.byte_count >= MAX_SCAN_BYTES:
+        end = increment_key(rows.get_key(-1))
+    answered = Interval(interval.start, end)
     for command in pending:
-        if isinstance(command, Write) and command.get_span().overlaps(interval):
+        if not isinstance(command, Write) or not command.get_span().overlaps(answered):
+            continue
+        if command.rows is None:
+            if _has_any_key(command, rows.key_data):
+                return None
+        elif _may_add_match(command.rows, request, answered):
             return None
-    rows = state.table.scan(interval, request.limit, request.publisher, request.source)
-    if len(rows) < request.limit and rows.byte_count <= MAX_SCAN_BYTES:
-        return ScanReply(rows.encode(), interval.end)
-    rows = next(rows.split(MAX_SCAN_BYTES))
-    return ScanReply(rows.encode(), increment_key(rows.get_key(len(rows) - 1)))
+    return ScanReply(rows.encode(), end)
+
+
+def _may_add_match(rows: DescriptorBatch, request: ScanRequest, interval: Interval) -> bool:
+    """A key determines its publisher and source, so a row that replaces a match is one too."""
+    keys = decode_keys(rows.key_data)
+    start, stop = search_keys(keys, interval.start), search_keys(keys, interval.end)
+    field = b""
+    if request.source is not None:
+        field = encode_source_field(request.source)
+    elif request.publisher is not None:
+        field = encode_payload_prefix(request.publisher)
+    return start < stop and rows.payloads.find(field, *rows.offsets[[start, stop]].tolist()) >= 0

@@ -6,6 +6,7 @@ import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
+from unittest import mock
 
 import numpy as np
 import pytest
@@ -22,6 +23,7 @@ from tests.unit.index.reference import (
 )
 from topicring.curve.interval import KEY_SPACE
 from topicring.index.buffer import MAX_SINGLE_ROWS, WriteBuffer
+from topicring.index.memory import allocate_memory
 from topicring.index.table import (
     CAPTURE_BATCH_BYTES,
     DescriptorTable,
@@ -121,6 +123,11 @@ class TableModel:
             for source in (None, self.choose_item(["", *SOURCES[:6]])):
                 expected = self.reference.scan(interval, publisher, source)[:limit]
                 assert list_rows(self.table.scan(interval, limit, publisher, source)) == expected
+                max_bytes = self.choose_item([1, 300, 5000])
+                page = self.table.scan(interval, limit, publisher, source, max_bytes)
+                assert list_rows(page) == expected[: len(page)]
+                assert len(page) == len(expected) or page.byte_count >= max_bytes
+                assert page.slice(0, -1).byte_count < max_bytes + 12  # A batch's header.
 
     def check_statistics(self):
         interval = self.choose_interval()
@@ -301,6 +308,28 @@ def test_captured_batches_are_bounded_in_size():
     table = create_table(build_sorted_batch(MANIFEST, np.ones((1500, 3)), sources))
     sizes = [len(data) for data in table.capture_segments()]
     assert max(sizes) <= CAPTURE_BATCH_BYTES < sum(sizes)
+
+
+def test_restore_builds_one_segment_from_each_ascending_run():
+    old = generate_batch(6000)
+    new = assemble_batch(old.keys, old.vectors, [b"new"] * 6000)
+    parts = [old.slice(0, 3000), old.slice(3000, 6000), new.slice(10, 200), new.slice(200, 400)]
+    table = DescriptorTable.from_segments(MANIFEST, (part.encode() for part in parts))
+    assert [len(segment.states) for segment in table._segments] == [6000, 390]
+    expected = list_rows(old)[:10] + list_rows(new)[10:400] + list_rows(old)[400:]
+    assert list_rows(table.scan(KEY_SPACE, 10_000)) == expected
+
+
+def test_large_memory_is_released_only_after_its_last_view():
+    with mock.patch("_thread.start_new_thread") as start_thread:
+        view = allocate_memory(9 << 20)[64:].view(np.uint32)[1:]
+        view[:] = 7
+        start_thread.assert_not_called()
+        del view
+        release_pages, (mapping,) = start_thread.call_args.args
+    assert mapping[68] == mapping[-4] == 7
+    release_pages(mapping)
+    assert mapping[68] == mapping[-4] == 0
 
 
 def test_invalid_mutations_are_refused_and_change_nothing():

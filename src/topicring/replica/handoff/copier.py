@@ -21,6 +21,7 @@ from topicring.runtime.environment import Runtime
 from topicring.runtime.tasks import TaskSet
 
 ROWS_PER_STAGE = 4_096
+ROW_BYTES_PER_STAGE = 512 << 10
 RECORD_BYTES_PER_STAGE = 256 << 10
 # With one, a copy competes on equal terms with each of a bulk load's concurrent batches, and loses.
 MAX_STAGES_IN_FLIGHT = 4
@@ -72,8 +73,11 @@ class Copier:
             await self._export_records({key: records[key] for key in request_keys})
         )
         keys = await self._runtime.run_in_worker(lambda: _collect_keys(writes, interval))
-        for offset in range(0, len(keys), ROWS_PER_STAGE):
-            changed_keys = keys[offset : offset + ROWS_PER_STAGE]
+        row_bytes = sum(write.rows.byte_count for write in writes if write.rows)
+        mean_row_bytes = 1 + row_bytes // sum(write.row_count for write in writes)
+        step = min(ROWS_PER_STAGE, ROW_BYTES_PER_STAGE // mean_row_bytes)
+        for offset in range(0, len(keys), step):
+            changed_keys = keys[offset : offset + step]
             rows = self._state.table.get_rows(changed_keys.tobytes())
             deleted_keys = _subtract_keys(changed_keys, rows.keys)
             await self._send_stages(rows, deleted_keys, itertools.islice(record_groups, 1))
@@ -93,7 +97,7 @@ class Copier:
         )
 
     def _scan_rows(self, interval: Interval) -> DescriptorBatch:
-        return self._state.table.scan(interval, ROWS_PER_STAGE)
+        return self._state.table.scan(interval, ROWS_PER_STAGE, max_bytes=ROW_BYTES_PER_STAGE)
 
     async def _export_records(self, records: dict[bytes, bytes]) -> list[dict[bytes, bytes]]:
         parts = filter_records(records, self._handoff.interval)
