@@ -7,8 +7,10 @@ from tests.batches import get_payload
 from tests.simulation.history import History, Outcome, ViolationError, format_key
 from tests.simulation.invariants import check_durability
 from tests.simulation.loop import ProcessKilledError
+from topicring.coordinator.admission import estimate_read, estimate_write
 from topicring.curve.interval import KEY_SPACE_END, Interval
 from topicring.model import errors
+from topicring.model.api import DEFAULT_K, DEFAULT_READ_TIMEOUT, DEFAULT_WRITE_TIMEOUT
 from topicring.model.batch import build_batch
 from topicring.model.request_id import generate_request_id
 from topicring.replica.messages import RowOutcome
@@ -26,6 +28,7 @@ _REFUSALS = (
     errors.ClockSkewError,
     errors.InsufficientStorageError,
 )
+_MAX_SINGLE_WRITE_BYTES = 500
 _EXPECTED_ERRORS = (*_REFUSALS, errors.OutcomeUnknownError, ProcessKilledError)
 
 
@@ -196,13 +199,19 @@ def serve_request(node, send, body_bytes=None):
 
     async def admit_and_send():
         process.charge_operation("http_request")
-        arguments = (0, process.time()) if body_bytes is None else (body_bytes, None)
-        coordinator.admission.admit_request(*arguments)
+        admission = coordinator.admission
+        if body_bytes is None:
+            demand, timeout = estimate_read(DEFAULT_K), DEFAULT_READ_TIMEOUT
+        else:
+            demand = estimate_write(body_bytes, is_batch=body_bytes > _MAX_SINGLE_WRITE_BYTES)
+            timeout = DEFAULT_WRITE_TIMEOUT
+        ticket = admission.admit_request("client", demand, process.time())
         try:
+            await ticket.wait_for_turn(timeout)
             process.charge_operation("coordination")
             return await send(coordinator)
         finally:
-            coordinator.admission.release_request(*arguments)
+            admission.release_request(ticket)
 
     return admit_and_send()
 

@@ -1,5 +1,6 @@
 """The `serve` command."""
 
+import ipaddress
 import socket
 from contextlib import nullcontext
 from pathlib import Path
@@ -59,6 +60,14 @@ from topicring.server.settings import ProcessSettings
     "is_behind_tls_proxy",
     is_flag=True,
     help="Accept tokens over plain HTTP from other hosts, because a proxy terminates TLS.",
+)
+@click.option(
+    "--trusted-proxy",
+    "trusted_proxies",
+    type=ipaddress.ip_network,
+    metavar="ADDRESS[/PREFIX]",
+    multiple=True,
+    help="Tell this proxy's clients apart by X-Forwarded-For under overload. Repeat for several.",
 )
 @click.option(
     "--radius-prediction",

@@ -1,103 +1,171 @@
 """Admission control: refuses a request at the entry, before any work is spent on it.
 
-Fixed limits on requests, bytes and result rows in flight bound memory. Load shedding bounds delay:
-each read gets a random priority, and needs one of at least the shed level of every peer it uses.
+Each class of request has its own limits on cost, of which no client can take all. They protect a
+peer that is saturated by its own clients. When its host or other peers' calls saturate it, the shed
+level refuses a share of the offered cost, from the flows that offer the most. See docs/overload.md.
 """
 
+import enum
 import math
 
+from topicring.coordinator.fair_queue import FairQueue, Flow, Ticket
 from topicring.model.errors import OverloadedError
 from topicring.runtime.environment import Runtime
 from topicring.runtime.overload import LEVEL_COUNT, OverloadMonitor
 
-MAX_REQUESTS = 1024
-MAX_BYTES = 64 << 20
-# A body up to this size is exempt from MAX_BYTES, so that a bulk load cannot lock out queries.
-SMALL_BODY_BYTES = 8 << 10
-# A burst runs before any lag is sampled, so its results must cost less than an election timeout.
-MAX_RESULT_ROWS = 50_000
-# A read of up to this many rows is exempt, because MAX_REQUESTS bounds their total.
-SMALL_RESULT_ROWS = 50
-# Reads are shed only for SHEDDING_WINDOW after one arrived during a slow one. That spares
-# clients that limit their own concurrency, and a sequential one however slow the machine is.
+
+class RequestClass(enum.IntEnum):
+    SMALL_READ = 0
+    LARGE_READ = 1
+    SINGLE_WRITE = 2
+    BATCH_WRITE = 3
+
+
+# A request's class, and an estimate of its CPU time at this peer in microseconds.
+Demand = tuple[RequestClass, int]
+
+BASE_COST = 300
+COST_PER_RESULT_ROW = 4
+BODY_BYTES_PER_COST = 100
+MAX_SMALL_READ_COST = BASE_COST + 100 * COST_PER_RESULT_ROW
+
+# Queued or running, for each class. It bounds memory too, as cost grows with rows and bytes.
+MAX_COST = 800_000
+# A burst may queue up to MAX_COST. A queue that has not emptied for this long is an overload, in
+# which a long queue would only make every answer late.
+MAX_BURST_DURATION = 0.25
+MAX_QUEUED_SMALL_READ_COST = 100_000
+MAX_QUEUED_COST = 400_000
+# A client may hold this multiple of what is left of a limit, so one takes 80% and two 44% each.
+CLIENT_SHARE_FACTOR = 4
+
+# The shed level applies only for SHEDDING_WINDOW after a read arrived during a slow one. That
+# spares clients that limit their own concurrency, and a sequential one however slow the machine is.
 SLOW_READ_DURATION = 0.15
 SHEDDING_WINDOW = 10.0
 # Peers that share a CPU take few lag samples, so their shed levels can take seconds to rise. The
 # backlog of that time would outlast the leases.
 MAX_BACKLOG_DURATION = 0.4
+OFFERED_COST_HALF_LIFE = 4.0
+FAIR_SHARE_LIFETIME = 0.1
+
+_SMALL_READ, _LARGE_READ = RequestClass.SMALL_READ, RequestClass.LARGE_READ
+
+
+def estimate_read(row_count: int, additional_cost: int = 0) -> Demand:
+    """`additional_cost` is for work that the number of result rows does not show."""
+    cost = BASE_COST + COST_PER_RESULT_ROW * row_count + additional_cost
+    if cost <= MAX_SMALL_READ_COST:
+        return _SMALL_READ, cost
+    return _LARGE_READ, min(cost, MAX_COST // 2)
+
+
+def estimate_write(body_bytes: int, *, is_batch: bool) -> Demand:
+    request_class = RequestClass.BATCH_WRITE if is_batch else RequestClass.SINGLE_WRITE
+    return request_class, BASE_COST + body_bytes // BODY_BYTES_PER_COST
 
 
 class Admission:
     def __init__(self, runtime: Runtime, monitor: OverloadMonitor) -> None:
         self.monitor = monitor
-        self.request_count = 0  # In flight.
-        self.byte_count = 0  # In flight.
-        self._read_start_times: list[float] = []  # In flight, ascending.
-        self._result_row_count = 0  # In flight.
+        self.is_refusing = False  # Whether a request was refused in the last few seconds.
         self._runtime = runtime
+        self._queues = [FairQueue(runtime, monitor) for _ in RequestClass]
+        self._read_start_times: dict[Ticket, float] = {}  # Of those in flight, ascending.
         self._shedding_until = -math.inf
+        self._decay_time = -math.inf
+        self._fair_share = math.inf  # Of offered cost, for one flow.
+        self._fair_share_key = 0, -math.inf  # The shed level and the time that it was computed for.
 
-    def admit_request(self, body_bytes: int, read_start_time: float | None = None) -> None:
-        """Count a request until `release_request`, or raise OverloadedError.
+    @property
+    def cost(self) -> int:
+        """Of all requests that are queued or running."""
+        return sum(queue.cost for queue in self._queues)
 
-        `read_start_time` is the current time for a read, and None for a write, which is never shed.
-        """
+    def admit_request(self, client: str, demand: Demand, now: float) -> Ticket:
+        """Count a request until `release_request`, or raise OverloadedError."""
+        request_class, cost = demand
         self.monitor.count_request()
-        if self.request_count >= MAX_REQUESTS:
-            raise OverloadedError(f"this peer has its limit of {MAX_REQUESTS} requests in flight")
-        if body_bytes > SMALL_BODY_BYTES and self.byte_count + body_bytes > MAX_BYTES:
-            raise OverloadedError(
-                f"this peer has {self.byte_count} request bytes in flight; {body_bytes} more "
-                f"would exceed the limit of {MAX_BYTES}"
-            )
-        if read_start_time is not None:
-            start_times = self._read_start_times
-            if start_times and read_start_time - start_times[0] > SLOW_READ_DURATION:
-                self._shedding_until = read_start_time + SHEDDING_WINDOW
-                self._check_backlog(read_start_time - start_times[0])
-            if self.monitor.shed_level:
-                self._check_shed_level()
-            start_times.append(read_start_time)
-        self.request_count += 1
-        self.byte_count += body_bytes
+        if now >= self._decay_time:
+            self._decay_flows(now)
+        queue, is_read = self._queues[request_class], request_class <= _LARGE_READ
+        if (flow := queue.flows.get(client)) is None:
+            flow = queue.flows[client] = Flow()
+        flow.offered_cost += cost
+        if queue.cost:
+            self._check_limits(request_class, flow, cost, now)
+        if is_read and self._read_start_times:
+            self._check_backlog(now)
+        if self.monitor.shed_level and now < self._shedding_until:
+            self._check_shed_level(flow, now)
+        ticket = queue.add_request(flow, cost, now)
+        if is_read:
+            self._read_start_times[ticket] = now
+        return ticket
 
-    def release_request(self, body_bytes: int, read_start_time: float | None = None) -> None:
-        """End the request that was admitted with the same arguments."""
-        self.request_count -= 1
-        self.byte_count -= body_bytes
-        if read_start_time is not None:
-            self._read_start_times.remove(read_start_time)
+    def release_request(self, ticket: Ticket) -> None:
+        self._read_start_times.pop(ticket, None)
+        ticket.queue.release_ticket(ticket)
 
-    def reserve_rows(self, row_count: int) -> None:
-        """Count a read's result rows until `release_rows`, or raise OverloadedError."""
-        if row_count > SMALL_RESULT_ROWS and self._result_row_count + row_count > MAX_RESULT_ROWS:
-            raise OverloadedError(
-                f"this peer has reads for {self._result_row_count} rows in flight; {row_count} "
-                f"more would exceed the limit of {MAX_RESULT_ROWS}"
-            )
-        self._result_row_count += row_count
-
-    def release_rows(self, row_count: int) -> None:
-        self._result_row_count -= row_count
-
-    def may_shed(self) -> bool:
-        return self._runtime.get_time() < self._shedding_until
+    def check_limits(self, client: str, demand: Demand, now: float) -> None:
+        """Raise OverloadedError if the request would exceed a limit now. It is not counted."""
+        request_class, cost = demand
+        flow = self._queues[request_class].flows.get(client) or Flow()
+        self._check_limits(request_class, flow, cost, now)
 
     def draw_priority(self, minimum: int) -> int:
-        return self._runtime.rng.randrange(minimum, LEVEL_COUNT) if self.may_shed() else LEVEL_COUNT
+        """Return a priority to compare with the levels that replicas report."""
+        may_shed = self._runtime.get_time() < self._shedding_until
+        return self._runtime.rng.randrange(minimum, LEVEL_COUNT) if may_shed else LEVEL_COUNT
 
-    def _check_backlog(self, oldest_read_age: float) -> None:
-        self.monitor.request_sample()
-        if oldest_read_age > MAX_BACKLOG_DURATION and self.monitor.is_lag_severe():
-            raise OverloadedError(
-                f"a read has been in flight at this peer for {1000 * oldest_read_age:.0f} ms, and "
-                f"its event loop lags by {1000 * self.monitor.loop_lag:.0f} ms"
-            )
+    def _check_limits(self, request_class: RequestClass, flow: Flow, cost: int, now: float) -> None:
+        queue = self._queues[request_class]
+        if now > queue.backlog_start + MAX_BURST_DURATION:
+            limit = MAX_QUEUED_SMALL_READ_COST if request_class is _SMALL_READ else MAX_QUEUED_COST
+            if flow.queued_cost > max(CLIENT_SHARE_FACTOR * (limit - queue.queued_cost), 0):
+                raise self._refuse("this client's share of the queue for such requests is full")
+        if flow.cost > CLIENT_SHARE_FACTOR * (MAX_COST - queue.cost - cost):
+            raise self._refuse("this client has its share of such requests in flight")
 
-    def _check_shed_level(self) -> None:
-        level = self.monitor.shed_level
-        if self.draw_priority(0) < level:
-            raise OverloadedError(
-                f"this peer refuses {level / LEVEL_COUNT:.0%} of reads, because its event loop "
-                f"lags by {1000 * self.monitor.loop_lag:.0f} ms"
+    def _check_backlog(self, now: float) -> None:
+        age = now - next(iter(self._read_start_times.values()))
+        if age > SLOW_READ_DURATION:
+            self._shedding_until = now + SHEDDING_WINDOW
+            self.monitor.request_sample()
+            if age > MAX_BACKLOG_DURATION and self.monitor.is_lag_severe():
+                raise self._refuse("this peer has a backlog of reads, and its event loop lags")
+
+    def _check_shed_level(self, flow: Flow, now: float) -> None:
+        level, compute_time = self._fair_share_key
+        if level != self.monitor.shed_level or now > compute_time + FAIR_SHARE_LIFETIME:
+            self._fair_share_key = self.monitor.shed_level, now
+            self._fair_share = compute_fair_share(
+                [each.offered_cost for queue in self._queues for each in queue.flows.values()],
+                1 - self.monitor.shed_level / LEVEL_COUNT,
             )
+        if self._runtime.rng.random() * flow.offered_cost > self._fair_share:
+            raise self._refuse("this peer sheds load, because its event loop lags")
+
+    def _refuse(self, reason: str) -> OverloadedError:
+        self.is_refusing = True
+        return OverloadedError(reason)
+
+    def _decay_flows(self, now: float) -> None:
+        halving_count = 1 + int(min((now - self._decay_time) / OFFERED_COST_HALF_LIFE, 64))
+        self._decay_time = now + OFFERED_COST_HALF_LIFE
+        self._fair_share_key, self.is_refusing = (0, now), False
+        for queue in self._queues:
+            for client, flow in list(queue.flows.items()):
+                flow.offered_cost >>= halving_count
+                if flow.offered_cost < BASE_COST and not flow.cost:
+                    del queue.flows[client]
+
+
+def compute_fair_share(offered_costs: list[int], admitted_share: float) -> float:
+    """Return the cap on each flow that leaves `admitted_share` of the total (max-min fairness)."""
+    remaining_cost = admitted_share * sum(offered_costs)
+    for index, cost in enumerate(sorted(offered_costs)):
+        if cost > (fair_share := remaining_cost / (len(offered_costs) - index)):
+            return fair_share
+        remaining_cost -= cost
+    return math.inf

@@ -53,8 +53,9 @@ class Metrics:
             ["code"],
             registry=registry,
         )
-        for code in ERROR_CODES:  # `increase` misses the first error of a series that starts at 1.
-            self._errors.labels(code)
+        # `increase` misses the first error of a series that starts at 1.
+        self._labelled_errors = {code: self._errors.labels(code) for code in ERROR_CODES}
+        for code in ERROR_CODES:
             self._item_errors.labels(code)
         self._peers_contacted = Histogram(
             "topicring_query_peers_contacted",
@@ -82,7 +83,7 @@ class Metrics:
             self._flush_observations()
 
     def record_error(self, code: str) -> None:
-        self._errors.labels(code).inc()
+        self._labelled_errors[code].inc()
 
     def record_item_error(self, code: str) -> None:
         self._item_errors.labels(code).inc()

@@ -120,6 +120,7 @@ class _PeerProcess:
             settings.http_listen_address,
             self._https_context.listener_context if self._https_context else None,
             settings.is_behind_tls_proxy,
+            settings.trusted_proxies,
         )
         await _start_listener(http_server.start, f"the HTTP API on {settings.http_listen_address}")
         cleanup.push_async_callback(http_server.close)

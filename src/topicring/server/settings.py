@@ -21,6 +21,7 @@ class ProcessSettings:
     http_certificate_path: Path | None
     http_key_path: Path | None
     is_behind_tls_proxy: bool
+    trusted_proxies: tuple[ipaddress.IPv4Network | ipaddress.IPv6Network, ...] = ()
     host: str
     region: str
     log_level: str

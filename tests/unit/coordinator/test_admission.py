@@ -1,101 +1,170 @@
 import asyncio
+import collections
 import contextlib
 
 import pytest
 
-from tests.unit.coordinator.fakes import FakeExchange, run_in_virtual_time
+from tests.unit.coordinator.fakes import FakeExchange, get_elapsed_time, run_in_virtual_time
 from tests.unit.runtime.test_overload import LaggingRuntime
 from topicring.coordinator.admission import (
-    MAX_BYTES,
-    MAX_REQUESTS,
-    MAX_RESULT_ROWS,
+    MAX_BURST_DURATION,
+    MAX_COST,
+    OFFERED_COST_HALF_LIFE,
     SHEDDING_WINDOW,
     SLOW_READ_DURATION,
     Admission,
+    estimate_read,
+    estimate_write,
 )
+from topicring.model.api import MAX_BODY_BYTES
 from topicring.model.errors import OverloadedError
+
+QUERY, LARGE_QUERY = estimate_read(20), estimate_read(1000)
+WRITE, BATCH = estimate_write(300, is_batch=False), estimate_write(300_000, is_batch=True)
 
 
 def create_admission(shed_level=0):
-    admission = FakeExchange().coordinator.admission
-    admission.monitor.count_request = lambda: None
+    admission = FakeExchange(1, 10).coordinator.admission
+    admission.monitor.count_request = admission.monitor.request_sample = lambda: None
     admission.monitor.shed_level = shed_level
     return admission
 
 
 @contextlib.contextmanager
-def hold_request(admission, body_bytes, is_read=False):
-    read_start_time = admission._runtime.get_time() if is_read else None
-    admission.admit_request(body_bytes, read_start_time)
+def hold_request(admission, demand=QUERY, client="client"):
+    ticket = admission.admit_request(client, demand, admission._runtime.get_time())
     try:
-        yield
+        yield ticket
     finally:
-        admission.release_request(body_bytes, read_start_time)
+        admission.release_request(ticket)
 
 
 async def run_reads(admission, read_count=2, duration=4 * SLOW_READ_DURATION):
     with contextlib.suppress(OverloadedError), contextlib.ExitStack() as stack:
         for _ in range(read_count):
-            stack.enter_context(hold_request(admission, 300, is_read=True))
+            stack.enter_context(hold_request(admission))
             await asyncio.sleep(duration / read_count)
 
 
-def count_free_slots(admission):
-    slot_count = 0
-    with contextlib.suppress(OverloadedError), contextlib.ExitStack() as stack:
-        while slot_count <= MAX_REQUESTS:
-            stack.enter_context(hold_request(admission, 300))
-            slot_count += 1
-    return slot_count
+def fill_class(admission, stack, demand, client):
+    """Return the number of requests that were admitted."""
+    request_count = 0
+    with contextlib.suppress(OverloadedError):
+        while True:
+            stack.enter_context(hold_request(admission, demand, client))
+            request_count += 1
+    return request_count
 
 
-def measure_admitted_share(admission, is_read):
-    admitted_count = 0
-    for _ in range(1000):
-        with contextlib.suppress(OverloadedError), hold_request(admission, 300, is_read=is_read):
-            admitted_count += 1
-    return admitted_count / 1000
+def measure_admitted_shares(admission, *flows):
+    """Each flow is a demand, a client, and its requests in each of 200 steps."""
+    counts = collections.Counter()
+    for step in range(200):
+        admission._fair_share_key = 0, 0.0
+        for demand, client, rate in flows:
+            for _ in range(rate):
+                with contextlib.suppress(OverloadedError), hold_request(admission, demand, client):
+                    counts[demand, client] += step >= 50
+    return [counts[demand, client] / 150 / rate for demand, client, rate in flows]
 
 
-@run_in_virtual_time
-async def test_requests_are_bounded_and_released_after_an_error():
-    admission = create_admission()
-    assert count_free_slots(admission) == MAX_REQUESTS
-    assert (admission.request_count, admission.byte_count) == (0, 0)
+async def run_clients(admission, flows, duration):
+    """Serve open-loop flows of (demand, client, rate) on one core. Return each flow's latencies."""
+    core, latencies, tasks = asyncio.Lock(), collections.defaultdict(list), []
 
-
-@run_in_virtual_time
-async def test_byte_limit_refuses_batches_but_not_queries():
-    admission = create_admission()
-    with hold_request(admission, MAX_BYTES // 2), hold_request(admission, MAX_BYTES // 2):
+    async def serve_request(demand, client):
+        start_time = get_elapsed_time()
         with (
-            pytest.raises(OverloadedError, match="bytes in flight"),
-            hold_request(admission, 1 << 20),
+            contextlib.suppress(OverloadedError),
+            hold_request(admission, demand, client) as ticket,
         ):
-            pass
-        assert count_free_slots(admission) == MAX_REQUESTS - 2
+            await ticket.wait_for_turn(2.0)
+            async with core:
+                await asyncio.sleep(demand[1] / 1e6)
+            latencies[demand, client].append(get_elapsed_time() - start_time)
+
+    async def send_requests(demand, client, rate):
+        for _ in range(round(duration * rate)):
+            tasks.append(asyncio.create_task(serve_request(demand, client)))
+            await asyncio.sleep(1 / rate)
+
+    await asyncio.gather(*(send_requests(*flow) for flow in flows))
+    await asyncio.gather(*tasks)
+    assert admission.cost == 0
+    return [latencies[demand, client] for demand, client, _ in flows]
 
 
+@pytest.mark.parametrize("demand", [QUERY, LARGE_QUERY, WRITE, BATCH])
 @run_in_virtual_time
-async def test_result_rows_are_bounded_except_for_small_reads():
+async def test_cost_is_bounded_and_no_client_or_class_locks_out_another(demand):
     admission = create_admission()
-    for _ in range(2):
-        admission.reserve_rows(MAX_RESULT_ROWS)
-        admission.reserve_rows(20)
-        with pytest.raises(OverloadedError, match="1000 more"):
-            admission.reserve_rows(1000)
-        admission.release_rows(20)
-        admission.release_rows(MAX_RESULT_ROWS)
+    with contextlib.ExitStack() as stack:
+        counts = [fill_class(admission, stack, demand, client) for client in "abc"]
+        assert counts[0] == pytest.approx(0.8 * MAX_COST / demand[1], rel=0.02)
+        assert counts[2] > 0
+        assert admission.cost <= MAX_COST
+        for other in {QUERY, LARGE_QUERY, WRITE, BATCH} - {demand}:
+            with hold_request(admission, other, "a") as ticket:
+                assert not ticket.is_queued
+    assert admission.cost == 0
 
 
 @run_in_virtual_time
-async def test_shed_level_refuses_its_share_of_reads_and_no_writes():
+async def test_largest_requests_are_admitted_by_an_idle_peer():
+    for demand in (estimate_write(MAX_BODY_BYTES, is_batch=True), estimate_read(1, 10**9)):
+        with hold_request(create_admission(), demand) as ticket:
+            assert not ticket.is_queued
+
+
+@pytest.mark.parametrize(
+    "flood",
+    [(QUERY, "b", 6000), (LARGE_QUERY, "a", 1000), (WRITE, "a", 6000), (BATCH, "a", 1000)],
+    ids=["queries", "large-queries", "writes", "batches"],
+)
+@run_in_virtual_time
+async def test_light_client_is_answered_quickly_beside_a_flood(flood):
+    light, heavy = await run_clients(create_admission(), [(QUERY, "a", 50), flood], duration=1)
+    assert len(light) == 50
+    assert max(light) < 0.015
+    assert 0.9 < len(heavy) * flood[0][1] / 1e6 < 2
+
+
+@run_in_virtual_time
+async def test_lasting_overload_keeps_the_queue_short():
+    [latencies] = await run_clients(create_admission(), [(QUERY, "a", 5000)], duration=1.5)
+    assert max(latencies[len(latencies) // 2 :]) < 0.1
+    assert len(latencies) * QUERY[1] / 1e6 > 1.5
+
+
+@run_in_virtual_time
+async def test_requests_that_wait_for_other_peers_leave_the_window():
+    admission = create_admission()
+    with contextlib.ExitStack() as stack:
+        tickets = [stack.enter_context(hold_request(admission)) for _ in range(200)]
+        with pytest.raises(OverloadedError, match="half of its timeout"):
+            await tickets[-1].wait_for_turn(0.1)
+        assert get_elapsed_time() == pytest.approx(0.05, abs=0.001)
+        await tickets[-2].wait_for_turn(2.0)
+        assert get_elapsed_time() < MAX_BURST_DURATION
+
+
+@run_in_virtual_time
+async def test_shed_level_refuses_its_share_from_the_flows_that_offer_most():
     admission = create_admission(shed_level=192)
     await run_reads(admission)
-    assert measure_admitted_share(admission, is_read=True) == pytest.approx(0.25, abs=0.05)
-    assert measure_admitted_share(admission, is_read=False) == 1
+    flows = (QUERY, "a", 1), (QUERY, "b", 15), (WRITE, "a", 1), (WRITE, "c", 19)
+    assert measure_admitted_shares(admission, *flows) == pytest.approx([1, 0.2, 1, 0.2], abs=0.05)
     await asyncio.sleep(1.1 * SHEDDING_WINDOW)
-    assert measure_admitted_share(admission, is_read=True) == 1
+    assert measure_admitted_shares(admission, *flows) == [1] * 4
+
+
+@run_in_virtual_time
+async def test_idle_clients_are_forgotten():
+    admission = create_admission()
+    measure_admitted_shares(admission, *((QUERY, str(index), 1) for index in range(10)))
+    await asyncio.sleep(10 * OFFERED_COST_HALF_LIFE)
+    with hold_request(admission):
+        assert sum(len(queue.flows) for queue in admission._queues) == 1
 
 
 @pytest.mark.parametrize(("read_count", "duration"), [(1, 2.0), (200, 0.1)])
@@ -103,7 +172,7 @@ async def test_shed_level_refuses_its_share_of_reads_and_no_writes():
 async def test_sequential_or_fast_reads_are_not_shed(read_count, duration):
     admission = create_admission(shed_level=255)
     await run_reads(admission, read_count, duration)
-    assert measure_admitted_share(admission, is_read=True) == 1
+    assert measure_admitted_shares(admission, (QUERY, "a", 1), (WRITE, "a", 1)) == [1, 1]
 
 
 @pytest.mark.parametrize(
@@ -118,9 +187,8 @@ async def test_sequential_or_fast_reads_are_not_shed(read_count, duration):
 @run_in_virtual_time
 async def test_old_read_and_severe_lag_refuse_reads_before_the_shed_level_rises(lags, is_refused):
     runtime = LaggingRuntime()
-    admission = Admission(runtime, runtime.monitor)
-    with hold_request(admission, 300, is_read=True):
+    admission, flows = Admission(runtime, runtime.monitor), [(QUERY, "a", 1), (WRITE, "a", 1)]
+    with hold_request(admission):
         assert {await runtime.add_sample(lag) for lag in lags} == {0}
-        assert measure_admitted_share(admission, is_read=True) == (0 if is_refused else 1)
-        assert measure_admitted_share(admission, is_read=False) == 1
-    assert measure_admitted_share(admission, is_read=True) == 1
+        assert measure_admitted_shares(admission, *flows) == [0 if is_refused else 1, 1]
+    assert measure_admitted_shares(admission, *flows) == [1, 1]

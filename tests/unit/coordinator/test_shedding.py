@@ -33,7 +33,7 @@ async def measure_answered_share(exchange, group_id, k=1):
     async def run_query():
         with (
             contextlib.suppress(OverloadedError),
-            hold_request(coordinator.admission, 300, is_read=True),
+            hold_request(coordinator.admission),
         ):
             answers.append(await coordinator.query(vector, k, 2.0))
 

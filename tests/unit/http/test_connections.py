@@ -13,12 +13,13 @@ import json
 import socket
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import pytest
 from aiohttp import web
 
 from tests.unit.http.test_operations import register_rows
-from topicring.coordinator.admission import MAX_RESULT_ROWS, Admission
+from topicring.coordinator.admission import Admission
 from topicring.model.api import MAX_BODY_BYTES
 from topicring.model.errors import OverloadedError
 from topicring.server.http import bodies, connections
@@ -97,10 +98,11 @@ def test_response_is_the_same_for_every_kind_of_connection(open_socket, path):
 def test_overload_is_refused_before_the_body_and_spares_inspection(
     server, open_socket, monkeypatch
 ):
-    def refuse_request(self, body_bytes, read_start_time=None):
+    def refuse_request(*_):
         raise OverloadedError("full")
 
     monkeypatch.setattr(Admission, "admit_request", refuse_request)
+    monkeypatch.setattr(Admission, "check_limits", refuse_request)
     assert read_error(open_socket(build_upload_headers(server, 1000))) == (429, "overloaded")
     assert server.send_request("POST", "/v1/query", {}).status == 429
     for path in ("/livez", "/readyz", "/metrics", "/v1/status", "/v1/ring"):
@@ -116,9 +118,7 @@ def test_admission_is_released_after_every_outcome(server, error):
         ("POST", "/v1/descriptors", {"vector": [0, 0, 0], "source": "s"}),
     ]:
         assert (server.send_request(*request).status == 200) == (error is None)
-    admission = server.coordinator.admission
-    assert (admission.request_count, admission.byte_count) == (0, 0)
-    admission.reserve_rows(MAX_RESULT_ROWS)  # Raises if any row is still reserved.
+    assert server.coordinator.admission.cost == 0
 
 
 def test_stalled_uploads_hold_no_admission(server, open_socket):
@@ -278,7 +278,9 @@ async def open_stalled_response():
     async def send_large_body(request):
         return web.Response(body=bytes(LARGE_BODY_BYTES))
 
-    manager = connections.ConnectionManager(send_large_body)
+    manager = connections.ConnectionManager(
+        send_large_body, mock.Mock(**{"admission.is_refusing": False})
+    )
     server_socket, client_socket = socket.socketpair()
     await asyncio.get_running_loop().connect_accepted_socket(manager, server_socket)
     reader, writer = await asyncio.open_connection(sock=client_socket)

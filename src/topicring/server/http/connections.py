@@ -14,8 +14,11 @@ from typing import cast
 
 from aiohttp import EMPTY_PAYLOAD, StreamReader, web
 
+from topicring.coordinator.fair_queue import Ticket
 from topicring.model.errors import InvalidRequestError
 from topicring.runtime.environment import Runtime
+from topicring.server.http.gate import Gate
+from topicring.server.http.heads import RequestHead, RequestTracker
 from topicring.server.http.responses import build_error_response
 from topicring.server.http.sending import build_web_response
 from topicring.server.http.tcp_state import count_unacknowledged_bytes
@@ -39,8 +42,11 @@ FRAMING_BYTES = 2 << 10
 
 
 class Connection(web.RequestHandler):
-    """aiohttp's protocol, with JSON errors and limits on stalled writes and on pipelining."""
+    """aiohttp's protocol, with early refusals, JSON errors, and limits on stalls and pipelining."""
 
+    gate: Gate
+    remote_address = ""
+    ticket: Ticket | None = None  # Of the request in progress.
     _stall_timer: asyncio.TimerHandle | None = None
     _last_body: StreamReader = EMPTY_PAYLOAD  # Of the last request that was started.
     _queued_bytes = 0  # Received for the requests after that one.
@@ -48,15 +54,42 @@ class Connection(web.RequestHandler):
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         # aiohttp clears `self.transport` on close, while unsent bytes may still keep it open.
         self._open_transport = cast(asyncio.Transport, transport)
+        self._tracker = RequestTracker()
+        if address := transport.get_extra_info("peername"):
+            self.remote_address = address[0]
         super().connection_made(transport)
 
+    def connection_lost(self, exc: BaseException | None) -> None:
+        if not self._request_in_progress:
+            self.release_ticket()  # Its handler may never start.
+        super().connection_lost(exc)
+
+    def release_ticket(self) -> None:
+        if self.ticket is not None:
+            self.gate.admission.release_request(self.ticket)
+            self.ticket = None
+
     def data_received(self, data: bytes) -> None:
+        head = self._tracker.feed_data(data) if data else None
+        if head is not None and self.gate.admission.is_refusing and self._try_refuse(head, data):
+            return
         if data and self._last_body.is_eof():
             self._queued_bytes += len(data)
             if self._queued_bytes > MAX_QUEUED_BYTES:
                 self.abort()
                 return
         super().data_received(data)
+
+    def _try_refuse(self, head: RequestHead, data: bytes) -> bool:
+        # Responses must keep their order, and a client that reads none must get back-pressure.
+        if self._waiter is None or self._waiter.done() or self._paused or self.ticket:
+            return False
+        verdict = self.gate.screen_request(self.remote_address, head, data)
+        if isinstance(verdict, bytes):
+            self._open_transport.write(verdict)
+            return True
+        self.ticket = verdict
+        return False
 
     def resume_reading(self, resume_parser: bool = True) -> None:
         # aiohttp resumes whenever a body is read, even if a queued request's body caused the pause.
@@ -107,6 +140,7 @@ class Connection(web.RequestHandler):
     ) -> web.StreamResponse:
         if status != InvalidRequestError.http_status:
             return super().handle_error(request, status, exc, message)
+        self.release_ticket()
         error = InvalidRequestError(f"malformed HTTP request: {message}")
         response = build_web_response(build_error_response(error))
         response.force_close()
@@ -116,12 +150,15 @@ class Connection(web.RequestHandler):
 class ConnectionManager(web.Server):
     """The protocol factory. Past its limit it closes the least recently used idle connection."""
 
-    def __init__(self, handler: Callable[[web.BaseRequest], Awaitable[web.StreamResponse]]) -> None:
+    def __init__(
+        self, handler: Callable[[web.BaseRequest], Awaitable[web.StreamResponse]], gate: Gate
+    ) -> None:
         super().__init__(handler)
+        self._gate = gate
         self._by_last_use: OrderedDict[web.RequestHandler, None] = OrderedDict()
 
     def __call__(self) -> Connection:
-        return Connection(
+        connection = Connection(
             self,
             loop=asyncio.get_running_loop(),
             access_log=None,  # type: ignore[arg-type]  # Documented, but not in the annotation.
@@ -130,12 +167,15 @@ class ConnectionManager(web.Server):
             read_bufsize=READ_BUFFER_BYTES,
             max_headers=64,
         )
+        connection.gate = self._gate
+        return connection
 
-    def start_request(self, request: web.BaseRequest) -> None:
+    def start_request(self, request: web.BaseRequest) -> Connection:
         connection: Connection = request.protocol  # type: ignore[assignment]
         connection.dequeue_request(request)
         if connection in self._by_last_use:
             self._by_last_use.move_to_end(connection)
+        return connection
 
     def connection_made(self, handler: web.RequestHandler, transport: asyncio.Transport) -> None:
         super().connection_made(handler, transport)

@@ -1,9 +1,11 @@
 """Queries, look-ups and listings."""
 
 import asyncio
+from collections.abc import Mapping
 
 import msgspec
 
+from topicring.coordinator.admission import Demand, estimate_read
 from topicring.coordinator.coordinator import Coordinator
 from topicring.curve.interval import KEY_SPACE_START
 from topicring.model import api
@@ -31,11 +33,31 @@ MAX_PAGE_BYTES = 8 << 20
 _QUERY_DECODER = msgspec.json.Decoder(api.QueryRequest)
 
 
+class _CostlyFields(msgspec.Struct, gc=False):
+    """The fields of a query that determine its cost. The decoder skips the others."""
+
+    k: int = api.DEFAULT_K
+
+
+_COSTLY_FIELDS_DECODER = msgspec.json.Decoder(_CostlyFields)
+
+
+def _estimate_query(_: int, body: bytes | bytearray, __: Mapping[str, str]) -> Demand:
+    try:
+        fields = _COSTLY_FIELDS_DECODER.decode(body)
+    except (ValueError, RecursionError):
+        fields = _CostlyFields()
+    return estimate_read(fields.k if 0 < fields.k <= api.MAX_K else 0)
+
+
+def _estimate_page(_: int, __: bytes | bytearray, parameters: Mapping[str, str]) -> Demand:
+    return estimate_read(parse_integer(parameters, "limit", api.DEFAULT_PAGE_SIZE))
+
+
 class ReadHandlers:
     def __init__(self, manifest: Manifest, coordinator: Coordinator, metrics: Metrics) -> None:
         self._manifest = manifest
         self._coordinator = coordinator
-        self._admission = coordinator.admission
         self._metrics = metrics
 
     def list_operations(self) -> list[Operation]:
@@ -48,9 +70,16 @@ class ReadHandlers:
                 "read",
                 api.QueryResponse,
                 api.QueryRequest,
+                estimate_demand=_estimate_query,
             ),
             Operation(
-                "get", "GET", "/v1/descriptors/{id}", self._get_descriptor, "read", api.Descriptor
+                "get",
+                "GET",
+                "/v1/descriptors/{id}",
+                self._get_descriptor,
+                "read",
+                api.Descriptor,
+                estimate_demand=lambda *_: estimate_read(1),
             ),
             Operation(
                 "list",
@@ -60,6 +89,7 @@ class ReadHandlers:
                 "read",
                 api.DescriptorPage,
                 parameters=("limit", "cursor", "publisher", "source", "timeout_ms"),
+                estimate_demand=_estimate_page,
             ),
         ]
 
@@ -75,11 +105,7 @@ class ReadHandlers:
         else:
             given = "neither" if query.like is None else "both"
             raise InvalidRequestError(f"a query needs either vector or like, got {given}")
-        self._admission.reserve_rows(query.k)
-        try:
-            answer = await self._coordinator.query(vector, query.k, call.get_timeout())
-        finally:
-            self._admission.release_rows(query.k)
+        answer = await self._coordinator.query(vector, query.k, call.get_timeout())
         searched = list(map(describe_interval, answer.searched)) if query.explain else None
         stats = api.QueryStats(
             answer.peers_contacted, answer.ranges_searched, answer.rounds, searched
@@ -102,13 +128,9 @@ class ReadHandlers:
         limit = parse_integer(call.parameters, "limit", api.DEFAULT_PAGE_SIZE)
         listing = self._manifest.exchange_id, publisher, source
         start = KEY_SPACE_START if cursor is None else decode_cursor(cursor, listing)
-        self._admission.reserve_rows(limit)
-        try:
-            rows, next_start = await self._coordinator.list_descriptors(
-                start, limit, publisher, source, call.get_timeout()
-            )
-        finally:
-            self._admission.release_rows(limit)
+        rows, next_start = await self._coordinator.list_descriptors(
+            start, limit, publisher, source, call.get_timeout()
+        )
         chunks: list[bytes] = []
         for offset in range(0, len(rows), SLICE_ITEM_COUNT):
             if sum(map(len, chunks)) >= MAX_PAGE_BYTES:

@@ -7,11 +7,16 @@ from typing import Literal
 
 import msgspec
 
+from topicring.coordinator.admission import Demand
 from topicring.model.api import MAX_ITEM_BYTES
 from topicring.runtime.environment import Runtime
 from topicring.server.http.responses import Response
 from topicring.server.http.tcp_state import has_client_closed
 from topicring.trust.tokens import Claims
+
+# Takes the body's length, the body (empty if it has not arrived yet) and the parameters of a GET.
+# It runs for refused requests too, so it must be quick. It leaves an invalid body to the handler.
+DemandEstimator = Callable[[int, bytes | bytearray, Mapping[str, str]], Demand]
 
 
 class Call(msgspec.Struct, gc=False):
@@ -49,12 +54,13 @@ class Operation:
     method: str
     path: str  # May end in /{id}.
     handler: Callable[[Call], Awaitable[Response]]  # Its docstring is the OpenAPI summary.
-    # A local operation skips admission, so that an overloaded peer can still be inspected.
     kind: Literal["read", "write", "local", "asset"]
     response_type: type | None = None
     request_type: type | None = None
     parameters: tuple[str, ...] = ("timeout_ms",)
     max_body_bytes: int = MAX_ITEM_BYTES
+    # Without one, the operation skips admission, so that an overloaded peer can be inspected.
+    estimate_demand: DemandEstimator | None = None
 
 
 class Router:

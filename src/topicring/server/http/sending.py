@@ -33,12 +33,14 @@ def convert_response(
 ) -> web.StreamResponse:
     """HEAD, HTTP/1.0 and `Connection: close` change the message, and are left to `web.Response`."""
     if request.keep_alive and request.version == HttpVersion11 and request.method != hdrs.METH_HEAD:
-        head, date = _format_head(response.status, response.headers), _format_date(int(wall_time))
-        body = response.body
-        return _SerializedResponse(
-            b"%bDate: %b\r\nContent-Length: %d\r\n\r\n%b" % (head, date, len(body), body)
-        )
+        return _SerializedResponse(serialize_response(response, int(wall_time)))
     return build_web_response(response)
+
+
+def serialize_response(response: Response, unix_time: int) -> bytes:
+    head, body = _format_head(response.status, response.headers), response.body
+    date = _format_date(unix_time)
+    return b"%bDate: %b\r\nContent-Length: %d\r\n\r\n%b" % (head, date, len(body), body)
 
 
 def build_refusal(request: web.BaseRequest, response: Response) -> web.Response:

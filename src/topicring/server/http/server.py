@@ -4,6 +4,7 @@ It uses aiohttp's low-level server, without `Application`; see journal/http-serv
 """
 
 import logging
+from collections.abc import Sequence
 from ssl import SSLContext
 
 from aiohttp import hdrs, web
@@ -13,6 +14,7 @@ from topicring.model.errors import (
     InvalidRequestError,
     NotFoundError,
     OutcomeUnknownError,
+    OverloadedError,
     TopicringError,
 )
 from topicring.model.request_id import generate_request_id, parse_request_id
@@ -23,7 +25,9 @@ from topicring.server.http.bodies import (
     receive_body,
     send_large_response,
 )
-from topicring.server.http.connections import ConnectionManager, TransferBudget
+from topicring.server.http.clients import ClientResolver, IpNetwork
+from topicring.server.http.connections import Connection, ConnectionManager, TransferBudget
+from topicring.server.http.gate import Gate
 from topicring.server.http.inspection import InspectionHandlers, list_asset_operations
 from topicring.server.http.listener import Listener
 from topicring.server.http.openapi import build_openapi
@@ -52,6 +56,7 @@ class HttpServer:
         listen_address: str,
         ssl_context: SSLContext | None,
         is_behind_tls_proxy: bool,
+        trusted_proxies: Sequence[IpNetwork] = (),
     ) -> None:
         self._runtime = peer.runtime
         self._admission = peer.coordinator.admission
@@ -69,11 +74,13 @@ class HttpServer:
             *list_asset_operations(),
         ]
         self._router = Router(self._operations)
+        clients = ClientResolver(trusted_proxies)
+        self._gate = Gate(peer.runtime, self._admission, self._router, verifier, clients, metrics)
         self._listener: Listener | None = None
 
     async def start(self) -> None:
         """Listen. Afterwards `port` is the bound port, also if the listen address had port 0."""
-        self._connections = ConnectionManager(self._handle_request)
+        self._connections = ConnectionManager(self._handle_request, self._gate)
         listener = Listener(self._connections, self._ssl_context)
         self.port = await listener.start(self._host, self.port)
         self._listener = listener
@@ -87,19 +94,21 @@ class HttpServer:
 
     async def _handle_request(self, request: web.BaseRequest) -> web.StreamResponse:
         start_time = self._runtime.get_time()
-        self._connections.start_request(request)
+        connection = self._connections.start_request(request)
         operations = self._router.find_operations(request.path)
         operation = operations.get(request.method)
         if operation is None:
             return build_refusal(request, self._refuse_route(request, ", ".join(operations)))
         try:
-            response = await self._run_operation(operation, request)
+            response = await self._run_operation(operation, request, connection)
         except TopicringError as error:
             response = self._report_error(error)
         except Exception:
             logger.exception("operation %s failed", operation.name)
             error_type = OutcomeUnknownError if operation.kind == "write" else TopicringError
             response = self._report_error(error_type("internal error; see the peer's log"))
+        finally:
+            connection.release_ticket()
         duration = self._runtime.get_time() - start_time
         self._metrics.record_request(operation.name, response.status, duration)
         if isinstance(response, Response):
@@ -109,7 +118,7 @@ class HttpServer:
         return response
 
     async def _run_operation(
-        self, operation: Operation, request: web.BaseRequest
+        self, operation: Operation, request: web.BaseRequest, connection: Connection
     ) -> Response | web.StreamResponse:
         """Return the response to send, or the stream of a large one that has been sent."""
         is_write = operation.kind == "write"
@@ -119,6 +128,8 @@ class HttpServer:
         if request.rel_url.raw_query_string and operation.kind != "asset":
             parameters = parse_parameters(request, operation.parameters)
             timeout = parse_integer(parameters, "timeout_ms", int(timeout * 1000)) / 1000
+        address = connection.remote_address
+        client = claims.token_id if claims else self._gate.identify_reader(address, request)
         body: bytes | bytearray = b""
         if operation.request_type:
             check_body_encoding(request)
@@ -126,9 +137,10 @@ class HttpServer:
                 body = request.content.read_nowait()
                 check_body_size(len(body), operation.max_body_bytes)
             else:
-                body = await self._receive_body(operation, request)
+                body = await self._receive_body(operation, request, client)
         now, transport = self._runtime.get_time(), request.transport
-        if is_write:  # It may have waited in the socket while this process was paused.
+        # It may have waited in the socket while this process was paused or saturated.
+        if is_write or self._admission.is_refusing:
             timeout -= measure_receive_age(transport)
         call = Call(
             body,
@@ -140,15 +152,16 @@ class HttpServer:
             request_id,
             transport,
         )
-        if is_write or operation.kind == "read":
-            read_start_time = None if is_write else now
-            self._admission.admit_request(len(body), read_start_time)
-            try:
-                response = await operation.handler(call)
-            finally:
-                self._admission.release_request(len(body), read_start_time)
-        else:
-            response = await operation.handler(call)
+        if operation.estimate_demand:
+            if timeout <= 0 and not is_write:
+                raise OverloadedError("the request's timeout passed before this peer could read it")
+            if (ticket := connection.ticket) is None:
+                demand = operation.estimate_demand(len(body), body, parameters)
+                ticket = connection.ticket = self._admission.admit_request(client, demand, now)
+            if ticket.is_queued:
+                await ticket.wait_for_turn(timeout)
+        response = await operation.handler(call)
+        connection.release_ticket()  # The client sets the pace of a large response.
         del call, body  # A client that reads slowly must not keep its request in memory.
         if len(response.body) > SMALL_BODY_BYTES:
             # 429 promises that nothing was written, so the response to a write is always sent.
@@ -157,12 +170,15 @@ class HttpServer:
             )
         return response
 
-    async def _receive_body(self, operation: Operation, request: web.BaseRequest) -> bytearray:
+    async def _receive_body(
+        self, operation: Operation, request: web.BaseRequest, client: str
+    ) -> bytearray:
         declared_bytes = request.content_length or 0
         check_body_size(declared_bytes, operation.max_body_bytes)
         # Refuse before the transfer, but hold no admission during it: the client sets its pace.
-        self._admission.admit_request(declared_bytes)
-        self._admission.release_request(declared_bytes)
+        if operation.estimate_demand:
+            demand = operation.estimate_demand(declared_bytes, b"", {})
+            self._admission.check_limits(client, demand, self._runtime.get_time())
         return await receive_body(request, operation.max_body_bytes, self._budget)
 
     def _authenticate_write(self, request: web.BaseRequest) -> tuple[Claims, bytes]:

@@ -6,6 +6,7 @@ from collections.abc import Sequence
 
 import msgspec
 
+from topicring.coordinator.admission import Demand, estimate_write
 from topicring.coordinator.coordinator import Coordinator
 from topicring.coordinator.writes import RowResult
 from topicring.curve.interval import KEY_BYTES
@@ -25,6 +26,14 @@ _REGISTER_DECODER = msgspec.json.Decoder(api.RegisterRequest)
 _BATCH_REGISTER_DECODER = BatchDecoder(api.BatchRegisterRequest, "descriptors")
 _BATCH_DELETE_DECODER = BatchDecoder(api.BatchDeleteRequest, "ids")
 _FORBIDDEN_MESSAGE = "only the descriptor's publisher or an administrator can delete it"
+
+
+def _estimate_single_write(body_bytes: int, *_: object) -> Demand:
+    return estimate_write(body_bytes, is_batch=False)
+
+
+def _estimate_batch(body_bytes: int, *_: object) -> Demand:
+    return estimate_write(body_bytes, is_batch=True)
 
 
 def _resolve_publisher(claims: Claims, publisher: str | None) -> str:
@@ -55,6 +64,7 @@ class WriteHandlers:
                 "write",
                 api.RegisterResponse,
                 api.RegisterRequest,
+                estimate_demand=_estimate_single_write,
             ),
             Operation(
                 "register_batch",
@@ -65,6 +75,7 @@ class WriteHandlers:
                 api.BatchResponse,
                 api.BatchRegisterRequest,
                 max_body_bytes=api.MAX_BODY_BYTES,
+                estimate_demand=_estimate_batch,
             ),
             Operation(
                 "delete",
@@ -73,6 +84,7 @@ class WriteHandlers:
                 self._delete_descriptor,
                 "write",
                 api.DeleteResponse,
+                estimate_demand=_estimate_single_write,
             ),
             Operation(
                 "delete_batch",
@@ -83,6 +95,7 @@ class WriteHandlers:
                 api.BatchResponse,
                 api.BatchDeleteRequest,
                 max_body_bytes=api.MAX_BODY_BYTES,
+                estimate_demand=_estimate_batch,
             ),
             Operation(
                 "compute_ids",
@@ -93,6 +106,7 @@ class WriteHandlers:
                 api.BatchResponse,
                 api.BatchRegisterRequest,
                 max_body_bytes=api.MAX_BODY_BYTES,
+                estimate_demand=_estimate_batch,
             ),
             Operation(
                 "cancel",
@@ -103,6 +117,7 @@ class WriteHandlers:
                 api.BatchResponse,
                 api.BatchDeleteRequest,
                 max_body_bytes=api.MAX_BODY_BYTES,
+                estimate_demand=_estimate_batch,
             ),
         ]
 

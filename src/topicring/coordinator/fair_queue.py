@@ -1,0 +1,136 @@
+"""Starts the admitted requests of one class at the pace at which the event loop finishes them.
+
+Only a small window of cost runs at once, so that one class cannot lengthen the loop's iterations
+for the others. The rest waits, and its clients take turns in proportion to cost (start-time fair
+queueing). A cost is an estimate of this peer's CPU time, in microseconds.
+"""
+
+import asyncio
+import heapq
+import itertools
+import math
+
+from topicring.model.errors import OverloadedError
+from topicring.runtime.environment import Runtime
+from topicring.runtime.overload import OverloadMonitor
+
+WINDOW_COST = 8_000
+# A request that waits for other peers needs no CPU, so it leaves the window after this multiple of
+# WINDOW_COST or of its own cost, plus the time of the loop iterations that a request takes.
+HOLD_FACTOR = 2.5
+ITERATIONS_PER_REQUEST = 8
+TIMER_RESOLUTION = 0.001
+
+
+class Flow:
+    """The requests of one client in one class."""
+
+    __slots__ = ("cost", "finish_tag", "offered_cost", "queued_cost")
+
+    def __init__(self) -> None:
+        self.cost = 0  # Queued or running.
+        self.queued_cost = 0
+        self.offered_cost = 0  # Of recent requests, refused ones included.
+        self.finish_tag = 0
+
+
+class Ticket:
+    """An admitted request. It may run once it is not queued."""
+
+    __slots__ = ("cost", "flow", "is_queued", "queue", "waiter")
+
+    def __init__(self, queue: "FairQueue", flow: Flow, cost: int) -> None:
+        self.queue = queue
+        self.flow = flow
+        self.cost = cost
+        self.is_queued = False
+        self.waiter: asyncio.Future[None] | None = None
+
+    async def wait_for_turn(self, request_timeout: float) -> None:
+        """Raise OverloadedError if the request is still queued after half of its timeout."""
+        if self.is_queued:
+            self.waiter = asyncio.get_running_loop().create_future()
+            try:
+                async with asyncio.timeout(request_timeout / 2):
+                    await self.waiter
+            except TimeoutError:
+                raise OverloadedError("the request was queued for half of its timeout") from None
+
+
+class FairQueue:
+    def __init__(self, runtime: Runtime, monitor: OverloadMonitor) -> None:
+        self.flows: dict[str, Flow] = {}
+        self.cost = 0  # Queued or running.
+        self.queued_cost = 0
+        self.backlog_start = math.inf  # Since when requests have been queued without a break.
+        self._runtime = runtime
+        self._monitor = monitor
+        self._window: dict[Ticket, float] = {}  # With their start times, ascending.
+        self._window_cost = 0
+        self._heap: list[tuple[int, int, Ticket]] = []  # By start tag. May hold released tickets.
+        self._virtual_time = 0
+        self._sequence = itertools.count()
+        self._timer: asyncio.TimerHandle | None = None
+
+    def add_request(self, flow: Flow, cost: int, now: float) -> Ticket:
+        ticket = Ticket(self, flow, cost)
+        self.cost += cost
+        flow.cost += cost
+        if not self.queued_cost and self._window_cost < WINDOW_COST:
+            self._window[ticket] = now
+            self._window_cost += cost
+            return ticket
+        start_tag = max(flow.finish_tag, self._virtual_time)
+        flow.finish_tag = start_tag + cost
+        heapq.heappush(self._heap, (start_tag, next(self._sequence), ticket))
+        if not self.queued_cost:
+            self.backlog_start = now
+        ticket.is_queued = True
+        self.queued_cost += cost
+        flow.queued_cost += cost
+        if self._timer is None:
+            self._expire_window()
+        return ticket
+
+    def release_ticket(self, ticket: Ticket) -> None:
+        self.cost -= ticket.cost
+        ticket.flow.cost -= ticket.cost
+        if ticket.is_queued:
+            self._dequeue_ticket(ticket)
+        elif self._window.pop(ticket, None) is not None:
+            self._window_cost -= ticket.cost
+            if self.queued_cost:
+                self._fill_window(self._runtime.get_time())
+
+    def _dequeue_ticket(self, ticket: Ticket) -> None:
+        ticket.is_queued = False
+        ticket.flow.queued_cost -= ticket.cost
+        self.queued_cost -= ticket.cost
+        if not self.queued_cost:
+            self.backlog_start = math.inf
+            self._heap.clear()
+
+    def _fill_window(self, now: float) -> None:
+        while self.queued_cost and self._window_cost < WINDOW_COST:
+            self._virtual_time, _, ticket = heapq.heappop(self._heap)
+            if ticket.is_queued:
+                self._dequeue_ticket(ticket)
+                self._window[ticket] = now
+                self._window_cost += ticket.cost
+                if ticket.waiter is not None and not ticket.waiter.done():
+                    ticket.waiter.set_result(None)
+
+    def _expire_window(self) -> None:
+        """Run again when the oldest request leaves the window, for as long as any is queued."""
+        self._timer, now = None, self._runtime.get_time()
+        lag_allowance = ITERATIONS_PER_REQUEST * self._monitor.loop_lag
+        while self.queued_cost:
+            ticket, start_time = next(iter(self._window.items()))
+            hold_time = HOLD_FACTOR * max(ticket.cost, WINDOW_COST) / 1e6
+            if (delay := start_time + hold_time + lag_allowance - now) > TIMER_RESOLUTION:
+                loop = asyncio.get_running_loop()
+                self._timer = loop.call_later(min(delay, hold_time), self._expire_window)
+                return
+            del self._window[ticket]
+            self._window_cost -= ticket.cost
+            self._fill_window(now)

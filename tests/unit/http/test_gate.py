@@ -1,0 +1,121 @@
+"""Who a client is, and refusals that are sent before aiohttp parses the request."""
+
+import http.client
+import ipaddress
+import itertools
+import json
+import socket
+
+import pytest
+
+from topicring.coordinator.admission import Admission, RequestClass, estimate_read
+from topicring.model.errors import OverloadedError
+from topicring.server.http.clients import ClientResolver
+from topicring.server.http.heads import RequestTracker
+
+BODY = b'{"vector": [0, 0, 0], "k": 500}'
+
+
+def build_request(body=BODY, headers="", path="/v1/query"):
+    head = f"POST {path} HTTP/1.1\r\nHost: test\r\n{headers}Content-Length: {len(body)}\r\n\r\n"
+    return head.encode() + body
+
+
+def fetch_response(client, request):
+    client.sendall(request)
+    with http.client.HTTPResponse(client) as response:
+        response.begin()
+        headers = {name: value for name, value in response.getheaders() if name != "Date"}
+        return response.status, headers, json.load(response)
+
+
+@pytest.fixture
+def admissions(server, monkeypatch):
+    """The arguments of each admission. Large reads are refused."""
+    calls, admit_request = [], Admission.admit_request
+
+    def refuse_large_reads(admission, client, demand, now):
+        calls.append((client, demand))
+        if demand[0] is RequestClass.LARGE_READ:
+            admission.is_refusing = True
+            raise OverloadedError("full")
+        return admit_request(admission, client, demand, now)
+
+    server.send_request("POST", "/v1/query", {"vector": [0, 0, 0]})
+    monkeypatch.setattr(Admission, "admit_request", refuse_large_reads)
+    return calls
+
+
+@pytest.mark.parametrize(
+    ("remote_address", "forwarded_for", "expected_client"),
+    [
+        ("192.0.2.1", "192.0.2.2", "192.0.2.1/32"),
+        ("10.0.0.1", "", "10.0.0.1/32"),
+        ("10.0.0.1", "192.0.2.9, 192.0.2.2, 10.0.0.2", "192.0.2.2/32"),
+        ("10.0.0.1", "192.0.2.9, unknown", "10.0.0.1/32"),
+        ("::ffff:10.0.0.1", "2001:db8::1:2", "2001:db8::/64"),
+    ],
+)
+def test_only_a_trusted_proxy_names_the_client(remote_address, forwarded_for, expected_client):
+    resolver = ClientResolver([ipaddress.ip_network("10.0.0.0/8")])
+    assert resolver.resolve_client(remote_address, forwarded_for) == expected_client
+
+
+def test_tracker_recognizes_a_request_only_at_a_true_boundary():
+    inner = build_request()
+    outer = build_request(inner + inner)
+    stream, cuts = outer + inner, [len(outer) - 2 * len(inner), len(outer) - len(inner), len(outer)]
+    for first_cut in range(cuts[0]):
+        tracker, edges = RequestTracker(), sorted({0, first_cut, *cuts, len(stream)})
+        *others, last = [tracker.feed_data(stream[a:b]) for a, b in itertools.pairwise(edges)]
+        assert not any(others)
+        assert (last is not None) == (first_cut == 0)
+
+
+@pytest.mark.parametrize(
+    "headers",
+    [
+        "Transfer-Encoding: chunked\r\n",
+        "Expect: 100-continue\r\n",
+        "Connection: close\r\n",
+        "Upgrade: h2c\r\n",
+        "content-length: 0\r\n",
+        "Folded: a\r\n b\r\n",
+        "Bare: a\nContent-Length: 0\r\n",
+    ],
+)
+def test_unusual_request_ends_the_tracking(headers):
+    tracker = RequestTracker()
+    assert tracker.feed_data(build_request()).content_length == len(BODY)
+    assert tracker.feed_data(build_request(headers=headers)) is None
+    assert tracker.feed_data(build_request()) is None
+
+
+def test_early_refusal_equals_the_handlers_and_keeps_the_connection(
+    server, admissions, monkeypatch
+):
+    with socket.create_connection(("127.0.0.1", server.port), 60) as client:
+        refusal = fetch_response(client, build_request())
+        assert refusal[0] == 429
+        with monkeypatch.context() as patch:
+            patch.delattr("topicring.server.http.server.HttpServer._run_operation")
+            server.send_request("GET", "/unknown")  # Meanwhile, the first connection becomes idle.
+            assert fetch_response(client, build_request()) == refusal
+        for body, expected_status in [(b'{"vector": [0, 0, 0]}', 200), (b"{", 400), (b"\xff", 400)]:
+            assert fetch_response(client, build_request(body))[0] == expected_status
+    demands = [estimate_read(500)] * 2 + [estimate_read(20)] * 3
+    assert admissions == [("127.0.0.1/32", demand) for demand in demands]
+    assert server.coordinator.admission.cost == 0
+
+
+def test_client_is_its_valid_token_or_else_its_address(server, admissions):
+    write = b'{"vector": [0, 0, 0], "source": "s"}'
+    with socket.create_connection(("127.0.0.1", server.port), 60) as client:
+        for token in (server.token, "forged"):
+            headers = f"Authorization: Bearer {token}\r\nX-Forwarded-For: 192.0.2.1\r\n"
+            fetch_response(client, build_request(headers=headers))
+            status, *_ = fetch_response(client, build_request(write, headers, "/v1/descriptors"))
+            assert status == (401 if token == "forged" else 200)
+    clients = [client for client, _ in admissions]
+    assert clients[0] == clients[1] != clients[2] == clients[3] == "127.0.0.1/32"
+    assert server.coordinator.admission.cost == 0
