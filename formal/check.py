@@ -18,6 +18,8 @@ LARGE_BOUNDS = [
     ("leases", "TERMS=2 ENTRIES=3 LEASE=1 REQUESTS=2 DELAYED_STATUSES=0 RESTARTS=0"),
     ("leases", "TERMS=3 ENTRIES=2 LEASE=1 REQUESTS=1 DELAYED_STATUSES=0 RESTARTS=0"),
     ("release", "TERMS=2 REQUESTS=2 SLOTS=2 RESTARTS=1"),
+    ("deadlines", "TERMS=2 LEASE=2 REQUESTS=1 RESTARTS=1"),
+    ("deadlines", "TERMS=3 LEASE=2 REQUESTS=1 RESTARTS=0"),
     ("watermark", "IDS=3 STATES=2"),
     ("disks", "PEERS=4 SLOTS=3 FAULTY=1 ENTRIES=5 FAULTS=1"),
     ("disks", "PEERS=3 SLOTS=3 FAULTY=1 ENTRIES=6 FAULTS=3"),
@@ -33,7 +35,8 @@ class Result(NamedTuple):
 
 def list_variants(model: str) -> list[str]:
     """Return the macros that each remove one safety rule from `model`."""
-    return re.findall(r"WITHOUT_\w+", (MODEL_DIRECTORY / f"{model}.pml").read_text())
+    text = (MODEL_DIRECTORY / f"{model}.pml").read_text()
+    return list(dict.fromkeys(re.findall(r"WITHOUT_\w+", text)))
 
 
 def check_model(model: str, definitions: str, optimization: str = "-O0") -> Result:

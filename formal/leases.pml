@@ -1,7 +1,7 @@
-/* Read leases and the commit rule: consensus/{rules,leader,lease,follower}.py.
+/* Read leases and the commit rule: raft/core/{rules,leader,lease,follower}.py.
  *
  * Property: whenever the holder's lease is valid, its log contains every committed entry.
- * Each timer counts the remaining ticks. All clocks run at the same rate.
+ * Each timer counts the remaining ticks. All clocks are correct; deadlines.pml has faulty ones.
  */
 
 #define VOTERS 3

@@ -330,6 +330,16 @@ class ClockFuzzer(Fuzzer):
             if self._rng.random() < 0.5:
                 self._synchronize_wall_clock(server)
 
+    def _do_revoke_leases(self):
+        """Begin the removal of a voter, and abandon it once the quorum mode is appended."""
+        for server in self._sample_leaders():
+            members = server.log.configuration.members
+            voter_ids = [member.id for member in members if member.is_voter]
+            if server.member_id in voter_ids:
+                removed_id = next(each for each in voter_ids if each != server.member_id)
+                if server.prepare_change(member for member in members if member.id != removed_id):
+                    self.group.counters["lease_revocations"] += 1
+
     def _do_break_wall_clocks(self):
         error, is_stopped = self._rng.choice((-90, -3, 3, 86_400)), self._rng.random() < 0.3
         for server in self._get_faulty_servers():
