@@ -1,5 +1,7 @@
 # Clock stops on two hosts, one after the other
 
+This was the design of 0.3.0. [three-clocks.md](three-clocks.md) has replaced it.
+
 **Problem.** A replica bounds its lease's age with the sender's clock, from a sample that is up to 40 s old.
 If the sender's clock stopped after that sample and the replica's stopped later, the stops cancelled out. A
 hypervisor that snapshots its machines in turn does that. In the simulator, two stops of 6 s with 5 s between

@@ -1,5 +1,7 @@
 # Leases or quorum reads
 
+This measures the quorum read of 0.3.0. [three-clocks.md](three-clocks.md) has the present one.
+
 ## Problem
 
 A lease lets any member answer locally, but assumes that monotonic clocks drift by under 1% and stop on
