@@ -2,6 +2,7 @@
 
 import asyncio
 import collections
+import dataclasses
 import itertools
 import os
 from unittest import mock
@@ -149,6 +150,9 @@ def test_a_partitioned_majority_is_fenced_when_the_partition_ends(harness):
 
 
 def test_a_new_owner_starts_after_the_leases_of_the_dead_group_expire(harness):
+    # With an institution for each host, groups have leases.
+    harness.exchange.scenario = dataclasses.replace(harness.exchange.scenario, institution_count=0)
+
     @harness.run_test
     async def run_steps():
         nodes, neighbours = await harness.start_groups(2)
