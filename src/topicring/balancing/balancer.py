@@ -23,6 +23,7 @@ from topicring.balancing.members import (
 )
 from topicring.balancing.placement import find_spreading_replacement
 from topicring.balancing.ranges import RangeLimits, is_oversized, is_write_hot, plan_ranges
+from topicring.balancing.regions import plan_region_moves
 from topicring.balancing.view import RingView, compute_range_count, get_current_records
 from topicring.gossip.range_map import RangeMap
 from topicring.model.manifest import Manifest
@@ -91,6 +92,7 @@ class Split:
 class Donate:
     target: RangeRecord
     member_count: int  # Learners to move to `target`.
+    region: str | None = None  # Of those learners, if it matters.
 
 
 Action = Shift | Merge | Split | Donate
@@ -207,6 +209,11 @@ class Balancer:
         elif index in plan.shifts:
             yield from _propose_shift(view, index, *plan.shifts[index])
         elif view.live_counts[index] > quotas.for_load[index]:
+            if not (plan.merge_targets or max(plan.piece_counts) > 1):
+                for donor, recipient, region in plan_region_moves(view, quotas):
+                    if donor == index and self._can_donate_to(view.records[recipient]):
+                        yield Donate(view.records[recipient], 1, region), DONATION_DELAY
+                        break
             yield from self._propose_placement(view, index, now)
 
     def _can_donate_to(self, target: RangeRecord) -> bool:

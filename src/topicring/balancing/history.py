@@ -6,7 +6,7 @@ from typing import NamedTuple
 
 from topicring.balancing.ranges import TRIGGER_RATIO, RangeLimits, RangePlan
 from topicring.balancing.view import RingView, compute_range_count
-from topicring.model.ring import GroupId, get_live_members
+from topicring.model.ring import GroupId, get_expected_members, get_live_members
 
 # Peers count for this long after they vanish: they may be between groups, or partitioned.
 TRANSIT_WINDOW = 8.0
@@ -43,7 +43,11 @@ class RingHistory:
         """Record `view`, and return the limits for its plan."""
         samples = self._samples
         live_count = view.peer_count - _count_duplicate_members(view)
-        member_count = live_count + view.unreachable_count
+        member_count = (
+            live_count
+            + sum(len(get_expected_members(record)) for record in view.records)
+            - sum(view.live_counts)
+        )
         if all(member_count > sample.member_count for sample in samples):
             self._peak_time = now
         samples.append(_Sample(now, live_count, member_count, view.row_count))

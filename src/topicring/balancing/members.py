@@ -2,6 +2,7 @@
 
 import heapq
 import math
+import operator
 import random
 from collections import Counter
 from collections.abc import Container, Sequence
@@ -11,7 +12,13 @@ from topicring.balancing.ranges import MAX_PIECE_COUNT, RangePlan
 from topicring.balancing.spread import Spread
 from topicring.balancing.view import RingView
 from topicring.model.manifest import MAX_GROUP_SIZE
-from topicring.model.ring import VOTER_COUNT, GroupId, PeerInfo, get_live_members
+from topicring.model.ring import (
+    VOTER_COUNT,
+    GroupId,
+    PeerInfo,
+    get_expected_members,
+    get_live_members,
+)
 
 # A range is hot above this many times the queries of the mean range.
 HOT_RANGE_RATIO = 2.0
@@ -40,6 +47,8 @@ MAX_EMPTY_MEMBER_RATIO = 1.35  # Evening out costs nothing while there is no dat
 MAX_LARGE_MEMBER_RATIO = 1.1  # For groups beyond MAX_GROUP_SIZE.
 # A joining peer follows a preference at most this often: the preferred group may be dead.
 PREFERENCE_PROBABILITY = 0.85
+# A group's weight rises by this factor for each member that it lacks in the joiner's region.
+REGION_PREFERENCE = 4.0
 
 
 class MemberQuotas:
@@ -115,7 +124,13 @@ def plan_donations(
 
     fill_quotas(quotas.for_repair, floors=quotas.for_repair)
     fill_quotas(quotas.for_split, floors=quotas.for_split)
-    fill_quotas(quotas.for_size, floors=quotas.retained)
+    # The return of an unreachable member would undo a move that only makes up for its absence.
+    missing_counts = [
+        len(get_expected_members(record)) - count
+        for record, count in zip(view.records, view.live_counts, strict=True)
+    ]
+    size_quotas = [max(1, each) for each in map(operator.sub, quotas.for_size, missing_counts)]
+    fill_quotas(size_quotas, floors=quotas.retained)
     for required, moves_per_range in (
         (quotas.for_surge, SURGE_MOVES_PER_RANGE),
         (quotas.for_load, LOAD_MOVES_PER_RANGE),
@@ -138,7 +153,7 @@ def find_placement_recipients(view: RingView, donor: int) -> list[int]:
         (learner.peer, Spread(exclude_member(members, learner)).compute_gain(learner.peer))
         for learner in learners.values()
     ]
-    spreads = (Spread(get_live_members(record)) for record in view.records)
+    spreads = (Spread(get_expected_members(record)) for record in view.records)
     return [
         index
         for index, spread in enumerate(spreads)
@@ -162,9 +177,13 @@ def choose_range(
     weights = _compute_join_weights(
         view, MemberQuotas(view, plan), indices or range(len(view.records)), rng
     )
+    spreads = [Spread(get_live_members(record)) for record in view.records]
+    mean_count = sum(spread.count_colocated(peer)[0] for spread in spreads) / sum(plan.piece_counts)
     for index in weights:
-        spread = Spread(get_live_members(view.records[index]))
-        weights[index] *= 3 ** spread.compute_gain(peer) / (1 + sum(spread.count_colocated(peer)))
+        region_count, host_count = spreads[index].count_colocated(peer)
+        deficit = min(max(plan.piece_counts[index] * mean_count - region_count, -2), 2)
+        preference = 3 ** spreads[index].compute_gain(peer) * REGION_PREFERENCE**deficit
+        weights[index] *= preference / (1 + host_count)
     return rng.choices(list(weights), list(weights.values()))[0]
 
 

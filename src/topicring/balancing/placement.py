@@ -130,10 +130,10 @@ def choose_split_members(states: Sequence[MemberState], count: int) -> tuple[Mem
 
 
 def choose_donated_members(
-    states: Sequence[MemberState], count: int, target: RangeRecord
+    states: Sequence[MemberState], count: int, target: RangeRecord, region: str | None = None
 ) -> tuple[Member, ...]:
-    """Return up to `count` learners to move to `target`."""
-    return tuple(_choose_moved_learners(states, count, get_live_members(target)))
+    """Return up to `count` learners to move to `target`; only those of `region`, if it is given."""
+    return tuple(_choose_moved_learners(states, count, get_live_members(target), region))
 
 
 def list_successors(states: Sequence[MemberState], leader_id: MemberId) -> list[MemberId]:
@@ -222,7 +222,10 @@ def _choose_voter_change(
 
 
 def _choose_moved_learners(
-    states: Sequence[MemberState], count: int, destination: Sequence[Member]
+    states: Sequence[MemberState],
+    count: int,
+    destination: Sequence[Member],
+    region: str | None = None,
 ) -> list[Member]:
     """Choose learners from the domains in which this group has most and `destination` least."""
     returning_ids = _find_returning_ids(states)
@@ -238,7 +241,7 @@ def _choose_moved_learners(
         ranks = {
             index: _rank_move(members, target, state)
             for index, state in enumerate(remaining)
-            if not state.member.is_voter
+            if not state.member.is_voter and region in (None, state.member.peer.region)
         }
         if not ranks:
             break

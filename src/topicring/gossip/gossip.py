@@ -97,12 +97,12 @@ class Gossip:
         if group_id != self._partners.group_id:
             # No leader announced to this peer while it was between groups.
             self._restart_rounds()
-            self.range_map.structure_revision += 1  # This peer's position in the map has changed.
+        if (group_id, members) != (self._partners.group_id, self._partners.members):
+            self.range_map.mark_structural_change()  # The local group's record may follow later.
         self._partners.group_id, self._partners.members = group_id, members
 
     def publish_record(self, record: RangeRecord) -> None:
         """Offer the local group's newest `record`. A minor change of load may be left out."""
-        self.set_local_group(record.group_id, record.members + record.absent_members)
         now, range_count = self._runtime.get_time(), len(self.range_map.routes)
         known = self.range_map.get_record(record.group_id)
         is_urgent = is_structural_change(known, record)

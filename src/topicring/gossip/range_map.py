@@ -10,6 +10,7 @@ from topicring.curve.interval import KEY_SPACE, Interval
 from topicring.curve.interval_set import IntervalSet
 from topicring.gossip.changes import is_structural_change
 from topicring.model.ring import GroupId, RangeRecord
+from topicring.runtime.tasks import Signal
 
 
 class Route(msgspec.Struct, frozen=True, gc=False):
@@ -24,6 +25,7 @@ class RangeMap:
         self.layout_version = 0  # Rises when the route intervals change.
         self.revision = 0  # Rises with every change.
         self.structure_revision = 0  # Rises with every structural change.
+        self.structure_changed = Signal()
         self._routes: list[Route] = []
         self._starts: list[bytes] = []
         self._gaps: list[Interval] | None = None
@@ -92,7 +94,8 @@ class RangeMap:
             self._starts[first:stop] = [route.interval.start for route in new_routes]
             self._gaps = None
             self.layout_version += 1
-        self.structure_revision += is_structural_change(self.get_record(record.group_id), record)
+        if is_structural_change(self.get_record(record.group_id), record):
+            self.mark_structural_change()
         self._routes[first:stop] = new_routes
         self._index_routes(old_routes, new_routes)
         self.revision += 1
@@ -106,8 +109,12 @@ class RangeMap:
         self._starts = [route.interval.start for route in self._routes]
         self._gaps = None
         self.layout_version += 1
-        self.structure_revision += 1
+        self.mark_structural_change()
         self.revision += 1
+
+    def mark_structural_change(self) -> None:
+        self.structure_revision += 1
+        self.structure_changed.notify()
 
     def _find_overlap(self, interval: Interval) -> tuple[int, int]:
         first = bisect_right(self._starts, interval.start)

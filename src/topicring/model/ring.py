@@ -107,3 +107,8 @@ def get_live_members(record: RangeRecord) -> Sequence[Member]:
     if not record.load.unreachable_ids:
         return record.members
     return [member for member in record.members if member.id not in record.load.unreachable_ids]
+
+
+def get_expected_members(record: RangeRecord) -> Sequence[Member]:
+    """Return the members that the group has if all return that have not been replaced."""
+    return record.members + tuple(each for each in record.absent_members if each.slot is not None)

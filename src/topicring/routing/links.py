@@ -18,7 +18,7 @@ from topicring.routing.topology import Paths, Topology
 from topicring.runtime.environment import Runtime
 from topicring.transport.endpoint import Endpoint
 
-CHECK_INTERVAL = 2.0
+PLAN_INTERVAL = 2.0  # At least. Without a change or a missing link, no timer runs.
 DIAL_SPACING = 0.05
 # The next dial starts after this long, even if the last one hangs.
 MAX_DIAL_WAIT = 0.5
@@ -53,21 +53,30 @@ class LinkMaintainer:
         self._endpoint = endpoint
         self._gossip = gossip
         self._topology = topology
+        self._planned_revision: int | None = None
         self._missing: dict[PeerInfo, _MissingLink] = {}
         self._samples: deque[tuple[float, set[GroupId], int]] = deque()  # With member counts.
 
     async def run(self) -> None:
-        runtime, planned_state = self._runtime, None
+        runtime, range_map = self._runtime, self._gossip.range_map
+        self._endpoint.watch_lost_links(self._handle_lost_link)
+
+        def needs_plan() -> bool:
+            return self._planned_revision != range_map.structure_revision
+
         while True:
-            check_time = runtime.get_time() + CHECK_INTERVAL * runtime.rng.uniform(0.75, 1.25)
-            state = (
-                self._gossip.range_map.structure_revision,
-                self._gossip.local_members,
-                self._endpoint.lost_link_count,
+            await range_map.structure_changed.wait_until(lambda: self._missing or needs_plan())
+            if needs_plan():
+                self._planned_revision = range_map.structure_revision
+                if not await self._plan_dials():
+                    self._planned_revision = None
+            await self._dial_until(
+                runtime.get_time() + PLAN_INTERVAL * runtime.rng.uniform(0.75, 1.25)
             )
-            if state != planned_state:
-                planned_state = state if await self._plan_dials() else None
-            await self._dial_until(check_time)
+
+    def _handle_lost_link(self) -> None:
+        self._planned_revision = None
+        self._gossip.range_map.structure_changed.notify()
 
     async def _plan_dials(self) -> bool:
         """Return False if some dials were postponed."""

@@ -104,15 +104,18 @@ class _Pairing:
         self._capacity = (capacity + _mix_bits(seed, -1) % CAPACITY_STEPS) // CAPACITY_STEPS
 
     def pair_region(self, low: dict[int, PeerInfo], high: dict[int, PeerInfo]) -> None:
+        pairs, sides = self.pairs, (self._order_slots(low), self._order_slots(high))
+        # Every member gets its first partner before any gets a second.
         for offset in range(PARTNER_COUNT):
             for slot in sorted(low):
-                if partner := high.get(slot + offset):
-                    self._add_pair(low[slot], partner)
-        sides = self._order_slots(low), self._order_slots(high)
-        for partner_count in range(1, PARTNER_COUNT + 1):
+                peer, partner = low[slot], high.get(slot + offset)
+                if partner is None or partner in pairs[peer.name]:
+                    continue
+                if max(len(pairs[peer.name]), len(pairs[partner.name])) <= offset:
+                    self._add_pair(peer, partner)
             for peers, candidates in (sides, sides[::-1]):
                 for peer in peers:
-                    self.add_partner(peer, candidates, partner_count)
+                    self.add_partner(peer, candidates, offset + 1)
 
     def add_partner(self, peer: PeerInfo, candidates: Sequence[PeerInfo], count: int) -> None:
         """Give `peer` one more partner if it has fewer than `count`, and one has capacity."""

@@ -68,7 +68,8 @@ class Topology:
         paths, endpoint = self.get_paths(record), self._endpoint
         siblings = self._filter_usable(self.list_linked_siblings())
         local_siblings = [peer for peer in siblings if peer.region == self._local.region]
-        if target.region == self._local.region:
+        is_partner = target.name in paths.partner_names and not endpoint.is_suspected(target)
+        if target.region == self._local.region and not is_partner:
             # The caller may be avoiding this peer's partners, which this path does not involve.
             names = [peer.name for peer in self._pair_with(record).get(target.name, ())]
             if relays := [peer for peer in local_siblings if peer.name in names]:
@@ -78,7 +79,7 @@ class Topology:
         # Rather open a link of the topology than make a sibling open one that is not.
         partners = [each.peer for each in paths.linked if not endpoint.is_suspected(each.peer)]
         if partners:
-            return None if any(peer.name == target.name for peer in partners) else partners[0]
+            return None if is_partner else partners[0]
         if not self._gossip.local_members:  # A joining peer uses its link to a seed.
             peers = endpoint.get_connected_peers()
             siblings = [peer for peer in peers if not endpoint.is_suspected(peer)]

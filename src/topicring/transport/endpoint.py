@@ -163,10 +163,9 @@ class Endpoint:
     def link_count(self) -> int:
         return self._pool.link_count
 
-    @property
-    def lost_link_count(self) -> int:
-        """Rises whenever a pinned link closes."""
-        return self._pool.lost_link_count
+    def watch_lost_links(self, callback: Callable[[], None]) -> None:
+        """Call `callback` whenever a pinned link closes."""
+        self._pool.on_link_lost = callback
 
     @property
     def forwarded_count(self) -> int:

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+from collections.abc import Callable
 from typing import Any
 
 from topicring.model.manifest import Manifest
@@ -94,7 +95,7 @@ class LinkPool:
         self.remotes: dict[str, Remote] = {}
         self.pinned_names: set[str] = set()
         self.link_count = 0
-        self.lost_link_count = 0  # Pinned links that have closed.
+        self.on_link_lost: Callable[[], None] = lambda: None  # For pinned links.
         self.tasks = TaskSet()
         self.has_diverted = asyncio.Event()
         self._sweeper: asyncio.Task[None] | None = None
@@ -170,7 +171,8 @@ class LinkPool:
     def withdraw_link(self, link: Link) -> None:
         self.remotes[link.peer.name].channels[link.is_bulk].withdraw_link(link)
         self.link_count -= link.is_closed
-        self.lost_link_count += link.peer.name in self.pinned_names and not link.is_bulk
+        if link.peer.name in self.pinned_names and not link.is_bulk:
+            self.on_link_lost()
 
     async def close(self) -> None:
         self.negotiator.is_closed = True

@@ -76,6 +76,13 @@ def test_link_count_is_bounded_for_any_member_counts(own_counts):
     assert max(counts.values()) <= LINK_BUDGET + 20
 
 
+def test_every_member_gets_one_partner_before_any_gets_two():
+    rng = random.Random(0)
+    for _ in range(50):
+        small, large = build_record(rng, [4]), build_record(rng, [8])
+        assert len({peer for peer, _ in list_links(large, small)}) == 8
+
+
 def test_absence_and_replacement_change_no_other_link():
     rng = random.Random(0)
     own, other = build_record(rng, [5, 5]), build_record(rng, [5, 5])

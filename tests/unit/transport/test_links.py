@@ -153,7 +153,7 @@ async def test_pinned_link_stays_open_and_carries_no_frames(fabric, a, b):
     await asyncio.sleep(IDLE_TIMEOUT - 1)
     assert a.endpoint.is_connected(b.peer)
     await asyncio.sleep(2 * SWEEP_INTERVAL)
-    assert not a.network.connections and b.endpoint.lost_link_count
+    assert not a.network.connections
 
 
 @simulate

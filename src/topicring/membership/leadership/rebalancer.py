@@ -107,11 +107,14 @@ class Rebalancer:
                     route = self._range_map.find_route(edge.start)
                     if route and route.record.group_id != own.group_id:
                         await self._donate_learners(route.record, member_count - founder_count)
-            case Donate(target=target, member_count=member_count):
-                await self._donate_learners(target, member_count)
+            case Donate(target=target, member_count=member_count, region=region):
+                await self._donate_learners(target, member_count, region)
 
-    async def _donate_learners(self, target: RangeRecord, count: int) -> None:
-        if learners := choose_donated_members(self._reconfigurator.get_states(), count, target):
+    async def _donate_learners(
+        self, target: RangeRecord, count: int, region: str | None = None
+    ) -> None:
+        states = self._reconfigurator.get_states()
+        if learners := choose_donated_members(states, count, target, region):
             await self._reconfigurator.remove_learners(learners)
             self._reconfigurator.send_removal_notices(learners, target.group_id)
 
