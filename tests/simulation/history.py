@@ -6,6 +6,7 @@ The rules are those of `topicring.oracle`. Times are logical ticks, and a violat
 import bisect
 import enum
 import itertools
+import math
 
 import numpy as np
 
@@ -80,6 +81,13 @@ class History:
             write.acknowledged_at = min(write.acknowledged_at, self.take_tick())
         elif outcome is Outcome.REFUSED:
             _raise_first(self._registers[write.key].refuse_attempt(write, start_tick))
+
+    def forget_unacknowledged_reads(self):
+        """Call after a rollback: a retry may apply a write again that was read and then lost."""
+        for register in self._registers.values():
+            for write in register.writes:
+                if write.acknowledged_at == math.inf:
+                    write.seen_at = math.inf
 
     def check_value(self, key, payload, start_tick):
         """Check a read of `key` that began at `start_tick` and ends now. None means absent."""

@@ -5,6 +5,7 @@ from dataclasses import dataclass
 from tests.simulation.history import ViolationError, format_key
 from topicring.curve.interval import KEY_SPACE
 from topicring.model.ring import COPY_COUNT
+from topicring.raft.core import rules
 
 
 @dataclass
@@ -17,6 +18,7 @@ class GroupView:
     state: object  # The `RangeState` of that replica, which may since have died.
     ownership: tuple  # (interval, writable_interval, generation)
     handoff_phases: tuple  # (outgoing, incoming)
+    log: object  # The `ReplicatedLog` of that replica.
 
 
 class OwnershipMonitor:
@@ -31,11 +33,18 @@ class OwnershipMonitor:
         self.groups = {}
         self.handoff_listeners = []  # Called with the group id at each step of a handoff.
         self.configuration_listeners = []  # Called with the group id and each new configuration.
+        self.rollback_listeners = []  # Called when a recovery has dropped applied entries.
 
     def observe_replica(self, replica):
         log, state = replica.log, replica.state
         group_id = log.identity.group_id
         previous = self.groups.get(group_id)
+        if previous is not None and (fork_index := _find_fork_index(previous, log)) is not None:
+            if not _replaces_fork(log, previous, fork_index):
+                return
+            previous = None
+            for listener in self.rollback_listeners:
+                listener()
         if previous is not None and log.applied_index < previous.applied_index:
             return
         ownership = (state.interval, state.writable_interval, state.generation)
@@ -49,7 +58,7 @@ class OwnershipMonitor:
         phases = tuple(handoff and handoff.phase for handoff in (state.outgoing, state.incoming))
         members = tuple(member for member in log.configuration.members if not member.is_absent)
         self.groups[group_id] = GroupView(
-            log.applied_index, log.configuration, members, state, ownership, phases
+            log.applied_index, log.configuration, members, state, ownership, phases, log
         )
         if previous is None or log.configuration.index != previous.configuration.index:
             for listener in self.configuration_listeners:
@@ -81,6 +90,30 @@ class OwnershipMonitor:
                     f"two writable owners: group {group_id:x} has {writable}, "
                     f"group {other_id:x} has {other_writable}"
                 )
+
+
+def _find_fork_index(view, log):
+    if log.configuration.settings.recoveries == view.configuration.settings.recoveries:
+        return None
+    index = rules.find_fork_index(log.build_lineage(), view.log.build_lineage())
+    return index if index is not None and index <= view.applied_index else None
+
+
+def _replaces_fork(log, view, fork_index):
+    """Return whether `log` continues the group, without the entries of `view` from `fork_index`.
+
+    2 of 3 voters can apply entries that are not acknowledged yet, and then both lose their disks.
+    """
+    if log.applied_index < fork_index:
+        return False
+    if rules.is_fork_newer(view.log.build_lineage(), log.build_lineage(), fork_index):
+        return False
+    if all(len(voter_ids) > COPY_COUNT for voter_ids in view.configuration.get_voter_sets()):
+        raise ViolationError(
+            f"a recovery at index {fork_index} dropped entries that over {COPY_COUNT} voters had "
+            f"committed, up to index {view.applied_index}"
+        )
+    return True
 
 
 def check_stored_rows(history, state):

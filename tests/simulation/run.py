@@ -87,6 +87,7 @@ async def apply_load(exchange):
     """Run the workload and the scenario's faults during the block, then check the final state."""
     workload, injector = Workload(exchange), FaultInjector(exchange)
     history = workload.client.history
+    exchange.monitor.rollback_listeners.append(history.forget_unacknowledged_reads)
     exchange.scheduler.driver.spawn(_audit_groups(exchange.monitor, history))
     workload.start()
     injector.start()

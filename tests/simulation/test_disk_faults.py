@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 from unittest import mock
 
 import pytest
@@ -176,6 +177,35 @@ def test_power_cut_after_which_some_voters_return_empty(group_sizes, lost_count)
 
     with mock.patch.object(Exchange, "wait_until_converged", wait_until_started):
         run_script(lose_disks, group_sizes)
+
+
+@define_script_test(3)
+async def test_two_lost_disks_of_three_drop_only_unacknowledged_entries(controller):
+    leader, follower, survivor = get_voters(controller)
+    client, monitor = controller.client, controller.exchange.monitor
+    key = await update_first_key(controller, leader)
+    survivor.kill()
+    applied_index = leader.replica.log.applied_index
+    for _ in range(40):
+        leader.replica.log.probe_members()
+    request = client.create_update(key)
+    attempt = asyncio.ensure_future(client.send_write(request, node=leader))
+    await asyncio.sleep(0.1)
+    assert leader.replica.log.applied_index > applied_index + 40
+    assert await controller.read_replica(key, leader, leader)
+    assert request.writes[0].seen_at < math.inf
+
+    for node in (leader, follower):
+        node.kill()
+        node.drive.wipe()
+    assert not await attempt
+    start_nodes([leader, follower, survivor])
+    await controller.exchange.wait_until(lambda: survivor.is_leader, poll_interval=0.01)
+    assert [view.state for view in monitor.groups.values()] == [survivor.replica.state]
+    await controller.exchange.wait_until_converged()
+    await update_first_key(controller, survivor)
+    await controller.send_write(request, survivor)
+    assert await controller.read_replica(key, survivor, survivor)
 
 
 @pytest.mark.parametrize("founder_count", [3, 5])
