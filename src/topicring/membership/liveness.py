@@ -18,7 +18,7 @@ PROBE_INTERVAL = 5.0
 PROBE_TIMEOUT = 2.0
 # Longer than an election, including the wait for the old leases.
 LEADERLESS_AFTER = 8.0
-# A batch is probed only if all ranges before it have failed. The total bounds the handshakes of a
+# A batch is probed only if all ranges before it have failed. The total bounds the calls of a
 # mass failure; a longer run of leaderless ranges is reported in part.
 PROBE_BATCH_SIZES = (1, 3, 28)
 
@@ -81,14 +81,14 @@ class LivenessMonitor:
 
     async def _probe_group(self, record: RangeRecord) -> bool:
         """A current member shows that a majority confirmed a leader within the last seconds."""
-        peers = [each.peer for each in record.members if self._endpoint.is_connected(each.peer)]
+        linked = [each.peer for each in record.members if self._endpoint.is_connected(each.peer)]
+        if linked and await self._probe_peer(linked[0], record.group_id):
+            return True
+        # After a mass failure every member probes, so only leaders call through relays.
         is_own_group = record.group_id == self._replica.identity.group_id
-        # After a mass failure every member probes, so only leaders open further links to a group.
-        if self._replica.log.is_leader or is_own_group or not peers:
-            leader = record.get_leader()
-            if leader and await self._probe_peer(leader, record.group_id):
-                return True
-            peers = [each.peer for each in record.members if each.is_voter and each.peer != leader]
+        peers = linked[1:]
+        if self._replica.log.is_leader or is_own_group or not linked:
+            peers = [each.peer for each in record.members if each.is_voter]
         return any(await asyncio.gather(*(self._probe_peer(p, record.group_id) for p in peers)))
 
     async def _probe_peer(self, peer: PeerInfo, group_id: GroupId) -> bool:

@@ -26,8 +26,8 @@ class MemberLocator:
         context.endpoint.register(LOCATE_PEERS, self._handle_request)
 
     async def connect_members(self, replica: Replica) -> None:
-        """Make one attempt to open a link to each member of the group that has none."""
-        peers = (member.peer for member in replica.log.configuration.members)
+        """Make one attempt to open a link to each voter of the group that has none."""
+        peers = (member.peer for member in replica.log.configuration.members if member.is_voter)
         names = [peer.name for peer in peers if not self._endpoint.is_connected(peer)]
         if not names:
             return

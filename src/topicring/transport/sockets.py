@@ -48,10 +48,10 @@ async def bind_sockets(host: str, port: int) -> list[socket.socket]:
     return sockets
 
 
-async def connect_socket(host: str, port: int) -> socket.socket:
-    """Connect to whichever address of `host` answers first."""
+async def connect_socket(addresses: list[aiohappyeyeballs.AddrInfoType]) -> socket.socket:
+    """Connect to whichever of `addresses` answers first."""
     return await aiohappyeyeballs.start_connection(
-        await _resolve_host(host, port), happy_eyeballs_delay=CONNECTION_ATTEMPT_DELAY
+        addresses, happy_eyeballs_delay=CONNECTION_ATTEMPT_DELAY
     )
 
 

@@ -23,6 +23,7 @@ from topicring.transport.network import (
     Receiver,
     ReceiverFactory,
 )
+from topicring.transport.resolver import Resolver
 from topicring.transport.sockets import (
     bind_sockets,
     connect_socket,
@@ -65,6 +66,7 @@ class TlsNetwork:
         self._listen_address = listen_address
         self._servers: list[asyncio.Server] = []
         self._pacer = _HandshakePacer()
+        self._resolver = Resolver()
 
     async def listen(self, create_receiver: ReceiverFactory) -> None:
         if self._listen_address is None:
@@ -89,7 +91,7 @@ class TlsNetwork:
             if is_ip_address(host):  # It needs no resolver thread.
                 _, connection = await loop.create_connection(create_protocol, host, port)
             else:
-                connected = await connect_socket(host, port)
+                connected = await connect_socket(await self._resolver.resolve_host(host, port))
                 _, connection = await loop.create_connection(create_protocol, sock=connected)
         except (InvalidRequestError, ValueError) as error:
             raise OSError(str(error)) from error

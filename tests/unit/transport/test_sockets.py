@@ -48,11 +48,11 @@ async def test_ipv6_wildcard_accepts_ipv4():
         assert client.getpeername()[0] == "127.0.0.1"
 
 
-async def test_connection_passes_an_address_that_drops_packets(monkeypatch):
-    patch_resolver(monkeypatch, "127.0.0.2", "127.0.0.1")
+async def test_connection_passes_an_address_that_drops_packets():
     with socket.create_server(("127.0.0.1", 0)) as listening:
         port = listening.getsockname()[1]
+        addresses = build_address_infos(["127.0.0.2", "127.0.0.1"], port)
         with drop_connections("127.0.0.2", port):
             async with asyncio.timeout(10):
-                with await sockets.connect_socket("peer.test", port) as connected:
+                with await sockets.connect_socket(addresses) as connected:
                     assert connected.getpeername() == ("127.0.0.1", port)
