@@ -60,32 +60,33 @@ class Topology:
             and (is_voter or member.is_voter or member.peer.region == local.region)
         ]
 
-    def find_relay(self, target: PeerInfo) -> PeerInfo | None:
-        """Return the next hop toward `target`, which has no link; None to dial it."""
+    def find_relay(self, target: PeerInfo, is_relayed: bool) -> PeerInfo | None:
+        """Return the next hop toward `target`, which has no link; None to dial it.
+
+        A request that `is_relayed` goes only into the target's group, so that it cannot loop.
+        """
         record = self._find_record(target.name)
         if record is None or _is_listed(record, self._local.name):
             return None
-        paths, endpoint = self.get_paths(record), self._endpoint
-        siblings = self._filter_usable(self.list_linked_siblings())
-        local_siblings = [peer for peer in siblings if peer.region == self._local.region]
-        is_partner = target.name in paths.partner_names and not endpoint.is_suspected(target)
-        if target.region == self._local.region and not is_partner:
+        paths, choose = self.get_paths(record), self._rng.choice
+        partners = [each.peer for each in paths.linked if not self._endpoint.has_failed(each.peer)]
+        is_partner = any(peer.name == target.name for peer in partners)
+        siblings = [] if is_relayed else self._filter_usable(self.list_linked_siblings())
+        if siblings and target.region == self._local.region and not is_partner:
             # The caller may be avoiding this peer's partners, which this path does not involve.
             names = [peer.name for peer in self._pair_with(record).get(target.name, ())]
-            if relays := [peer for peer in local_siblings if peer.name in names]:
-                return self._rng.choice(relays)
+            if relays := [peer for peer in siblings if peer.name in names]:
+                return choose(relays)
         if relays := self._filter_usable(paths.linked) or self._filter_usable(paths.relayed):
-            return self._rng.choice(relays)
-        # Rather open a link of the topology than make a sibling open one that is not.
-        partners = [each.peer for each in paths.linked if not endpoint.is_suspected(each.peer)]
-        if partners:
+            return choose(relays)
+        if partners:  # This link is missing from the topology, so it would be dialed anyway.
             return None if is_partner else partners[0]
-        if not self._gossip.local_members:  # A joining peer uses its link to a seed.
-            peers = endpoint.get_connected_peers()
-            siblings = [peer for peer in peers if not endpoint.is_suspected(peer)]
-        elif not paths.linked and target.region != self._local.region:
-            local_siblings = [peer for peer in siblings if peer.region == target.region]
-        return self._rng.choice(local_siblings or siblings) if siblings else None
+        if not (is_relayed or self._gossip.local_members):  # A joining peer has a link to a seed.
+            peers = self._endpoint.get_connected_peers()
+            siblings = [peer for peer in peers if not self._endpoint.is_suspected(peer)]
+        region = self._local.region if paths.linked else target.region
+        relays = [peer for peer in siblings if peer.region == region] or siblings
+        return choose(relays) if relays else None
 
     def _filter_usable(self, members: Sequence[Member]) -> list[PeerInfo]:
         endpoint = self._endpoint

@@ -9,7 +9,7 @@ from topicring.model.manifest import Manifest
 from topicring.model.ring import PeerInfo, RingId
 from topicring.runtime.environment import Runtime
 from topicring.transport.calls import Call, refuse_request, resolve_future
-from topicring.transport.forwarding import Forwarder
+from topicring.transport.forwarding import Forwarder, Router
 from topicring.transport.frames import MAX_BODY_BYTES, RING
 from topicring.transport.hello import DuplicateNameError, Hello
 from topicring.transport.link import Link
@@ -147,8 +147,7 @@ class Endpoint:
         """Return, by address, why links to running peers that are not revoked were refused."""
         return self._pool.negotiator.refusals.get_reasons()
 
-    def set_router(self, find_relay: Callable[[PeerInfo], PeerInfo | None]) -> None:
-        """`find_relay` returns the next hop toward a peer without a link, or None to dial it."""
+    def set_router(self, find_relay: Router) -> None:
         self._forwarder.find_relay = find_relay
 
     def pin_links(self, names: set[str]) -> None:
@@ -191,6 +190,11 @@ class Endpoint:
         if remote is None or remote.health.suspected_until is None:
             return False
         return remote.health.is_suspected(self._get_time())
+
+    def has_failed(self, peer: PeerInfo) -> bool:
+        """Like `is_suspected`, but for a pinned peer it lasts until something is received."""
+        remote = self._remotes.get(peer.name)
+        return remote is not None and remote.health.suspected_until is not None
 
     def get_round_trip(self, peer: PeerInfo) -> float | None:
         """Return the network round-trip time: 0 on this host, None if it was not measured."""

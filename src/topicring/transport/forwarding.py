@@ -29,6 +29,9 @@ MAX_RELAY_COUNT = 2
 # A relay gives up first, so that the sender does not suspect it for the silence of the target.
 RELAYED_TIMEOUT_FRACTION = 0.9
 
+# Returns the next hop toward a peer, or None to dial it. The flag is set at a relay.
+Router = Callable[[PeerInfo, bool], PeerInfo | None]
+
 
 class Forward(msgspec.Struct, array_like=True, gc=False):
     target: PeerInfo
@@ -43,8 +46,7 @@ FORWARD: Method[Forward, Any] = Method(0, Forward, Any)
 
 class Forwarder:
     def __init__(self, pool: LinkPool) -> None:
-        # Returns the next hop toward a peer, or None to dial that peer.
-        self.find_relay: Callable[[PeerInfo], PeerInfo | None] = lambda _: None
+        self.find_relay: Router = lambda *_: None
         self.forwarded_count = 0
         self._pool = pool
         self._raw_methods: dict[int, Method[Any, Any]] = {}
@@ -59,7 +61,8 @@ class Forwarder:
         relay_count: int = 0,
     ) -> bool:
         """Return False, and do nothing, if `target` must be dialed."""
-        if relay_count == MAX_RELAY_COUNT or (relay := self.find_relay(target)) is None:
+        relay = self.find_relay(target, relay_count > 0) if relay_count < MAX_RELAY_COUNT else None
+        if relay is None:
             return False
         pool, timeout = self._pool, None
         if call is not None:
@@ -71,11 +74,11 @@ class Forwarder:
         return True
 
     def _finish_call(self, argument: tuple[str, Call], result: object) -> None:
-        name, call = argument
+        pool, (name, call) = self._pool, argument
         if isinstance(result, CallError):
-            self._pool.ensure_remote(name).health.record_failure(self._pool.runtime.get_time())
-        elif remote := self._pool.remotes.get(name):
-            remote.health.suspected_until = None
+            pool.ensure_remote(name).health.record_failure(pool.runtime.get_time())
+        elif name not in pool.pinned_names and (remote := pool.remotes.get(name)):
+            remote.health.suspected_until = None  # A pinned peer's health is that of its link.
         call.callback(call.argument, result)
 
     def _handle_forward(self, forward: Forward, _: Sender) -> asyncio.Future[Any] | None:

@@ -304,6 +304,7 @@ class LinkPool:
             for name, remote in list(self.remotes.items()):
                 if not (
                     remote.get_links()
+                    or name in self.pinned_names
                     or remote.health.is_suspected(now)
                     or any(channel.dialed_addresses for channel in remote.channels)
                 ):

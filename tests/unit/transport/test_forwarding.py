@@ -27,7 +27,7 @@ async def start_target(fabric, sender, *relays):
     target.endpoint.register(REVERSE, reverse_list)
     target.endpoint.register(FAIL, raise_error)
     for node, relay in zip((sender, *relays), relays, strict=False):
-        node.endpoint.set_router(lambda _, relay=relay: relay.peer)
+        node.endpoint.set_router(lambda *_, relay=relay: relay.peer)
     return target, requests
 
 

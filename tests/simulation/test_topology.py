@@ -1,0 +1,96 @@
+"""The links of a settled ring of 4 groups in 2 regions."""
+
+import asyncio
+
+from tests.simulation.load.ring import Layout, restore_balanced_ring
+from tests.simulation.load.traffic import Traffic
+from tests.simulation.network import Partition
+from tests.simulation.run import run_scenario
+from topicring.replica.messages import GET_LANDMARKS
+from topicring.transport.pool import IDLE_TIMEOUT, SWEEP_INTERVAL
+
+LAYOUT = Layout(region_count=2, group_count=4, hosts_per_region=8, rows_per_range=200)
+
+
+def run_on_settled_ring(test):
+    async def run_script(exchange):
+        await restore_balanced_ring(exchange, LAYOUT)
+        await asyncio.sleep(IDLE_TIMEOUT + 3 * SWEEP_INTERVAL)
+        await test(exchange)
+
+    def run_test():
+        run_scenario(LAYOUT.build_scenario(0), None, run_script)
+
+    return run_test
+
+
+def get_partners(node):
+    """Return this node's partners in each other group, by record."""
+    peer = node.peer
+    return {
+        record: [member.peer for member in peer.coordinator.topology.get_paths(record).linked]
+        for record in peer.gossip.range_map.get_records()
+        if record.group_id != peer.gossip.local_group_id
+    }
+
+
+def list_links(exchange):
+    return {
+        (name, peer.name)
+        for name, node in exchange.nodes.items()
+        for peer in node.peer.endpoint.get_connected_peers()
+    }
+
+
+def check_links(exchange):
+    """Each peer has two partners on different hosts of its region in every group."""
+    for node in exchange.nodes.values():
+        for partners in get_partners(node).values():
+            assert len({peer.host for peer in partners}) >= 2
+            assert all(peer.region == node.info.region for peer in partners)
+            assert all(map(node.peer.endpoint.is_connected, partners))
+
+
+@run_on_settled_ring
+async def test_requests_and_an_election_open_no_link(exchange):
+    check_links(exchange)
+    links, traffic = list_links(exchange), Traffic(exchange)
+    traffic.start()
+    await asyncio.sleep(5)
+    leader = next(node for node in exchange.nodes.values() if node.is_leader)
+    await leader.process.run(
+        leader.peer.membership.current.leader.reconfigurator.transfer_leadership()
+    )
+    await asyncio.sleep(5)
+    traffic.stop()
+    await asyncio.sleep(2)
+    assert not leader.is_leader
+    assert traffic.writes and not any(each.miss for each in traffic.queries + traffic.writes)
+    # A leader may also compare its map with a seed's.
+    seed_names = {node.name for node in exchange.nodes.values() if node.is_leader} | {leader.name}
+    assert all(seed_names.intersection(link) for link in list_links(exchange) - links)
+    assert len(list_links(exchange) - links) <= 2
+
+
+@run_on_settled_ring
+async def test_peer_that_is_cut_off_from_a_group_reaches_it_through_a_sibling(exchange):
+    node = next(iter(exchange.nodes.values()))
+    record, partners = next(iter(get_partners(node).items()))
+    names = frozenset(member.peer.name for member in record.members)
+    partition = Partition(frozenset({node.name}), names)
+    exchange.fabric.add_partition(partition)
+
+    async def call_members():
+        endpoint = node.peer.endpoint
+        calls = (endpoint.call(peer, GET_LANDMARKS, record.group_id, 1.0) for peer in partners)
+        await asyncio.gather(*calls, return_exceptions=True)
+        await asyncio.sleep(10)  # The silent links close.
+        for member in record.members:
+            reply = await endpoint.call(member.peer, GET_LANDMARKS, record.group_id, 2.0)
+            assert reply.group_id == record.group_id
+
+    await node.process.run(call_members())
+    assert not any(map(node.peer.endpoint.is_connected, partners))
+    exchange.fabric.remove_partition(partition)
+    await asyncio.sleep(30)
+    check_links(exchange)
