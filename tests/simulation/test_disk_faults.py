@@ -179,6 +179,29 @@ def test_power_cut_after_which_some_voters_return_empty(group_sizes, lost_count)
         run_script(lose_disks, group_sizes)
 
 
+@define_script_test(6)
+async def test_starting_peer_does_not_vote_as_one_without_a_copy(controller):
+    """A peer opens links, and waits for an unreachable member, before it starts its log."""
+    *restored, intact, first, second = voters = get_voters(controller)
+    [learner] = (node for node in controller.exchange.nodes.values() if node not in voters)
+    images = [node.drive.image for node in restored]
+    cut_power([first, second])
+    learner.host.power_off()
+    key = await update_first_key(controller, restored[0])
+    cut_power([*restored, intact])
+    for node, image in zip(restored, images, strict=True):
+        node.drive.restore(image)
+    start_nodes([*restored, first, second])
+    await asyncio.sleep(5)
+    intact.start()
+    for _ in range(20):
+        await asyncio.sleep(0.5)
+        await controller.read_replica(key, first, first)
+    assert await controller.read_replica(key, first, first)
+    learner.host.power_on()
+    learner.start()
+
+
 @define_script_test(3)
 async def test_two_lost_disks_of_three_drop_only_unacknowledged_entries(controller):
     leader, follower, survivor = get_voters(controller)

@@ -91,6 +91,8 @@ class MembershipLifecycle:
     async def load_stored_replica(self) -> StoredReplica | None:
         await self.tombstones.load()
         if stored := await load_replica(self._context.disk, self._context.runtime.rng):
+            # Vote requests can arrive before the log starts, and must get no copyless vote.
+            self._stored_group_id = stored.identity.group_id
             self._context.endpoint.set_ring_id(stored.identity.ring_id)
         return stored
 
