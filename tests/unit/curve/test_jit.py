@@ -19,7 +19,9 @@ print(get_value(), sum(get_value.stats.cache_hits.values()))
 
 
 @pytest.fixture
-def package(tmp_path):
+def package(tmp_path, monkeypatch):
+    for name in ("NUMBA_CACHE_DIR", "PYTHONPYCACHEPREFIX", "PYTHONPATH"):
+        monkeypatch.delenv(name, raising=False)
     package = tmp_path / "topicring" / "curve"
     package.mkdir(parents=True)
     (package.parent / "__init__.py").touch()
@@ -45,7 +47,6 @@ def test_kernel_runs_without_a_writable_cache_directory(package, monkeypatch):
     regular_file = package / "__pycache__"  # Unlike permissions, this also stops root.
     regular_file.touch()
     monkeypatch.setenv("XDG_CACHE_HOME", str(regular_file))
-    monkeypatch.delenv("NUMBA_CACHE_DIR", raising=False)
     result = run_kernel(package, 7)
     assert result.stdout == "7 0\n"
     assert "set NUMBA_CACHE_DIR" in result.stderr
