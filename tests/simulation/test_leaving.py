@@ -1,8 +1,10 @@
-"""A `leave` that shrinks the only group, just after failures that the leader has not detected."""
+"""A `leave` just after failures: undetected ones, and those of the leaving peer itself."""
 
 import asyncio
 
-from tests.simulation.script import define_script_test
+import pytest
+
+from tests.simulation.script import define_script_test, run_script
 
 
 @define_script_test(5)
@@ -40,3 +42,49 @@ async def test_leave_request_interrupts_the_long_wait_of_a_healthy_group(control
     await asyncio.sleep(0.1)
     assert log.configuration != configuration
     await leave
+
+
+@pytest.mark.parametrize("group_sizes", [[4], [5], [6, 6]])
+@pytest.mark.parametrize("is_power_cut", [False, True])
+def test_voter_that_lost_its_disk_leaves_only_once_it_has_no_slot(group_sizes, is_power_cut):
+    async def leave_without_copy(controller):
+        exchange, group_id = controller.exchange, controller.get_group_ids()[0]
+        *others, leaving = controller.get_voters(group_id)
+        leaving.kill()
+        leaving.drive.wipe()
+        for node in others if is_power_cut else ():
+            node.host.power_off()
+        leaving.start()
+        await exchange.wait_until(lambda: leaving.peer, poll_interval=0.001)
+        leave = asyncio.create_task(leaving.leave())
+        await asyncio.sleep(2)
+        for node in others if is_power_cut else ():
+            node.host.power_on()
+            node.start()
+        await asyncio.wait_for(leave, 60)
+        assert not leaving.is_running
+        slots = exchange.monitor.groups[group_id].configuration.get_slots()
+        assert leaving.name not in {member.peer.name for member in slots}
+
+    run_script(leave_without_copy, group_sizes)
+
+
+@define_script_test(5)
+async def test_leave_just_after_a_reboot_shrinks_the_only_group(controller):
+    *_, leaving = controller.get_voters(controller.get_group_ids()[0])
+    leaving.reboot()
+    await controller.exchange.wait_until(lambda: leaving.replica, poll_interval=0.001)
+    await asyncio.wait_for(leaving.leave(), 30)
+    assert not leaving.is_running
+
+
+@define_script_test(5)
+async def test_leave_of_an_empty_peer_that_cannot_reach_the_ring_is_refused(controller):
+    *others, leaving = controller.get_voters(controller.get_group_ids()[0])
+    with controller.partition_nodes([leaving], others):
+        leaving.kill()
+        leaving.drive.wipe()
+        leaving.start()
+        await controller.exchange.wait_until(lambda: leaving.peer, poll_interval=0.001)
+        await asyncio.wait_for(leaving.leave(), 10)
+        assert leaving.is_running

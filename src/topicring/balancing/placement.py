@@ -198,7 +198,12 @@ def _choose_voter_change(
     if len(voters) > VOTER_COUNT or _find_superseded_ids(voters) - {leader_id}:
         # Release 0.3 added a replacement before it removed a voter.
         return Replacement((failed or leaving or followers)[0].member, None)
-    returning = {s.member.peer.name: s.member for s in healthy if s.member.id in returning_ids}
+    # One that is leaving takes its slot too: only a reachable voter can make the group shrink.
+    returning = {
+        state.member.peer.name: state.member
+        for state in states
+        if state.is_healthy and state.member.id in returning_ids
+    }
     for state in failed:
         if state.member.peer.name in returning:
             return Replacement(state.member, returning[state.member.peer.name])

@@ -16,6 +16,9 @@ from topicring.raft.driver.tombstones import TombstoneStore
 from topicring.raft.storage.disk import Identity
 from topicring.replica.context import ReplicaContext
 
+# Longer than the pause between two campaigns of one candidate.
+_VOTE_LIFETIME = 15.0
+
 
 class CopylessElector:
     def __init__(
@@ -32,11 +35,18 @@ class CopylessElector:
         self._lacks_copy = lacks_copy
         self._on_invitation = on_invitation
         self._member_ids: dict[GroupId, MemberId] = {}  # Each names one copy at most.
+        self._vote_times: dict[GroupId, float] = {}
         context.router.handle_unrouted = self._handle_envelope
+
+    def list_campaigning_groups(self) -> list[GroupId]:
+        """Return the groups that have lately needed this peer's vote."""
+        oldest_time = self._context.runtime.get_time() - _VOTE_LIFETIME
+        return [key for key, vote_time in self._vote_times.items() if vote_time > oldest_time]
 
     def withdraw_id(self, group_id: GroupId) -> None:
         """Call when this peer gets a copy of the group."""
         self._member_ids.pop(group_id, None)
+        self._vote_times.pop(group_id, None)
         if self.invitation and self.invitation.group_id == group_id:
             self.invitation = None
 
@@ -62,6 +72,7 @@ class CopylessElector:
         if not rules.is_past_tombstone(request.position, stamp.lineage, tombstone):
             return
         member_id = self._member_ids.setdefault(group_id, generate_id(context.runtime.rng))
+        self._vote_times[group_id] = context.runtime.get_time()
         vote = build_copyless_vote(request, context.endpoint.local, tombstone, context.timing)
         # Without a log, this peer has forked from no candidate.
         reply = Envelope(group_id, envelope.sender_id, member_id, vote, Stamp(stamp.recovery_id))

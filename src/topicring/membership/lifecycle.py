@@ -41,6 +41,7 @@ MAX_JOIN_DELAY = 3.0
 DISK_RETRY_DELAY = 20.0
 DUPLICATE_REPORT_DURATION = 30.0
 RECOVERY_CHECK_PERIOD = 0.5
+RING_CONTACT_TIMEOUT = 5.0
 # A disk that cannot take this much more would fail again at the next write.
 DISK_PROBE_BYTES = 2 << 20
 
@@ -74,6 +75,7 @@ class MembershipLifecycle:
         self._recovered_state: RangeState | None = None
         self._is_leaving = False
         self._has_left = False
+        self._released_group_ids: set[GroupId] = set()  # They have removed this process.
         self._has_been_member = False  # In an earlier membership of this process.
         self._duplicate: DuplicateNameError | None = None
         self._duplicate_seen_at = -math.inf
@@ -114,11 +116,18 @@ class MembershipLifecycle:
         await self._close_replica()
 
     async def leave(self) -> None:
-        """Return once this peer is removed from its group and its replica is deleted."""
+        """Return once no group gives this peer a slot, and its replica is deleted."""
+        runtime, endpoint = self._context.runtime, self._context.endpoint
+        contact_deadline = runtime.get_time() + RING_CONTACT_TIMEOUT
         self._is_leaving = True
         self._changed.notify()
         try:
             while not self._has_left:
+                if endpoint.ring_id is None and runtime.get_time() > contact_deadline:
+                    raise UnavailableError(
+                        "the peer has no data and has not reached the ring, where a group may "
+                        "still need its vote. If it never was a member, stop it"
+                    )
                 if self.disk_error:
                     raise UnavailableError("the disk failed: stop the peer, and it is replaced")
                 if self.current and not await self.current.request_removal():
@@ -201,8 +210,30 @@ class MembershipLifecycle:
             or self._elector.invitation
         )
 
+    def _can_exit(self) -> bool:
+        """A peer that lost its disk may still have a slot, and a recovery election needs its vote.
+
+        It therefore joins before it leaves, which also gives it a range map.
+        """
+        return (
+            self._is_leaving
+            and self._is_unassigned()
+            and bool(self._released_group_ids)
+            and not self._elector.list_campaigning_groups()
+            and self._find_slot_group_id() is None
+        )
+
+    def _find_slot_group_id(self) -> GroupId | None:
+        """Return a group whose record lists this peer as a voter, and that has not removed it."""
+        name = self._context.endpoint.local.name
+        for record in self._gossip.range_map.get_records():
+            is_voter = any(each.is_voter and each.peer.name == name for each in record.members)
+            if is_voter and record.group_id not in self._released_group_ids:
+                return record.group_id
+        return None
+
     async def _run_lifecycle(self) -> None:
-        while not (self._is_leaving and self._is_unassigned()):
+        while not self._can_exit():
             self._changed.notify()
             try:
                 if self.disk_error:
@@ -282,6 +313,8 @@ class MembershipLifecycle:
     ) -> None:
         disk = self._context.disk
         await self.tombstones.record_removal(group_id, winner)
+        if winner is None:
+            self._released_group_ids.add(group_id)
         await (disk.delete() if is_redundant else disk.quarantine())
         self._stored_group_id = None
 
@@ -301,7 +334,7 @@ class MembershipLifecycle:
         delay = FIRST_JOIN_DELAY
 
         def is_finished() -> bool:
-            return self._is_leaving or not self._is_unassigned()
+            return self._can_exit() or not self._is_unassigned()
 
         while not is_finished():
             if self._offered_id is None or runtime.get_time() > self._offer_expiry:
@@ -313,6 +346,10 @@ class MembershipLifecycle:
 
     async def _join_group(self) -> None:
         """Make one attempt. It ends at an invitation, because that group cannot admit anyone."""
+        if self._is_leaving:
+            self._joiner.next_group_id = self._find_slot_group_id()
+            if self._joiner.next_group_id is None and self._released_group_ids:
+                return  # It waits only for the end of an election.
         attempt = self._tasks.spawn(self._joiner.request_admission(self.dissolved_groups))
         attempt.add_done_callback(lambda _: self._changed.notify())
         await self._changed.wait_until(lambda: attempt.done() or self._elector.invitation)
@@ -374,6 +411,7 @@ class MembershipLifecycle:
             return
         group_id = self._stored_group_id = stored.identity.group_id
         self._elector.withdraw_id(group_id)
+        self._released_group_ids.discard(group_id)
         await self.tombstones.record_membership(group_id)
         min_position = self.tombstones.get_tombstone(group_id).min_position
         stored = dataclasses.replace(stored, min_position=min_position)
