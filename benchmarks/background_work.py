@@ -28,7 +28,8 @@ from topicring.server.stalls import STALL_MESSAGE, THRESHOLD_VARIABLE
 QUERY_RATE = 500
 STALL_THRESHOLD_MS = 8
 CHUNK_ROWS = 50_000
-SETTLE_SECONDS = 8
+SETTLE_SECONDS = 5
+IDLE_FUNCTIONS = ("_write_queue", "_run_jobs", "_worker")
 
 
 async def send_queries(urls, connection):
@@ -112,7 +113,10 @@ def print_phase(name, start_time, end_time, results, stalls, stack_count):
     for stack, total in totals.most_common(stack_count):
         print(f"    {total:.0f} ms of CPU: {stack}")
     for record in sorted(records, key=lambda each: -each["duration_ms"])[: stack_count // 2]:
-        print(f"    {record['duration_ms']} ms, {record['cpu_ms']} of CPU: {record['stacks']}")
+        print(f"    {record['duration_ms']} ms, {record['cpu_ms']} of CPU")
+        for thread_name, stack in record["stacks"].items():
+            if not stack.partition(" < ")[0].endswith(IDLE_FUNCTIONS):
+                print(f"        {thread_name}: {stack}")
 
 
 def main():

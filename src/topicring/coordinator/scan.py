@@ -12,7 +12,7 @@ from topicring.model.errors import UnavailableError
 from topicring.model.ring import RangeRecord
 from topicring.replica.messages import SCAN, ScanReply, ScanRequest
 
-MAX_PAGE_BYTES = 8 << 20
+MAX_PAGE_BYTES = 2 << 20  # The event loop copies a page several times.
 
 
 async def run_scan(

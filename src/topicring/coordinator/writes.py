@@ -13,7 +13,7 @@ from collections.abc import Callable, Iterator, Sequence
 
 from topicring.coordinator.context import IMMEDIATE_RETRY_COUNT, CoordinatorContext
 from topicring.coordinator.leader_locator import LeaderLocator
-from topicring.curve.interval import KEY_BYTES, Interval, increment_key
+from topicring.curve.interval import Interval, increment_key
 from topicring.gossip.range_map import Route
 from topicring.model.batch import DescriptorBatch
 from topicring.model.errors import (
@@ -29,6 +29,7 @@ from topicring.model.errors import (
 from topicring.model.keys import split_keys
 from topicring.model.ring import PeerInfo
 from topicring.replica.messages import (
+    MAX_DELETED_KEYS,
     MAX_WRITE_BYTES,
     NO_PUBLISHER,
     WRITE,
@@ -46,7 +47,8 @@ RowResult = RowOutcome | TopicringError
 # Returns whether the client has stopped waiting. None if that cannot be observed.
 AbandonmentCheck = Callable[[], bool] | None
 
-MAX_CONCURRENT_CHUNKS = 4
+MAX_CONCURRENT_CHUNKS = 16
+CHUNK_SPACING = 0.002  # Sending the first chunks in one loop iteration would delay queries.
 # An attempt with this many rows waits until earlier ones have left this peer, and is not repeated
 # while it is in flight.
 MIN_LARGE_ROWS = 64
@@ -112,7 +114,7 @@ async def delete_keys(
         return Deletion(request_id, key_data, publisher, cancels_registration)
 
     write = _RoutedWrite(context, ascending, encode_rows, timeout, is_abandoned)
-    await write.run([*range(0, len(ascending), MAX_WRITE_BYTES // KEY_BYTES), len(ascending)])
+    await write.run([*range(0, len(ascending), MAX_DELETED_KEYS), len(ascending)])
     return [write.results[key] for key in keys]
 
 
@@ -162,12 +164,14 @@ class _RoutedWrite:
             await _SpanWrite(self, range(*cuts)).run()
             return
 
-        async def drain_queue(queue: Iterator[range]) -> None:
+        async def drain_queue(queue: Iterator[range], start_delay: float) -> None:
+            await asyncio.sleep(start_delay)
             for rows in queue:
                 await _SpanWrite(self, rows).run()
 
         queue = map(range, cuts, cuts[1:])
-        await asyncio.gather(*(drain_queue(queue) for _ in range(MAX_CONCURRENT_CHUNKS)))
+        delays = [CHUNK_SPACING * index for index in range(len(cuts) - 1)][:MAX_CONCURRENT_CHUNKS]
+        await asyncio.gather(*(drain_queue(queue, delay) for delay in delays))
 
 
 class _SpanWrite:

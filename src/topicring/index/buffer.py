@@ -4,8 +4,8 @@ from topicring.model.batch import DescriptorBatch
 
 # Every search reads the vectors of up to this many rows.
 MAX_SINGLE_ROWS = 128
-# A bulk load arrives in small batches. A segment of this size takes about 3 ms to build.
-MAX_BATCH_BYTES = 512 << 10
+# A bulk load arrives in small batches. A segment of this size takes about 1 ms to build.
+MAX_BATCH_BYTES = 240 << 10
 
 
 class WriteBuffer:

@@ -9,6 +9,7 @@ another write that reuses the request id. Either changes nothing, so a record wi
 to the same state.
 """
 
+import bisect
 import heapq
 from collections.abc import Iterable, Iterator
 from itertools import pairwise
@@ -17,7 +18,7 @@ import numpy as np
 from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
-from topicring.curve.interval import Interval
+from topicring.curve.interval import KEY_BYTES, Interval
 from topicring.model.batch import DescriptorBatch
 from topicring.model.keys import KEY_STRING
 from topicring.model.request_id import ISSUE_TIME_BYTES, get_issue_time_ms
@@ -95,8 +96,11 @@ class RequestHistory:
 
     def get_outcomes(self, request_key: bytes, keys: bytes, digests: bytes) -> NDArray[np.uint8]:
         """Return the recorded outcome, CONFLICT or NOT_APPLIED for each key of a known request."""
-        rows = _decode_record(self.records[request_key])
-        key_strings = np.frombuffer(keys, KEY_STRING)
+        record, key_strings = self.records[request_key], np.frombuffer(keys, KEY_STRING)
+        start, stop = _find_span(record, keys[:KEY_BYTES], keys[-KEY_BYTES:])
+        if start == stop:
+            return np.full(len(key_strings), NOT_APPLIED, np.uint8)
+        rows = _decode_record(_VERSION + record[start:stop])
         nearest = rows[np.searchsorted(rows["key"], key_strings).clip(max=len(rows) - 1)]
         recorded = nearest["digest"]
         is_retry = (recorded == np.frombuffer(digests, recorded.dtype)) | (
@@ -137,8 +141,7 @@ class RequestHistory:
     def _add_record(self, request_key: bytes, record: bytes) -> None:
         previous = self.records.get(request_key, b"")
         if previous:
-            rows = _decode_record(previous + record[len(_VERSION) :])
-            record = _VERSION + rows[np.unique(rows["key"], return_index=True)[1]].tobytes()
+            record = _merge_records(previous, record)
         else:
             heapq.heappush(self._eviction_heap, request_key)
             self._newest_key = max(self._newest_key, request_key)
@@ -187,6 +190,29 @@ def _encode_record(keys: bytes, outcomes: bytes, digests: bytes) -> bytes:
 
 def _decode_record(record: bytes) -> NDArray[np.void]:
     return np.frombuffer(record, _ROW, offset=len(_VERSION))
+
+
+def _find_span(record: bytes, first_key: bytes, last_key: bytes) -> tuple[int, int]:
+    """Return the offsets in `record` of the rows from `first_key` to `last_key`, inclusive."""
+
+    def get_key(offset: int) -> bytes:
+        return record[offset : offset + KEY_BYTES]
+
+    offsets = range(len(_VERSION), len(record), _ROW.itemsize)
+    start = bisect.bisect_left(offsets, first_key, key=get_key)
+    stop = bisect.bisect_right(offsets, last_key, start, key=get_key)
+    return offsets.start + start * offsets.step, offsets.start + stop * offsets.step
+
+
+def _merge_records(previous: bytes, record: bytes) -> bytes:
+    """Keep the rows of `previous` for repeated keys. The chunks of a request rarely overlap."""
+    added = record[len(_VERSION) :]
+    start, stop = _find_span(previous, added[:KEY_BYTES], added[-_ROW.itemsize :][:KEY_BYTES])
+    if start < stop:
+        rows = np.frombuffer(previous[start:stop] + added, _ROW)
+        added = rows[np.unique(rows["key"], return_index=True)[1]].tobytes()
+    view = memoryview(previous)
+    return b"".join((view[:start], added, view[stop:]))
 
 
 def _upgrade_record(record: bytes) -> bytes:

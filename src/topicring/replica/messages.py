@@ -113,7 +113,8 @@ class RowOutcome(enum.IntEnum):
 
 
 # Bounds the time for which one log entry occupies a connection or the event loop.
-MAX_WRITE_BYTES = 1 << 20
+MAX_WRITE_BYTES = 256 << 10
+MAX_DELETED_KEYS = 1024  # Each takes several cache misses.
 
 
 class WriteRequest(msgspec.Struct, array_like=True, gc=False):

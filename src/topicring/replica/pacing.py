@@ -15,6 +15,17 @@ MIN_BATCHING_LAG = 0.004
 BATCHING_PERIOD_PER_LAG = 75
 MAX_BATCHING_PERIOD = 0.25
 
+# While a group answers queries, bulk entries get about a quarter of each member's event loop, and
+# arrive one at a time. See journal/event-loop-stalls.md.
+MIN_PACED_QUERY_RATE = 10.0
+PACED_BYTES_PER_SECOND = 16 << 20
+_MIN_ROW_COST = 256  # Applying a smaller row, or deleting one, takes as long as this many bytes.
+
+
+def compute_bulk_cost(row_count: int, byte_count: int) -> int:
+    """Return the work of applying an entry, in bytes."""
+    return max(byte_count, _MIN_ROW_COST * row_count)
+
 
 def compute_lag_batching_period(lag: float) -> float:
     """Return the least seconds between two appends; 0 unless `lag` shows a lack of CPU."""
@@ -40,6 +51,22 @@ class GrowthLimiter:
             raise OverloadedError(f"the range accepts {rate:.0f} rows a second until it has split")
         self._reserved_until = now + delay + row_count / rate
         return delay
+
+
+class BulkPacer:
+    """Spaces large entries, so that a query waits for at most one of them."""
+
+    def __init__(self, runtime: Runtime) -> None:
+        self._runtime = runtime
+        self._reserved_until = -math.inf
+
+    def reserve_turn(self, cost: int, max_delay: float) -> float:
+        """Return the seconds for which an entry must wait. It is never refused."""
+        now = self._runtime.get_time()
+        delay = max(0.0, self._reserved_until - now)
+        if delay < max_delay:
+            self._reserved_until = now + delay + cost / PACED_BYTES_PER_SECOND
+        return min(delay, max_delay)
 
 
 class WriteBatcher:

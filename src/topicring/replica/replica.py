@@ -15,7 +15,7 @@ from topicring.replica.context import ReplicaContext
 from topicring.replica.machine import RangeMachine
 from topicring.replica.messages import Deletion, Registration
 from topicring.replica.meter import RateMeter
-from topicring.replica.pacing import GrowthLimiter, WriteBatcher
+from topicring.replica.pacing import MIN_PACED_QUERY_RATE, BulkPacer, GrowthLimiter, WriteBatcher
 from topicring.replica.space import SpaceMonitor
 from topicring.replica.state import RangeState
 from topicring.runtime.tasks import Signal, TaskSet
@@ -54,11 +54,13 @@ class Replica:
         self.is_closed = False
         self.search_meter = RateMeter(context.runtime.get_time())
         self.growth_limiter = GrowthLimiter(context.runtime)
+        self.bulk_pacer = BulkPacer(context.runtime)
         self.write_batcher = WriteBatcher(context.runtime)
         self.write_meter = RateMeter(context.runtime.get_time())
         # One key of each recent write that this member led: where to cut a write-hot range.
         self.written_key_sample: deque[bytes] = deque(maxlen=WRITE_SAMPLE_SIZE)
         self._runtime = context.runtime
+        self._directory = context.directory
         self._tasks = TaskSet()
         self._shared_proposals: dict[bytes, asyncio.Future[object]] = {}
 
@@ -71,6 +73,12 @@ class Replica:
         """Whether the group has ended: it merged away, or the split that formed it aborted."""
         has_state = self.log.applied_index > 0
         return has_state and self.state.interval is None and self.state.handoff is None
+
+    @property
+    def is_serving_queries(self) -> bool:
+        """Whether the group's published query rate is high enough for bulk work to be paced."""
+        record = self._directory.range_map.get_record(self.identity.group_id)
+        return record is not None and record.load.query_rate >= MIN_PACED_QUERY_RATE
 
     async def start(self) -> None:
         await self.log.start()

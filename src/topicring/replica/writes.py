@@ -28,7 +28,7 @@ from topicring.replica.messages import (
     WriteRequest,
     WriteResult,
 )
-from topicring.replica.pacing import compute_lag_batching_period
+from topicring.replica.pacing import compute_bulk_cost, compute_lag_batching_period
 from topicring.replica.replica import Replica
 from topicring.replica.state import WriteRejection
 from topicring.transport.endpoint import Endpoint
@@ -45,8 +45,8 @@ LEADER_CHECK_INTERVAL = 0.5
 # Batches wait while a handoff has this many changed rows left to copy. Otherwise a bulk load can
 # outpace the copy, and the range that most needs to split never does.
 MAX_UNCOPIED_ROWS = 65_536
-# With more rows, an entry's fixed cost is too small a part of the whole to be worth a wait.
-MAX_BATCHED_ENTRY_ROWS = 512
+# With a higher cost, an entry's fixed cost is too small a part of the whole to be worth a wait.
+MAX_BATCHED_ENTRY_COST = 128 << 10
 
 
 async def commit_write(
@@ -56,7 +56,7 @@ async def commit_write(
     runtime, overload = context.runtime, context.endpoint.overload
     deadline = runtime.get_time() + request.timeout
     if request.batching_period:
-        await _pace_bulk_write(replica, request, write.row_count)
+        await _pace_bulk_write(replica, request, write)
     elif period := compute_lag_batching_period(overload.sustained_lag):
         overload.request_sample()  # Otherwise the batching could outlast the lag.
         await replica.write_batcher.wait_for_release(min(period, request.timeout / 4))
@@ -143,14 +143,18 @@ def _check_admission(replica: Replica, request_id: bytes) -> None:
         raise OverloadedError(f"the range has {replica.log.unapplied_bytes} uncommitted bytes")
 
 
-async def _pace_bulk_write(replica: Replica, request: WriteRequest, row_count: int) -> None:
+async def _pace_bulk_write(replica: Replica, request: WriteRequest, write: Write) -> None:
+    row_count = write.row_count
+    cost = compute_bulk_cost(row_count, write.rows.byte_count if write.rows else 0)
     if replica.growth_limiter.is_enabled:
         stored_count = replica.state.table.row_count
         delay = replica.growth_limiter.reserve_rows(row_count, stored_count, request.timeout / 2)
         await asyncio.sleep(delay)
-    elif row_count <= MAX_BATCHED_ENTRY_ROWS:
+    elif cost <= MAX_BATCHED_ENTRY_COST:
         period = min(request.batching_period, request.timeout / 4)
         await replica.write_batcher.wait_for_release(period)
+    elif replica.is_serving_queries:
+        await asyncio.sleep(replica.bulk_pacer.reserve_turn(cost, request.timeout / 2))
 
 
 def _is_responsible(replica: Replica, write: Write) -> bool:

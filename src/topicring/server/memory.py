@@ -3,6 +3,7 @@
 import asyncio
 import ctypes
 import gc
+import mmap
 import resource
 from collections import deque
 from collections.abc import Callable
@@ -17,6 +18,11 @@ MAX_SKIPPED_RELEASES = 5  # Evicting deduplication records frees memory without 
 # call may still refer to it at the first collection.
 COLLECTIONS_PER_GROUP_CHANGE = 3
 
+# The heap's free pages are released in blocks of this size, several in each loop iteration.
+_BLOCK_BYTES = 128 << 10
+_BLOCKS_PER_ITERATION = 16
+_MAX_BLOCK_COUNT = 1 << 14
+
 # Parameters of glibc's mallopt(3).
 _M_TRIM_THRESHOLD = -1
 _M_MMAP_THRESHOLD = -3
@@ -24,6 +30,8 @@ _M_ARENA_MAX = -8
 
 _LIBC = ctypes.CDLL(None)
 _IS_GLIBC = hasattr(_LIBC, "gnu_get_libc_version")
+if _IS_GLIBC:
+    _LIBC.malloc.restype = _LIBC.sbrk.restype = ctypes.c_void_p
 
 
 def tune_allocator() -> None:
@@ -53,10 +61,36 @@ async def release_free_memory(get_group_id: Callable[[], GroupId | None]) -> Non
             skipped_count = MAX_SKIPPED_RELEASES
         fault_count = resource.getrusage(resource.RUSAGE_SELF).ru_minflt
         skipped_count += 1
-        if fault_count - fault_counts[0] >= MIN_NEW_PAGES or skipped_count > MAX_SKIPPED_RELEASES:
+        has_grown = fault_count - fault_counts[0] >= MIN_NEW_PAGES
+        if has_grown or skipped_count > MAX_SKIPPED_RELEASES:
             skipped_count = 0
+            if has_grown and _IS_GLIBC:
+                await _release_free_blocks()
             _trim_heap()
         fault_counts.append(fault_count)
+
+
+async def _release_free_blocks() -> None:
+    """Do most of the work of `malloc_trim` in steps, by allocating blocks until the heap grows.
+
+    `malloc_trim` takes about 20 ms for 100 MiB. In a thread, it would hold the allocator's lock.
+    """
+    addresses: list[int] = []
+    heap_end = _LIBC.sbrk(None)
+    try:
+        while len(addresses) < _MAX_BLOCK_COUNT and _LIBC.sbrk(None) <= heap_end:
+            if not (address := _LIBC.malloc(ctypes.c_size_t(_BLOCK_BYTES))):
+                break
+            addresses.append(address)
+            first_page = ctypes.c_void_p(address + -address % mmap.PAGESIZE)
+            _LIBC.madvise(
+                first_page, ctypes.c_size_t(_BLOCK_BYTES - mmap.PAGESIZE), mmap.MADV_DONTNEED
+            )
+            if len(addresses) % _BLOCKS_PER_ITERATION == 0:
+                await asyncio.sleep(0)
+    finally:
+        for address in addresses:
+            _LIBC.free(ctypes.c_void_p(address))
 
 
 def _trim_heap() -> None:

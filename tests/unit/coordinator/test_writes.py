@@ -61,9 +61,12 @@ async def test_last_of_repeated_keys_is_stored():
 async def test_large_batch_is_split_by_bytes_with_bounded_concurrency():
     exchange = FakeExchange(1)
     batch = build_batch(exchange.manifest, "p", exchange.rng.random((3000, 4)), ["s" * 2000] * 3000)
+    exchange.endpoint.delays.default_factory = lambda: 0.1
     write = asyncio.create_task(exchange.coordinator.register(batch, REQUEST_ID, 15.0))
     await asyncio.sleep(0.0005)
-    assert len(exchange.endpoint.calls) == 4
+    assert len(exchange.endpoint.calls) == 1
+    await asyncio.sleep(0.09)
+    assert len(exchange.endpoint.calls) == 16
     assert await write == [APPLIED] * 3000
     assert len(exchange.written) == 3000
     assert max(len(call.request.write.rows) for call in exchange.endpoint.calls) <= MAX_WRITE_BYTES

@@ -115,10 +115,10 @@ async def test_copier_repeats_stages_that_overtook_a_delayed_one(source, target,
             refused_sequences.append(stage.sequence)
             raise HandoffRefusedError("out of sequence")
 
-    monkeypatch.setattr(copier, "ROWS_PER_STAGE", 4)
+    monkeypatch.setattr(copier, "ROWS_PER_STAGE", 2)
     copy = copier.Copier(SystemRuntime(), source.state, HANDOFF, send_stage)
     await copy.copy_interval()
-    assert refused_sequences == [1, 2, 3]
+    assert refused_sequences == list(range(1, copier.MAX_STAGES_IN_FLIGHT))
     assert target.apply_command(copy.build_seal())
 
 

@@ -10,8 +10,11 @@ from tests.unit.runtime.test_overload import LaggingRuntime
 from topicring.model.errors import OverloadedError
 from topicring.replica.pacing import (
     MAX_BATCHING_PERIOD,
+    PACED_BYTES_PER_SECOND,
+    BulkPacer,
     GrowthLimiter,
     WriteBatcher,
+    compute_bulk_cost,
     compute_lag_batching_period,
 )
 
@@ -60,3 +63,12 @@ async def test_limiter_queues_rows_up_to_the_maximum_delay_and_refuses_the_rest(
     await asyncio.sleep(3.1)
     delays = [limiter.reserve_rows(4_000, 400_000, max_delay=2.5) for _ in range(2)]
     assert delays == pytest.approx([0, 0.1])
+
+
+@run_in_virtual_time
+async def test_bulk_entries_are_spaced_by_their_cost_and_never_wait_past_their_limit():
+    pacer = BulkPacer(SimulatedRuntime(asyncio.get_running_loop()))
+    costs = [PACED_BYTES_PER_SECOND, compute_bulk_cost(65_536, 0), 1, 1]
+    assert [pacer.reserve_turn(cost, 1.5) for cost in costs] == pytest.approx([0, 1, 1.5, 1.5])
+    await asyncio.sleep(2.5)
+    assert pacer.reserve_turn(1, 1.5) == 0

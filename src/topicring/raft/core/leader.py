@@ -78,6 +78,10 @@ class Leader:
             followers = (item for each, item in self.tracker.followers.items() if each in ids)
             self.tracker.electors = [self.tracker.own, *followers]
 
+    @property
+    def has_bulk_backlog(self) -> bool:
+        return bool(self._sender.bulk_queue)
+
     def get_deadline(self) -> float:
         if self._sender.bulk_queue:
             return -math.inf

@@ -12,9 +12,9 @@ from topicring.raft.core.messages import Append, Status
 from topicring.raft.core.progress import Progress
 from topicring.raft.core.state import Entry
 
-_MAX_BATCH_BYTES = 1 << 20
+_MAX_BATCH_BYTES = 256 << 10
 _MIN_BULK_BYTES = 64 << 10
-_MAX_BULK_BYTES_PER_CALL = 4 << 20
+_MAX_BULK_BYTES_PER_CALL = 512 << 10
 _MEMBER_WINDOW_BYTES = 8 << 20
 _GROUP_WINDOW_BYTES = 96 << 20
 _MAX_UNSYNCED_BYTES = 64 << 20  # Bounds the memory of a member whose disk is slow.

@@ -15,7 +15,7 @@ from topicring.transport.calls import fail_future
 
 # The work to apply an entry, in bytes: its command, and this much for being an entry at all.
 _ENTRY_COST = 2048
-_MAX_COST_PER_BATCH = 512 << 10  # The event loop runs between batches.
+_MAX_COST_PER_BATCH = 48 << 10  # The event loop runs between batches.
 
 
 @dataclass(slots=True)

@@ -200,7 +200,8 @@ class Driver:
             or log.count_bytes(0, min(local.trim_index, log.last_index)) > _MAX_UNTRIMMED_BYTES
             or log.byte_count > _FOLLOWER_RETENTION_BYTES
         ):
-            self._flush_effects()
+            if not self._is_flush_scheduled:
+                self._flush_effects()
             return
         self._messenger.send_messages(node.advance(now))
         if node.is_write_due(now):
@@ -235,6 +236,8 @@ class Driver:
             self._messenger.refresh_members()  # A leader appends configurations by itself.
             self._messenger.send_messages(messages)
             self._apply_entries()
+            if self._node.leader and self._node.leader.has_bulk_backlog:
+                self._schedule_flush()  # Other events then share it, and send no bulk entries.
             self._start_jobs(now)
             self._arm_timer(now)
             if self._node.is_write_due(now):
@@ -285,7 +288,8 @@ class Driver:
 
     def _handle_timer(self) -> None:
         self._timer = None
-        self._flush_effects()
+        if not self._is_flush_scheduled:
+            self._flush_effects()
 
     def _expire_timer(self, now: float) -> None:
         if now - self._timer_deadline > _MIN_STALL:

@@ -38,6 +38,10 @@ MAX_TRANSFERS = 8
 MIN_CHUNK_BYTES = 32 << 10
 MAX_CHUNK_BYTES = 4 << 20
 _CHUNK_DURATION = 0.5
+# Sending a chunk holds the source's event loop. So one exceeds this size only as far as the round
+# trip requires for this rate.
+_SMALL_CHUNK_BYTES = 512 << 10
+_TARGET_BYTES_PER_SECOND = 50 << 20
 _MAX_CHUNK_GROWTH = 8
 _RECONNECT_DELAY = 0.2
 # A transfer waits for its next chunk for as long as it has run, within these bounds.
@@ -210,16 +214,20 @@ async def fetch_chunks(
     min_stall_timeout: float,
 ) -> AsyncIterator[Chunk]:
     """Yield the chunks from `request` on. Raises `UnavailableError` if they stop arriving."""
-    started_at = runtime.get_time()
+    started_at, round_trip = runtime.get_time(), math.inf
     while True:
         sent_at = runtime.get_time()
         timeout = _compute_stall_timeout(sent_at - started_at, min_stall_timeout)
         chunk = await _fetch_chunk(endpoint, source, request, timeout)
-        growth = _CHUNK_DURATION / max(runtime.get_time() - sent_at, 1e-6)
+        duration = max(runtime.get_time() - sent_at, 1e-6)
+        round_trip = min(round_trip, duration)
         yield chunk
         if chunk.is_last:
             return
-        max_bytes = int(len(chunk.data) * min(growth, _MAX_CHUNK_GROWTH))
+        max_bytes = min(
+            int(len(chunk.data) * min(_CHUNK_DURATION / duration, _MAX_CHUNK_GROWTH)),
+            max(int(round_trip * _TARGET_BYTES_PER_SECOND), _SMALL_CHUNK_BYTES),
+        )
         request = msgspec.structs.replace(
             request,
             offset=request.offset + len(chunk.data),

@@ -16,16 +16,16 @@ from topicring.replica.handoff.messages import HandoffRefusedError
 from topicring.replica.handoff.steps import Handoff, Seal, Stage
 from topicring.replica.history import filter_records, group_records
 from topicring.replica.messages import MAX_WRITE_BYTES
+from topicring.replica.pacing import PACED_BYTES_PER_SECOND
 from topicring.replica.state import RangeState
 from topicring.runtime.environment import Runtime
 from topicring.runtime.tasks import TaskSet
 
 ROWS_PER_STAGE = 4_096
-ROW_BYTES_PER_STAGE = 512 << 10
-RECORD_BYTES_PER_STAGE = 256 << 10
+ROW_BYTES_PER_STAGE = MAX_WRITE_BYTES - (8 << 10)  # A scan may exceed it by one row.
+RECORD_BYTES_PER_STAGE = 64 << 10
 # With one, a copy competes on equal terms with each of a bulk load's concurrent batches, and loses.
-MAX_STAGES_IN_FLIGHT = 4
-# Leaves the members of both groups most of their time for queries.
+MAX_STAGES_IN_FLIGHT = 16
 MAX_BYTES_PER_SECOND = 48 << 20
 
 
@@ -36,6 +36,7 @@ class Copier:
         state: RangeState,
         handoff: Handoff,
         send_stage: Callable[[Stage], Awaitable[object]],
+        is_paced: Callable[[], bool] = lambda: False,
     ) -> None:
         # The caller appends every write that is applied from now on.
         self.captured_writes: list[Write] = []
@@ -43,6 +44,7 @@ class Copier:
         self._state = state
         self._handoff = handoff
         self._send_stage = send_stage
+        self._is_paced = is_paced
         self._stage_count = 0
         self._in_flight: deque[tuple[Stage, asyncio.Task[TopicringError | None]]] = deque()
         self._tasks = TaskSet()
@@ -120,7 +122,8 @@ class Copier:
             stage = Stage(
                 self._handoff.id, self._stage_count, row_part or b"", key_part or b"", records or {}
             )
-            resume_time = self._runtime.get_time() + len(stage.rows) / MAX_BYTES_PER_SECOND
+            rate = PACED_BYTES_PER_SECOND if self._is_paced() else MAX_BYTES_PER_SECOND
+            resume_time = self._runtime.get_time() + len(stage.rows) / rate
             self._in_flight.append((stage, self._tasks.spawn(self._attempt_stage(stage))))
             self._stage_count += 1
             await self._wait_for_stages(MAX_STAGES_IN_FLIGHT - 1)

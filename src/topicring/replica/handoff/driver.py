@@ -54,7 +54,13 @@ class HandoffDriver:
         send_step = functools.partial(self._send_step, target)
         await send_step(steps.Reserve(handoff.id, handoff, outgoing.begin_index))
 
-        copier = Copier(self._context.runtime, replica.state, handoff, send_step)
+        copier = Copier(
+            self._context.runtime,
+            replica.state,
+            handoff,
+            send_step,
+            lambda: replica.is_serving_queries,
+        )
         replica.machine.captured_writes = copier.captured_writes
         try:
             await copier.copy_interval()

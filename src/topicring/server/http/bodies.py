@@ -66,4 +66,5 @@ async def send_large_response(
         if request.method != hdrs.METH_HEAD:
             for offset in range(0, len(body), SMALL_BODY_BYTES):
                 await stream.write(body[offset : offset + SMALL_BODY_BYTES])
+                await asyncio.sleep(0)  # `write` waits only while the socket is full.
     return stream
