@@ -79,13 +79,14 @@ class Topology:
                 return choose(relays)
         if relays := self._filter_usable(paths.linked) or self._filter_usable(paths.relayed):
             return choose(relays)
+        if is_relayed and paths.linked and target.name not in paths.partner_names:
+            partners = partners or [paths.linked[0].peer]
         if partners:  # This link is missing from the topology, so it would be dialed anyway.
             return None if is_partner else partners[0]
         if not (is_relayed or self._gossip.local_members):  # A joining peer has a link to a seed.
             peers = self._endpoint.get_connected_peers()
             siblings = [peer for peer in peers if not self._endpoint.is_suspected(peer)]
-        region = self._local.region if paths.linked else target.region
-        relays = [peer for peer in siblings if peer.region == region] or siblings
+        relays = [peer for peer in siblings if peer.region == target.region] or siblings
         return choose(relays) if relays else None
 
     def _filter_usable(self, members: Sequence[Member]) -> list[PeerInfo]:

@@ -12,7 +12,7 @@ import msgspec
 
 from topicring.model.errors import TopicringError
 from topicring.model.ring import PeerInfo
-from topicring.transport.calls import Call, resolve_future
+from topicring.transport.calls import Call, refuse_request, resolve_future
 from topicring.transport.method import (
     CallError,
     Method,
@@ -87,9 +87,16 @@ class Forwarder:
         if forward.timeout is not None:
             future = asyncio.get_running_loop().create_future()
             call = Call(method, pool.runtime.get_time() + forward.timeout, _finish_relay, future)
-        if pool.get_link(target.name) or not self.forward_request(
+        link = pool.get_link(target.name)
+        if link is None and self.forward_request(
             target, method, forward.body, call, forward.relay_count
         ):
+            return future
+        remote = pool.remotes.get(target.name)
+        if link is None and remote and remote.health.is_suspected(pool.runtime.get_time()):
+            # Dials that hang during a partition would all start their handshakes when it heals.
+            refuse_request(call, f"the relay {pool.local.name} has lost its link to {target.name}")
+        else:
             pool.send_request(target, method, forward.body, call)
         return future
 
