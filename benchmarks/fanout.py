@@ -1,6 +1,6 @@
 """Count the peers that an exact top-k query contacts, without running any. Prints a table.
 
-    python -m benchmarks.fanout topics seams [--descriptors 50000000 --ranges 200]
+    python -m benchmarks.fanout topics seams [--descriptors 50000000 --peers 4000]
 
 Keys, geometry and the search plan are the production code. The ranges are those that the real
 balancing policy leaves on the ring model after a bulk load; each seed gives another ring, and
@@ -22,6 +22,7 @@ from benchmarks.distributions import DISTRIBUTIONS
 from tests.batches import encode_vectors
 from tests.unit.balancing import model_workload
 from tests.unit.balancing.ring_model import RingModel
+from topicring.cluster.manifest import build_manifest
 from topicring.coordinator.coverage import Coverage, build_partition
 from topicring.coordinator.prediction import RadiusPredictor
 from topicring.coordinator.search import SearchPlan, SpeculativeSearchPlan
@@ -33,8 +34,8 @@ from topicring.index.landmarks import (
     encode_landmarks,
     estimate_radius,
 )
-from topicring.model.grid import build_grid, fit_manifest
-from topicring.model.manifest import MAX_SAMPLE_ROWS, Manifest
+from topicring.model.grid import build_grid
+from topicring.model.manifest import MAX_SAMPLE_ROWS
 from topicring.oracle.search import find_nearest_rows
 from topicring.replica.landmarks import (
     CALIBRATION_ROW_COUNT,
@@ -42,8 +43,7 @@ from topicring.replica.landmarks import (
     compute_landmark_count,
 )
 
-GROUP_SIZE = 10
-MODEL_KEYS_PER_RANGE = 2000
+MODEL_KEYS_PER_PEER = 200
 LOAD_RATE = 250_000  # Rows per second.
 DATA_SEED, QUERY_SEED, FIRST_SAMPLE_SEED = range(3)
 
@@ -57,15 +57,16 @@ def compute_keys(manifest, vectors):
 def build_ring(options, name, sample_row_count, seed):
     """Return the manifest and the settled ranges of a new exchange."""
     generate_vectors, metric, bounds = DISTRIBUTIONS[name]
-    manifest = Manifest(exchange_id="fanout", metric=metric, bounds=options.bounds or bounds)
+    settings = {"metric": metric, "bounds": options.bounds or bounds}
     if sample_row_count:
         sample = generate_vectors(sample_row_count, FIRST_SAMPLE_SEED + seed)
-        manifest = fit_manifest(manifest, sample[:, ::-1] if options.drift else sample)
-    vectors = generate_vectors(MODEL_KEYS_PER_RANGE * options.ranges, DATA_SEED)
+        settings["sample"] = sample[:, ::-1] if options.drift else sample
+    manifest = build_manifest(settings, options.expected_peers or options.peers)
+    vectors = generate_vectors(MODEL_KEYS_PER_PEER * options.peers, DATA_SEED)
     keys = sorted(map(bytes, compute_keys(manifest, vectors)))
     with mock.patch.object(model_workload, "sample_keys", return_value=(keys, np.zeros(len(keys)))):
-        model = RingModel(model_workload.ModelWorkload(seed=seed), seed, group_size=GROUP_SIZE)
-    model.add_peers(GROUP_SIZE * options.ranges - len(model.get_peer_names()))
+        model = RingModel(model_workload.ModelWorkload(seed=seed), seed, manifest=manifest)
+    model.add_peers(options.peers - len(model.get_peer_names()))
     model.run_until_settled()
     model.run_for(model.workload.start_load(model.now, options.descriptors, LOAD_RATE))
     model.run_until_settled()
@@ -181,7 +182,8 @@ def parse_options():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("distributions", nargs="+", choices=DISTRIBUTIONS)
     parser.add_argument("--descriptors", type=int, default=12_500_000)
-    parser.add_argument("--ranges", type=int, default=100)
+    parser.add_argument("--peers", type=int, default=1000)
+    parser.add_argument("--expected-peers", type=int, help="of the fit; default: --peers")
     parser.add_argument("--queries", type=int, default=4000)
     parser.add_argument("-k", type=int, default=20)
     parser.add_argument("--bounds", type=float, nargs=2, help="default: the distribution's")

@@ -13,6 +13,7 @@ from typing import Literal
 
 from msgspec.structs import replace
 
+from topicring.balancing.alignment import find_split_boundary, plan_alignment
 from topicring.balancing.history import RingHistory
 from topicring.balancing.members import (
     PREFERENCE_PROBABILITY,
@@ -37,16 +38,21 @@ MAX_GROWTH_DELAY = 3.0
 STABLE_GROWTH_DELAY = 0.4  # Once peers have stopped joining, all leaders derive the same plan.
 MERGE_DELAY = 2.5
 URGENT_MERGE_DELAY = 0.4
+ALIGNMENT_DELAY = 1.5
 REPAIR_DELAY = 1.5
 DONATION_DELAY = 4.0
 WRITE_SPLIT_DELAY = 6.0  # The measured rate needs this long to reflect the previous split.
 REPAIR_MERGE_DELAY = 15.0  # Longer than the restart of a peer.
 
 PLACEMENT_INTERVAL = 8.0
+# The wait after an alignment that changed nothing doubles between these.
+MIN_ALIGNMENT_BACKOFF = 2.0
+MAX_ALIGNMENT_BACKOFF = 300.0
 IDLE_PLANNING_INTERVAL = 4.0  # While the map has no structural change, and no action is pending.
 # Half the width of a cut's window, in which the shortest key prefix becomes the boundary.
 SHIFT_WINDOW = 0.07  # Of the mean size, and at most half of the rows that are handed over.
 SPLIT_WINDOW = 0.12  # Of the share that is handed over.
+ALIGNMENT_STEP_SHARE = 0.7  # The window of a step toward a tile boundary begins at this share.
 # Sizes, relative to the mean, above which a range splits without delay, and attracts joiners even
 # before a merge has made room for another range.
 URGENT_SPLIT_RATIO = 1.5
@@ -67,12 +73,20 @@ class Cut:
     min_fraction: float
     max_fraction: float
     basis: Literal["rows", "writes"]
+    # If set, the only boundary to take. `fallback` applies if its share is outside the window.
+    boundary: bytes | None = None
+    fallback: "Cut | None" = None
 
 
 @dataclass(frozen=True)
 class Shift:
     target: RangeRecord
     cut: Cut
+
+
+@dataclass(frozen=True)
+class Align(Shift):
+    """A shift toward a tile boundary."""
 
 
 @dataclass(frozen=True)
@@ -141,6 +155,7 @@ class Balancer:
         self._delay_factor = rng.uniform(1.0, 1.5)
         self._last_recipient: tuple[GroupId, tuple[int, ...]] | None = None
         self._next_placement_check: float | None = None
+        self._last_alignment: tuple[int, float, float] | None = None  # Generation, time, backoff.
 
     def plan_action(
         self, own: RangeRecord, range_map: RangeMap, now: float, leaving_count: int
@@ -174,6 +189,9 @@ class Balancer:
                 self._delay_factor = self._rng.uniform(0.75, 1.5)
                 if isinstance(action, Donate):
                     self._last_recipient = action.target.group_id, action.target.version
+                elif isinstance(action, Align):
+                    backoff = 2 * self._get_alignment_backoff(own)[1] or MIN_ALIGNMENT_BACKOFF
+                    self._last_alignment = own.generation, now, min(backoff, MAX_ALIGNMENT_BACKOFF)
                 return action
         return None
 
@@ -215,6 +233,13 @@ class Balancer:
                         yield Donate(view.records[recipient], 1, region), DONATION_DELAY
                         break
             yield from self._propose_placement(view, index, now)
+        if plan.is_empty and not limits.is_loading and now >= sum(self._get_alignment_backoff(own)):
+            yield from _propose_alignment(view, index)
+
+    def _get_alignment_backoff(self, own: RangeRecord) -> tuple[float, float]:
+        """Return the time of the last alignment and the wait after it; zeros if `own` changed."""
+        last = self._last_alignment
+        return last[1:] if last and last[0] == own.generation else (0.0, 0.0)
 
     def _can_donate_to(self, target: RangeRecord) -> bool:
         """Return False until `target` has published again since the last donation to it."""
@@ -254,8 +279,12 @@ def _propose_split(view: RingView, index: int, piece_count: int, is_growing: boo
     if spare_count < VOTER_COUNT:
         return
     share = piece_count // 2 / piece_count
-    member_count = min(spare_count, max(VOTER_COUNT, round(share * len(members))))
     window = share * (1 - SPLIT_WINDOW), share * (1 + SPLIT_WINDOW)
+    cut = Cut("high", *window, "rows")
+    if not view.has_data and (aligned := find_split_boundary(view, index, share)):
+        boundary, share = aligned
+        cut = Cut("high", 0.0, 1.0, "rows", boundary)
+    member_count = min(spare_count, max(VOTER_COUNT, round(share * len(members))))
     if is_write_hot(view, index):
         yield Split(Cut("high", *window, "writes"), member_count), WRITE_SPLIT_DELAY
         return
@@ -272,7 +301,7 @@ def _propose_split(view: RingView, index: int, piece_count: int, is_growing: boo
     if find_spreading_replacement(members, record.leader_id):
         delay = DONATION_DELAY  # Only learners leave, so the voters should be spread first.
     is_intermediate = is_oversized(view, view.sizes[index], INTERMEDIATE_SPLIT_RATIO)
-    yield Split(Cut("high", *window, "rows"), member_count, is_intermediate), delay
+    yield Split(cut, member_count, is_intermediate), delay
 
 
 def _propose_shift(view: RingView, index: int, target: int, row_count: float) -> Proposals:
@@ -282,3 +311,14 @@ def _propose_shift(view: RingView, index: int, target: int, row_count: float) ->
     side: Side = "low" if target < index else "high"
     cut = Cut(side, (row_count - margin) / size, (row_count + margin) / size, "rows")
     yield Shift(view.records[target], cut), SHIFT_DELAY
+
+
+def _propose_alignment(view: RingView, index: int) -> Proposals:
+    if (shift := plan_alignment(view, index)) is None:
+        return
+    size = max(1.0, view.sizes[index])
+    side: Side = "low" if shift.target < index else "high"
+    step = shift.step_row_count / size
+    fallback = Cut(side, ALIGNMENT_STEP_SHARE * step, step, "rows") if step else None
+    cut = Cut(side, 0.0, min(1.0, shift.max_row_count / size), "rows", shift.boundary, fallback)
+    yield Align(view.records[shift.target], cut), ALIGNMENT_DELAY

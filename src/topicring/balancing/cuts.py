@@ -19,6 +19,11 @@ def find_edge(
     cut: Cut, interval: Interval, table: DescriptorTable, written_keys: Iterable[bytes]
 ) -> Interval | None:
     """Return the edge of `interval` that `cut` describes, or None if it is too narrow to cut."""
+    if cut.boundary is not None:
+        edge = _find_fixed_edge(cut, cut.boundary, interval, table)
+        if edge or cut.fallback is None:
+            return edge
+        cut = cut.fallback
     sample = sorted({key for key in written_keys if key in interval})
     row_count = table.count_rows(interval)
     if cut.basis == "writes" and len(sample) >= MIN_KEY_COUNT:
@@ -35,6 +40,24 @@ def find_edge(
         if key_count < MIN_KEY_COUNT:
             return None
         boundary = _find_boundary(cut, key_count, lambda rank: (start + rank).to_bytes(KEY_BYTES))
+    return _build_edge(cut, interval, boundary)
+
+
+def _find_fixed_edge(
+    cut: Cut, boundary: bytes, interval: Interval, table: DescriptorTable
+) -> Interval | None:
+    if not interval.start < boundary < interval.end:
+        return None
+    edge, row_count = _build_edge(cut, interval, boundary), table.count_rows(interval)
+    if row_count < MIN_KEY_COUNT:
+        return edge
+    cut = _convert_to_row_shares(cut, interval, table)
+    return (
+        edge if cut.min_fraction <= table.count_rows(edge) / row_count <= cut.max_fraction else None
+    )
+
+
+def _build_edge(cut: Cut, interval: Interval, boundary: bytes) -> Interval:
     if cut.side == "low":
         return Interval(interval.start, boundary)
     return Interval(boundary, interval.end)

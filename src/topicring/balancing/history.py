@@ -59,7 +59,10 @@ class RingHistory:
         max_count = compute_range_count(view.manifest, int(SHRINK_MARGIN * peak_count))
         is_loading = view.row_count > LOADING_GROWTH * recent[0].row_count
         trigger_ratio = LOADING_TRIGGER_RATIO if is_loading else TRIGGER_RATIO
-        return RangeLimits(min_count, max_count, trigger_ratio)
+        if is_loading and view.has_aligned_count:
+            # The tiles predict equal sizes, and records of different ages differ by up to this.
+            trigger_ratio *= view.row_count / max(1, recent[0].row_count)
+        return RangeLimits(min_count, max_count, trigger_ratio, is_loading)
 
     def is_peer_count_rising(self, now: float) -> bool:
         return now < self._peak_time + JOIN_WINDOW

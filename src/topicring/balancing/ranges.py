@@ -7,13 +7,15 @@ count. The plan takes whichever moves fewer rows.
 
 import heapq
 import math
-from collections.abc import Container, Iterator
+from collections.abc import Container, Iterator, Sequence
 from dataclasses import dataclass, field
 from itertools import groupby
 from typing import NamedTuple
 
 from topicring.balancing.flows import compute_flows
 from topicring.balancing.view import MIN_EXCESS_ROWS, RingView
+from topicring.curve.interval import Interval
+from topicring.curve.tiles import Tiles
 from topicring.model.ring import GroupId
 
 # Sizes relative to the mean. A range acts above TRIGGER_RATIO, and fills others to FILL_RATIO.
@@ -44,6 +46,7 @@ class RangeLimits:
     min_count: int
     max_count: int
     trigger_ratio: float
+    is_loading: bool = False
 
 
 @dataclass
@@ -51,6 +54,10 @@ class RangePlan:
     piece_counts: list[int]  # For each range, the number of ranges that it should become.
     merge_targets: dict[int, int] = field(default_factory=dict)  # By the index of the source.
     shifts: dict[int, tuple[int, float]] = field(default_factory=dict)  # (target, row count).
+
+    @property
+    def is_empty(self) -> bool:
+        return max(self.piece_counts) == 1 and not (self.merge_targets or self.shifts)
 
 
 class _Merge(NamedTuple):
@@ -158,17 +165,46 @@ def _add_pieces(
     view: RingView, plan: RangePlan, stalled_ids: Container[GroupId], count: int
 ) -> None:
     """Assign `count` new ranges, each to the range whose pieces are then the largest."""
-    weights = view.sizes if view.has_data else view.live_counts
+    if count <= 0:
+        return
+    weights: Sequence[float] = view.sizes if view.has_data else view.live_counts
+    max_counts = [math.inf] * len(weights)
+    if view.tiles and not view.has_data:
+        weights = _measure_spans(view, view.tiles)
+        # A new group has no record at first. Its pieces must wait for it, or boundaries miss goals.
+        total = view.range_count + count
+        if total <= view.tiles.aligned_counts[-1]:
+            aligned_count = min(each for each in view.tiles.aligned_counts if each >= total)
+            max_counts = [span * aligned_count / view.tiles.count for span in weights]
     heap = [
         (-math.inf if is_write_hot(view, index) else -weights[index], index)
         for index, record in enumerate(view.records)
-        if count > 0 and record.group_id not in stalled_ids
+        if record.group_id not in stalled_ids and max_counts[index] > 1
     ]
     heapq.heapify(heap)
-    for _ in range(count if heap else 0):
-        index = heap[0][1]
+    while count and heap:
+        _, index = heapq.heappop(heap)
         plan.piece_counts[index] += 1
-        heapq.heapreplace(heap, (-weights[index] / plan.piece_counts[index], index))
+        count -= 1
+        if plan.piece_counts[index] < max_counts[index]:
+            heapq.heappush(heap, (-weights[index] / plan.piece_counts[index], index))
+
+
+def _measure_spans(view: RingView, tiles: Tiles) -> list[float]:
+    """Return the tiles of each range, which predict its rows, after its split in progress."""
+    known_ids = {record.group_id for record in view.records}
+
+    def measure_span(interval: Interval) -> float:
+        return tiles.compute_position(interval.end) - tiles.compute_position(interval.start)
+
+    spans = [measure_span(record.interval) for record in view.records]
+    for index, record in enumerate(view.records):
+        handoff = record.load.handoff
+        if handoff and handoff.partner_id not in known_ids and handoff.interval != record.interval:
+            spans[index] -= measure_span(handoff.interval) * record.interval.covers(
+                handoff.interval
+            )
+    return spans
 
 
 def _find_splits(

@@ -1,6 +1,7 @@
 """The ring as the balancer sees it: sizes and member counts once current handoffs have ended."""
 
 from collections.abc import Sequence
+from itertools import pairwise
 
 from topicring.gossip.range_map import RangeMap
 from topicring.model.manifest import MAX_GROUP_SIZE, MIN_GROUP_SIZE, Manifest
@@ -10,6 +11,10 @@ from topicring.model.ring import VOTER_COUNT, GroupId, RangeRecord, get_live_mem
 # the largest. A further range would cost queries more than a further learner costs writes; see
 # journal/group-size.md.
 AUTO_RANGE_COUNT = 50
+# A fitted ring takes an aligned range count if its usual count is within these multiples of it, and
+# the group sizes absorb the difference.
+AUTO_ALIGNED_WINDOW = (0.8, 1.15)
+FIXED_ALIGNED_WINDOW = (0.95, 1.05)
 # Beyond the first peers, this share stays learners even in groups of 5, for repair and hot ranges.
 SPARE_SHARE = 0.1
 PEERS_WITHOUT_SPARES = 40
@@ -37,7 +42,25 @@ def compute_range_count(manifest: Manifest, peer_count: int) -> int:
     else:
         range_count = peer_count // manifest.group_size
     spare_count = int(SPARE_SHARE * max(0, peer_count - PEERS_WITHOUT_SPARES))
-    return max(1, min(range_count, (peer_count - spare_count) // VOTER_COUNT))
+    max_count = (peer_count - spare_count) // VOTER_COUNT
+    range_count = min(range_count, max_count)
+    if tiles := manifest.get_tiles():
+        window = AUTO_ALIGNED_WINDOW if manifest.group_size == "auto" else FIXED_ALIGNED_WINDOW
+        range_count = min(_prefer_counts(range_count, tiles.aligned_counts, window), max_count)
+    return max(1, range_count)
+
+
+def _prefer_counts(count: int, preferred: list[int], window: tuple[float, float]) -> int:
+    """Return the one of `preferred` whose window has `count`, and interpolate between windows.
+
+    The result is continuous, so a peer that comes and goes never splits or merges many ranges.
+    """
+    lowest, highest = preferred[0] / 2, preferred[-1] * 2
+    knots = [(factor * each, each) for each in preferred for factor in window]
+    for (start, low), (end, high) in pairwise([(lowest, lowest), *knots, (highest, highest)]):
+        if start <= count <= end:
+            return int(low + (high - low) * (count - start) / (end - start))
+    return count
 
 
 def get_current_records(range_map: RangeMap) -> dict[GroupId, RangeRecord]:
@@ -58,6 +81,7 @@ class RingView:
 
     def __init__(self, manifest: Manifest, records: dict[GroupId, RangeRecord]) -> None:
         self.manifest = manifest
+        self.tiles = manifest.get_tiles()
         self.peer_count = sum(len(get_live_members(record)) for record in records.values())
         self.group_size = compute_group_size(manifest, self.peer_count)
         self.row_count = sum(record.load.descriptor_count for record in records.values())
@@ -88,6 +112,10 @@ class RingView:
     @property
     def has_data(self) -> bool:
         return max(self.sizes) > MIN_EXCESS_ROWS
+
+    @property
+    def has_aligned_count(self) -> bool:
+        return self.tiles is not None and self.range_count in self.tiles.aligned_counts
 
     def is_idle(self, index: int) -> bool:
         return self.records[index].load.handoff is None

@@ -12,7 +12,7 @@ from topicring.cli.operator_options import (
     add_manifest_options,
     select_given_options,
 )
-from topicring.cluster.manifest import build_manifest
+from topicring.cluster.manifest import build_manifest, describe_fit
 from topicring.model.errors import InvalidRequestError
 from topicring.runtime.files import path_exists
 from topicring.trust.authority import (
@@ -36,10 +36,12 @@ def create_exchange(exchange_directory: Path, **manifest_options: Any) -> None:
     \b
     Examples:
       topicring init --exchange-dir exchange --metric cosine --topic-space earth-science
-      topicring init --exchange-dir exchange --sample catalog.parquet
+      topicring init --exchange-dir exchange --sample catalog.parquet --expected-peers 4000
     """
     manifest = build_manifest(select_given_options(manifest_options))
     Authority.create(exchange_directory, manifest)
+    if manifest.fit:
+        click.echo(describe_fit(manifest))
     click.echo(
         f"Created exchange {manifest.exchange_id} ({manifest.dimensions} dimensions, "
         f"{manifest.metric}) in {exchange_directory}.\n"

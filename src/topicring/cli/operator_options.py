@@ -67,6 +67,13 @@ def add_manifest_options(command: F) -> F:
             "`import`, so that queries contact fewer peers. Affects speed, never answers.",
         ),
         click.option(
+            "--expected-peers",
+            type=int,
+            metavar="N",
+            help="With --sample: the number of peers that the grid is fitted for.  "
+            "[default: 1000; for a local cluster, --peers]",
+        ),
+        click.option(
             "--group-size",
             type=_parse_group_size,
             metavar="auto|5..20",

@@ -1,26 +1,101 @@
-"""Turning the options of `init`, `cluster up` and `LocalCluster` into a manifest."""
+"""Turning the options of `init`, `cluster up` and `LocalCluster` into a manifest.
+
+NumPy and numba are imported only for a sample, because loading them would slow every command.
+"""
 
 import os
 from collections.abc import Mapping
 from pathlib import Path
-from typing import Any
+from typing import TYPE_CHECKING, Any
 
 import msgspec
 
+from topicring.balancing.view import AUTO_RANGE_COUNT, compute_range_count
 from topicring.model import api
-from topicring.model.manifest import MAX_SAMPLE_ROWS, Manifest
+from topicring.model.errors import InvalidRequestError
+from topicring.model.manifest import (
+    DEFAULT_EXPECTED_PEERS,
+    MAX_EXPECTED_PEERS,
+    MAX_SAMPLE_ROWS,
+    Manifest,
+)
 from topicring.trust.authority import generate_exchange_id
 
+if TYPE_CHECKING:
+    from topicring.model.vectors import Vectors
 
-def build_manifest(options: Mapping[str, Any]) -> Manifest:
-    """Use the manifest fields among `options`, and "sample": vectors, or the path of a file."""
-    manifest = msgspec.convert({"exchange_id": generate_exchange_id(), **options}, Manifest)
-    if (sample := options.get("sample")) is None:
+# Besides these, the options are the fields of a manifest.
+FIT_OPTION_NAMES = ("sample", "expected_peers")
+
+
+def parse_manifest(options: Mapping[str, Any]) -> Manifest:
+    """Return the manifest of `options`, without fitting it."""
+    peer_count = options.get("expected_peers")
+    if peer_count is not None:
+        if options.get("sample") is None:
+            raise InvalidRequestError("expected_peers requires a sample")
+        if not (isinstance(peer_count, int) and 1 <= peer_count <= MAX_EXPECTED_PEERS):
+            raise InvalidRequestError(
+                f"expected_peers must be an integer in 1..{MAX_EXPECTED_PEERS}, got {peer_count!r}"
+            )
+    return msgspec.convert({"exchange_id": generate_exchange_id(), **options}, Manifest)
+
+
+def build_manifest(
+    options: Mapping[str, Any], default_peer_count: int = DEFAULT_EXPECTED_PEERS
+) -> Manifest:
+    """Return the manifest of `options`, fitted to their "sample": vectors, or a file's path."""
+    manifest = parse_manifest(options)
+    if options.get("sample") is None:
         return manifest
-    # Imported here because loading NumPy and numba would slow every other command.
+    from topicring.model.fitting import fit_manifest
+
+    peer_count = options.get("expected_peers") or default_peer_count
+    range_count = compute_range_count(manifest, peer_count)
+    if range_count > AUTO_RANGE_COUNT:
+        range_count -= range_count % 4  # So a half and a quarter of the ranges are aligned too.
+    vectors = _load_sample(manifest, options["sample"])
+    return fit_manifest(manifest, vectors, peer_count, range_count, keep_bounds="bounds" in options)
+
+
+def check_fit_matches(options: Mapping[str, Any], existing: Manifest) -> None:
+    """Refuse a "sample" or "expected_peers" other than those that `existing` was fitted to."""
+    if options.get("sample") is None or (existing.planes and not existing.fit):
+        return  # Release 0.3 recorded neither.
+    from topicring.model.fitting import compute_sample_digest
+
+    digest = compute_sample_digest(_load_sample(existing, options["sample"]))
+    if not existing.fit or digest != existing.fit.sample_digest:
+        raise InvalidRequestError(
+            "sample does not give the grid that was fixed at creation; omit it to keep that grid"
+        )
+    if options.get("expected_peers") not in (None, existing.fit.expected_peers):
+        raise InvalidRequestError(
+            f"expected_peers was fixed at creation as {existing.fit.expected_peers}, "
+            f"and cannot become {options['expected_peers']}"
+        )
+
+
+def describe_fit(manifest: Manifest) -> str:
+    """Return a line for the operator; empty if there was no sample."""
+    if not (fit := manifest.fit):
+        return ""
+    estimate = f"With {fit.expected_peers:,} peers, a top-20 query should contact about"
+    if manifest.planes:
+        return (
+            f"Fitted the grid to the sample. {estimate} {fit.fitted_fanout:.1f} of them; "
+            f"on the default grid, {fit.default_fanout:.1f}."
+        )
+    return (
+        f"Kept the default grid, which suits the sample better. {estimate} "
+        f"{fit.default_fanout:.1f} of them; on a fitted grid, {fit.fitted_fanout:.1f}."
+    )
+
+
+def _load_sample(manifest: Manifest, sample: object) -> "Vectors":
     from topicring.client.files.sampling import read_sample
-    from topicring.model.grid import fit_manifest
+    from topicring.model.fitting import prepare_sample
 
     if isinstance(sample, str | os.PathLike):
         sample = read_sample(Path(sample), api.describe_exchange(manifest), MAX_SAMPLE_ROWS)
-    return fit_manifest(manifest, sample, keep_bounds="bounds" in options)
+    return prepare_sample(manifest, sample)

@@ -7,7 +7,12 @@ from typing import Any, SupportsIndex
 
 import msgspec
 
-from topicring.cluster.manifest import build_manifest
+from topicring.cluster.manifest import (
+    FIT_OPTION_NAMES,
+    build_manifest,
+    check_fit_matches,
+    parse_manifest,
+)
 from topicring.cluster.provisioning import build_peer_name
 from topicring.cluster.state import ClusterDirectory, ClusterSettings, ClusterState
 from topicring.model.errors import InvalidRequestError
@@ -17,7 +22,8 @@ from topicring.server.settings import is_wildcard_host
 from topicring.trust.authority import Authority
 from topicring.trust.certificates import validate_name
 
-# Only the options that the user gave: manifest and settings fields, "exchange_dir" and "sample".
+# Only the options that the user gave: manifest and settings fields, "exchange_dir", and those of
+# FIT_OPTION_NAMES.
 ClusterOptions = Mapping[str, Any]
 
 _PUBLISHER = "local"
@@ -42,7 +48,7 @@ def create_state(
         raise InvalidRequestError("--join requires the --exchange-dir of the exchange to join")
     else:
         exchange_directory = directory.exchange_directory
-        authority = Authority.create(exchange_directory, manifest)
+        authority = Authority.create(exchange_directory, build_manifest(options, peer_count))
     return ClusterState(
         token=authority.issue_token(_PUBLISHER),
         exchange_dir=str(exchange_directory),
@@ -65,14 +71,14 @@ def check_options_match(state: ClusterState, options: ClusterOptions) -> None:
 def _parse_options(options: ClusterOptions) -> tuple[Manifest, ClusterSettings]:
     known_names = {
         "exchange_dir",
-        "sample",
+        *FIT_OPTION_NAMES,
         *Manifest.__struct_fields__,
         *ClusterSettings.__struct_fields__,
     }
     if unknown_names := sorted(options.keys() - known_names):
         raise InvalidRequestError(f"unknown cluster options: {', '.join(unknown_names)}")
     try:
-        return build_manifest(options), msgspec.convert(options, ClusterSettings)
+        return parse_manifest(options), msgspec.convert(options, ClusterSettings)
     except msgspec.ValidationError as error:
         raise InvalidRequestError(f"invalid cluster option: {error}") from error
 
@@ -99,11 +105,8 @@ def _validate_settings(settings: ClusterSettings, peer_count: int) -> None:
 def _check_manifest_matches(
     options: ClusterOptions, requested: Manifest, existing: Manifest
 ) -> None:
-    if requested.planes and requested.planes != existing.planes:
-        raise InvalidRequestError(
-            "sample does not give the grid that was fixed at creation; omit it to keep that grid"
-        )
     _check_fields_match(options, requested, existing)
+    check_fit_matches(options, existing)
 
 
 def _check_fields_match(

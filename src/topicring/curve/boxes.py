@@ -13,7 +13,7 @@ from numpy.typing import NDArray
 from topicring.curve.grid import Grid, find_cell_edge
 from topicring.curve.interval import CURVE_BYTES, KEY_BYTES, Interval, decode_boundary
 from topicring.curve.jit import compile_kernel
-from topicring.curve.planes import MAX_DEPTH, ROOT_PATH
+from topicring.curve.paths import MAX_DEPTH, ROOT_PATH
 
 # Shape (2, dimensions, box_count): the lowest and the highest coordinate, both inclusive.
 Boxes = NDArray[np.float32]

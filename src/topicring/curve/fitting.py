@@ -1,129 +1,129 @@
-"""Fitting a tree of planes to a sample, so that few queries need both sides of a plane.
+"""Fitting a tree of planes to a sample, with one tile for each range of the expected ring.
 
-Each plane minimises the share of rows within one query radius of it, divided by the entropy of the
-split. Candidates come from 2-means and from the principal axes, and gradient descent moves them
-into the valleys between topics. The result may differ between machines: it is stored, and never
-computed again.
+The tree is built from the root, and each node has a number of tiles to contain. Its plane may
+take any share of the rows for which both sides can still be divided into tiles of about equal
+size. The result may differ between machines: it is stored, and never computed again.
 """
+
+from collections import deque
+from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from topicring.curve.planes import MAX_DEPTH, ROOT_PATH, build_plane_type
+from topicring.curve.paths import MAX_DEPTH, ROOT_PATH, compute_preorder_key, get_depth
+from topicring.curve.plane_search import Balls, Effort, Floats, choose_normal
+from topicring.curve.planes import build_plane_type
+from topicring.curve.tiles import MAX_TILE_RATIO
 
-# A node is split if it has at least this many rows, and this share of the sample.
 MIN_SPLIT_ROWS = 32
-MIN_SPLIT_SHARE = 1 / 1000
 MIN_SIDE_SHARE = 0.1
+# Within a tile, planes divide nodes down to this share of the sample, and of the tile.
+MIN_SPLIT_SHARE = 1 / 500
+MIN_SPLIT_TILE_SHARE = 0.35
+# How far a tile's size may be below the mean, and the least that it may be above.
+MAX_DEFICIT = 0.25
+MIN_EXCESS = 0.04
+# The standard deviations of sampling error that a tile leaves below MAX_TILE_RATIO.
+NOISE_MARGIN = 1.5
+# A node of n tiles may deviate by n ** -this of what one tile may.
+TOLERANCE_EXPONENT = 0.35
 
-_MAX_SCORED_ROWS = 8000
-_RADIUS_PROBE_COUNT = 16
-_CLUSTERING_COUNT = 8
-_CLUSTERING_STEP_COUNT = 4
-_PRINCIPAL_AXIS_COUNT = 2
-_OFFSET_COUNT = 41
-_DESCENT_STEP_COUNT = 25
-_INITIAL_STEP_SIZE = 0.2
-# Added to the share of rows near a plane, so that balance decides between empty valleys.
-_BASE_COST = 0.003
-
-Floats = NDArray[np.float64]
+_TILE_EFFORT = Effort(row_count=8000, ball_count=16000, clustering_count=10, step_count=20)
+_SUBTILE_EFFORT = Effort(row_count=2000, ball_count=2000, clustering_count=3, step_count=6)
+_SHARES = (np.arange(2048) + 0.5) / 2048
+_NEIGHBOUR_BLOCK_ROWS = 2048
 
 
-def fit_planes(vectors: NDArray[np.float32]) -> bytes:
-    """Return an encoded `PlaneTree` for at least MIN_SPLIT_ROWS distinct, finite vectors."""
+class FittedTree(NamedTuple):
+    planes: bytes  # An encoded `PlaneTree`.
+    tile_paths: tuple[int, ...]  # In key order.
+
+
+class _Node(NamedTuple):
+    path: int
+    rows: Floats
+    balls: Balls  # Also those that reach the node from outside.
+    tile_count: float  # Below 1 within a tile.
+
+
+def fit_tree(vectors: NDArray[np.float32], tile_count: int) -> FittedTree:
+    """`vectors` are distinct and finite, and at least MIN_SPLIT_ROWS for each tile."""
     rng = np.random.default_rng(0)
-    min_row_count = max(MIN_SPLIT_ROWS, MIN_SPLIT_SHARE * len(vectors))
-    planes = []
-    pending = [(ROOT_PATH, rng.permutation(vectors).astype(np.float64))]
+    rows = rng.permutation(vectors).astype(np.float64)
+    tile_size = len(rows) / tile_count
+    max_excess = max(MIN_EXCESS, MAX_TILE_RATIO - 1 - NOISE_MARGIN * tile_size**-0.5)
+    min_row_count = min(MIN_SPLIT_SHARE * len(rows), MIN_SPLIT_TILE_SHARE * tile_size)
+    planes, tile_paths = [], []
+    pending = deque([_Node(ROOT_PATH, rows, Balls(rows, _estimate_radii(rows)), tile_count)])
     while pending:
-        path, rows = pending.pop(0)  # Breadth first, so the paths ascend.
-        if len(rows) >= min_row_count and path.bit_length() <= MAX_DEPTH:
-            normal, offset = _choose_plane(rows, rng)
-            planes.append((path, offset, normal))
-            is_upper = rows @ normal >= offset
-            pending += [(2 * path, rows[~is_upper]), (2 * path + 1, rows[is_upper])]
-    return np.array(planes, build_plane_type(vectors.shape[1])).tobytes()
+        node = pending.popleft()  # Breadth first, so the paths ascend.
+        is_leaf = len(node.rows) < max(MIN_SPLIT_ROWS, min_row_count) or not len(node.balls.radii)
+        is_leaf |= get_depth(node.path) == MAX_DEPTH
+        if node.tile_count == 1 or (node.tile_count > 1 and is_leaf):
+            tile_paths.append(node.path)
+        if is_leaf:
+            continue
+        lower_counts, deviations = _rate_shares(node, tile_size, max_excess)
+        shares = _SHARES[deviations <= max(1, deviations.min() + 0.05)]
+        effort = _TILE_EFFORT if node.tile_count > 1 else _SUBTILE_EFFORT
+        normal, share = choose_normal(node.rows, node.balls, shares, effort, rng)
+        heights = np.sort(node.rows @ normal)
+        rank = min(max(round(share * len(heights)), 1), len(heights) - 1)
+        offset = (heights[rank - 1] + heights[rank]) / 2
+        planes.append((node.path, offset, normal))
+        lower_count = lower_counts[int(share * len(_SHARES))]
+        pending.append(_cut_node(node, 0, -normal, -offset, lower_count))
+        pending.append(_cut_node(node, 1, normal, offset, node.tile_count - lower_count))
+    tile_paths.sort(key=compute_preorder_key)
+    encoded = np.array(planes, build_plane_type(vectors.shape[1])).tobytes()
+    return FittedTree(encoded, tuple(tile_paths))
 
 
-def _choose_plane(rows: Floats, rng: np.random.Generator) -> tuple[Floats, float]:
-    center = np.median(rows[:_MAX_SCORED_ROWS], axis=0)
-    radius = _estimate_radius(rows)
-    # The functions below take points in units of the radius.
-    points = (rows[:_MAX_SCORED_ROWS] - center) / radius
-    normals = _propose_normals(points, rng)
-    normals = _refine_normals(points, normals, _choose_offsets(points, normals)[0])
-    offsets, costs = _choose_offsets(points, normals)
-    best = costs.argmin()
-    return normals[best], offsets[best] * radius + normals[best] @ center
+def _rate_shares(node: _Node, tile_size: float, max_excess: float) -> tuple[Floats, Floats]:
+    """Return for each of _SHARES the best tile count of the lower side, and its deviation.
+
+    A deviation is that of the worse side's size, in units of what is tolerated.
+    """
+    count = node.tile_count
+    lower_counts = np.arange(1.0, count) if count > 1 else np.array([count / 2])
+    size = len(node.rows) / tile_size
+
+    def compute_deviations(shares: Floats, counts: Floats) -> Floats:
+        excesses = (shares * size / counts - 1) * np.maximum(counts, 1) ** TOLERANCE_EXPONENT
+        return np.asarray(np.maximum(excesses / max_excess, -excesses / MAX_DEFICIT))
+
+    deviations = np.maximum(
+        compute_deviations(_SHARES[:, None], lower_counts),
+        compute_deviations(1 - _SHARES[:, None], count - lower_counts),
+    )
+    deviations[np.abs(_SHARES - 0.5) > 0.5 - MIN_SIDE_SHARE] = np.inf
+    return lower_counts[deviations.argmin(axis=1)], deviations.min(axis=1)
 
 
-def _estimate_radius(rows: Floats) -> float:
-    """A row's nearest neighbour in the sample stands in for its k-th nearest in all the data."""
-    squares = [np.square(rows - probe).sum(axis=1) for probe in rows[:_RADIUS_PROBE_COUNT]]
-    return float(np.sqrt(np.median(np.partition(squares, 1)[:, 1])))
+def _cut_node(node: _Node, side: int, normal: Floats, offset: float, tile_count: float) -> _Node:
+    """Return the child with `normal . x >= offset`. A ball outside it becomes its cross-section."""
+    centers, radii = node.balls
+    gaps = np.maximum(offset - centers @ normal, 0)
+    is_near = gaps < 0.99 * radii
+    gaps = gaps[is_near]
+    balls = Balls(centers[is_near] + gaps[:, None] * normal, np.sqrt(radii[is_near] ** 2 - gaps**2))
+    return _Node(2 * node.path + side, node.rows[node.rows @ normal >= offset], balls, tile_count)
 
 
-def _propose_normals(points: Floats, rng: np.random.Generator) -> Floats:
-    points = points - points.mean(axis=0)
-    upper_means, lower_means = rng.choice(points, (2, _CLUSTERING_COUNT), replace=False)
-    for _ in range(_CLUSTERING_STEP_COUNT):
-        normals = upper_means - lower_means
-        offsets = (normals * (upper_means + lower_means) / 2).sum(axis=1, keepdims=True)
-        is_upper = normals @ points.T >= offsets
-        upper_means, lower_means = (
-            members @ points / np.maximum(members.sum(axis=1, keepdims=True), 1)
-            for members in (is_upper, ~is_upper)
-        )
-    principal_axes = np.linalg.eigh(points.T @ points).eigenvectors.T[-_PRINCIPAL_AXIS_COUNT:]
-    normals = np.vstack([upper_means - lower_means, principal_axes])
-    return _normalize_rows(normals[normals.any(axis=1)])
+def _estimate_radii(rows: Floats) -> Floats:
+    """A row's nearest neighbour in the sample stands in for its k-th nearest in all the data.
 
-
-def _choose_offsets(points: Floats, normals: Floats) -> Floats:
-    """Return the best offset of each normal, and its cost, with shape (2, normal count)."""
-    count, margin = len(points), int(MIN_SIDE_SHARE * len(points))
-    # Counting at several distances gives a nearer point more weight.
-    distances = np.array([[0.3], [0.6], [1.0]])
-    results = []
-    for heights in np.sort(normals @ points.T):
-        offsets = np.linspace(heights[margin], heights[-margin], _OFFSET_COUNT)
-        count_below = heights.searchsorted
-        near_counts = count_below(offsets + distances) - count_below(offsets - distances)
-        entropies = _compute_entropy(_clip_shares(count_below(offsets) / count))
-        costs = (near_counts.mean(axis=0) / count + _BASE_COST) / entropies
-        results.append((offsets[costs.argmin()], costs.min()))
-    return np.transpose(results)
-
-
-def _refine_normals(points: Floats, normals: Floats, offsets: Floats) -> Floats:
-    """Descend the logarithm of a smooth version of the cost in `_choose_offsets`."""
-    # As the factor of a constant coordinate, the offset is one more component of the normal.
-    spread = points.std()
-    extended = np.column_stack([points, np.full(len(points), -spread)]) * np.sqrt(2)
-    planes = np.column_stack([normals, offsets / spread])
-    for step_size in np.linspace(_INITIAL_STEP_SIZE, 0, _DESCENT_STEP_COUNT, endpoint=False):
-        heights = np.clip(planes @ extended.T, -6, 6)
-        nearness, sides = np.exp(-heights * heights), np.tanh(heights)
-        near_shares = nearness.mean(axis=1, keepdims=True) + _BASE_COST
-        shares = _clip_shares((1 + sides.mean(axis=1, keepdims=True)) / 2)
-        entropy_slopes = np.log(1 / shares - 1) / _compute_entropy(shares) * (1 - sides * sides) / 2
-        gradients = (-2 * heights * nearness / near_shares - entropy_slopes) @ extended
-        normals = planes[:, :-1]
-        gradients[:, :-1] -= normals * (gradients[:, :-1] * normals).sum(axis=1, keepdims=True)
-        planes -= step_size * _normalize_rows(gradients)
-        planes /= np.linalg.norm(planes[:, :-1], axis=1, keepdims=True)
-    return planes[:, :-1]
-
-
-def _normalize_rows(rows: Floats) -> Floats:
-    norms = np.linalg.norm(rows, axis=1, keepdims=True)
-    return rows / np.where(norms, norms, 1)
-
-
-def _clip_shares(shares: Floats) -> Floats:
-    return np.clip(shares, 1e-6, 1 - 1e-6)
-
-
-def _compute_entropy(shares: Floats) -> Floats:
-    return -shares * np.log(shares) - (1 - shares) * np.log(1 - shares)
+    Only the row's own block of a principal-axis tree is searched.
+    """
+    centered = rows - np.median(rows[:255], axis=0)
+    if len(rows) > _NEIGHBOUR_BLOCK_ROWS:
+        axis = np.linalg.eigh(np.cov(centered.T)).eigenvectors[:, -1]
+        radii = np.empty(len(rows))
+        for half in np.array_split((centered @ axis).argsort(), 2):
+            half.sort()  # Keeps the order random.
+            radii[half] = _estimate_radii(rows[half])
+        return radii
+    scores = centered @ centered.T - np.square(centered).sum(axis=1) / 2
+    np.fill_diagonal(scores, -np.inf)
+    return np.asarray(np.linalg.norm(rows - rows[scores.argmax(axis=1)], axis=1))

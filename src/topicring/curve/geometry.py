@@ -19,6 +19,7 @@ from topicring.curve.boxes import Boxes, Region, compute_region
 from topicring.curve.grid import Grid
 from topicring.curve.interval import Interval
 from topicring.curve.jit import bind_kernel, compile_kernel
+from topicring.curve.polytopes import Polytopes
 
 
 class Geometry:
@@ -40,10 +41,8 @@ class Geometry:
         self._boxes = np.ascontiguousarray(np.concatenate([each.boxes for each in regions], axis=2))
         self._box_ends = np.cumsum([len(region.paths) for region in regions], dtype=np.int64)
         self._paths = [path for region in regions for path in region.paths]
-        self._tree = grid.tree.prune_to_paths(self._paths) if grid.tree else None
-        if self._tree:
-            self._nodes = self._tree.find_nodes(self._paths)
-        self._fill_ranking = _bind_ranking_kernel(has_tree=self._tree is not None)
+        self._polytopes = Polytopes(grid.tree, self._paths, is_cosine) if grid.tree else None
+        self._fill_ranking = _bind_ranking_kernel(has_tree=grid.tree is not None)
         # With cold caches, copying these costs a fraction of allocating NumPy arrays.
         self._zero_bounds = array("d", bytes(8 * len(intervals)))
         self._zero_order = array("q", bytes(8 * len(intervals)))
@@ -57,9 +56,7 @@ class Geometry:
         if len(vector) != 4 * self._grid.dimensions:
             raise ValueError(f"vector must be {4 * self._grid.dimensions} bytes, got {len(vector)}")
         bounds, order = self._zero_bounds[:], self._zero_order[:]
-        node_squares = (
-            self._tree.compute_squared_bounds(vector, self._nodes) if self._tree else None
-        )
+        node_squares = self._polytopes.compute_squared_bounds(vector) if self._polytopes else None
         self._fill_ranking(
             vector, self._boxes, node_squares, self._box_ends, self._is_cosine, bounds, order
         )

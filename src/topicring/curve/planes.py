@@ -1,11 +1,8 @@
 """A binary tree of planes that divides space before the Hilbert curve does.
 
-A node is named by its path: a 1 bit, then one bit for each plane from the root, 1 for its upper
-side. So the root is 1, and the children of `path` are `2 * path` and `2 * path + 1`. The path of a
-vector's leaf, without the leading bit, begins its key.
+The path of a vector's leaf, without the leading bit, begins its key.
 """
 
-import math
 from collections.abc import Iterable
 
 import numpy as np
@@ -13,12 +10,9 @@ from numpy.typing import NDArray
 
 from topicring.curve.interval import CURVE_BYTES
 from topicring.curve.jit import compile_kernel
+from topicring.curve.paths import ROOT_PATH
 
-ROOT_PATH = 1
-MAX_DEPTH = 32
 _NO_PLANE = -1
-# Relative. A float64 sum over 32 axes or over MAX_DEPTH planes errs by at most 2**-48.
-_ROUNDING_MARGIN = 2.0**-36
 
 Indices = NDArray[np.int64]
 Float32s = NDArray[np.float32]
@@ -39,7 +33,6 @@ class PlaneTree:
         self._offsets: Float32s = planes["offset"].copy()
         self._plane_indices = {path: index for index, path in enumerate(planes["path"].tolist())}
         paths = [ROOT_PATH, *(2 * path + side for path in self._plane_indices for side in (0, 1))]
-        self._node_paths = np.array(paths)
         self._node_planes = np.array([self._plane_indices.get(path, _NO_PLANE) for path in paths])
 
     @classmethod
@@ -70,23 +63,8 @@ class PlaneTree:
             path = 2 * path + (prefix >> bit_count & 1)
         return path
 
-    def prune_to_paths(self, paths: Iterable[int]) -> "PlaneTree":
-        """Return the tree of only the planes above `paths`."""
-        indices = {
-            self._plane_indices[path >> shift]
-            for path in paths
-            for shift in range(1, path.bit_length())
-        }
-        return PlaneTree(self._planes[sorted(indices)])
-
-    def find_nodes(self, paths: list[int]) -> Indices:
-        return self._node_paths.searchsorted(paths)
-
-    def compute_squared_bounds(self, vector: bytes, nodes: Indices) -> NDArray[np.float64]:
-        """Return for each node a lower bound on the computed squared distance to its vectors."""
-        return _compute_squared_bounds(
-            vector, self._normals, self._offsets, self._node_planes, nodes
-        )
+    def get_planes(self, paths: Iterable[int]) -> NDArray[np.void]:
+        return self._planes[[self._plane_indices[path] for path in paths]]
 
 
 @compile_kernel(nogil=True)
@@ -110,45 +88,3 @@ def _prepend_paths(
             bits = bits << 8 | indices[row, byte]
             indices[row, byte] = bits >> depth
             bits &= (1 << depth) - 1
-
-
-# The margin covers any order of summation, so the loops over the axes may be vectorised.
-@compile_kernel(fastmath={"reassoc", "contract"})
-def _compute_squared_bounds(
-    vector: bytes, normals: Float32s, offsets: Float32s, node_planes: Indices, nodes: Indices
-) -> NDArray[np.float64]:
-    """Bound the distance from the query q to any vector x of a node, by weak duality.
-
-    Each plane above the node gives `n . (x - q) >= gap`, where n points to the node's side. For any
-    weights w >= 0, Cauchy-Schwarz turns their sum into `|x - q| >= sum(w * gap) / |sum(w * n)|`.
-    The weights affect only how tight that is. They are the steps of projecting q onto each
-    half-space in turn, which is exact for orthogonal planes.
-    """
-    query = np.frombuffer(vector, np.float32).astype(np.float64)
-    gap_margin = _ROUNDING_MARGIN * np.abs(query).sum()
-    # One side of each plane takes a step, and gets row plane + 1. The other keeps its parent's row.
-    node_rows = np.zeros(len(node_planes), np.int64)
-    normal_sums = np.zeros((len(normals) + 1, len(query)))
-    gap_sums, weight_sums, bounds = np.zeros((3, len(normals) + 1))
-    for node, plane in enumerate(node_planes):
-        if plane == _NO_PLANE:
-            continue
-        parent, row = node_rows[node], plane + 1
-        height = projected_height = squared_norm = 0.0
-        for axis in range(len(query)):
-            height += normals[plane, axis] * query[axis]
-            projected_height += normals[plane, axis] * normal_sums[parent, axis]
-        # Both are signed, toward the upper side.
-        gap = offsets[plane] - height
-        step = gap - projected_height
-        for axis in range(len(query)):
-            coordinate = normal_sums[parent, axis] + step * normals[plane, axis]
-            normal_sums[row, axis] = coordinate
-            squared_norm += coordinate * coordinate
-        gap_sums[row] = gap_sums[parent] + step * gap - abs(step) * gap_margin
-        weight_sums[row] = weight_sums[parent] + abs(step)
-        norm = math.sqrt(squared_norm) + _ROUNDING_MARGIN * weight_sums[row]
-        bounds[row] = max(bounds[parent], gap_sums[row] / norm if norm else 0.0)
-        side = int(step > 0)
-        node_rows[2 * plane + 1 + side], node_rows[2 * plane + 2 - side] = row, parent
-    return np.square(bounds[node_rows[nodes]])

@@ -1,11 +1,13 @@
 """The exchange manifest: the settings that `init` fixes and every peer must share."""
 
+import functools
 import hashlib
 import math
 from typing import Literal
 
 import msgspec
 
+from topicring.curve.tiles import Tiles
 from topicring.model.errors import InvalidRequestError
 
 Metric = Literal["l2", "cosine"]
@@ -17,6 +19,22 @@ MAX_GROUP_SIZE = 20
 # Of a sample to which planes are fitted. A larger one is reduced to a random subset.
 MIN_SAMPLE_ROWS = 1000
 MAX_SAMPLE_ROWS = 100_000
+# The ring size for which planes are fitted. The default has the ranges of 275 to 1,150 peers.
+DEFAULT_EXPECTED_PEERS = 1000
+MAX_EXPECTED_PEERS = 100_000
+
+_decode_tiles = functools.lru_cache(maxsize=4)(Tiles)
+
+
+class Fit(msgspec.Struct, frozen=True, kw_only=True):
+    """The result of fitting a grid to a sample."""
+
+    sample_digest: str
+    expected_peers: int
+    tile_paths: tuple[int, ...]  # Empty if the default grid was kept.
+    # The mean ranges that a top-20 query should contact with `expected_peers`, on either grid.
+    fitted_fanout: float
+    default_fanout: float
 
 
 class Manifest(msgspec.Struct, frozen=True, kw_only=True):
@@ -30,6 +48,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     axis_labels: tuple[str, ...] | None = None
     # An encoded PlaneTree. While unset, the field is absent from the encoding and the digest.
     planes: bytes | msgspec.UnsetType = msgspec.UNSET
+    # Unset without a sample, and in an exchange of release 0.3. It never affects a key.
+    fit: Fit | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
         if not MIN_DIMENSIONS <= self.dimensions <= MAX_DIMENSIONS:
@@ -53,6 +73,15 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
             raise InvalidRequestError(
                 f"axis_labels must be {self.dimensions} distinct names, got {list(labels)}"
             )
+        try:
+            self.get_tiles()
+        except ValueError as error:
+            raise InvalidRequestError(f"fit is invalid: {error}") from None
+
+    def get_tiles(self) -> Tiles | None:
+        if self.fit and self.fit.tile_paths:
+            return _decode_tiles(self.fit.tile_paths)
+        return None
 
     def compute_digest(self) -> bytes:
         return hashlib.blake2b(msgspec.json.encode(self), digest_size=16).digest()

@@ -46,9 +46,11 @@ class Group:
 
 
 class RingModel:
-    def __init__(self, workload, seed=0, slowdown=1.0, group_size="auto", founder_count=5):
+    def __init__(
+        self, workload, seed=0, slowdown=1.0, group_size="auto", founder_count=5, manifest=None
+    ):
         self.workload = workload
-        self.manifest = Manifest(exchange_id="model", group_size=group_size)
+        self.manifest = manifest or Manifest(exchange_id="model", group_size=group_size)
         self.enabled_actions = (Shift, Merge, Split, Donate)
         self.now = self.last_change_time = self.last_handoff_time = 0.0
         self.action_counts = Counter()
@@ -225,7 +227,7 @@ class RingModel:
         return find_edge(cut, group.interval, self.workload, written_keys)
 
     def _start_handoff(self, action, source, target, edge):
-        if target is None or target.handoff or not self._find_leader(target):
+        if edge is None or target is None or target.handoff or not self._find_leader(target):
             return
         if (other := target.interval) and edge.start != other.end and edge.end != other.start:
             return

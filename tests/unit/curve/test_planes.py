@@ -7,6 +7,8 @@ from tests.batches import encode_vectors
 from tests.unit.curve.trees import find_leaf, generate_planes
 from topicring.curve.grid import Grid
 from topicring.curve.planes import PlaneTree, build_plane_type
+from topicring.curve.polytopes import Polytopes
+from topicring.model.vectors import UNIT_NORM_TOLERANCE
 
 
 def build_tree(*planes):
@@ -14,8 +16,8 @@ def build_tree(*planes):
     return PlaneTree.decode(np.array([*planes], build_plane_type(dimensions)).tobytes(), dimensions)
 
 
-def compute_squared_bounds(tree, query, *paths):
-    return tree.compute_squared_bounds(np.float32(query).tobytes(), tree.find_nodes([*paths]))
+def compute_squared_bounds(tree, query, *paths, is_spherical=False):
+    return Polytopes(tree, paths, is_spherical).compute_squared_bounds(np.float32(query).tobytes())
 
 
 @pytest.mark.parametrize("dimensions", [2, 7, 16, 17, 32])
@@ -36,6 +38,44 @@ def test_bounds_are_tight_for_orthogonal_planes():
     tree = build_tree((1, 3, [0.6, 0.8]), (2, -2, [-0.8, 0.6]), (3, 4, [-0.8, 0.6]))
     bounds = compute_squared_bounds(tree, [0, 0], *range(1, 8))
     assert bounds == pytest.approx([0, 0, 9, 4, 0, 9, 25], rel=1e-6)
+
+
+def test_second_sweep_drops_a_plane_that_does_not_touch_the_nearest_point():
+    tree = build_tree((1, 1, [1, 0]), (3, 5, [0.6, 0.8]))
+    assert compute_squared_bounds(tree, [0, 0], 0b111) == pytest.approx([25], rel=0.01)
+
+
+def test_spherical_bound_is_the_chord_to_the_cap():
+    tree = build_tree((1, 0.6, [1, 0]))
+    [bound] = compute_squared_bounds(tree, [0, 1], 0b11, is_spherical=True)
+    assert 0.39 < bound <= 0.6**2 + 0.2**2
+    assert compute_squared_bounds(tree, [0, 1], 0b11) == pytest.approx([0.36])
+
+
+@pytest.mark.parametrize("is_spherical", [False, True])
+@pytest.mark.parametrize("seed", range(60))
+def test_bounds_of_all_nodes_stay_below_brute_force(seed, is_spherical):
+    """Clusters down to a few rounding steps wide put vectors and queries on the planes."""
+    rng = np.random.default_rng(seed)
+    dimensions, width = int(rng.integers(2, 33)), 10 ** rng.uniform(-7, 0.5)
+    vectors = rng.normal(rng.normal(size=dimensions), width, (60, dimensions))
+    if is_spherical:
+        norms = 1 + UNIT_NORM_TOLERANCE * rng.choice([-0.9, 0, 0.9], (60, 1))
+        vectors *= norms / np.linalg.norm(vectors, axis=1, keepdims=True)
+    else:
+        vectors *= 10 ** rng.uniform(-20, 14)
+    vectors = np.float32(vectors)
+    planes = generate_planes(rng, vectors)
+    planes_by_path = {path: (offset, normal) for path, offset, normal in planes.tolist()}
+    leaves = [find_leaf(planes_by_path, vector) for vector in vectors]
+    rows, paths = zip(
+        *((row, leaf >> n) for row, leaf in enumerate(leaves) for n in range(leaf.bit_length())),
+        strict=True,
+    )
+    polytopes = Polytopes(PlaneTree(planes), paths, is_spherical)
+    for query in [*vectors, *-vectors[:5], *np.roll(vectors[:5], 1, axis=1)]:
+        squares = np.square(np.float64(vectors) - query).cumsum(axis=1)[:, -1]
+        assert (polytopes.compute_squared_bounds(query.tobytes()) <= squares[list(rows)]).all()
 
 
 def test_bound_stays_below_the_distance_along_the_normal():

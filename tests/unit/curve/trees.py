@@ -2,7 +2,8 @@
 
 import numpy as np
 
-from topicring.curve.planes import MAX_DEPTH, ROOT_PATH, build_plane_type
+from topicring.curve.paths import MAX_DEPTH, ROOT_PATH
+from topicring.curve.planes import build_plane_type
 
 
 def generate_planes(rng, vectors):

@@ -3,6 +3,9 @@ import pytest
 from msgspec.structs import replace
 
 from tests.batches import encode_vectors
+from topicring.bench.workload import generate_vectors
+from topicring.cluster.manifest import build_manifest, describe_fit
+from topicring.curve.fitting import fit_tree
 from topicring.curve.geometry import Geometry
 from topicring.curve.interval import (
     DIGEST_BYTES,
@@ -11,9 +14,11 @@ from topicring.curve.interval import (
     Interval,
     find_shortest_boundary,
 )
+from topicring.curve.planes import PlaneTree
+from topicring.curve.tiles import Tiles
 from topicring.model.errors import InvalidRequestError
-from topicring.model.grid import build_grid, fit_manifest
-from topicring.model.manifest import Manifest
+from topicring.model.grid import build_grid
+from topicring.model.manifest import Fit, Manifest
 
 MANIFEST = Manifest(exchange_id="test")
 
@@ -26,6 +31,10 @@ DEGENERATE_SAMPLES = {
     "outlier": lambda rng: np.vstack([1e-40 * rng.random((1000, 16)), np.full(16, -1e15)]),
     "adjacent floats": lambda rng: 2**24 + 2 * rng.integers(0, 3, (1100, 16)),
 }
+
+
+def fit_manifest(sample, **options):
+    return build_manifest({"sample": sample, "expected_peers": 105, **options})  # 19 ranges.
 
 
 def compute_mean_fanout(manifest, vectors, queries):
@@ -46,7 +55,7 @@ def test_fitting_halves_the_fanout_of_topics_on_seams():
     centers = np.where(rng.random((60, 16)) < 0.5, 0.5, rng.random((60, 16)))
     rows = np.float32(rng.normal(rng.choice(centers, 10_000), 0.03))
     queries, sample, vectors = np.split(rows, [100, 2100])
-    fitted_fanout = compute_mean_fanout(fit_manifest(MANIFEST, sample), vectors, queries)
+    fitted_fanout = compute_mean_fanout(fit_manifest(sample), vectors, queries)
     assert fitted_fanout < compute_mean_fanout(MANIFEST, vectors, queries) / 2
 
 
@@ -54,12 +63,48 @@ def test_fitting_halves_the_fanout_of_topics_on_seams():
 @pytest.mark.parametrize("name", DEGENERATE_SAMPLES)
 def test_degenerate_sample_gives_a_valid_tree(name):
     sample = DEGENERATE_SAMPLES[name](np.random.default_rng(0))
-    assert build_grid(fit_manifest(MANIFEST, sample)).tree is not None
+    assert fit_manifest(sample).fit.fitted_fanout >= 1
+    tree = fit_tree(np.unique(np.float32(sample), axis=0), 12)
+    assert PlaneTree.decode(tree.planes, 16).find_path(0, 1) == 0b10
+    assert Tiles(tree.tile_paths).count > 1
+
+
+def test_tiles_hold_equal_shares_of_other_rows():
+    manifest = fit_manifest(generate_vectors("topics", 20_000, 1), expected_peers=1000)
+    tiles, vectors = manifest.get_tiles(), generate_vectors("topics", 50_000, 2)
+    positions = [
+        tiles.compute_position(bytes(index) + bytes(DIGEST_BYTES))
+        for index in encode_vectors(build_grid(manifest), vectors)
+    ]
+    sizes = np.bincount(np.int64(positions)) / 1000
+    assert len(sizes) == 50
+    assert np.percentile(sizes, 90) < 1.2
+    assert manifest.fit.fitted_fanout < 0.7 * manifest.fit.default_fanout
+
+
+def test_default_grid_is_kept_if_held_out_rows_do_better_on_it():
+    """The default grid's first cuts separate these clusters, and a small sample blurs them."""
+    rng = np.random.default_rng(0)
+    sample = rng.integers(0, 2, (1000, 16)) + rng.normal(0, 0.01, (1000, 16))
+    manifest = fit_manifest(sample, expected_peers=1000)
+    assert not manifest.planes
+    assert manifest.bounds == MANIFEST.bounds
+    assert manifest.get_tiles() is None
+    assert describe_fit(manifest).startswith("Kept the default grid")
+
+
+@pytest.mark.parametrize("paths", [(2,), (3, 2), (2, 6), (0,), (1, 1), (1 << 40,)])
+def test_tiles_must_partition_the_key_space(paths):
+    fit = Fit(
+        sample_digest="", expected_peers=5, tile_paths=paths, fitted_fanout=1, default_fanout=1
+    )
+    with pytest.raises(InvalidRequestError, match="fit is invalid: tile"):
+        Manifest(exchange_id="test", fit=fit)
 
 
 def test_invalid_sample_names_the_row():
     with pytest.raises(InvalidRequestError, match="sample: row 1: vector must have length 16"):
-        fit_manifest(MANIFEST, [[0] * 16, [0] * 3])
+        fit_manifest([[0] * 16, [0] * 3])
 
 
 def test_truncated_planes_are_rejected():

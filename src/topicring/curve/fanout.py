@@ -1,0 +1,73 @@
+"""Estimating the ranges that a query contacts, from rows that were held out of a sample."""
+
+import math
+
+import numpy as np
+from numpy.typing import NDArray
+
+from topicring.curve.geometry import Geometry
+from topicring.curve.grid import Grid
+from topicring.curve.hilbert import encode_vector_data
+from topicring.curve.interval import (
+    CURVE_BYTES,
+    KEY_BYTES,
+    KEY_SPACE_END,
+    KEY_SPACE_START,
+    Interval,
+    find_shortest_boundary,
+)
+
+_NEIGHBOUR_COUNT = 8
+_BLOCK_QUERY_COUNT = 50
+# Half the width of the window in which the balancer takes the shortest boundary, of a range.
+_BOUNDARY_WINDOW = 0.07
+
+Vectors = NDArray[np.float32]
+
+
+def estimate_radii(rows: Vectors, queries: Vectors, rank: float) -> NDArray[np.float64]:
+    """Return each query's distance to its neighbour of `rank` among `rows`, which may be below 1.
+
+    Locally, the logarithm of the distance is linear in that of the rank.
+    """
+    origin = np.median(rows[:255], axis=0).astype(np.float64)
+    centered = rows - origin
+    half_squares = np.square(centered).sum(axis=1) / 2
+    distances = []
+    for block in np.array_split(queries, math.ceil(len(queries) / _BLOCK_QUERY_COUNT)):
+        scores = half_squares - (block - origin) @ centered.T
+        nearest = scores.argpartition(_NEIGHBOUR_COUNT)[:, :_NEIGHBOUR_COUNT]
+        distances.append(np.linalg.norm(np.float64(rows[nearest]) - block[:, None], axis=2))
+    log_distances = np.log(np.sort(np.vstack(distances)))
+    # The k-th neighbour lies at a rank of about k - 1/2.
+    log_ranks = np.log(np.arange(_NEIGHBOUR_COUNT) + 0.55)
+    slope = np.polyfit(log_ranks, log_distances.mean(axis=0), 1)[0]
+    offset = slope * (math.log(rank) - log_ranks.mean())
+    return np.asarray(np.exp(log_distances.mean(axis=1) + offset))
+
+
+def find_equal_boundaries(grid: Grid, rows: Vectors, range_count: int) -> list[bytes]:
+    """Return the edges of at most `range_count` ranges with about equal shares of `rows`."""
+    indices = np.frombuffer(encode_vector_data(grid, rows.tobytes()), f"S{CURVE_BYTES}")
+    # Ranks stand in for the digests, which separate the rows of one cell.
+    keys = [
+        index.ljust(CURVE_BYTES, b"\0") + rank.to_bytes(KEY_BYTES - CURVE_BYTES)
+        for rank, index in enumerate(np.sort(indices).tolist())
+    ]
+    size = len(keys) / range_count
+    windows = (
+        (int((index - _BOUNDARY_WINDOW) * size), math.ceil((index + _BOUNDARY_WINDOW) * size))
+        for index in range(1, range_count)
+    )
+    inner = {find_shortest_boundary(keys[low], keys[high]) for low, high in windows}
+    return [KEY_SPACE_START, *sorted(inner), KEY_SPACE_END]
+
+
+def compute_mean_fanout(
+    grid: Grid, is_cosine: bool, edges: list[bytes], queries: Vectors, radii: NDArray[np.float64]
+) -> float:
+    """Return the mean number of the ranges between `edges` within the Euclidean `radii`."""
+    geometry = Geometry(grid, is_cosine, list(map(Interval, edges, edges[1:])))
+    bounds = np.array([geometry.compute_bounds(query.tobytes()) for query in queries])
+    limits = np.square(radii) / 2 if is_cosine else radii
+    return float((bounds <= limits[:, None]).sum(axis=1).mean())

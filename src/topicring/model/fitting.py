@@ -1,0 +1,83 @@
+"""Fitting a manifest to a sample. The default grid is kept if held-out rows do better on it."""
+
+import hashlib
+
+import numpy as np
+from msgspec.structs import replace
+
+from topicring.curve.fanout import compute_mean_fanout, estimate_radii, find_equal_boundaries
+from topicring.curve.fitting import MIN_SPLIT_ROWS, fit_tree
+from topicring.curve.tiles import Tiles
+from topicring.model.errors import InvalidRequestError
+from topicring.model.grid import build_grid
+from topicring.model.manifest import MAX_SAMPLE_ROWS, MIN_SAMPLE_ROWS, Fit, Manifest
+from topicring.model.vectors import Vectors, canonicalize_vectors
+
+# The queries that `Fit.peers_per_query` describes.
+ASSUMED_ROWS_PER_PEER = 12_500
+ASSUMED_K = 20
+
+_MAX_HELD_OUT_ROWS = 1000
+_HELD_OUT_SHARE = 0.2
+_MIN_TILE_ROWS = 2 * MIN_SPLIT_ROWS
+
+
+def prepare_sample(manifest: Manifest, sample: object) -> Vectors:
+    """Return at most MAX_SAMPLE_ROWS distinct, canonical vectors of `sample`, in sorted order."""
+    try:
+        vectors = canonicalize_vectors(sample, manifest.dimensions, manifest.metric)
+    except InvalidRequestError as error:
+        raise InvalidRequestError(f"sample: {error}") from None
+    if len(vectors) > MAX_SAMPLE_ROWS:
+        vectors = np.random.default_rng(0).choice(vectors, MAX_SAMPLE_ROWS, replace=False)
+    vectors = np.unique(vectors, axis=0)
+    if len(vectors) < MIN_SAMPLE_ROWS:
+        raise InvalidRequestError(
+            f"sample must have at least {MIN_SAMPLE_ROWS:,} distinct vectors, got {len(vectors)}"
+        )
+    return vectors
+
+
+def compute_sample_digest(vectors: Vectors) -> str:
+    return hashlib.blake2b(vectors.tobytes(), digest_size=8).hexdigest()
+
+
+def fit_manifest(
+    manifest: Manifest, vectors: Vectors, peer_count: int, range_count: int, *, keep_bounds: bool
+) -> Manifest:
+    """Fit `manifest` to a result of `prepare_sample`, for a ring of that many peers and ranges."""
+    held_out_count = min(_MAX_HELD_OUT_ROWS, int(_HELD_OUT_SHARE * len(vectors)))
+    queries, rows = np.split(np.random.default_rng(0).permutation(vectors), [held_out_count])
+    tile_count = range_count
+    while tile_count * _MIN_TILE_ROWS > len(rows):
+        tile_count //= 2
+    tree = fit_tree(rows, tile_count)
+    fitted = replace(manifest, planes=tree.planes)
+    if not keep_bounds:
+        # The same margin as the default bounds leave around 0..1.
+        low, high = float(vectors.min()), float(vectors.max())
+        fitted = replace(fitted, bounds=(2 * low - high, 2 * high - low))
+
+    rank = ASSUMED_K * len(rows) / (ASSUMED_ROWS_PER_PEER * peer_count)
+    radii = estimate_radii(rows, queries, rank)
+
+    def estimate_fanout(candidate: Manifest, tiles: Tiles | None) -> float:
+        grid = build_grid(candidate)
+        if tiles and range_count in tiles.aligned_counts:
+            edges = tiles.compute_boundaries(range_count)
+        else:
+            edges = find_equal_boundaries(grid, rows, min(range_count, len(rows) // 2))
+        return round(
+            compute_mean_fanout(grid, manifest.metric == "cosine", edges, queries, radii), 2
+        )
+
+    fit = Fit(
+        sample_digest=compute_sample_digest(vectors),
+        expected_peers=peer_count,
+        tile_paths=tree.tile_paths,
+        fitted_fanout=estimate_fanout(fitted, Tiles(tree.tile_paths)),
+        default_fanout=estimate_fanout(manifest, None),
+    )
+    if fit.default_fanout < fit.fitted_fanout:
+        return replace(manifest, fit=replace(fit, tile_paths=()))
+    return replace(fitted, fit=fit)
