@@ -112,6 +112,9 @@ class SnapshotDownloader:
         )
         leader = self._get_peer(leader_id)
         reply = await endpoint.call(leader, CHOOSE_SOURCE, request, self._stall_timeout)
+        if reply.term > self._local.term:
+            # A leader of the local term may lack entries that the later term has committed.
+            raise UnavailableError(f"this member has not entered the leader's term {reply.term}")
         if (source := reply.source) is None:
             self._warn_about_capacity(reply.size, memory_bytes, disk_bytes)
             await asyncio.sleep(_CAPACITY_RETRY_DELAY)

@@ -51,6 +51,28 @@ async def test_slow_link_receives_each_byte_once_despite_an_election(cluster):
 
 
 @run_in_simulation
+async def test_member_installs_no_snapshot_of_a_term_that_it_has_not_entered(cluster):
+    async def delay_download(downloader):
+        await asyncio.sleep(2.0)
+
+    await cluster.found_group()
+    await asyncio.sleep(3.0)  # The log is trimmed.
+    with mock.patch.object(download.SnapshotDownloader, "_wait_after_crashes", delay_download):
+        learner = await add_learner(cluster)
+        await cluster.wait_until(lambda: learner.log._node.follower.needs_snapshot)
+        with (
+            mock.patch.object(learner.log, "handle_envelope"),
+            mock.patch.object(learner.log._local, "get_election_delay", return_value=10.0),
+        ):
+            for leader, successor in ((cluster[1], cluster[2]), (cluster[2], cluster[1])):
+                await leader.process.run(leader.log.transfer_leadership(successor.id))
+                assert await cluster.wait_for_leader() is successor
+            await asyncio.sleep(5.0)
+            assert learner.log.last_position[0] <= learner.log.term < cluster[1].log.term
+        await cluster.wait_until_converged()
+
+
+@run_in_simulation
 async def test_transfer_resumes_after_its_connection_breaks(cluster):
     await found_loaded_group(cluster)
     with record_requests() as recorder:
