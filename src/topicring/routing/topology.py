@@ -7,7 +7,7 @@ import msgspec
 import xxhash
 
 from topicring.gossip.gossip import Gossip
-from topicring.model.ring import GroupId, Member, PeerInfo, RangeRecord
+from topicring.model.ring import GroupId, Member, PeerInfo, RangeRecord, get_expected_members
 from topicring.routing.pairing import GroupLayout, Pairs, compute_capacity, pair_groups
 from topicring.transport.endpoint import Endpoint
 
@@ -22,6 +22,7 @@ class Paths(msgspec.Struct, gc=False):
     # The other members, those of this peer's region first. A call to one takes a further hop.
     relayed: tuple[Member, ...]
     partner_names: tuple[str, ...] = ()  # Includes absent partners. Empty for the own group.
+    is_regional: bool = False  # Both groups have the same regions, so no pair crosses one.
 
 
 class Topology:
@@ -121,9 +122,15 @@ class Topology:
         # A former group may still list this peer, and an absent member keeps its partners.
         record = range_map.get_record(self._gossip.local_group_id)
         layout = GroupLayout(record) if record else self._layout
-        if capacity != self._capacity or not _is_same_layout(layout, self._layout):
-            self._layout, self._capacity = layout, capacity
+        old_layout, self._layout = self._layout, layout
+        if capacity != self._capacity or not _is_same_locally(
+            layout, old_layout, self._local.region
+        ):
+            self._capacity = capacity
             self._paths.clear()
+        elif layout and old_layout and layout.regions != old_layout.regions:
+            # Pairing all groups takes 20 ms, and most pairs depend only on this peer's region.
+            self._paths = {key: each for key, each in self._paths.items() if each.is_regional}
         elif len(self._paths) > 2 * len(range_map.routes):  # Most are of dissolved groups.
             self._paths.clear()
 
@@ -147,7 +154,9 @@ class Topology:
         names = tuple(peer.name for peer in self._pair_with(record).get(local.name, ()))
         linked = tuple(member for member in members if member.peer.name in names)
         relayed = tuple(member for member in members if member.peer.name not in names)
-        return Paths(record, linked, relayed, names)
+        regions = {member.peer.region for member in get_expected_members(record)}
+        is_regional = self._layout is not None and self._layout.regions.keys() == regions
+        return Paths(record, linked, relayed, names, is_regional)
 
 
 def _is_listed(record: RangeRecord, name: str) -> bool:
@@ -159,7 +168,11 @@ def _has_same_members(old: RangeRecord, new: RangeRecord) -> bool:
     return old.generation == new.generation and old.configuration_index == new.configuration_index
 
 
-def _is_same_layout(first: GroupLayout | None, second: GroupLayout | None) -> bool:
+def _is_same_locally(first: GroupLayout | None, second: GroupLayout | None, region: str) -> bool:
     if first is None or second is None:
         return first is second
-    return first.group_id == second.group_id and first.regions == second.regions
+    return (
+        first.group_id == second.group_id
+        and first.regions.keys() == second.regions.keys()
+        and first.regions.get(region) == second.regions.get(region)
+    )

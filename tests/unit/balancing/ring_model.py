@@ -216,8 +216,10 @@ class RingModel:
                     self._remove_members(group, founders)
                     edge = self._find_edge(group, cut)
                     self._start_handoff(action, group, self._create_group(None, founders), edge)
-            case Donate(target, member_count):
-                for member in placement.choose_donated_members(states, member_count, target):
+            case Donate(target, member_count, region):
+                for member in placement.choose_donated_members(
+                    states, member_count, target, region
+                ):
                     self.action_counts["Donate"] += 1
                     self._remove_members(group, [member])
                     self._schedule_callback(TICK, self._join_group, member.peer, target.group_id)

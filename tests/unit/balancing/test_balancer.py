@@ -21,6 +21,7 @@ from topicring.balancing.ranges import TRIGGER_RATIO, RangeLimits, plan_ranges
 from topicring.balancing.view import RingView, compute_group_size, compute_range_count
 from topicring.model.manifest import Manifest
 from topicring.model.ring import HandoffSummary
+from topicring.model.slots import assign_slots
 
 MANIFEST = Manifest(exchange_id="test")
 SHIFTS_ONLY = RangeLimits(min_count=1, max_count=1000, trigger_ratio=TRIGGER_RATIO)
@@ -43,11 +44,11 @@ def set_load(records, index, **changes):
     records[index] = replace(records[index], load=replace(records[index].load, **changes))
 
 
-def collect_actions(records, duration=12, leaving_count=0):
+def collect_actions(records, duration=12, leaving_count=0, manifest=MANIFEST):
     """Return the actions of each range that has any, by index, while the map stays the same."""
     range_map, actions = build_map(records), {}
     for index, record in enumerate(records):
-        balancer = Balancer(MANIFEST, random.Random(index))
+        balancer = Balancer(manifest, random.Random(index))
         for now in range(duration):
             if action := balancer.plan_action(record, range_map, now, leaving_count):
                 actions.setdefault(index, []).append(action)
@@ -243,3 +244,38 @@ def test_every_action_on_an_arbitrary_map_is_executable():
 def test_joiners_prefer_a_range_that_needs_several_splits_even_if_it_can_almost_split():
     records = build_ring([400_000] + [1_000] * 20, [9] + [6] * 20)
     assert count_choices(records, build_member(1).peer)[1] > 150
+
+
+def build_regional_ring(region_counts):
+    """Each item of `region_counts` has one group's members in two regions. Voters come first."""
+    records = build_ring([10_000] * len(region_counts), list(map(sum, region_counts)))
+    for index, (record, (east_count, _)) in enumerate(zip(records, region_counts, strict=True)):
+        members = [
+            replace(each, peer=replace(each.peer, region="east" if rank < east_count else "west"))
+            for rank, each in enumerate(record.members)
+        ]
+        records[index] = replace(record, members=assign_slots(members))
+    return records
+
+
+def mark_absent(record, region):
+    members = [replace(each, is_absent=each.peer.region == region) for each in record.members]
+    return replace(
+        record,
+        members=tuple(each for each in members if not each.is_absent),
+        absent_members=tuple(each for each in members if each.is_absent),
+    )
+
+
+def test_group_with_few_members_in_a_region_gets_a_learner_of_that_region():
+    records = build_regional_ring([(10, 10), (14, 6), (6, 14), (9, 11)])
+    actions = collect_actions(records, manifest=Manifest(exchange_id="test", group_size=20))
+    assert actions == {1: [Donate(records[2], 1, "east")], 2: [Donate(records[1], 1, "west")]}
+
+
+@pytest.mark.parametrize("returned_count", [0, 2])
+def test_absent_region_causes_no_action_while_it_is_away_or_returns(returned_count):
+    records = build_regional_ring([(10, 10), (8, 10), (12, 10), (10, 10)])
+    records[returned_count:] = [mark_absent(each, "west") for each in records[returned_count:]]
+    manifest = Manifest(exchange_id="test", group_size=20)
+    assert collect_actions(records, duration=100, manifest=manifest) == {}

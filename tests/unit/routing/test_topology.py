@@ -1,0 +1,33 @@
+import random
+from types import SimpleNamespace
+
+from msgspec.structs import replace
+
+from tests.unit.builders import build_interval
+from tests.unit.routing.test_pairing import build_member, build_record
+from topicring.gossip.range_map import RangeMap
+from topicring.model.slots import assign_slots
+from topicring.routing.topology import Topology
+
+
+def test_cached_paths_equal_new_ones_after_any_change_of_members():
+    rng, range_map = random.Random(0), RangeMap()
+    records = [
+        replace(build_record(rng, [2, 1, 1]), interval=build_interval(index, index + 1, 4))
+        for index in range(4)
+    ]
+    local = records[0].members[0]
+    endpoint = SimpleNamespace(local=local.peer)
+    gossip = SimpleNamespace(range_map=range_map, local_group_id=records[0].group_id)
+    topology = Topology(endpoint, gossip, rng)
+    for configuration_index in range(2, 400):
+        index = rng.randrange(len(records))
+        members = [each for each in records[index].members if each == local or rng.random() < 0.85]
+        members = assign_slots([*members, build_member(rng, f"r{rng.randrange(3)}")])
+        records[index] = replace(
+            records[index], configuration_index=configuration_index, members=members
+        )
+        for record in records:
+            range_map.merge_record(record)
+        for record in records:
+            assert topology.get_paths(record) == Topology(endpoint, gossip, rng).get_paths(record)
