@@ -129,15 +129,18 @@ def plan_donations(
         len(get_expected_members(record)) - count
         for record, count in zip(view.records, view.live_counts, strict=True)
     ]
-    size_quotas = [max(1, each) for each in map(operator.sub, quotas.for_size, missing_counts)]
-    fill_quotas(size_quotas, floors=quotas.retained)
+
+    def subtract_missing(required: Sequence[int]) -> list[int]:
+        return [max(1, each) for each in map(operator.sub, required, missing_counts)]
+
+    fill_quotas(subtract_missing(quotas.for_size), floors=quotas.retained)
     for required, moves_per_range in (
         (quotas.for_surge, SURGE_MOVES_PER_RANGE),
         (quotas.for_load, LOAD_MOVES_PER_RANGE),
     ):
         move_limit = max(MIN_MOVE_LIMIT, round(moves_per_range * view.range_count))
-        fill_quotas(required, floors=quotas.retained, move_limit=move_limit)
-    fill_quotas(quotas.even, floors=list(map(max, quotas.limits, quotas.even)))
+        fill_quotas(subtract_missing(required), floors=quotas.retained, move_limit=move_limit)
+    fill_quotas(subtract_missing(quotas.even), floors=list(map(max, quotas.limits, quotas.even)))
     return donations
 
 

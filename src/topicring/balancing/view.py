@@ -87,7 +87,6 @@ class RingView:
         self.row_count = sum(record.load.descriptor_count for record in records.values())
         row_counts, split_count = _project_handoffs(records)
         self.peer_count += split_count * VOTER_COUNT  # A new group has no record before it adopts.
-        self.unreachable_count = sum(len(each.load.unreachable_ids) for each in records.values())
         self.range_count = len(row_counts) + split_count
         self.is_merging = len(row_counts) < len(records)
         self.records: Sequence[RangeRecord] = sorted(
