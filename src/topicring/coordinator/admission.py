@@ -5,6 +5,7 @@ peer that is saturated by its own clients. When its host or other peers' calls s
 level refuses a share of the offered cost, from the flows that offer the most. See docs/overload.md.
 """
 
+import asyncio
 import enum
 import math
 
@@ -48,6 +49,11 @@ SHEDDING_WINDOW = 10.0
 MAX_BACKLOG_DURATION = 0.4
 OFFERED_COST_HALF_LIFE = 4.0
 FAIR_SHARE_LIFETIME = 0.1
+# A query takes several loop iterations. For this long after one, a large request pauses between
+# its slices, so that those iterations do not each wait for a slice.
+QUERY_PRIORITY_DURATION = 0.25
+SLICE_PAUSE = 0.002
+MIN_PAUSE_INTERVAL = 0.001
 
 _SMALL_READ, _LARGE_READ = RequestClass.SMALL_READ, RequestClass.LARGE_READ
 
@@ -73,6 +79,7 @@ class Admission:
         self._queues = [FairQueue(runtime, monitor) for _ in RequestClass]
         self._read_start_times: dict[Ticket, float] = {}  # Of those in flight, ascending.
         self._shedding_until = -math.inf
+        self._small_read_time = self._resume_time = -math.inf
         self._decay_time = -math.inf
         self._fair_share = math.inf  # Of offered cost, for one flow.
         self._fair_share_key = 0, -math.inf  # The shed level and the time that it was computed for.
@@ -101,7 +108,19 @@ class Admission:
         ticket = queue.add_request(flow, cost, now)
         if is_read:
             self._read_start_times[ticket] = now
+            if request_class is _SMALL_READ:
+                self._small_read_time = now
         return ticket
+
+    async def yield_to_queries(self) -> None:
+        """Call between two slices of a large request."""
+        now = self._runtime.get_time()
+        has_queries = now < self._small_read_time + QUERY_PRIORITY_DURATION
+        if has_queries and now > self._resume_time + MIN_PAUSE_INTERVAL:
+            await asyncio.sleep(SLICE_PAUSE)
+            self._resume_time = self._runtime.get_time()
+        else:
+            await asyncio.sleep(0)
 
     def release_request(self, ticket: Ticket) -> None:
         self._read_start_times.pop(ticket, None)

@@ -181,6 +181,7 @@ class Driver:
             self._messenger.send_messages([(leader_id, node.follower.build_status(now), False)])
         if applier.applied_index < append.commit_index:
             applier.apply_batch()
+            self._flushed_at = self._runtime.get_time()
             self._changed.notify_satisfied()
             if applier.applied_index < append.commit_index:
                 self._schedule_flush()
@@ -228,7 +229,7 @@ class Driver:
         self._is_flush_scheduled = False
         if not self._is_running:
             return
-        now = self._flushed_at = self._runtime.get_time()
+        now = self._runtime.get_time()
         try:
             if now >= self._timer_deadline:
                 self._expire_timer(now)
@@ -244,6 +245,7 @@ class Driver:
                 self._writer.start_write()  # Last, because the disk thread needs the GIL.
         except Exception as error:
             self._handle_failure(error)
+        self._flushed_at = self._runtime.get_time()  # A backlog of messages is a burst too.
         self._notify_waiters()
 
     def _apply_entries(self) -> None:

@@ -1,6 +1,5 @@
 """Queries, look-ups and listings."""
 
-import asyncio
 from collections.abc import Mapping
 
 import msgspec
@@ -138,7 +137,7 @@ class ReadHandlers:
                 break
             stop = min(offset + SLICE_ITEM_COUNT, len(rows))
             chunks.append(encode_descriptors(rows.slice(offset, stop)))
-            await asyncio.sleep(0)
+            await self._coordinator.admission.yield_to_queries()
         next_cursor = None if next_start is None else encode_cursor(next_start, listing)
         return Response(
             b'{"descriptors":[%b],"next_cursor":%b}' % (b",".join(chunks), encode_json(next_cursor))

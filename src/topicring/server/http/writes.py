@@ -193,7 +193,7 @@ class WriteHandlers:
     async def _yield_to_loop(self) -> None:
         """With the lock, a loop iteration runs one slice however many batches are in progress."""
         async with self._slice_lock:
-            await asyncio.sleep(0)
+            await self._coordinator.admission.yield_to_queries()
 
     def _build_batch(
         self, call: Call, items: Sequence[api.RegisterRequest], first_index: int
