@@ -3,7 +3,7 @@
 import random
 from dataclasses import dataclass, replace
 
-from tests.simulation.faults import DEFAULT_FAULTS, DEFAULT_ISOLATED_FAULTS
+from tests.simulation.faults import DEFAULT_FAULTS, ISOLATED_FAULTS
 
 
 @dataclass(frozen=True)
@@ -56,7 +56,7 @@ def generate_scenario(seed, extra_faults=(), **overrides):
         faults=tuple(name for name in DEFAULT_FAULTS if rng.random() < fault_probability),
         mean_fault_gap=rng.choice((1.0, 3.0, 8.0)),
         institution_count=rng.choice((0, 0, 0, 6, 3, 1)),
-        isolated_faults=DEFAULT_ISOLATED_FAULTS,
+        isolated_faults=ISOLATED_FAULTS,
     )
     if "faults" in overrides:
         scenario = replace(scenario, isolated_faults=())

@@ -3,11 +3,13 @@
 import asyncio
 import contextlib
 import itertools
+from unittest import mock
 
 import pytest
 
 from tests.simulation.interface import Shaper
 from tests.simulation.script import define_script_test, run_script
+from topicring.membership import health
 from topicring.model.impairment import Impairment
 from topicring.replica.handoff.steps import Commit
 
@@ -211,6 +213,69 @@ async def test_newcomer_behind_an_mtu_black_hole_is_not_admitted(controller):
     with controller.degrade_interface(node.host, max_frame_bytes=9000):
         await asyncio.sleep(20)
         assert node.stored_identity is None
+
+
+@pytest.mark.parametrize("row_count", [20, 200])
+def test_leader_behind_an_mtu_black_hole_hands_over(row_count):
+    async def run_steps(controller):
+        leader = get_voters(controller)[0]
+        writer = controller.get_voters(controller.get_group_ids()[1])[-1]
+        await asyncio.sleep(10)
+        with controller.degrade_interface(leader.host, max_frame_bytes=9000):
+            assert await register_batch(controller, writer, row_count)
+            assert get_impairment(leader) is Impairment.NO_INBOUND_LINKS and not leader.is_leader
+
+    run_script(run_steps, (5, 5))
+
+
+@define_script_test(5)
+async def test_leader_whose_host_is_delayed_hands_over(controller):
+    leader, writer, *_ = get_voters(controller)
+    await asyncio.sleep(5)
+    with controller.degrade_interface(leader.host, extra_delay=0.15):
+        async with limit_write_stall(controller, writer, max_stall=2.0):
+            await asyncio.sleep(5)
+    assert leader.replica.log.reported_impairment is Impairment.SLOW_UPLINK
+    assert not leader.is_leader
+
+
+@define_script_test(9)
+async def test_unresponsive_leader_hands_over_and_blames_nobody(controller):
+    leader, writer, *_ = get_voters(controller)
+    others = [node for node in controller.exchange.nodes.values() if node is not leader]
+    leader.process.set_cpu_share(0.002)
+    await controller.update_key(get_key(controller), writer)
+    await asyncio.sleep(2)
+    assert await register_batch(controller, writer)
+    for _ in range(40):
+        await asyncio.sleep(0.5)
+        assert not any(get_impairment(node) is Impairment.SLOW_DISK for node in others)
+    assert not leader.is_leader
+    leader.process.set_cpu_share(1.0)
+
+
+@define_script_test(5)
+async def test_member_that_starts_throttled_does_not_pass_for_distant(controller):
+    _, writer, faulty, *_ = get_voters(controller)
+    await faulty.stop()
+    with controller.degrade_interface(faulty.host, extra_delay=0.12):
+        async with limit_write_stall(controller, writer):
+            faulty.start()
+            await asyncio.sleep(10)
+            assert faulty.is_ready  # It is only distant.
+            with mock.patch.object(health, "measure_lag", create_lag_source(faulty, 0.06)):
+                await faulty.stop()
+                faulty.start()
+                await asyncio.sleep(10)
+                assert get_impairment(faulty) is Impairment.SLOW_APPENDS
+
+
+def create_lag_source(node, lag):
+    async def measure_lag(runtime):
+        await asyncio.sleep(health.LAG_MEASUREMENT_DURATION)
+        return lag if node.peer and runtime is node.peer.runtime else 0.0
+
+    return measure_lag
 
 
 async def send_queries(controller, nodes, rate, duration):

@@ -15,6 +15,7 @@ from topicring.coordinator.context import IMMEDIATE_RETRY_COUNT, CoordinatorCont
 from topicring.coordinator.leader_locator import LeaderLocator
 from topicring.curve.interval import Interval, increment_key
 from topicring.gossip.range_map import Route
+from topicring.membership.messages import CHECK_LINKS
 from topicring.model.batch import DescriptorBatch
 from topicring.model.errors import (
     ClockSkewError,
@@ -52,7 +53,9 @@ CHUNK_SPACING = 0.002  # Sending the first chunks in one loop iteration would de
 # An attempt with this many rows waits until earlier ones have left this peer, and is not repeated
 # while it is in flight.
 MIN_LARGE_ROWS = 64
-LEADER_CHECK_INTERVAL = 1.0
+LEADER_CHECK_INTERVAL = 0.5
+# After this long without a reply, the members on a write's path are asked to check their links.
+LINK_CHECK_DELAY = 0.8
 BACKLOG_POLL_INTERVAL = 0.005
 FIRST_ATTEMPT_TIMEOUT = 2.5
 ATTEMPT_TIMEOUT_PER_ROW = 0.001
@@ -249,6 +252,9 @@ class _SpanWrite:
         )
         try:
             call = self._context.endpoint.call(peer, WRITE, request, timeout)
+            if len(self._rows) > 1:
+                timer = self._context.loop.call_later(LINK_CHECK_DELAY, self._request_checks, peer)
+                call.add_done_callback(lambda _: timer.cancel())
             if is_large:
                 await self._wait_while_leading(peer, call)
             reply = await call
@@ -272,18 +278,33 @@ class _SpanWrite:
 
     async def _wait_while_leading(self, peer: PeerInfo, call: asyncio.Future[WriteResult]) -> None:
         """A transfer may take any time. Give it up only for a new leader, or with its link."""
-        initial_leader, delay = self._find_leader(), self._attempt_timeout
+        initial_leader, runtime = self._find_leader(), self._context.runtime
+        probe_time = runtime.get_time() + self._attempt_timeout
         pong: asyncio.Future[bool] | None = None  # It follows the request on its link.
         is_in_transit = peer != initial_leader  # To a relay, which may know the new leader.
-        while not (await asyncio.wait([call], timeout=delay))[0]:
+        while not (await asyncio.wait([call], timeout=LEADER_CHECK_INTERVAL))[0]:
             if not is_in_transit and self._find_leader() not in (None, peer, initial_leader):
                 raise NoReplyError("the range has another leader now")
             if link := self._context.endpoint.get_link(peer.name):
+                if pong and not pong.done():
+                    link.start_probe()
                 pong = pong or link.send_ping()
                 is_in_transit &= not pong.done()
-                link.start_probe()
-            self._context.request_refresh(self._get_range())
-            delay = LEADER_CHECK_INTERVAL
+            if runtime.get_time() >= probe_time:
+                if link:
+                    link.start_probe()
+                self._context.request_refresh(self._get_range())
+
+    def _request_checks(self, peer: PeerInfo) -> None:
+        """Only a sender can tell that its frames do not arrive. Its own link may be blocked."""
+        if (route := self._find_route()) is None:
+            return
+        endpoint, suspects = self._context.endpoint, [peer, route.record.get_leader() or peer]
+        linked = (each.peer for each in self._context.topology.get_paths(route.record).linked)
+        relays = [each for each in linked if each.name != endpoint.local.name][:2]
+        for relay in relays:
+            for suspect in dict.fromkeys(suspects):
+                endpoint.send(relay, CHECK_LINKS, suspect)
 
     def _find_leader(self) -> PeerInfo | None:
         route = self._find_route()
@@ -291,6 +312,8 @@ class _SpanWrite:
 
     def _record_failure(self, peer: PeerInfo, error: TopicringError) -> None:
         self._locator.record_failure(peer, error)
+        if isinstance(error, NoReplyError):
+            self._request_checks(peer)
         self._failure = f"{peer.name}: {error}"
         is_specific = isinstance(error, (OverloadedError, *_FINAL_REFUSALS))
         self._error_type = type(error) if is_specific else UnavailableError

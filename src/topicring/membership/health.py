@@ -11,13 +11,16 @@ from topicring.model.impairment import Impairment
 from topicring.model.ring import PeerInfo
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import Replica
+from topicring.runtime.environment import Runtime
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.method import CallError
 
 logger = logging.getLogger(__name__)
 
 DIAL_TIMEOUT = 3.0
+DIAL_BACK_TIMEOUT = 3.5
 WITNESS_COUNT = 3
+FIRST_WITNESS_TIMEOUT = 0.25  # After a symptom, the other witnesses are asked this much later.
 FIRST_LINK_CHECK_DELAY = 1.0
 MIN_LINK_CHECK_PERIOD = 5.0
 LINK_CHECK_PERIOD = 120.0
@@ -26,6 +29,20 @@ LEADER_IMPAIRMENT_DURATION = 600.0
 # A verdict is logged if it lasts this long, and the same one only once per period.
 WARNING_DELAY = 2.0
 WARNING_PERIOD = 3600.0
+LAG_MEASUREMENT_DURATION = 0.5
+LAG_SAMPLE_INTERVAL = 0.01
+LAG_CHECK_PERIOD = 5.0
+# From this mean lateness of timers, a lack of CPU explains delays as well as the network does.
+BUSY_LAG = 0.02
+
+
+async def measure_lag(runtime: Runtime) -> float:
+    """Return the mean seconds by which the event loop runs a timer late."""
+    started_at, sample_count = runtime.get_time(), 0
+    while (duration := runtime.get_time() - started_at) < LAG_MEASUREMENT_DURATION:
+        await asyncio.sleep(LAG_SAMPLE_INTERVAL)
+        sample_count += 1
+    return duration / sample_count - LAG_SAMPLE_INTERVAL
 
 
 async def probe_peer(endpoint: Endpoint, peer: PeerInfo) -> bool:
@@ -64,6 +81,18 @@ class HealthMonitor:
             if verdict is not None and log.verdict is verdict:
                 self._log_warning(verdict)
 
+    async def report_lag(self) -> None:
+        """Measure when a leader may mistake lag for distance: it is new, or has seen a delay."""
+        log = self._log
+        while True:
+            observed = log.term, log.verdict
+            is_lagging = await measure_lag(self._runtime) > BUSY_LAG
+            log.report_lag(is_lagging)
+            if is_lagging:
+                await asyncio.sleep(LAG_CHECK_PERIOD)
+            else:
+                await self._wait_for_change(observed)
+
     async def check_links_periodically(self) -> None:
         """A new learner needs no first check: its leader has just connected to it."""
         has_diverted = self._endpoint.has_diverted
@@ -72,14 +101,20 @@ class HealthMonitor:
             with contextlib.suppress(TimeoutError):
                 async with asyncio.timeout(delay * self._runtime.rng.uniform(0.5, 1.5)):
                     await has_diverted.wait()
+            is_suspected = has_diverted.is_set() or self._link_impairment is not None
             has_diverted.clear()
-            is_conclusive = await self._check_links()
+            is_conclusive = await self._check_links(is_suspected)
             self._update_report()
-            await asyncio.sleep(MIN_LINK_CHECK_PERIOD)
+            if is_suspected:
+                await asyncio.sleep(MIN_LINK_CHECK_PERIOD)
             is_healthy = is_conclusive and self._link_impairment is None
             delay = LINK_CHECK_PERIOD if is_healthy else MIN_LINK_CHECK_PERIOD
 
-    async def _check_links(self) -> bool:
+    async def _wait_for_change(self, observed: tuple[int, Impairment | None]) -> None:
+        log = self._log
+        await log.control_changed.wait_until(lambda: (log.term, log.verdict) != observed)
+
+    async def _check_links(self, is_suspected: bool) -> bool:
         """Return whether the check was conclusive. Several members must agree on a failure."""
         endpoint = self._endpoint
         members = (member.peer for member in self._log.configuration.members)
@@ -91,9 +126,14 @@ class HealthMonitor:
         if not peers or not endpoint.overload.has_spare_capacity():
             return False
         witnesses = self._runtime.rng.sample(peers, min(WITNESS_COUNT, len(peers)))
-        results = [await self._ask_witness(witnesses[0])]
-        if results != [(True, True)]:
-            results += await asyncio.gather(*map(self._ask_witness, witnesses[1:]))
+        first = asyncio.ensure_future(self._ask_witness(witnesses[0]))
+        try:
+            await asyncio.wait([first], timeout=FIRST_WITNESS_TIMEOUT if is_suspected else None)
+            is_healthy = first.done() and first.result() == (True, True)
+            others = () if is_healthy else map(self._ask_witness, witnesses[1:])
+            results = await asyncio.gather(first, *others)
+        finally:
+            first.cancel()
         answers = [result for result in results if result is not None]
         has_inbound, has_outbound = (any(answer[side] for answer in answers) for side in (0, 1))
         if has_inbound and has_outbound:
@@ -109,8 +149,9 @@ class HealthMonitor:
     async def _ask_witness(self, peer: PeerInfo) -> tuple[bool, bool] | None:
         """Return whether new connections from and to `peer` work; None if the open one fails."""
         try:
+            dial_back = self._endpoint.call(peer, DIAL_BACK, None, DIAL_BACK_TIMEOUT)
             has_outbound = await probe_peer(self._endpoint, peer)
-            return await self._endpoint.call(peer, DIAL_BACK, None, 2 * DIAL_TIMEOUT), has_outbound
+            return await dial_back, has_outbound
         except TopicringError:
             return None
 

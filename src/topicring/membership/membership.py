@@ -63,6 +63,7 @@ class Membership:
         self._tasks.spawn(self.liveness.run())
         self._tasks.spawn(self._health.check_links_periodically())
         self._tasks.spawn(self._health.log_verdicts())
+        self._tasks.spawn(self._health.report_lag())
         while self._outcome is None:
             await self._follow_replica()
         if isinstance(self._outcome, Exception):

@@ -91,5 +91,7 @@ GET_FRESH_RECORD: Method[GroupId, RecordReply | Redirect] = Method(
 IS_CURRENT: Method[GroupId, bool] = Method(68, GroupId, bool, may_forward=True)
 # Whether the receiver can open a new connection to the sender.
 DIAL_BACK: Method[None, bool] = Method(66, None, bool)
+# Asks a peer to check its links. Any other receiver passes the request on to that peer.
+CHECK_LINKS: Method[PeerInfo, None] = Method(75, PeerInfo, None)
 MEASURE_LAG: Method[None, float] = Method(67, None, float)
 LOCATE_PEERS: Method[list[str], LocateReply] = Method(69, list[str], LocateReply)

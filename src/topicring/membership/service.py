@@ -1,8 +1,7 @@
 """Routes membership calls to the lifecycle, to the current membership or to its leader."""
 
 from topicring.membership import messages
-from topicring.membership.health import probe_peer
-from topicring.membership.leadership.resigner import measure_lag
+from topicring.membership.health import measure_lag, probe_peer
 from topicring.membership.leadership.tasks import LeaderTasks
 from topicring.membership.lifecycle import MembershipLifecycle
 from topicring.membership.messages import (
@@ -12,7 +11,7 @@ from topicring.membership.messages import (
     RecordReply,
 )
 from topicring.membership.status import CALL_TIMEOUT
-from topicring.model.ring import GroupId, Member, MemberId
+from topicring.model.ring import GroupId, Member, MemberId, PeerInfo
 from topicring.replica.context import ReplicaContext
 from topicring.replica.messages import Redirect
 from topicring.replica.service import ReplicaService
@@ -24,6 +23,7 @@ class MembershipService:
         self, context: ReplicaContext, membership: MembershipLifecycle, replicas: ReplicaService
     ) -> None:
         endpoint = context.endpoint
+        self._endpoint = endpoint
         self._membership = membership
         self._replicas = replicas
         endpoint.register(messages.OFFER_MEMBERSHIP, self._handle_offer)
@@ -34,6 +34,7 @@ class MembershipService:
         endpoint.register(messages.GET_FRESH_RECORD, self._handle_record)
         endpoint.register(messages.IS_CURRENT, self._handle_liveness_probe)
         endpoint.register(messages.DIAL_BACK, lambda _, sender: probe_peer(endpoint, sender.peer))
+        endpoint.register(messages.CHECK_LINKS, self._handle_link_check)
         endpoint.register(messages.MEASURE_LAG, lambda *_: measure_lag(context.runtime))
 
     def _get_leader(self, group_id: GroupId) -> LeaderTasks | None:
@@ -79,6 +80,13 @@ class MembershipService:
     def _handle_removal_notice(self, notice: messages.RemovalNotice, _: Sender) -> None:
         if self._membership.current:
             self._membership.current.handle_removal_notice(notice)
+
+    def _handle_link_check(self, peer: PeerInfo, _: Sender) -> None:
+        endpoint = self._endpoint
+        if peer.name == endpoint.local.name:
+            endpoint.has_diverted.set()
+        elif endpoint.is_connected(peer):
+            endpoint.send(peer, messages.CHECK_LINKS, peer)
 
     def _handle_liveness_probe(self, group_id: GroupId, _: Sender) -> bool:
         replica = self._replicas.get_replica(group_id)

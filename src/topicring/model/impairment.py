@@ -47,8 +47,8 @@ _DESCRIPTIONS = {
         "check its DNS and its limit of open files"
     ),
     Impairment.SLOW_UPLINK: (
-        "it sent writes to its group too slowly to lead it; check its upload bandwidth, and that "
-        "no firewall drops its connections"
+        "it sent writes to its group too slowly to lead it; check its upload bandwidth and "
+        "latency, and that no firewall drops its connections"
     ),
     Impairment.CPU_STARVED: (
         "it got too little CPU time to lead its group; raise its CPU limit to one core, or move "

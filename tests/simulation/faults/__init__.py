@@ -15,6 +15,3 @@ HANDOFF_FAULTS = ("crash", "crash", "pause", "partition", "wipe")
 # TLS never drops, repeats or reorders a frame of an open connection, and peers rely on that.
 _OPTIONAL_FAULTS = ("unreliable_frames",)
 DEFAULT_FAULTS = tuple(name for name in FAULT_NAMES if name not in _OPTIONAL_FAULTS)
-# Beside a leader with one of these faults, a large write can still stall for over 10 s.
-_STALLING_FAULTS = ("cpu_throttle", "mtu_black_hole", "thin_uplink", "cut_link")
-DEFAULT_ISOLATED_FAULTS = tuple(name for name in ISOLATED_FAULTS if name not in _STALLING_FAULTS)

@@ -168,6 +168,8 @@ class Follower:
             read_rate=local.read_rate,
             released_request=lease.released_request,
             reported_impairment=local.reported_impairment,
+            is_lagging=local.is_lagging,
+            write_age=local.observe_write_age(now),
         )
         self._rejection = None
         return status

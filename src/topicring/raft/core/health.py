@@ -5,8 +5,11 @@ opened. Every write waits for every lease holder, so only a healthy member gets 
 
 The judgement is relative. Each delay is measured from the moment at which a voter majority had
 synced the entry, and while half of the members are impaired, the cause is taken to be general: a
-member that delays writes is then not renewed, but none is blamed, revoked or replaced.
+member that delays writes is then not renewed, but none is blamed, revoked or replaced. A member
+may take longer by as much as it is farther from the leader than that majority.
 """
+
+import statistics
 
 from topicring.model.impairment import Impairment
 from topicring.raft.core.local import LocalState
@@ -25,6 +28,7 @@ class HealthEvaluator:
         self._tracker = tracker
         self._majority_index = 0
         self._majority_time = now  # When a voter majority had synced `_majority_index`.
+        self._allowances: dict[Progress, float] = {}  # For the members' distances.
 
     def get_impairment(self, progress: Progress, now: float) -> Impairment | None:
         """Return None if the member is healthy."""
@@ -47,13 +51,20 @@ class HealthEvaluator:
         missing_bytes = local.log.count_bytes(follower.appended_index, majority_index)
         transfer_time = min(missing_bytes / MIN_BYTES_PER_SECOND, _MAX_APPEND_TIME)
         start_time = self._majority_time + transfer_time + local.get_delay_allowance(now)
-        follower.monitor.expect_append(majority_index, start_time, local.timing.max_lag)
+        allowance = self._allowances.get(follower, follower.monitor.distance)
+        follower.monitor.expect_append(majority_index, start_time, allowance, local.timing.max_lag)
+
+    def get_own_delay(self) -> float:
+        """Return the delay that most round trips have gained, which points to the leader."""
+        delays = [each.monitor.get_added_delay() for each in self._tracker.followers.values()]
+        return statistics.median_low(delays) if delays else 0.0
 
     def update_verdicts(self, now: float) -> None:
         """Call before each heartbeat, which tells each member its verdict."""
         local, tracker = self._local, self._tracker
         tracker.own.monitor.reported_impairment = local.reported_impairment
         members = [tracker.own, *tracker.followers.values()]
+        self._update_allowances()
         faults = {}
         for progress in members:
             self._monitor_sync(progress, now)
@@ -65,6 +76,28 @@ class HealthEvaluator:
             is_impaired = verdict is not None or self._is_catching_up(progress)
             progress.monitor.record_verdict(verdict, is_impaired, now)
         local.verdict = tracker.own.monitor.verdict
+
+    def _update_allowances(self) -> None:
+        own, followers = self._tracker.own, self._tracker.followers.values()
+        distances = {follower: self._get_distance(follower) for follower in followers}
+        voter_distances = [0.0 if each is own else distances[each] for each in self._tracker.voters]
+        majority_distance = statistics.median_high(voter_distances or [0.0])
+        self._allowances = {
+            follower: max(0.0, distance - majority_distance)
+            for follower, distance in distances.items()
+        }
+
+    def _get_distance(self, follower: Progress) -> float:
+        """A throttled process can delay every reply alike, so its region's distance applies."""
+        if not follower.monitor.is_lagging:
+            return follower.monitor.distance
+        region = follower.member.peer.region
+        distances = [
+            other.monitor.distance
+            for other in self._tracker.followers.values()
+            if other.member.peer.region == region
+        ]
+        return min(distances)
 
     def _is_catching_up(self, progress: Progress) -> bool:
         return progress is not self._tracker.own and (
@@ -90,9 +123,11 @@ class HealthEvaluator:
             progress.monitor.cancel_sync()  # Silence says nothing about its disk.
             return
         if progress is self._tracker.own:
-            progress.monitor.check_sync(progress.synced_index, now)
+            progress.monitor.check_sync(progress.synced_index, now, is_disk_busy=True)
         else:
-            progress.monitor.check_sync(progress.synced_index, progress.heard_at)
+            # A slow leader or link also delays a sync. A slow disk takes at most two writes for it.
+            is_disk_busy = 2 * progress.monitor.write_age >= timing.max_sync_lag
+            progress.monitor.check_sync(progress.synced_index, progress.heard_at, is_disk_busy)
             index = min(index, progress.appended_index)
         if progress.member.is_voter and progress.synced_index < progress.sync_index:
             index, delay = min(index, progress.sync_index), 0.0

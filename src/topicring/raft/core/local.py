@@ -73,6 +73,9 @@ class LocalState:
         self.clock_offset = 0.0  # How far the local wall clock was ahead of `voter_time`.
         self.verdict: Impairment | None = None  # The last leader's, on this member.
         self.reported_impairment: Impairment | None = None  # What this member has found itself.
+        self.is_lagging = False
+        # When the disk write in progress was first observed: inf before that, None without one.
+        self.write_observed_at: float | None = None
         self._allowance = DecayingValue(_ALLOWANCE_HALF_LIFE)
 
     @property
@@ -115,6 +118,13 @@ class LocalState:
     def get_lease_horizon(self, now: float) -> float:
         """Return the seconds until every lease that this member confirmed has expired."""
         return max(self.leader_heard_at + rules.add_drift(self.timing.lease_duration) - now, 0.0)
+
+    def observe_write_age(self, now: float) -> float:
+        """Return a lower bound on the duration of the disk write in progress."""
+        if self.write_observed_at is None:
+            return 0.0
+        self.write_observed_at = min(self.write_observed_at, now)
+        return now - self.write_observed_at
 
     def set_voter_time(self, voter_time: float) -> None:
         self.voter_time = voter_time

@@ -78,6 +78,8 @@ class Status(_Message, frozen=True, tag=1):
     # If not 0, the sender has no lease, and accepts none for the requests up to this one.
     released_request: int
     reported_impairment: Impairment | None
+    is_lagging: bool  # Its event loop runs late, so its round trips overstate its distance.
+    write_age: float  # Seconds for which its disk has been busy with the current write.
 
 
 class VoteRequest(_Message, frozen=True, tag=2):

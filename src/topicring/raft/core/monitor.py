@@ -9,12 +9,13 @@ from topicring.raft.core.decay import DecayingValue
 # The minimum of recent round trips is taken as the network's share, up to a limit.
 _ROUND_TRIP_SAMPLE_COUNT = 8
 _MAX_ROUND_TRIP = 0.2
+_ADDED_DELAY_SAMPLE_COUNT = 4
 # A member's distance is its least round trip in this period and the previous one. So a member
 # whose process delays most replies is slow, and not distant.
 _DISTANCE_PERIOD = 60.0
 
-# An append is late after that distance plus the tolerance. It adds to a decaying score in
-# proportion to its delay, and 1 at most. The thresholds differ for hysteresis.
+# An append that is late by over the tolerance adds to a decaying score in proportion to its
+# delay, and 1 at most. The thresholds differ for hysteresis.
 _DELAY_TOLERANCE = 0.05
 _DELAY_PER_POINT = 0.15
 _SCORE_HALF_LIFE = 5.0
@@ -31,11 +32,14 @@ class ProgressMonitor:
         self.round_trip = _MAX_ROUND_TRIP
         self.append_index = initial_index  # The index that is being timed, or 0.
         self.reported_impairment: Impairment | None = None
+        self.is_lagging = False
+        self.write_age = 0.0
         self.verdict: Impairment | None = None
         self.impaired_since = math.inf
         self.probation_start = -math.inf  # The last time at which it had a lasting verdict.
         self._round_trips: deque[float] = deque(maxlen=_ROUND_TRIP_SAMPLE_COUNT)
-        self._distances = [_MAX_ROUND_TRIP, _MAX_ROUND_TRIP]
+        self.distance = _MAX_ROUND_TRIP
+        self._least_round_trips = [math.inf, math.inf]
         self._distance_period_end = -math.inf
         self._append_deadline = -math.inf  # The initial catch-up is overdue, but is not scored.
         self._late_at = math.inf
@@ -51,18 +55,23 @@ class ProgressMonitor:
 
     def record_round_trip(self, duration: float, now: float) -> None:
         if now >= self._distance_period_end:
-            self._distances = [self._distances[1], _MAX_ROUND_TRIP]
+            self._least_round_trips = [self._least_round_trips[1], math.inf]
             self._distance_period_end = now + _DISTANCE_PERIOD
-        self._distances[1] = min(self._distances[1], duration)
+        self._least_round_trips[1] = min(self._least_round_trips[1], duration)
+        self.distance = min(_MAX_ROUND_TRIP, *self._least_round_trips)
         self._round_trips.append(duration)
         self.round_trip = min(_MAX_ROUND_TRIP, *self._round_trips)
 
-    def expect_append(self, index: int, start_time: float, max_lag: float) -> None:
+    def get_added_delay(self) -> float:
+        """Return the seconds by which each of the last few round trips exceeded the least."""
+        recent = list(self._round_trips)[-_ADDED_DELAY_SAMPLE_COUNT:]
+        return max(0.0, min(recent) - min(self._least_round_trips)) if recent else 0.0
+
+    def expect_append(self, index: int, start_time: float, allowance: float, limit: float) -> None:
+        """From `start_time`, the append is late after `allowance`, and overdue after `limit`."""
         self.append_index = index
-        self._append_deadline = start_time + max_lag
-        # A throttled process can delay every reply alike, which would pass for distance.
-        is_starved = self.reported_impairment is Impairment.CPU_STARVED
-        self._late_at = start_time + _DELAY_TOLERANCE + (0 if is_starved else min(self._distances))
+        self._append_deadline = start_time + limit
+        self._late_at = start_time + allowance + _DELAY_TOLERANCE
 
     def record_append(self, index: int, now: float) -> None:
         if not 0 < self.append_index <= index:
@@ -81,10 +90,10 @@ class ProgressMonitor:
     def cancel_sync(self) -> None:
         self._sync_deadline = math.inf
 
-    def check_sync(self, synced_index: int, reported_at: float) -> None:
+    def check_sync(self, synced_index: int, reported_at: float, is_disk_busy: bool) -> None:
         if synced_index >= self._sync_index:
             self.cancel_sync()
-        elif reported_at > self._sync_deadline:
+        elif is_disk_busy and reported_at > self._sync_deadline:
             self._slow_disk_until = reported_at + _SLOW_DISK_DURATION
 
     def is_append_late(self, now: float) -> bool:

@@ -164,11 +164,13 @@ class Node:
     def begin_write(self) -> tuple[HardState, list[Entry]]:
         """Return all that is not on disk. One write may be in progress at a time."""
         self._written_hard_state = self.local.hard_state
+        self.local.write_observed_at = math.inf
         return self._written_hard_state, self.local.log.begin_write()
 
     def finish_write(self) -> None:
         self.local.synced_hard_state = self._written_hard_state
         self.local.log.finish_write()
+        self.local.write_observed_at = None
         self._write_deadline = None
 
     def begin_install(self, point: SnapshotPoint, source_term: int) -> bool:

@@ -118,6 +118,8 @@ class Progress:
         self.is_urgent = status.is_urgent
         self.read_rate = status.read_rate
         self.monitor.reported_impairment = status.reported_impairment
+        self.monitor.is_lagging = status.is_lagging
+        self.monitor.write_age = status.write_age
         self.monitor.record_append(status.appended_index, now)
         if status.is_closing:
             self.is_closed = True

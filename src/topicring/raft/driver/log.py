@@ -30,6 +30,7 @@ class MemberHealth:
     impaired_duration: float = 0.0  # Not counting a time in which half of the group was impaired.
     probation_duration: float = math.inf  # Seconds since the end of a lasting impairment.
     reported_impairment: Impairment | None = None
+    is_lagging: bool = False
 
 
 class ReplicatedLog(Driver):
@@ -154,6 +155,14 @@ class ReplicatedLog(Driver):
     def reported_impairment(self, impairment: Impairment | None) -> None:
         self._local.reported_impairment = impairment
 
+    def report_lag(self, is_lagging: bool) -> None:
+        """Tell the leader, with each reply, whether this member's event loop runs late."""
+        self._local.is_lagging = is_lagging
+
+    def get_own_delay(self) -> float:
+        """On the leader, return the seconds that its round trips to most members have gained."""
+        return 0.0 if self._node.leader is None else self._node.leader.health.get_own_delay()
+
     def get_leader_silence(self) -> float:
         if self._node.leader is not None:
             return 0.0
@@ -184,6 +193,7 @@ class ReplicatedLog(Driver):
             impaired_duration=max(0.0, now - monitor.impaired_since),
             probation_duration=now - monitor.probation_start,
             reported_impairment=monitor.reported_impairment,
+            is_lagging=monitor.is_lagging,
         )
 
     def count_unreplicated_bytes(self, index: int) -> int:
