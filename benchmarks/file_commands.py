@@ -10,6 +10,7 @@ import subprocess
 import sys
 import tempfile
 import time
+from pathlib import Path
 
 import numpy as np
 import psutil
@@ -61,16 +62,26 @@ def measure_format(cluster, directory, file_format, row_count):
         raise SystemExit(f"expected {row_count} rows from each command, got {counts}")
 
 
+def measure_changing_import(cluster, directory):
+    """Import a file in which every row's metadata differs from the published one."""
+    path = Path(directory, "changed.jsonl")
+    measure_command(cluster, "jsonl", "export", "--output", str(path))
+    path.write_bytes(path.read_bytes().replace(b"Data set", b"Data set,"))
+    measure_command(cluster, "changed", "import", str(path))
+
+
 def main():
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("row_count", type=int)
-    parser.add_argument("--formats", nargs="+", default=["csv", "tsv", "jsonl", "parquet"])
+    parser.add_argument("--formats", nargs="*", default=["csv", "tsv", "jsonl", "parquet"])
     parser.add_argument("--repeats", type=int, default=1)
     options = parser.parse_args()
     with LocalCluster(peers=5) as cluster, tempfile.TemporaryDirectory() as directory:
         load_descriptors(cluster, options.row_count)
         for file_format in options.formats * options.repeats:
             measure_format(cluster, directory, file_format, options.row_count)
+        for _ in range(options.repeats):
+            measure_changing_import(cluster, directory)
 
 
 if __name__ == "__main__":

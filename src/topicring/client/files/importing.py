@@ -78,15 +78,17 @@ class _Comparison:
         if self._listing is None and self._are_queries_cheaper(len(indices)):
             self._compare_by_queries(indices)
             return indices
-        published = self._start_listing().wait_for_table(on_progress)
+        listing = self._start_listing()
+        published = listing.wait_for_table(on_progress)
         matches = published.find_identical_rows(self._rows, indices)
         is_new = matches == NO_MATCH
         is_changed = ~is_new
         old_hashes = published.hashes["metadata"][matches[~is_new]]
         is_changed[~is_new] = self._rows.hashes["metadata"][indices[~is_new]] != old_hashes
-        old_rows = published.read_rows(matches[is_changed])
-        for row, old_row in zip(self._rows.read_rows(indices[is_changed]), old_rows, strict=True):
-            self._add_replacement(row, msgspec.json.decode(old_row.metadata))
+        changed_rows = self._rows.read_rows(indices[is_changed])
+        for row, match in zip(changed_rows, matches[is_changed], strict=True):
+            if not listing.field_names <= msgspec.json.decode(row.metadata).keys():
+                self._add_replacement(row, msgspec.json.decode(published.read_row(match).metadata))
         return indices[is_new | is_changed] if self._is_readable_data_durable() else indices
 
     def _is_readable_data_durable(self) -> bool:

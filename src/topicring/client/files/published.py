@@ -22,6 +22,7 @@ class BackgroundListing:
 
     def __init__(self, client: Client, publisher: str | None) -> None:
         self.publisher = publisher
+        self.field_names: set[str] = set()  # Of all listed metadata. Complete with the table.
         self._table = RowTable()
         # Without it, a write could reach another file that reuses the closed file descriptor.
         self._close_lock = threading.Lock()
@@ -48,10 +49,12 @@ class BackgroundListing:
 
     def _fill_table(self, client: Client) -> None:
         try:
-            rows = map(_convert_descriptor, client.list_descriptors(publisher=self.publisher))
-            while batch := list(itertools.islice(rows, _BATCH_ROW_COUNT)):
+            descriptors = client.list_descriptors(publisher=self.publisher)
+            while batch := list(itertools.islice(descriptors, _BATCH_ROW_COUNT)):
+                self.field_names.update(*[item.metadata for item in batch])
+                rows = list(map(_convert_descriptor, batch))
                 with self._close_lock:
-                    self._table.append_rows(batch)
+                    self._table.append_rows(rows)
         except Exception as error:
             self._completion.set_exception(error)
         else:
