@@ -61,6 +61,14 @@ def bind_on_first_call(kernel: F) -> F:
     return cast(F, call_kernel)
 
 
+def find_cold_cache(kernel: Callable[..., Any]) -> Path | None:
+    """Return the cache directory of `kernel`, unless it has none or has been compiled."""
+    cache = cast(Any, kernel)._cache
+    if not isinstance(cache, _KernelCache) or cast(Any, kernel).signatures:
+        return None
+    return None if cache._cache_file._load_index() else Path(cache.cache_path)
+
+
 @functools.cache
 def _warn_about_missing_cache() -> None:
     # The temporary directory is no fallback: another user could put machine code there.

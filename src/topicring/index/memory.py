@@ -11,19 +11,21 @@ import numpy as np
 from topicring.index.columns import Bytes
 
 _MIN_MAPPING_BYTES = 128 << 10
+_MAX_TEMPORARY_HEAP_BYTES = 1 << 20
 _HUGE_PAGE_BYTES = 2 << 20
 # The kernel frees about 5 MiB of small pages in a millisecond.
 _MAX_INLINE_RELEASE_BYTES = 8 << 20
 _RELEASE_PAUSE = 0.0002
 
 
-def allocate_memory(byte_count: int, dense_bytes: int = 0) -> Bytes:
+def allocate_memory(byte_count: int, dense_bytes: int = 0, *, is_temporary: bool = False) -> Bytes:
     """Return zeroed memory, of which the caller will write at least the first `dense_bytes`.
 
     A large allocation gets its own mapping: unlike the C heap, that returns to the operating
     system when freed, and its unwritten pages cost nothing. Huge pages save a search TLB misses.
+    The heap serves more if `is_temporary`, because its pages are reused without faults.
     """
-    if byte_count < _MIN_MAPPING_BYTES:
+    if byte_count < (_MAX_TEMPORARY_HEAP_BYTES if is_temporary else _MIN_MAPPING_BYTES):
         return np.zeros(byte_count, np.uint8)
     # Linux aligns a mapping for huge pages only if its length is a multiple of their size.
     length = -(-byte_count // _HUGE_PAGE_BYTES) * _HUGE_PAGE_BYTES

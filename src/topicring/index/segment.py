@@ -72,7 +72,7 @@ class Segment:
     def __init__(self, row_count: int, dimensions: int, payload_bytes: int) -> None:
         """Allocate a segment. The caller writes its rows and then calls `build_tree`."""
         offsets = compute_column_offsets(row_count, dimensions, payload_bytes)
-        memory = allocate_memory(offsets.item(-1), dense_bytes=offsets.item(-2))
+        memory = allocate_memory(offsets.item(-1), offsets.item(-2), is_temporary=True)
         self.dimensions = dimensions
         self.payload_bytes = payload_bytes  # Uncompressed, deleted rows included.
         self.states: Bytes = np.zeros(row_count, np.uint8)
@@ -95,7 +95,9 @@ class Segment:
         return segment
 
     def build_tree(self) -> None:
-        order_rows(self.columns, allocate_memory(8 * len(self.states)).view(np.int64))
+        order_rows(
+            self.columns, allocate_memory(8 * len(self.states), is_temporary=True).view(np.int64)
+        )
         encode_nodes(self.columns)
 
     @property
