@@ -13,8 +13,10 @@ from tests.simulation.run import apply_load, run_scenario
 from tests.simulation.scenario import build_plain_scenario
 from tests.simulation.script import define_script_test, run_script
 from tests.simulation.workload import Workload
+from topicring.membership.messages import RemovalNotice
 from topicring.model.errors import TopicringError
 from topicring.raft.core.node import Node
+from topicring.raft.core.state import Lineage, Recovery
 
 
 def get_voters(controller):
@@ -292,3 +294,13 @@ def test_old_disks_of_the_founders_leave_the_newest_copy_intact(restored_count, 
         assert not exchange.counters["fatal_exits"]
 
     run_scenario(build_plain_scenario(peer_count=8), script=restore_founders)
+
+
+@define_script_test(5)
+async def test_removal_notice_from_a_fork_without_the_acknowledged_writes_is_ignored(controller):
+    _, node, *_ = get_voters(controller)
+    replica, fork = node.replica, Lineage((Recovery(2, 1),), last_index=2, acknowledged_index=1)
+    notice = RemovalNotice(replica.identity.group_id, replica.identity.member_id, lineage=fork)
+    node.process.call_soon(node.peer.membership.current.handle_removal_notice, notice)
+    await asyncio.sleep(1)
+    assert node.replica is replica

@@ -88,3 +88,17 @@ async def test_leave_of_an_empty_peer_that_cannot_reach_the_ring_is_refused(cont
         await controller.exchange.wait_until(lambda: leaving.peer, poll_interval=0.001)
         await asyncio.wait_for(leaving.leave(), 10)
         assert leaving.is_running
+
+
+@define_script_test(4)
+async def test_removed_voter_deletes_no_copy_while_the_group_has_only_two_others(controller):
+    leader, _, failed, leaving = controller.get_voters(controller.get_group_ids()[0])
+    log, drive = leader.replica.log, leaving.drive
+    leave = asyncio.create_task(leaving.leave())
+    await controller.exchange.wait_until(
+        lambda: log.latest_configuration.is_joint, poll_interval=0.0005
+    )
+    failed.kill()
+    await leave
+    assert drive.image.quarantined
+    failed.start()

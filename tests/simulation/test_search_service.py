@@ -1,8 +1,10 @@
+import asyncio
 import math
 
 from tests.simulation.script import define_script_test
 from topicring.curve.interval import KEY_SPACE, Interval, increment_key
-from topicring.replica.messages import SEARCH, Redirect, SearchRequest
+from topicring.replica.commands import Write
+from topicring.replica.messages import SCAN, SEARCH, Redirect, ScanRequest, SearchRequest
 
 
 @define_script_test(5, 5)
@@ -29,3 +31,30 @@ async def test_reply_names_its_interval_unless_it_answers_every_requested_key(co
     assert [record.group_id for record in outdated.records] == [own_id]
     foreign = await caller.process.run(search_interval(controller.get_interval(other_id)))
     assert isinstance(foreign, Redirect)
+
+
+async def scan_replica(caller, reader, interval):
+    async def call_reader():
+        request = ScanRequest(interval, 1000, None, None, 1.0)
+        return await caller.peer.endpoint.call(reader.info, SCAN, request, 5.0)
+
+    return await caller.process.run(call_reader())
+
+
+@define_script_test(5, 5)
+async def test_scan_that_starts_before_the_owned_keys_is_redirected(controller):
+    low, high = (controller.get_voters(each)[0] for each in controller.get_group_ids())
+    assert isinstance(await scan_replica(low, high, KEY_SPACE), Redirect)
+
+
+@define_script_test(5)
+async def test_leased_reply_has_its_deadline_after_waiting_for_a_pending_write(controller):
+    leader, reader, *_ = voters = controller.get_voters(*controller.get_group_ids())
+    for node in voters:
+        node.drive.mean_latency = 0.05
+    write = asyncio.create_task(controller.update_key(controller.get_key(KEY_SPACE), leader))
+    await controller.wait_for_step(Write, "appended", reader)
+    reply = await scan_replica(reader, reader, KEY_SPACE)
+    assert not reader.replica.machine.pending
+    assert reply.lease.deadline < math.inf
+    await write

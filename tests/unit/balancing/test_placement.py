@@ -252,6 +252,7 @@ def test_donation_prefers_a_region_that_the_target_lacks_and_the_donor_keeps():
 def test_successor_is_a_healthy_caught_up_voter():
     states = build_states("aaaaaa", silences={1: 10.0, 4: 1.0}, leaving=[2], lagging=[3])
     assert list_successors(states, LEADER_ID) == [4]
+    assert list_successors(states[:4], LEADER_ID) == []
     states = build_states("aaa", silences={2: 1.0})
     states[1] = dataclasses.replace(states[1], avoids_leading=True)
     assert list_successors(states, LEADER_ID) == [2, 1]

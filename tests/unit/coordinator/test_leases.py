@@ -33,6 +33,7 @@ class LeasedExchange(FakeExchange):
         super().__init__(**options)
         self.deadline = NOW + 2
         self.wall_times = {}  # By name; None for a peer that gives no reading.
+        self.expired_names = ()  # Their replies carry a deadline that has passed.
         self.witnesses = [
             PeerInfo(name, f"{name}:1", name, "west", name)
             for name in (f"witness-{index}" for index in range(witness_count))
@@ -79,7 +80,8 @@ class LeasedExchange(FakeExchange):
             return self._read_clock(peer)
         reply = super()._handle_call(peer, method, request)
         if not request.is_quorum_read:
-            reply.lease = LeaseClaim(self.deadline, self._read_clock(peer))
+            deadline = NOW if peer.name in self.expired_names else self.deadline
+            reply.lease = LeaseClaim(deadline, self._read_clock(peer))
         return reply
 
 
@@ -100,6 +102,14 @@ async def test_readings_of_the_first_round_serve_all_later_ones():
     )
     assert len(rows) == len(exchange.keys)
     assert exchange.get_quorum_flags() == [False] * 8 and len(exchange.get_witness_names()) == 1
+
+
+@run_in_virtual_time
+async def test_lease_of_a_later_round_is_checked_against_the_readings_of_the_first():
+    exchange = LeasedExchange()
+    exchange.expired_names = exchange.get_names(7)
+    await exchange.create_coordinator().list_descriptors(KEY_SPACE_START, 10_000, None, None, 5.0)
+    assert exchange.get_quorum_flags() == [False] * 8 + [True]
 
 
 @pytest.mark.parametrize("correct_name", ["local", "replica", "witness"])

@@ -169,6 +169,13 @@ def test_reader_honours_pending_release_until_it_is_truncated(source):
     assert find_readable_interval(source.state, pending) == source.state.interval
 
 
+def test_reader_serves_no_key_while_both_begin_and_release_are_pending():
+    group = Group(Interval(KEY_SPACE_START, MOVED.end), generation=3)
+    for step in (steps.Begin(7, HANDOFF), steps.Freeze(7), steps.Commit(7), RELEASE):
+        group.append_command(step)
+    assert find_readable_interval(group.state, group.machine.pending.values()) is None
+
+
 def test_reader_waits_only_for_pending_write_that_changes_its_answer():
     request = SearchRequest(
         ROWS.vectors[10].tobytes(), 1, math.inf, KEY_SPACE.start, KEY_SPACE.end, 1, 1, 1.0

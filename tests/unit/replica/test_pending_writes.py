@@ -52,3 +52,14 @@ def test_listing_of_a_source_waits_for_its_new_row():
     group = create_group(build_registration(2, generate_rows(1, seed=2)))
     assert scan_rows(group, KEY_SPACE, source="source-0") is None
     assert scan_rows(group, KEY_SPACE, source="source-1") is not None
+
+
+def test_search_with_fewer_than_k_hits_waits_for_a_registration_beyond_its_last_hit():
+    group = Group()
+    group.apply_command(build_registration(1, ROWS.slice(0, 1)))
+    group.append_command(build_registration(2, ROWS.slice(1, 2)))
+    for k, is_waiting in [(1, False), (2, True)]:
+        vector = ROWS.vectors[0].tobytes()
+        request = SearchRequest(vector, k, math.inf, KEY_SPACE.start, KEY_SPACE.end, 0, 0, 1.0)
+        hits = search_table(group.state, group.machine.pending.values(), request, KEY_SPACE)
+        assert (hits is None) == is_waiting

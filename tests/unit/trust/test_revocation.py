@@ -1,9 +1,11 @@
 import itertools
 from concurrent.futures import ThreadPoolExecutor
+from unittest import mock
 
 import pytest
 
-from topicring.model.errors import InvalidRequestError, UnauthenticatedError
+from topicring.model.errors import InvalidRequestError, UnauthenticatedError, UnavailableError
+from topicring.server.revocations import RevocationEnforcer
 from topicring.trust.revocation import RevocationList, RevocationSet
 
 
@@ -13,6 +15,22 @@ def test_version_rises_only_when_the_list_changes(authority):
     authority.revoke(token_ids=["a"])
     received = authority.issue_peer("oslo").verify_revocations(authority.read_signed_revocations())
     assert received == RevocationList(2, frozenset({"a"}), frozenset({"bergen"}))
+
+
+def test_revoked_peer_stays_revoked_after_later_revocations(authority):
+    authority.revoke(peer_names=["bergen"])
+    authority.revoke(token_ids=["a"])
+    assert authority.revoke(peer_names=["alta"]).peer_names == {"alta", "bergen"}
+
+
+async def test_peer_confirms_no_revocation_that_it_could_not_store(authority):
+    credentials, endpoint = authority.issue_peer("oslo"), mock.Mock()
+    gossip = mock.Mock(flush_state=mock.AsyncMock(side_effect=UnavailableError("disk failure")))
+    RevocationEnforcer(credentials, credentials.create_token_verifier(), endpoint, gossip)
+    _, handle_offer = endpoint.register.call_args.args
+    authority.revoke(token_ids=["a"])
+    with pytest.raises(UnavailableError, match="disk failure"):
+        await handle_offer([authority.read_signed_revocations()], None)
 
 
 def test_concurrent_revocations_are_all_kept(authority):

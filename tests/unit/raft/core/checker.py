@@ -35,6 +35,7 @@ class Checker:
         self._check_log_matching(log)
         commit_index = self.commit_index
         self._check_commits(server)
+        assert self._has_committed(log, server.local.acknowledged_index), "acknowledged, but absent"
         if server.node.leader is not None:
             self._check_leader(server)
         for holder in self._group.running if self.commit_index > commit_index else [server]:

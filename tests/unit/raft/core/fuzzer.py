@@ -36,7 +36,14 @@ class Fuzzer:
         return Group(max(self._min_voter_count, 3), seed % 3, seed, max_drift=MAX_CLOCK_DRIFT)
 
     def run(self):
-        group, rng = self.group.start(), self._rng
+        group = self.group.start()
+        self._run_faults()
+        group.counters.update(terms=len(group.checker.leaders), commits=group.checker.commit_index)
+        group.counters["recoveries"] = len(group.leader.log.configuration.settings.recoveries)
+        return group.counters
+
+    def _run_faults(self):
+        group, rng = self.group, self._rng
         # Each seed uses a few actions heavily, which reaches deeper states than an even mix.
         actions = [getattr(self, name) for name in dir(self) if name.startswith("_do_")]
         weights = [rng.random() ** 3 for _ in actions]
@@ -50,9 +57,6 @@ class Fuzzer:
             self._start_admitted_members()
             group.run_for(rng.expovariate(1 / mean_interval))
         self._check_liveness()
-        group.counters.update(terms=len(group.checker.leaders), commits=group.checker.commit_index)
-        group.counters["recoveries"] = len(group.leader.log.configuration.settings.recoveries)
-        return group.counters
 
     def _check_liveness(self):
         group = self.group
@@ -273,6 +277,30 @@ class Fuzzer:
         self.group.get_delays = get_delays
 
 
+class RotatingFuzzer(Fuzzer):
+    """Once the group is repaired, the disks of other members fail, including later ones."""
+
+    def _run_faults(self):
+        group = self.group
+        for _ in range(3):
+            super()._run_faults()
+            self._sync_all_members()
+            # The fault model counts the faults since the oldest copy that is restored.
+            member_ids = {member.id for member in group.leader.log.configuration.members}
+            for server in list(group.servers.values()):
+                del server.images[:-1]
+                if server.member_id not in member_ids:
+                    group.servers.pop(server.id).crash()
+            servers, faulty_count = list(group.servers.values()), len(self._faulty_servers)
+            self._faulty_servers, self._clones = self._rng.sample(servers, faulty_count), {}
+
+    def _sync_all_members(self):
+        leader = self.group.leader
+        leader.node.leader.append_probe(leader.now)
+        leader.advance()
+        self.group.run_for(1.0)
+
+
 class StreamFuzzer(Fuzzer):
     """Steady writes on a fast network, where syncs are selected and notifications deferred."""
 
@@ -374,5 +402,5 @@ def run_seeds(seeds, fuzzer_class=Fuzzer):
 
 
 if __name__ == "__main__":
-    for fuzzer_class in (Fuzzer, StreamFuzzer, ClockFuzzer):
+    for fuzzer_class in (Fuzzer, RotatingFuzzer, StreamFuzzer, ClockFuzzer):
         print(dict(run_seeds(range(int(sys.argv[1]), int(sys.argv[2]) + 1), fuzzer_class)))

@@ -170,3 +170,11 @@ def test_leader_crash_during_a_write_leaves_no_lease_gap_at_low_latency(step):
     group[1].propose()
     group[1].crash()
     assert not group.run_for(10, lambda: not all(server.has_lease for server in group.running))
+
+
+def test_candidate_leads_only_once_its_own_vote_is_on_disk():
+    group = Group(3).start()
+    group.run_for(0.1)
+    group[2].sync_delay = 0.5
+    group[1].transfer_leadership(2)
+    assert group.run_until(lambda: group[2].node.leader) > 0.5

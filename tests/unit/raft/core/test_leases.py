@@ -1,8 +1,10 @@
+import math
+
 import pytest
 
 from tests.unit.raft.core.group import TIMING, Group
 from topicring.model.ring import MAX_CLOCK_DRIFT
-from topicring.raft.core.messages import Append, Status
+from topicring.raft.core.messages import Append, Grant, Status, TimeoutNow
 
 
 def test_commit_waits_for_an_unreachable_lease_holder():
@@ -44,6 +46,30 @@ def test_new_leader_honours_the_lease_of_the_deposed_leader(is_one_host):
     group.isolate_members(1)
     group.run_until(lambda: group.leader not in (None, group[1]))
     assert not group[1].has_lease
+
+
+def test_deposed_leader_reports_the_leases_that_it_confirmed_in_its_vote():
+    group = Group(3, 1).start()
+    group.isolate_members(2)
+    group.run_for(2 * TIMING.lease_duration)
+    group.heal_partitions()
+    group.isolate_members(3, 4)
+    group[2].deliver_message(1, TimeoutNow(group[2].local.term))
+    group.run_until(lambda: group[2].is_leader)
+    assert not group[4].has_lease
+
+
+def test_grant_of_an_earlier_term_does_not_become_usable_under_a_new_leader():
+    group = Group(3, 1).start()
+    holder, last_index = group[4], group[1].log.last_index
+    group.intercept_messages(lambda _, receiver, m: receiver == 4 and getattr(m, "grant", None))
+    group.run_until(lambda: not holder.has_lease)
+    lease = holder.local.lease
+    grant = Grant(lease.refresh_request(holder.now), last_index + 1, True, math.inf)
+    lease.add_grant(grant, last_index)
+    group[1].transfer_leadership(2)
+    group.run_until(lambda: holder.log.last_index > last_index, timeout=0.1)
+    assert not holder.has_lease
 
 
 def test_deposed_leader_cannot_grant_with_replayed_replies():

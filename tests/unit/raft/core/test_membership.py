@@ -142,6 +142,16 @@ def test_replacement_passes_through_a_joint_configuration():
     assert group[1].log.configuration.get_voter_sets() == [(1, 2, 3, 4, 6)]
 
 
+def test_new_voter_supplies_the_third_copy_only_once_it_has_synced_its_promotion():
+    group = Group(3, 1).start()
+    group[3].sync_delay = 100.0
+    leader, index = group[1].node.leader, group[1].propose()
+    group.run_until(lambda: leader.tracker.followers[4].synced_index >= index)
+    group[4].sync_delay = 2.0
+    replace_voter(group[1], 3, 4)
+    assert group.run_until(lambda: leader.durable_index >= index) > 2
+
+
 def test_replacement_survives_the_failure_of_the_new_voter_and_one_more():
     group = Group(5, 1).start()
     for member_id in (4, 5, 6):

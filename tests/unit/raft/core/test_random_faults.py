@@ -1,6 +1,6 @@
 import pytest
 
-from tests.unit.raft.core.fuzzer import ClockFuzzer, StreamFuzzer, run_seeds
+from tests.unit.raft.core.fuzzer import ClockFuzzer, RotatingFuzzer, StreamFuzzer, run_seeds
 
 
 @pytest.mark.parametrize("first_seed", range(0, 240, 60))
@@ -16,6 +16,11 @@ def test_group_is_safe_under_random_faults_and_live_afterwards(first_seed):
         "recoveries",
     )
     assert min(counters[name] for name in names) > 20
+
+
+def test_disks_of_different_members_may_fail_one_repair_after_another():
+    counters = run_seeds(range(8), RotatingFuzzer)
+    assert min(counters[name] for name in ("rollbacks", "clones", "lost_disks")) > 5
 
 
 def test_faulty_clocks_cause_no_stale_lease():

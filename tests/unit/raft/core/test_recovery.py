@@ -211,3 +211,26 @@ def test_member_gives_up_an_applied_entry_that_two_lost_disks_took_with_them():
     group.run_until(lambda: group[1].is_leader, timeout=30)
     group.heal_partitions()
     group.run_until(lambda: not group[4].has_copy)
+
+
+def test_vacant_slots_count_toward_the_size_of_a_majority():
+    group = Group().start()
+    group.run_for(0.1)
+    reboot_members(group, *group.servers)
+    for member_id in (1, 2):
+        group[member_id].lose_copy()
+    group.run_until(lambda: group.leader)
+    leader = group.leader
+    assert len(leader.log.configuration.settings.vacant_ids) == 2
+    next(server for server in group.running if server is not leader).sync_delay = 2.0
+    index = leader.propose()
+    assert group.run_until(lambda: leader.log.commit_index >= index) > 2
+
+
+def test_recovery_with_an_elector_on_another_host_ends_the_one_host_mode():
+    group = Group(4).start()
+    group.run_for(0.1)
+    group[4].peer = replace(group[4].peer, host="other", boot_id="other")
+    reboot_members(group, *group.servers)
+    group.run_until(lambda: group.leader)
+    assert not group.run_for(5, lambda: any(server.has_lease for server in group.running))

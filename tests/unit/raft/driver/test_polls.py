@@ -72,3 +72,19 @@ async def test_closing_the_log_fails_its_polls(cluster):
     await asyncio.sleep(0.001)
     await reader.process.run(reader.log.close())
     assert [str(error) for error in await reads] == ["the replica was closed"] * 2
+
+
+@run_in_simulation
+async def test_new_id_does_not_answer_a_poll_for_the_old_id_of_its_peer(cluster):
+    await cluster.found_group()
+    old_image = cluster[3].drive.image
+    cluster.fabric.add_partition(partition := Partition(frozenset({"p4", "p5"})))
+    await cluster[1].propose(b"missed")
+    for member_id in (1, 2, 3):
+        cluster[member_id].process.kill()
+    cluster[3].drive.restore(old_image)
+    await cluster[3].start()
+    cluster.fabric.remove_partition(partition)
+    await asyncio.sleep(10)
+    with pytest.raises(UnavailableError, match="no majority"):
+        await cluster[5].poll_voters()

@@ -19,8 +19,9 @@ async def test_checkpoints_are_amortised_and_restore_the_state(cluster):
         await asyncio.sleep(0.05)
     # The founder's, then one after 4 to 12 MiB, and others after a growth by half or more.
     indices = sorted(snapshot_indices)[1:]
-    assert len(indices) >= 2
-    assert all(later >= 1.4 * earlier for earlier, later in itertools.pairwise(indices))
+    assert len(indices) >= 2 and 4 <= indices[0] - 2 <= 12
+    for earlier, later in itertools.pairwise(indices):
+        assert 1.4 * earlier <= later <= earlier + 1.5 * max(earlier, 8)
     await cluster[2].restart()
     assert cluster[2].log.applied_index == max(snapshot_indices)
     await cluster.wait_until_converged()

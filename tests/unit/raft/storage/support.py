@@ -1,7 +1,13 @@
 import contextlib
 import random
 
+from topicring.model.ring import Member, PeerInfo
+from topicring.raft.core.local import LocalState
+from topicring.raft.core.log import EntryLog
+from topicring.raft.core.node import Node
 from topicring.raft.core.state import Configuration, Entry, HardState, SnapshotPoint
+from topicring.raft.core.timing import Timing
+from topicring.raft.driver.writer import LogWriter
 from topicring.raft.storage.disk import Identity, Snapshot
 from topicring.raft.storage.sqlite_disk import SqliteDisk
 
@@ -40,3 +46,23 @@ async def create_replica(disk):
     await disk.create(IDENTITY, HardState(1), build_snapshot(1))
     await disk.append(HardState(1), build_entries(2, 12))
     return HardState(1), build_snapshot(1), build_entries(2, 12)
+
+
+async def create_writer(disk, on_written=lambda: None):
+    """Store a new follower. Return its `LocalState` and its `LogWriter`."""
+    voter = Member(IDENTITY.member_id + 1, PeerInfo("leader", "", "", ""), is_voter=True)
+    configuration = Configuration(1, (voter,))
+    await disk.create(IDENTITY, HardState(1), Snapshot(SnapshotPoint(1, 1, configuration), []))
+    stored = await disk.load()
+    log = EntryLog(stored.snapshot.point, [])
+    local = LocalState(
+        IDENTITY.member_id,
+        stored.hard_state,
+        log,
+        Timing(),
+        random.Random(1),
+        lambda: 0.0,
+        0.0,
+        peer=PeerInfo("follower", "", "", ""),
+    )
+    return local, LogWriter(disk, stored, Node(local, 0.0), on_written, print)

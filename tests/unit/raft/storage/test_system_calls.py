@@ -151,3 +151,10 @@ def test_watermark_is_never_ahead_of_the_disk(steps):
 def test_checkpoint_starts_after_the_sync_of_its_entries(steps):
     assert not [name for _, name in list_calls_before(steps, "sync") if "snapshot" in name]
     assert ("rename", "snapshot-2.tmp") in list_calls_before(steps, "checkpoint")
+
+
+def test_load_syncs_what_a_killed_process_may_have_left_unsynced(steps):
+    data_directory = select_steps(steps, "rename", "replica-1.tmp")[0].call.path.parent
+    calls = list_calls_before(steps, "restart")
+    assert ("sync", data_directory.name) in calls
+    assert ("sync", "log.sqlite-wal") in calls

@@ -2,19 +2,19 @@
 
 import asyncio
 import os
-import random
 import sys
 from pathlib import Path
 
-from tests.unit.raft.storage.support import IDENTITY, build_entries, build_snapshot, open_disk
-from topicring.model.ring import Member, PeerInfo
-from topicring.raft.core.local import LocalState
-from topicring.raft.core.log import EntryLog
-from topicring.raft.core.node import Node
-from topicring.raft.core.state import Configuration, HardState, SnapshotPoint
-from topicring.raft.core.timing import Timing
-from topicring.raft.driver.writer import LogWriter
+from tests.unit.raft.storage.support import (
+    IDENTITY,
+    build_entries,
+    build_snapshot,
+    create_writer,
+    open_disk,
+)
+from topicring.raft.core.state import HardState
 from topicring.raft.storage.disk import Snapshot
+from topicring.raft.storage.replica_store import ReplicaStore
 
 MARK_PREFIX = "/acknowledged/"
 
@@ -25,26 +25,26 @@ def mark_acknowledgement(name):
 
 async def checkpoint_unsynced_entries(disk):
     """A follower may apply an entry before its own disk has it."""
-    voter = Member(IDENTITY.member_id + 1, PeerInfo("leader", "", "", ""), is_voter=True)
-    configuration = Configuration(1, (voter,))
-    await disk.create(IDENTITY, HardState(1), Snapshot(SnapshotPoint(1, 1, configuration), []))
-    stored = await disk.load()
+    local, writer = await create_writer(disk, lambda: mark_acknowledgement("sync"))
     mark_acknowledgement("load")
-    log = EntryLog(stored.snapshot.point, [])
-    local = LocalState(
-        IDENTITY.member_id,
-        stored.hard_state,
-        log,
-        Timing(),
-        random.Random(1),
-        lambda: 0.0,
-        0.0,
-        peer=PeerInfo("follower", "", "", ""),
-    )
-    writer = LogWriter(disk, stored, Node(local, 0.0), lambda: mark_acknowledgement("sync"), print)
+    log = local.log
     log.append(build_entries(2, 5))
     await writer.save_checkpoint(Snapshot(log.get_point(4), [b"state"]))
     mark_acknowledgement("checkpoint")
+
+
+def restart_after_kill(directory):
+    """A process may end between a write and its sync."""
+    store = ReplicaStore(directory)
+    if not os.fork():
+        store.create(IDENTITY, HardState(1), build_snapshot(1))
+        store.append(HardState(1), build_entries(2, 3))
+        os._exit(0)
+    os.wait()
+    mark_acknowledgement("kill")
+    store.load()
+    mark_acknowledgement("restart")
+    store.delete()
 
 
 async def run_writes(directory):
@@ -68,4 +68,5 @@ async def run_writes(directory):
 
 
 if __name__ == "__main__":
+    restart_after_kill(Path(sys.argv[1]))
     asyncio.run(run_writes(Path(sys.argv[1])))
