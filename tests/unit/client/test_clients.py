@@ -223,8 +223,8 @@ def test_deletion_with_a_lost_response_stays_unknown(client, server, monkeypatch
     descriptor_id = client.register([1, 2, 3], "s")
     run_operation = HttpServer._run_operation
 
-    async def drop_response(self, operation, request):
-        response = await run_operation(self, operation, request)
+    async def drop_response(self, operation, request, connection):
+        response = await run_operation(self, operation, request, connection)
         server.coordinator.error = topicring.RequestExpiredError("too old")
         request.transport.abort()
         return response

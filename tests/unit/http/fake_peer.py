@@ -170,8 +170,8 @@ def serve_peer(peer, verifier, ssl_context=None, is_behind_tls_proxy=False):
         yield server.port
     finally:
         asyncio.run_coroutine_threadsafe(server.close(), loop).result()
+        # aiohttp waits for the rest of a refused body even after its connection has closed.
+        asyncio.run_coroutine_threadsafe(cancel_tasks(asyncio.all_tasks(loop)), loop).result()
         loop.call_soon_threadsafe(loop.stop)
         thread.join()
-        # aiohttp waits for the rest of a refused body even after its connection has closed.
-        loop.run_until_complete(cancel_tasks(asyncio.all_tasks(loop)))
         loop.close()
