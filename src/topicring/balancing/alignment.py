@@ -12,7 +12,7 @@ from typing import NamedTuple
 
 import numpy as np
 
-from topicring.balancing.ranges import is_oversized
+from topicring.balancing.ranges import FILL_RATIO, is_oversized
 from topicring.balancing.view import RingView
 from topicring.curve.tiles import MAX_TILE_RATIO, Tiles
 
@@ -90,7 +90,8 @@ def _limit_moves(
     rows_below_goals = np.interp(
         goal_positions, list(map(tiles.compute_position, edges)), rows_below
     )
-    if is_oversized(view, np.diff(rows_below_goals).max(), MAX_ESTIMATED_RATIO):
+    estimated_sizes = np.diff(rows_below_goals)
+    if is_oversized(view, estimated_sizes.max(), MAX_ESTIMATED_RATIO):
         return
     distances, mean_size = np.abs(rows_below_goals - rows_below), view.mean_size
     goals = tiles.compute_boundaries(view.range_count)
@@ -102,8 +103,13 @@ def _limit_moves(
             continue
         distance = distances[max(index, target)]
         spare_count = view.sizes[index] - MIN_SOURCE_RATIO * mean_size
-        room = min(spare_count, MAX_TILE_RATIO * mean_size - view.sizes[target])
-        step = min(spare_count, MAX_STEP_FILL_RATIO * mean_size - view.sizes[target])
+        # Balancing would push rows out again that fill a range beyond FILL_RATIO, if that range
+        # holds the excess of another tile, or its own tile is too large.
+        has_excess = edges[target] < goals[target] or edges[target + 1] > goals[target + 1]
+        is_too_large = estimated_sizes[target] > MAX_TILE_RATIO * mean_size
+        ratio = FILL_RATIO if has_excess or is_too_large else MAX_TILE_RATIO
+        room = min(spare_count, ratio * mean_size - view.sizes[target])
+        step = min(room, MAX_STEP_FILL_RATIO * mean_size - view.sizes[target])
         if step >= MIN_STEP_RATIO * mean_size:
             yield AlignmentShift(target, goal, room, step)
         elif distance <= room + MIN_STEP_RATIO * mean_size and room > 0:

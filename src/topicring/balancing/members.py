@@ -85,6 +85,8 @@ class MemberQuotas:
             self.for_load.append(compute_quota(rate - deviation, ratio, size_quota, MAX_GROUP_SIZE))
             self.retained.append(compute_quota(rate + deviation, DONOR_QUERY_RATIO, size_quota))
         self.even = [math.ceil(mean_count * count) for count in pieces]
+        if plan.expected_shares:
+            self.even = [math.ceil(view.peer_count * share) for share in plan.expected_shares]
         limit = highest if view.has_data else math.ceil(MAX_EMPTY_MEMBER_RATIO * mean_count)
         limit = min(limit, round(MAX_LARGE_MEMBER_RATIO * max(MAX_GROUP_SIZE, mean_count)))
         self.limits = [

@@ -54,6 +54,8 @@ class RangePlan:
     piece_counts: list[int]  # For each range, the number of ranges that it should become.
     merge_targets: dict[int, int] = field(default_factory=dict)  # By the index of the source.
     shifts: dict[int, tuple[int, float]] = field(default_factory=dict)  # (target, row count).
+    # While an empty fitted ring grows: the share of the future rows that each range covers.
+    expected_shares: list[float] | None = None
 
     @property
     def is_empty(self) -> bool:
@@ -169,13 +171,14 @@ def _add_pieces(
         return
     weights: Sequence[float] = view.sizes if view.has_data else view.live_counts
     max_counts = [math.inf] * len(weights)
-    if view.tiles and not view.has_data:
-        weights = _measure_spans(view, view.tiles)
-        # A new group has no record at first. Its pieces must wait for it, or boundaries miss goals.
-        total = view.range_count + count
-        if total <= view.tiles.aligned_counts[-1]:
-            aligned_count = min(each for each in view.tiles.aligned_counts if each >= total)
-            max_counts = [span * aligned_count / view.tiles.count for span in weights]
+    if (tiles := view.tiles) and not view.has_data:
+        total_count = view.range_count + count
+        if aligned_count := next((each for each in tiles.aligned_counts if each >= total_count), 0):
+            weights = _measure_spans(view, tiles)
+            plan.expected_shares = [span / tiles.count for span in weights]
+            # No range may take the pieces of another, even of a stalled one or of a new one that
+            # has no record yet. Otherwise the boundaries between them would miss their goals.
+            max_counts, stalled_ids = [span * aligned_count / tiles.count for span in weights], ()
     heap = [
         (-math.inf if is_write_hot(view, index) else -weights[index], index)
         for index, record in enumerate(view.records)

@@ -11,6 +11,7 @@ from tests.batches import encode_vectors
 from topicring.bench import workload
 from topicring.curve.grid import Grid
 from topicring.curve.interval import DIGEST_BYTES, KEY_BYTES
+from topicring.model.grid import build_grid
 
 SURGE_SAMPLE_COUNT = 2000
 # A query visits about 6.5 ranges out of 100, and 9 out of 200.
@@ -19,10 +20,7 @@ FAN_OUT_FACTOR = 0.65
 MIN_VISITED_SHARE = 0.05
 
 
-@functools.cache
-def sample_keys(profile, sample_count, seed):
-    """Return ascending keys and their topics. Topic -1 lies in an otherwise empty orthant."""
-    rng = np.random.default_rng(seed)
+def sample_vectors(profile, sample_count, rng):
     if profile == "uniform":
         topics = rng.integers(0, 2000, sample_count)
         vectors = rng.random((sample_count, workload.DIMENSIONS))
@@ -30,12 +28,20 @@ def sample_keys(profile, sample_count, seed):
         model = workload.build_topic_model(profile)
         topics = rng.choice(len(model.weights), sample_count, p=model.weights)
         vectors = rng.normal(model.centers[topics], model.scales[topics])
+    return vectors, topics
+
+
+@functools.cache
+def sample_keys(profile, sample_count, seed, manifest=None):
+    """Return ascending keys and their topics. Topic -1 lies in an otherwise empty orthant."""
+    rng = np.random.default_rng(seed)
+    vectors, topics = sample_vectors(profile, sample_count, rng)
     surge = rng.normal(0.95, 0.01, (SURGE_SAMPLE_COUNT, workload.DIMENSIONS))
     vectors = np.vstack([vectors, surge])
     if profile == "sphere":
         vectors /= np.linalg.norm(vectors, axis=1, keepdims=True)
     grid = Grid(workload.DIMENSIONS, workload.get_bounds(profile))
-    indices = encode_vectors(grid, vectors.astype(np.float32))
+    indices = encode_vectors(build_grid(manifest) if manifest else grid, vectors.astype(np.float32))
     keys = [index.tobytes() + rng.bytes(DIGEST_BYTES) for index in indices]
     order = sorted(range(len(keys)), key=keys.__getitem__)
     return [keys[index] for index in order], np.append(topics, [-1] * SURGE_SAMPLE_COUNT)[order]
@@ -44,8 +50,8 @@ def sample_keys(profile, sample_count, seed):
 class ModelWorkload:
     """Also serves as the table from which `find_edge` takes boundaries."""
 
-    def __init__(self, profile="topics", sample_count=20_000, seed=0):
-        self._keys, self._topics = sample_keys(profile, sample_count, seed)
+    def __init__(self, profile="topics", sample_count=20_000, seed=0, manifest=None):
+        self._keys, self._topics = sample_keys(profile, sample_count, seed, manifest)
         self._rng = np.random.default_rng(seed)
         self._is_surge = self._topics < 0
         self._arrival_times = np.full(len(self._keys), math.inf)
