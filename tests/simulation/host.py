@@ -53,11 +53,13 @@ class Host:
         return WALL_TIME_ORIGIN + self.scheduler.now + self.wall_clock_error
 
     def set_drift(self, drift):
-        """Change the monotonic clock's rate. A timer that is already set may fire late."""
+        """Change the monotonic clock's rate, also for the timers that are already set."""
         local_time = self.get_time()
         self._rate = 1.0 + drift
         if self._stopped_time is None:
             self._set_time(local_time + 1e-9)
+        for handle in self.scheduler.take_timers(self):
+            handle.process.schedule_timer(handle)
 
     def stop_wall_clock(self):
         self._stopped_wall_time = self.get_wall_time()

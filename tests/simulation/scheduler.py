@@ -48,6 +48,18 @@ class Scheduler:
     def schedule(self, time, handle):
         heappush(self._events, (time, next(self._sequence), handle))
 
+    def take_timers(self, host):
+        """Unschedule the timers of the processes on `host`, and return them in order."""
+        timers, other_events = [], []
+        for event in sorted(self._events):
+            handle = event[2]
+            if handle.deadline is not None and handle.process.host is host:
+                timers.append(handle)
+            else:
+                other_events.append(event)
+        self._events[:] = other_events  # A sorted list is a heap.
+        return timers
+
     def deliver_at(self, time, process, callback, *args):
         """Call `callback` in `process` at virtual `time`. Equal times keep their call order."""
         handle = Handle(process, callback, args, process.context)
