@@ -25,6 +25,7 @@ class Node:
         self.label = name  # Unique: the key in `Exchange.nodes`, in partitions and in the log.
         self.institution = host.institution
         self.version = PROTOCOL_VERSION
+        self.avoids_voting = False
         self.port = 7000  # Change it while the node is down to restart at a new address.
         self.drive = Drive(host)  # The data directory. Replace it while the node is down.
         self.process = self.network = None
@@ -53,6 +54,7 @@ class Node:
             self.institution,
             self.version,
             host.boot_id,
+            self.avoids_voting,
         )
 
     @property

@@ -4,6 +4,7 @@ import pytest
 
 from tests.simulation.script import define_script_test
 from topicring.model.errors import InsufficientStorageError
+from topicring.replica.handoff.steps import Abort
 from topicring.replica.space import IDLE_CHECK_PERIOD
 
 
@@ -38,3 +39,18 @@ async def test_full_group_refuses_only_registrations_until_it_has_room(controlle
     await asyncio.sleep(5.0)
     assert followers[2].peer.get_status().warnings == ()
     await controller.send_write(request, leader)
+
+
+@define_script_test(5, 5)
+async def test_full_group_takes_no_handoff_until_it_has_room(controller):
+    source_id, target_id = controller.get_group_ids()
+    interval, nodes = controller.get_interval(target_id), controller.get_voters(target_id)
+    await fill_disks(nodes[1:4])
+    await controller.begin_handoff("shift", source_id, target_id)
+    await controller.wait_for_step(Abort)
+    assert controller.get_interval(target_id) == interval
+    for node in nodes:
+        node.drive.capacity_bytes *= 2
+    await asyncio.sleep(5.0)
+    await controller.complete_handoff("shift", source_id, target_id)
+    assert controller.get_interval(target_id) != interval

@@ -1,13 +1,13 @@
 """Which members of one group vote, and which of them move to another group. Pure."""
 
 import operator
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from dataclasses import dataclass
 from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from topicring.balancing.spread import Spread
+from topicring.balancing.spread import Spread, find_region_aliases
 from topicring.model.impairment import Impairment
 from topicring.model.ring import (
     COPY_COUNT,
@@ -41,6 +41,7 @@ class MemberState:
     impaired_duration: float = 0.0
     is_on_probation: bool = False
     avoids_leading: bool = False
+    is_lagging: bool = False
 
     @property
     def is_reachable(self) -> bool:
@@ -49,6 +50,12 @@ class MemberState:
     @property
     def is_healthy(self) -> bool:
         return self.is_reachable and self.impairment is None
+
+    @property
+    def is_proven(self) -> bool:
+        """Whether a healthy learner is willing to vote, and has not been found slow lately."""
+        is_slow = self.is_on_probation or self.avoids_leading or self.is_lagging
+        return not (is_slow or self.member.peer.avoids_voting)
 
     @property
     def is_faulty(self) -> bool:
@@ -103,13 +110,14 @@ def find_spreading_replacement(
 ) -> Replacement | None:
     """Return the replacement of a voter that most improves the voters' spread, if any does."""
     voters = [member for member in members if member.is_voter]
-    learners = [member for member in members if not member.is_voter]
+    learners = [each for each in members if not (each.is_voter or each.peer.avoids_voting)]
+    aliases = find_region_aliases([*voters, *learners])
     gains = {}
     for voter in voters:
         if learners and voter.id != leader_id:
             others = exclude_member(voters, voter)
-            learner = _choose_addition(others, learners)
-            before, after = map(Spread(others).compute_concentration, (voter.peer, learner.peer))
+            learner, spread = _choose_addition(others, learners, aliases), Spread(others, aliases)
+            before, after = map(spread.compute_concentration, (voter.peer, learner.peer))
             if after < before:
                 gains[Replacement(voter, learner)] = tuple(map(operator.sub, before, after))
     return max(gains, key=gains.__getitem__, default=None)
@@ -121,10 +129,14 @@ def choose_split_members(states: Sequence[MemberState], count: int) -> tuple[Mem
     Here too, a peer becomes a voter only once it has copied a range.
     """
     caught_up = [state for state in states if state.member.is_voter or state.is_healthy]
-    voters = _choose_moved_learners(caught_up, min(count, VOTER_COUNT), destination=())
+    voter_count = min(count, VOTER_COUNT)
+    willing = [each for each in caught_up if not each.member.peer.avoids_voting]
+    voters = _choose_moved_learners(willing, voter_count, destination=())
+    others = [state for state in caught_up if state.member not in voters]
+    voters += _choose_moved_learners(others, voter_count - len(voters), destination=voters)
     remaining = [state for state in states if state.member not in voters]
     learners = _choose_moved_learners(remaining, count - len(voters), destination=voters)
-    if len(voters) < min(count, VOTER_COUNT) or len(voters) + len(learners) < count:
+    if len(voters) < voter_count or len(voters) + len(learners) < count:
         return None
     return (*(replace(voter, is_voter=True) for voter in voters), *learners)
 
@@ -143,7 +155,7 @@ def list_successors(states: Sequence[MemberState], leader_id: MemberId) -> list[
         for state in _get_staying_states(states)
         if state.member.is_voter and state.is_healthy and state.member.id != leader_id
     ]
-    candidates.sort(key=lambda state: (state.avoids_leading, state.silence))
+    candidates.sort(key=lambda s: (s.member.peer.avoids_voting, s.avoids_leading, s.silence))
     return [state.member.id for state in candidates]
 
 
@@ -173,8 +185,10 @@ def _get_staying_states(states: Sequence[MemberState]) -> list[MemberState]:
     ]
 
 
-def _choose_addition(voters: Sequence[Member], candidates: Sequence[Member]) -> Member:
-    spread = Spread(voters)
+def _choose_addition(
+    voters: Sequence[Member], candidates: Sequence[Member], region_aliases: Mapping[str, str]
+) -> Member:
+    spread = Spread(voters, region_aliases)
     return min(candidates, key=lambda member: spread.compute_concentration(member.peer))
 
 
@@ -193,7 +207,8 @@ def _choose_voter_change(
     learners = [state for state in _get_staying_states(states) if not state.member.is_voter]
     healthy = [state for state in learners if state.is_healthy]
     candidates = [state for state in healthy if state.member.id not in returning_ids]
-    proven = [state.member for state in candidates if not state.is_on_probation]
+    proven = [state.member for state in candidates if state.is_proven]
+    willing = [state.member for state in candidates if not state.member.peer.avoids_voting]
 
     if len(voters) > VOTER_COUNT or _find_superseded_ids(voters) - {leader_id}:
         # Release 0.3 added a replacement before it removed a voter.
@@ -209,7 +224,8 @@ def _choose_voter_change(
             return Replacement(state.member, returning[state.member.peer.name])
     if candidates:
         staying = [state.member for state in voters if state not in failed + leaving]
-        addition = _choose_addition(staying, proven or [state.member for state in candidates])
+        eligible = proven or willing or [state.member for state in candidates]
+        addition = _choose_addition(staying, eligible, find_region_aliases([*staying, *eligible]))
         if failed:
             return Replacement(failed[0].member, addition)
         if len(voters) < VOTER_COUNT:
@@ -217,6 +233,9 @@ def _choose_voter_change(
         if leaving and len(candidates) > len(suspects):
             return Replacement(leaving[0].member, addition)
         if not (leaving or suspects):
+            unwilling = [state.member for state in followers if state.member.peer.avoids_voting]
+            if unwilling and willing:
+                return Replacement(unwilling[0], addition)
             return find_spreading_replacement([*staying, *proven], leader_id)
     elif can_shrink and leaving and not suspects and all(each.is_faulty for each in learners):
         healthy_count = sum(s.is_healthy and s not in failed + leaving[:1] for s in voters)

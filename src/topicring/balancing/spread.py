@@ -1,7 +1,7 @@
 """How members are distributed over failure domains: hosts, institutions and regions. Pure."""
 
 from collections import Counter
-from collections.abc import Iterable, Sequence
+from collections.abc import Iterable, Mapping, Sequence
 from operator import countOf
 
 from topicring.model.ring import COPY_COUNT, VOTER_COUNT, Member, PeerInfo
@@ -22,12 +22,30 @@ def find_critical_domains(voters: Sequence[Member]) -> dict[str, str]:
     }
 
 
+def find_region_aliases(members: Iterable[Member]) -> dict[str, str]:
+    """Map each region of only one member to the largest region, unless the voters need it.
+
+    Otherwise any machine would become a voter by naming a region of its own. The voters need such
+    regions if only with them they can survive the loss of any region.
+    """
+    counts = Counter(member.peer.region for member in members)
+    lone_regions = [region for region, count in counts.items() if count == 1]
+    capacity = MAX_VOTERS_PER_DOMAIN * (len(counts) - len(lone_regions))
+    if not capacity or capacity < VOTER_COUNT <= capacity + len(lone_regions):
+        return {}
+    return dict.fromkeys(lone_regions, max(sorted(counts), key=counts.__getitem__))
+
+
 class Spread:
-    def __init__(self, members: Iterable[Member]) -> None:
+    def __init__(
+        self, members: Iterable[Member], region_aliases: Mapping[str, str] | None = None
+    ) -> None:
+        """`region_aliases` are for `compute_concentration` only."""
+        aliases = self._region_aliases = region_aliases or {}
         peers = [member.peer for member in members]
         self._hosts = Counter(peer.host for peer in peers)
         self._institutions = Counter(peer.institution for peer in peers)
-        self._regions = Counter(peer.region for peer in peers)
+        self._regions = Counter(aliases.get(peer.region, peer.region) for peer in peers)
         self._host_regions = {peer.host: peer.region for peer in peers}
 
     def compute_concentration(self, peer: PeerInfo) -> tuple[int, ...]:
@@ -36,7 +54,8 @@ class Spread:
         First, no domain should hold more voters than the group can lose. Then each voter should
         be at another institution, as read leases require.
         """
-        host_count, region_count = self._hosts[peer.host], self._regions[peer.region]
+        region = self._region_aliases.get(peer.region, peer.region)
+        host_count, region_count = self._hosts[peer.host], self._regions[region]
         institution_count = self._institutions[peer.institution]
         return (
             host_count >= MAX_VOTERS_PER_DOMAIN,

@@ -58,6 +58,7 @@ async def found_ring(runtime: Runtime, endpoint: Endpoint, addresses: Sequence[s
                 "a ring is founded once, and further peers join it with --join"
             )
     peers = list({hello.peer.name: hello.peer for hello in hellos}.values())
+    peers.sort(key=lambda peer: peer.avoids_voting)
     if len(peers) < COPY_COUNT:
         raise InvalidRequestError(f"a ring needs {COPY_COUNT} distinct peers, got {len(peers)}")
 

@@ -12,15 +12,18 @@ from topicring.membership.leadership.reconfigurator import ADDRESS_CHECK_TIMEOUT
 from topicring.membership.messages import JOIN_GROUP, JoinReply, JoinRequest
 from topicring.model.errors import InvalidRequestError, TopicringError
 from topicring.model.ring import GroupId, Member, PeerInfo, RangeRecord, generate_id
+from topicring.raft.driver.machine import StateSize
 from topicring.raft.storage.disk import Identity
 from topicring.replica.context import ReplicaContext
 from topicring.replica.group_caller import GroupCaller
+from topicring.runtime.diagnostics import ActiveWarning, format_bytes
 from topicring.transport.hello import DuplicateNameError, describe_duplicate
 from topicring.transport.method import CallError
 
 logger = logging.getLogger(__name__)
 
 JOIN_TIMEOUT = 12.0
+MEMORY_MARGIN_BYTES = 32 << 20  # For links, requests and the log.
 DUPLICATE_CHECK_TIMEOUT = 1.0
 MAX_AVOIDED_GROUPS = 4
 RECORD_POLL_COUNT = 15
@@ -42,6 +45,7 @@ class Joiner:
         self.next_group_id: GroupId | None = None  # Tried once, before `choose_group`.
         self.contacts: Sequence[Member] = ()  # Of that group, if its record may be outdated.
         self.is_address_verified = False
+        self.capacity_warning = ActiveWarning(logger)
         # The map may still list a group that has dissolved, is full or does not answer.
         self._avoided_ids: deque[GroupId] = deque(maxlen=MAX_AVOIDED_GROUPS)
         self._context = context
@@ -58,10 +62,7 @@ class Joiner:
         group_id, self.next_group_id = self.next_group_id, None
         contacts, self.contacts = self.contacts, ()
         record = await self._wait_for_record(group_id) if group_id else None
-        avoided_ids = {*dissolved_ids, *self._avoided_ids}
-        record = record or choose_group(
-            context.manifest, self._range_map, endpoint.local, context.runtime.rng, avoided_ids
-        )
+        record = await self._choose_fitting_group(record, {*dissolved_ids, *self._avoided_ids})
         if record is None or endpoint.ring_id is None:
             return None
         if not self.is_address_verified and (duplicate := await self._find_duplicate()):
@@ -84,6 +85,40 @@ class Joiner:
             return None
         self._avoided_ids.clear()
         return Identity(endpoint.ring_id, record.group_id, member.id), reply
+
+    async def _choose_fitting_group(
+        self, preferred: RangeRecord | None, avoided_ids: set[GroupId]
+    ) -> RangeRecord | None:
+        context = self._context
+        space = await context.disk.measure_space()
+        disk_bytes = space.free_bytes - space.margin_bytes
+        memory_bytes = context.runtime.measure_available_memory() - MEMORY_MARGIN_BYTES
+        sizes = {
+            record.group_id: StateSize(record.load.byte_count, record.load.memory_bytes)
+            for record in self._range_map.get_records()
+        }
+        large_ids = {key for key in sizes if not sizes[key].fits_in(memory_bytes, disk_bytes)}
+        if sizes and len(large_ids) == len(sizes):
+            size = min(sizes.values(), key=lambda size: size.memory_bytes)
+            self.capacity_warning.set(
+                "no range fits this peer: the smallest needs "
+                f"{format_bytes(size.required_memory_bytes)} of memory and "
+                f"{format_bytes(size.required_disk_bytes)} of disk, but "
+                f"{format_bytes(max(0, memory_bytes))} and {format_bytes(max(0, disk_bytes))} "
+                "are free; add what is missing, or raise --max-memory or --max-disk"
+            )
+            return None
+        self.capacity_warning.clear()
+        if preferred and preferred.group_id not in large_ids:
+            return preferred
+        local, rng = context.endpoint.local, context.runtime.rng
+        record = choose_group(
+            context.manifest, self._range_map, local, rng, avoided_ids | large_ids
+        )
+        if record and record.group_id in large_ids:
+            self._avoided_ids.clear()  # The groups that fit get another attempt.
+            return None
+        return record
 
     async def _find_duplicate(self) -> PeerInfo | None:
         """A leader without a link to the other process of this name would admit this one too."""

@@ -81,6 +81,10 @@ class MembershipLifecycle:
         self._duplicate_seen_at = -math.inf
         context.endpoint.watch_duplicates(self._handle_duplicate)
 
+    def get_capacity_warning(self) -> str | None:
+        """Return why this peer joins no range, if none fits."""
+        return None if self.current else self._joiner.capacity_warning.message
+
     def get_duplicate_error(self) -> DuplicateNameError | None:
         """Return why peers have lately refused this process, if another one has its name."""
         age = self._context.runtime.get_time() - self._duplicate_seen_at

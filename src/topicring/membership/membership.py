@@ -64,6 +64,7 @@ class Membership:
         self._tasks.spawn(self._health.check_links_periodically())
         self._tasks.spawn(self._health.log_verdicts())
         self._tasks.spawn(self._health.report_lag())
+        self._tasks.spawn(self._leave_when_over_limit())
         while self._outcome is None:
             await self._follow_replica()
         if isinstance(self._outcome, Exception):
@@ -97,6 +98,14 @@ class Membership:
             refusal_count = refusal_count + 1 if status is MemberStatus.IRREPLACEABLE else 0
             await asyncio.sleep(LEAVE_REQUEST_PERIOD)
         return self._outcome is not None
+
+    async def _leave_when_over_limit(self) -> None:
+        """Afterwards, the peer joins a range that fits."""
+        space = self.replica.space
+        while True:
+            await space.limit_reached.wait_until(lambda: space.is_over_limit)
+            await self._check_member_status(is_leaving=True)
+            await asyncio.sleep(LEAVE_REQUEST_PERIOD)
 
     def _end_membership(self, outcome: RemovalNotice | Exception) -> None:
         if self._outcome is None:

@@ -39,6 +39,7 @@ class PeerInfo(msgspec.Struct, frozen=True, array_like=True, gc=False):
     version: int = 3
     # A prefix of the kernel's boot id. Peers that share it and `host` share a monotonic clock.
     boot_id: str = ""
+    avoids_voting: bool = False  # It votes and leads only if its group cannot do without it.
 
 
 class Member(msgspec.Struct, frozen=True, array_like=True, omit_defaults=True, gc=False):
@@ -71,6 +72,7 @@ class RangeLoad(msgspec.Struct, frozen=True, array_like=True, gc=False):
     handoff: HandoffSummary | None = None
     leaderless_groups: tuple[GroupTerm, ...] = ()  # Of the following ranges.
     byte_count: int = 0  # Of the descriptors, before compression; 0 if it was not measured.
+    memory_bytes: int = 0  # Of the descriptors and their index.
 
     def is_healthy(self, member_id: MemberId) -> bool:
         return member_id not in self.unreachable_ids and member_id not in dict(self.impairments)

@@ -1,8 +1,9 @@
-"""Keeps a reserve on a group's disks: registrations stop, while reads and deletions go on.
+"""Keeps a reserve of disk and memory: registrations stop, while reads and deletions go on.
 
-The reserve is room for one more snapshot, without which deletions could free no space, plus a
-margin for the log. A member whose reserve is in use tells the voters. A few such members do not
-stop the group: like any other failed disk, theirs are replaced once they are full.
+On the disk, it is room for one more snapshot, without which deletions could free no space, plus a
+margin for the log. In memory, it is room for the second copy of the rows that a compaction needs.
+A member whose reserve is in use tells the voters. A few such members do not stop the group: they
+are replaced once their disks are full, and ask for that once they reach their operators' limits.
 """
 
 import logging
@@ -29,6 +30,7 @@ IDLE_CHECK_PERIOD = 15.0
 _REPORT_PERIOD = 1.0
 _REPORT_LIFETIME = 3.0
 _CHECKS_PER_MARGIN = 32
+_CONSEQUENCE = "The range refuses registrations unless 3 other voters have room"
 
 
 class SpaceMonitor:
@@ -40,12 +42,16 @@ class SpaceMonitor:
         on_failure: Callable[[Exception], None],
     ) -> None:
         self.warning = ActiveWarning(logger)
+        self.memory_warning = ActiveWarning(logger)
+        self.stored_bytes = 0
+        self.is_over_limit = False  # From reaching a limit until both reserves are free again.
+        self.limit_reached = Signal()
         self._context = context
         self._log = log
         self._machine = machine
         self._on_failure = on_failure
         self._report_expiries: dict[MemberId, float] = {}
-        self._bytes_until_check = 0
+        self._bytes_until_check = -1
         self._check_due = Signal()
 
     async def run(self) -> None:
@@ -56,7 +62,8 @@ class SpaceMonitor:
             except DiskFailedError as error:
                 self._on_failure(error)
                 return
-            period = _REPORT_PERIOD if self.warning.message else IDLE_CHECK_PERIOD
+            is_low = self.warning.message or self.memory_warning.message
+            period = _REPORT_PERIOD if is_low else IDLE_CHECK_PERIOD
             await self._check_due.wait_for(lambda: self._bytes_until_check < 0, period)
 
     def record_command(self, command: DecodedCommand) -> None:
@@ -87,25 +94,50 @@ class SpaceMonitor:
         )
         if full_names and room_count < max(COPY_COUNT, len(voters) // 2 + 1):
             raise InsufficientStorageError(
-                f"the disks of {', '.join(full_names)} are nearly full, so their range takes no "
-                "new descriptors; delete descriptors, or have the operators add space"
+                f"the disks or the memory of {', '.join(full_names)} are nearly full, so their "
+                "range takes no new descriptors; delete some, or have the operators add space"
             )
 
     def _get_voters(self) -> list[Member]:
         return [member for member in self._log.configuration.members if member.is_voter]
 
     async def _check_space(self) -> None:
+        has_grown = self._bytes_until_check < 0
         space = await self._context.disk.measure_space()
+        self.stored_bytes = space.used_bytes
         self._bytes_until_check = space.margin_bytes // _CHECKS_PER_MARGIN
-        reserve_bytes = self._machine.estimate_size().byte_count + space.margin_bytes
+        size = self._machine.estimate_size()
+        reserve_bytes = size.byte_count + space.margin_bytes
         if space.free_bytes >= reserve_bytes:
             self.warning.clear()
+        else:
+            self.warning.set(
+                f"the data directory's disk has {format_bytes(space.free_bytes)} free, less than "
+                f"its reserve of {format_bytes(reserve_bytes)}; add space, raise --max-disk or "
+                f"delete descriptors. {_CONSEQUENCE}"
+            )
+        if has_grown or self.memory_warning.message:  # An idle peer saves the measurement.
+            self._check_memory(size.memory_bytes)
+        if self.warning.message or self.memory_warning.message:
+            self.is_over_limit |= space.is_over_limit
+            self.limit_reached.notify_satisfied()
+            self._report_low_space()
+        else:
+            self.is_over_limit = False
+
+    def _check_memory(self, reserve_bytes: int) -> None:
+        free_bytes = self._context.runtime.measure_available_memory()
+        if free_bytes > reserve_bytes:
+            self.memory_warning.clear()
             return
-        self.warning.set(
-            f"the data directory's disk has {format_bytes(space.free_bytes)} free, less than its "
-            f"reserve of {format_bytes(reserve_bytes)}; add space or delete descriptors. The range "
-            "refuses registrations unless 3 other voters have room"
+        self.is_over_limit |= not free_bytes
+        self.memory_warning.set(
+            f"{format_bytes(free_bytes)} of memory are free, less than the reserve of "
+            f"{format_bytes(reserve_bytes)}; add memory, raise --max-memory or delete "
+            f"descriptors. {_CONSEQUENCE}"
         )
+
+    def _report_low_space(self) -> None:
         identity = self._log.identity
         self.record_report(identity.member_id)
         for voter in self._get_voters():

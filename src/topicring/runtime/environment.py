@@ -39,7 +39,8 @@ class Runtime(Protocol):
 class SystemRuntime:
     """The runtime of a real process. Create it after any fork, so that the seed is its own."""
 
-    def __init__(self) -> None:
+    def __init__(self, max_memory_bytes: int | None = None) -> None:
+        self._max_memory_bytes = max_memory_bytes
         self.rng = random.Random()
         self._workers = ThreadPoolExecutor(max_workers=2, thread_name_prefix="worker")
 
@@ -50,7 +51,7 @@ class SystemRuntime:
         return time.time()
 
     def measure_available_memory(self) -> int:
-        return measure_available_memory()
+        return measure_available_memory(self._max_memory_bytes)
 
     def get_cpu_time(self) -> float:
         return time.process_time()

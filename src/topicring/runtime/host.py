@@ -31,12 +31,14 @@ def is_on_tmpfs(path: Path) -> bool:
     return False
 
 
-def measure_available_memory() -> int:
+def measure_available_memory(max_resident_bytes: int | None = None) -> int:
     """Return the bytes that this process can still allocate, within every limit that it knows."""
     amounts = [sys.maxsize]
     with contextlib.suppress(OSError):  # An unknown limit must not stop the caller.
         amounts.append(psutil.virtual_memory().available)
         usage = psutil.Process().memory_info()
+        if max_resident_bytes is not None:
+            amounts.append(max_resident_bytes - usage.rss)
         for name, used in ((resource.RLIMIT_AS, usage.vms), (resource.RLIMIT_DATA, usage.data)):
             if (limit := resource.getrlimit(name)[0]) != resource.RLIM_INFINITY:
                 amounts.append(limit - used)

@@ -56,10 +56,12 @@ class RecordPublisher:
             if state.is_reachable and state.impairment is not None:
                 impairments.append((state.member.id, state.impairment))
         table = replica.state.table  # During a handoff, it also has rows outside the interval.
-        mean_row_bytes = table.estimate_bytes()[0] / max(1, table.row_count)
+        share = record.load.descriptor_count / max(1, table.row_count)
+        byte_count, memory_bytes = table.estimate_bytes()
         load = msgspec.structs.replace(
             record.load,
-            byte_count=round(record.load.descriptor_count * mean_row_bytes),
+            byte_count=round(share * byte_count),
+            memory_bytes=round(share * memory_bytes),
             outside_bounds_count=table.count_outside_bounds(record.interval),
             query_rate=sum(replica.log.get_member_health(m.id).read_rate for m in record.members),
             write_rate=replica.write_meter.rate,

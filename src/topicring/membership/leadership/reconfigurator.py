@@ -104,6 +104,7 @@ class Reconfigurator:
                 impaired_duration=health.impaired_duration,
                 is_on_probation=health.probation_duration < PROBATION_DURATION,
                 avoids_leading=reported is not None and reported.affects_only_leaders,
+                is_lagging=health.is_lagging,
             )
             states.append(state)
         return states
@@ -200,7 +201,7 @@ class Reconfigurator:
         """Take one step toward a healthy configuration. Return whether there was one to take."""
         own_id = self._replica.identity.member_id
         async with self._change_lock:
-            if own_id in self._leave_expiries:
+            if own_id in self._leave_expiries or self._has_more_willing_voter():
                 await self.transfer_leadership()
             members = self._log.configuration.members
             planned = self._add_requested_changes(await self._plan_confirmed_members() or members)
@@ -210,6 +211,13 @@ class Reconfigurator:
         if removed := [m for m in members if self._log.configuration.get_member(m.id) is None]:
             self.send_removal_notices(removed)
         return True
+
+    def _has_more_willing_voter(self) -> bool:
+        return self._context.endpoint.local.avoids_voting and any(
+            state.member.is_voter and state.is_healthy and not state.member.peer.avoids_voting
+            for state in self.get_states()
+            if not state.is_leaving and state.member.id != self._replica.identity.member_id
+        )
 
     def _add_requested_changes(self, members: tuple[Member, ...]) -> tuple[Member, ...]:
         joiners, self._joiners = self._joiners, {}

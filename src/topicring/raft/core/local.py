@@ -139,6 +139,8 @@ class LocalState:
         allowance = self._allowance.get_value(now)
         if self.verdict or self.reported_impairment:
             return allowance + 2 * self.timing.election_timeout  # Any healthy voter goes first.
+        if self.peer.avoids_voting:
+            return allowance + self.timing.election_timeout
         if not self.is_low_latency or self.leader_id is None:
             return allowance
         # The election has to end before this member's lease does.

@@ -50,6 +50,8 @@ class StoredReplica:
 class DiskSpace:
     free_bytes: int
     total_bytes: int
+    used_bytes: int = 0  # By this peer's files.
+    is_over_limit: bool = False  # Over the operator's limit, which the other fields respect.
 
     @property
     def margin_bytes(self) -> int:

@@ -6,6 +6,7 @@ import os
 import queue
 import shutil
 import sqlite3
+import sys
 import tempfile
 import threading
 from collections.abc import Callable, Sequence
@@ -43,8 +44,13 @@ class SqliteDisk:
     """Create it after any fork: it owns a thread, a file lock and a SQLite connection."""
 
     def __init__(
-        self, data_directory: Path, watermark_path: Path, legacy_watermark_path: Path | None = None
+        self,
+        data_directory: Path,
+        watermark_path: Path,
+        legacy_watermark_path: Path | None = None,
+        max_bytes: int | None = None,
     ) -> None:
+        self._max_bytes = sys.maxsize if max_bytes is None else max_bytes
         self.watermark_path: str | None = str(watermark_path)
         self._legacy_watermark_path = legacy_watermark_path
         self._directory = data_directory.absolute()
@@ -110,7 +116,13 @@ class SqliteDisk:
         def measure() -> DiskSpace:
             self._store.check_files()
             usage = shutil.disk_usage(self._directory)
-            return DiskSpace(usage.free, usage.total)
+            used_bytes, max_bytes = _count_file_bytes(self._directory), self._max_bytes
+            return DiskSpace(
+                free_bytes=max(0, min(usage.free, max_bytes - used_bytes)),
+                total_bytes=min(usage.total, max_bytes),
+                used_bytes=used_bytes,
+                is_over_limit=used_bytes >= max_bytes,
+            )
 
         return await self._submit_operation(measure)
 
@@ -265,6 +277,15 @@ class _SpoolFile:
         # On the disk thread: a write may be in progress, and freeing a large file takes time.
         with suppress(DiskFailedError):
             self._submit_job(self._file.close).cancel()  # The job runs nonetheless.
+
+
+def _count_file_bytes(directory: Path) -> int:
+    byte_count = 0
+    for parent, _, names in os.walk(directory):
+        for name in names:
+            with suppress(OSError):  # The snapshot thread renames and deletes files meanwhile.
+                byte_count += Path(parent, name).lstat().st_size
+    return byte_count
 
 
 def _resolve_future(future: asyncio.Future[Any], result: object, failure: Exception | None) -> None:
