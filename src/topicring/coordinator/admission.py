@@ -74,7 +74,6 @@ def estimate_write(body_bytes: int, *, is_batch: bool) -> Demand:
 class Admission:
     def __init__(self, runtime: Runtime, monitor: OverloadMonitor) -> None:
         self.monitor = monitor
-        self.is_refusing = False  # Whether a request was refused in the last few seconds.
         self._runtime = runtime
         self._queues = [FairQueue(runtime, monitor) for _ in RequestClass]
         self._read_start_times: dict[Ticket, float] = {}  # Of those in flight, ascending.
@@ -142,9 +141,9 @@ class Admission:
         if now > queue.backlog_start + MAX_BURST_DURATION:
             limit = MAX_QUEUED_SMALL_READ_COST if request_class is _SMALL_READ else MAX_QUEUED_COST
             if flow.queued_cost > max(CLIENT_SHARE_FACTOR * (limit - queue.queued_cost), 0):
-                raise self._refuse("this client's share of the queue for such requests is full")
+                raise OverloadedError("this client's share of the queue for such requests is full")
         if flow.cost > CLIENT_SHARE_FACTOR * (MAX_COST - queue.cost - cost):
-            raise self._refuse("this client has its share of such requests in flight")
+            raise OverloadedError("this client has its share of such requests in flight")
 
     def _check_backlog(self, now: float) -> None:
         age = now - next(iter(self._read_start_times.values()))
@@ -152,7 +151,7 @@ class Admission:
             self._shedding_until = now + SHEDDING_WINDOW
             self.monitor.request_sample()
             if age > MAX_BACKLOG_DURATION and self.monitor.is_lag_severe():
-                raise self._refuse("this peer has a backlog of reads, and its event loop lags")
+                raise OverloadedError("this peer has a backlog of reads, and its event loop lags")
 
     def _check_shed_level(self, flow: Flow, now: float) -> None:
         level, compute_time = self._fair_share_key
@@ -163,16 +162,12 @@ class Admission:
                 1 - self.monitor.shed_level / LEVEL_COUNT,
             )
         if self._runtime.rng.random() * flow.offered_cost > self._fair_share:
-            raise self._refuse("this peer sheds load, because its event loop lags")
-
-    def _refuse(self, reason: str) -> OverloadedError:
-        self.is_refusing = True
-        return OverloadedError(reason)
+            raise OverloadedError("this peer sheds load, because its event loop lags")
 
     def _decay_flows(self, now: float) -> None:
         halving_count = 1 + int(min((now - self._decay_time) / OFFERED_COST_HALF_LIFE, 64))
         self._decay_time = now + OFFERED_COST_HALF_LIFE
-        self._fair_share_key, self.is_refusing = (0, now), False
+        self._fair_share_key = 0, now
         for queue in self._queues:
             for client, flow in list(queue.flows.items()):
                 flow.offered_cost >>= halving_count

@@ -11,7 +11,7 @@ from topicring.model.errors import TopicringError
 from topicring.model.manifest import Manifest
 from topicring.model.read_policy import ReadPolicy
 from topicring.model.ring import GroupId, RangeRecord
-from topicring.replica.landmarks import CachedLandmarks
+from topicring.replica.landmarks import MIN_AGE, CachedLandmarks
 from topicring.replica.messages import GET_LANDMARKS
 from topicring.routing.replicas import ReplicaSelector
 from topicring.runtime.environment import Runtime
@@ -19,7 +19,8 @@ from topicring.transport.endpoint import Endpoint
 
 # With a shorter round trip, the additional calls cost more than the round that they save.
 MIN_ROUND_TRIP = 0.008
-CHECK_INTERVAL = 5.0
+CHECK_DELAY = 5.0
+RECHECK_INTERVAL = 60.0
 MAX_FETCHES_PER_CHECK = 50
 FETCH_TIMEOUT = 5.0
 
@@ -41,6 +42,8 @@ class LandmarkCache:
         self._is_cosine = manifest.metric == "cosine"
         self._range_map = range_map
         self._selector = selector
+        self._check_time = -math.inf
+        self._is_check_due = True
         self._entries: dict[GroupId, CachedLandmarks] = {}
 
     def estimate_radius(self, vector: bytes, home: Interval) -> float:
@@ -51,33 +54,51 @@ class LandmarkCache:
         landmarks = cached.landmarks
         return landmarks.radius_factor * estimate_radius(vector, landmarks.data, self._is_cosine)
 
-    async def maintain_entries(self) -> None:
-        """Fetch ahead of the queries, so that the first ones of a burst are predicted too."""
-        while self._mode != "never":
-            await asyncio.sleep(CHECK_INTERVAL * self._runtime.rng.uniform(0.5, 1.5))
-            records = (route.record for route in self._range_map.routes)
-            self.is_predicting = (
-                self._mode == "always"
-                or self._selector.estimate_round_trip(records) > MIN_ROUND_TRIP
-            )
-            if self.is_predicting and not self._endpoint.overload.shed_level:
-                await self._update_entries()
+    def request_check(self, now: float) -> None:
+        """Queries call this, so that landmarks and round-trip times age only at an idle peer."""
+        if now > self._check_time + RECHECK_INTERVAL and not self._is_check_due:
+            self._is_check_due = True
+            self._range_map.structure_changed.notify_satisfied()
 
-    async def _update_entries(self) -> None:
+    async def maintain_entries(self) -> None:
+        """Fetch when the map changes, so that the first queries of a burst are predicted too."""
+        range_map, revision = self._range_map, -1
+
+        def needs_check() -> bool:
+            return self._is_check_due or range_map.structure_revision != revision
+
+        while self._mode != "never":
+            await range_map.structure_changed.wait_until(needs_check)
+            await asyncio.sleep(CHECK_DELAY * self._runtime.rng.uniform(0.5, 1.5))
+            revision, self._check_time = range_map.structure_revision, self._runtime.get_time()
+            self._is_check_due = not await self._update_entries()
+
+    async def _update_entries(self) -> bool:
+        """Return whether nothing is left to do."""
         records = {route.record.group_id: route.record for route in self._range_map.routes}
+        round_trip = self._selector.estimate_round_trip(records.values())
+        self.is_predicting = self._mode == "always" or (round_trip or 0.0) > MIN_ROUND_TRIP
+        if not self.is_predicting:
+            return round_trip is not None
         self._entries = {key: entry for key, entry in self._entries.items() if key in records}
         outdated = list(filter(self._needs_fetch, records.values()))
         for record in self._runtime.rng.sample(outdated, min(len(outdated), MAX_FETCHES_PER_CHECK)):
-            await self._fetch_landmarks(record)
+            if not self._endpoint.overload.is_lagging():
+                await self._fetch_landmarks(record)
+        return not outdated
 
     def _needs_fetch(self, record: RangeRecord) -> bool:
+        """Also True for changed landmarks that are too young to be replaced yet."""
         cached = self._entries.get(record.group_id)
-        is_current = cached and cached.is_current(record, self._runtime.get_time())
+        now = self._runtime.get_time()
+        is_current = cached and cached.is_current(record, now + MIN_AGE)
         return not (is_current or record.load.handoff)
 
     async def _fetch_landmarks(self, record: RangeRecord) -> None:
         """A hint is worth no handshake and no retry before the next check."""
         endpoint, now = self._endpoint, self._runtime.get_time()
+        if (cached := self._entries.get(record.group_id)) and cached.is_current(record, now):
+            return
         peer = self._selector.choose_peer(record, ())
         if peer and endpoint.is_connected(peer) and not endpoint.is_suspected(peer):
             with contextlib.suppress(TopicringError):

@@ -40,6 +40,7 @@ async def run_search(
     context: CoordinatorContext, vector: bytes, k: int, timeout: float
 ) -> QueryAnswer:
     coverage, predicted_radius = Coverage(vector), math.inf
+    context.landmarks.request_check(context.runtime.get_time())
     if context.landmarks.is_predicting:
         estimate = context.landmarks.estimate_radius(
             vector, coverage.find_home(context.get_partition())

@@ -9,6 +9,7 @@ from topicring.routing.token_bucket import TokenBucket
 
 # A slow minority of the members does not move the median call time, and a general overload does.
 HEDGE_FACTOR = 1.25
+INITIAL_DELAY = 0.05
 MEDIAN_WINDOW = 64
 UPDATE_INTERVAL = 16
 
@@ -24,7 +25,7 @@ class HedgeDelay:
     __slots__ = ("_durations", "_min_seconds", "_samples_until_update", "seconds")
 
     def __init__(self, min_seconds: float) -> None:
-        self.seconds = min_seconds
+        self.seconds = max(min_seconds, INITIAL_DELAY)
         self._min_seconds = min_seconds
         self._durations: deque[float] = deque(maxlen=MEDIAN_WINDOW)
         self._samples_until_update = 1

@@ -52,9 +52,9 @@ class ReplicaSelector:
         """Return whether a call to `peer` takes one round trip within this region."""
         return peer.region == self._region and self._endpoint.is_connected(peer)
 
-    def estimate_round_trip(self, records: Iterable[RangeRecord]) -> float:
-        """Return the median round-trip time to the partners in `records`; 0 if none is known."""
+    def estimate_round_trip(self, records: Iterable[RangeRecord]) -> float | None:
+        """Return the median round-trip time to the partners in `records`, if any is known."""
         paths = map(self._topology.get_paths, records)
         peers = (member.peer for each in paths for member in each.linked)
         samples = [each for each in map(self._endpoint.get_round_trip, peers) if each is not None]
-        return statistics.median_high(samples) if samples else 0.0
+        return statistics.median_high(samples) if samples else None

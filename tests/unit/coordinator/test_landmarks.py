@@ -39,7 +39,7 @@ async def test_peer_that_cannot_predict_fetches_nothing(mode):
 
 
 @run_in_virtual_time
-async def test_landmarks_are_fetched_again_only_after_a_change_or_their_maximum_age():
+async def test_landmarks_are_fetched_after_a_change_or_for_a_query_after_their_maximum_age():
     exchange = start_exchange("always")
     assert await list_fetched_groups(exchange) == [0, 1, 2, 3]
     handoff = HandoffSummary("source", 2, exchange.get_interval(3))
@@ -48,7 +48,12 @@ async def test_landmarks_are_fetched_again_only_after_a_change_or_their_maximum_
     publish_record(exchange, 2, generation=2)
     publish_record(exchange, 3, load=RangeLoad(1500, handoff=handoff))
     assert await list_fetched_groups(exchange) == [1, 2]
-    assert await list_fetched_groups(exchange, MAX_AGE) == [0, 1, 2]
+    scheduler = asyncio.get_running_loop().scheduler
+    callback_count = scheduler.callback_count
+    assert await list_fetched_groups(exchange, MAX_AGE) == []
+    assert scheduler.callback_count - callback_count == 2  # Those of the sleep itself.
+    await exchange.coordinator.query(exchange.get_vector(0), 1, 2.0)
+    assert await list_fetched_groups(exchange) == [0, 1, 2]
     await exchange.coordinator.close()
 
 

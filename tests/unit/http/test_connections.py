@@ -279,7 +279,7 @@ async def open_stalled_response():
         return web.Response(body=bytes(LARGE_BODY_BYTES))
 
     manager = connections.ConnectionManager(
-        send_large_body, mock.Mock(**{"admission.is_refusing": False})
+        send_large_body, mock.Mock(**{"screen_request.return_value": None})
     )
     server_socket, client_socket = socket.socketpair()
     await asyncio.get_running_loop().connect_accepted_socket(manager, server_socket)

@@ -37,11 +37,9 @@ def admissions(server, monkeypatch):
     def refuse_large_reads(admission, client, demand, now):
         calls.append((client, demand))
         if demand[0] is RequestClass.LARGE_READ:
-            admission.is_refusing = True
             raise OverloadedError("full")
         return admit_request(admission, client, demand, now)
 
-    server.send_request("POST", "/v1/query", {"vector": [0, 0, 0]})
     monkeypatch.setattr(Admission, "admit_request", refuse_large_reads)
     return calls
 
@@ -95,16 +93,29 @@ def test_early_refusal_equals_the_handlers_and_keeps_the_connection(
     server, admissions, monkeypatch
 ):
     with socket.create_connection(("127.0.0.1", server.port), 60) as client:
-        refusal = fetch_response(client, build_request())
-        assert refusal[0] == 429
         with monkeypatch.context() as patch:
             patch.delattr("topicring.server.http.server.HttpServer._run_operation")
-            server.send_request("GET", "/unknown")  # Meanwhile, the first connection becomes idle.
-            assert fetch_response(client, build_request()) == refusal
+            refusal = fetch_response(client, build_request())
+        assert refusal[0] == 429
         for body, expected_status in [(b'{"vector": [0, 0, 0]}', 200), (b"{", 400), (b"\xff", 400)]:
             assert fetch_response(client, build_request(body))[0] == expected_status
-    demands = [estimate_read(500)] * 2 + [estimate_read(20)] * 3
+        assert fetch_response(client, build_request(headers="A: 1\r\nA: 2\r\n")) == refusal
+    demands = [estimate_read(k) for k in (500, 20, 20, 20, 500)]
     assert admissions == [("127.0.0.1/32", demand) for demand in demands]
+    assert server.coordinator.admission.cost == 0
+
+
+def test_pipelined_requests_get_their_responses_in_order(server, admissions):
+    requests = [build_request(), build_request(b'{"vector": [0, 0, 0]}'), build_request()] * 20
+    with socket.create_connection(("127.0.0.1", server.port), 60) as client:
+        client.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+        for request in requests:
+            client.sendall(request)
+            server.send_request("GET", "/unknown")  # Makes each request arrive by itself.
+        with client.makefile("rb") as stream:
+            for expected_status in [b"429", b"200", b"429"] * 20:
+                assert stream.readline().split()[1] == expected_status
+                stream.read(int(http.client.parse_headers(stream)["Content-Length"]))
     assert server.coordinator.admission.cost == 0
 
 

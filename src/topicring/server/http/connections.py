@@ -6,7 +6,7 @@ few stalled clients would lock everyone else out.
 
 import asyncio
 import contextlib
-from collections import OrderedDict
+from collections import OrderedDict, deque
 from collections.abc import Awaitable, Callable, Iterator
 from dataclasses import dataclass
 from itertools import chain
@@ -39,14 +39,19 @@ READ_BUFFER_BYTES = 4 << 10
 MAX_QUEUED_BYTES = 1 << 20
 # Covers a request's method, version, whitespace and chunk sizes, which the parser discards.
 FRAMING_BYTES = 2 << 10
+# A client that ignores Retry-After resends as soon as it is refused. With thousands of connections,
+# it would make each loop iteration, and so each step of every other request, take 50 ms or more.
+MAX_REFUSALS_PER_ITERATION = 64
 
 
 class Connection(web.RequestHandler):
     """aiohttp's protocol, with early refusals, JSON errors, and limits on stalls and pipelining."""
 
-    gate: Gate
+    manager: "ConnectionManager"
     remote_address = ""
     ticket: Ticket | None = None  # Of the request in progress.
+    _refusal: bytes | None = None  # Not sent yet.
+    _started_count = 0  # Of the requests that aiohttp has parsed.
     _stall_timer: asyncio.TimerHandle | None = None
     _last_body: StreamReader = EMPTY_PAYLOAD  # Of the last request that was started.
     _queued_bytes = 0  # Received for the requests after that one.
@@ -66,12 +71,14 @@ class Connection(web.RequestHandler):
 
     def release_ticket(self) -> None:
         if self.ticket is not None:
-            self.gate.admission.release_request(self.ticket)
+            self.manager.gate.admission.release_request(self.ticket)
             self.ticket = None
 
     def data_received(self, data: bytes) -> None:
+        if self._refusal is not None:
+            self.send_refusal()  # Responses keep the order of their requests.
         head = self._tracker.feed_data(data) if data else None
-        if head is not None and self.gate.admission.is_refusing and self._try_refuse(head, data):
+        if head is not None and self._try_refuse(head, data):
             return
         if data and self._last_body.is_eof():
             self._queued_bytes += len(data)
@@ -80,13 +87,20 @@ class Connection(web.RequestHandler):
                 return
         super().data_received(data)
 
+    def send_refusal(self) -> None:
+        if self._refusal is not None and not self._open_transport.is_closing():
+            self._open_transport.write(self._refusal)
+        self._refusal = None
+
     def _try_refuse(self, head: RequestHead, data: bytes) -> bool:
-        # Responses must keep their order, and a client that reads none must get back-pressure.
-        if self._waiter is None or self._waiter.done() or self._paused or self.ticket:
+        # Earlier responses come first, and a client that reads none must get back-pressure.
+        if self._request_in_progress or self._request_count != self._started_count or self._paused:
             return False
-        verdict = self.gate.screen_request(self.remote_address, head, data)
+        self.release_ticket()
+        verdict = self.manager.gate.screen_request(self.remote_address, head, data)
         if isinstance(verdict, bytes):
-            self._open_transport.write(verdict)
+            self._refusal = verdict
+            self.manager.schedule_refusal(self)
             return True
         self.ticket = verdict
         return False
@@ -99,6 +113,7 @@ class Connection(web.RequestHandler):
 
     def dequeue_request(self, request: web.BaseRequest) -> None:
         """Stop counting the bytes of `request`, whose handler is starting."""
+        self._started_count += 1
         self._last_body = body = request.content
         # No request is queued behind an incomplete body.
         byte_count = self._queued_bytes - body.total_bytes - FRAMING_BYTES if body.is_eof() else 0
@@ -108,6 +123,8 @@ class Connection(web.RequestHandler):
 
     def is_waiting_for_client(self) -> bool:
         """Return whether the client, rather than this peer, has to act next."""
+        if self._refusal is not None:
+            return False
         return not self._request_in_progress or not self._last_body.is_eof() or self._paused
 
     def abort(self) -> None:
@@ -154,7 +171,8 @@ class ConnectionManager(web.Server):
         self, handler: Callable[[web.BaseRequest], Awaitable[web.StreamResponse]], gate: Gate
     ) -> None:
         super().__init__(handler)
-        self._gate = gate
+        self.gate = gate
+        self._refused: deque[Connection] = deque()
         self._by_last_use: OrderedDict[web.RequestHandler, None] = OrderedDict()
 
     def __call__(self) -> Connection:
@@ -167,8 +185,19 @@ class ConnectionManager(web.Server):
             read_bufsize=READ_BUFFER_BYTES,
             max_headers=64,
         )
-        connection.gate = self._gate
+        connection.manager = self
         return connection
+
+    def schedule_refusal(self, connection: Connection) -> None:
+        if not self._refused:
+            self._loop.call_soon(self._send_refusals)
+        self._refused.append(connection)
+
+    def _send_refusals(self) -> None:
+        for _ in range(min(len(self._refused), MAX_REFUSALS_PER_ITERATION)):
+            self._refused.popleft().send_refusal()
+        if self._refused:
+            self._loop.call_soon(self._send_refusals)
 
     def start_request(self, request: web.BaseRequest) -> Connection:
         connection: Connection = request.protocol  # type: ignore[assignment]

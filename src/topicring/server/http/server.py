@@ -128,8 +128,6 @@ class HttpServer:
         if request.rel_url.raw_query_string and operation.kind != "asset":
             parameters = parse_parameters(request, operation.parameters)
             timeout = parse_integer(parameters, "timeout_ms", int(timeout * 1000)) / 1000
-        address = connection.remote_address
-        client = claims.token_id if claims else self._gate.identify_reader(address, request)
         body: bytes | bytearray = b""
         if operation.request_type:
             check_body_encoding(request)
@@ -137,10 +135,12 @@ class HttpServer:
                 body = request.content.read_nowait()
                 check_body_size(len(body), operation.max_body_bytes)
             else:
-                body = await self._receive_body(operation, request, client)
+                body = await self._receive_body(
+                    operation, request, self._identify_client(request, connection, claims)
+                )
         now, transport = self._runtime.get_time(), request.transport
         # It may have waited in the socket while this process was paused or saturated.
-        if is_write or self._admission.is_refusing:
+        if is_write or self._admission.monitor.is_lagging():
             timeout -= measure_receive_age(transport)
         call = Call(
             body,
@@ -157,6 +157,7 @@ class HttpServer:
                 raise OverloadedError("the request's timeout passed before this peer could read it")
             if (ticket := connection.ticket) is None:
                 demand = operation.estimate_demand(len(body), body, parameters)
+                client = self._identify_client(request, connection, claims)
                 ticket = connection.ticket = self._admission.admit_request(client, demand, now)
             if ticket.is_queued:
                 await ticket.wait_for_turn(timeout)
@@ -180,6 +181,13 @@ class HttpServer:
             demand = operation.estimate_demand(declared_bytes, b"", {})
             self._admission.check_limits(client, demand, self._runtime.get_time())
         return await receive_body(request, operation.max_body_bytes, self._budget)
+
+    def _identify_client(
+        self, request: web.BaseRequest, connection: Connection, claims: Claims | None
+    ) -> str:
+        if claims is not None:
+            return claims.token_id
+        return self._gate.identify_reader(connection.remote_address, request)
 
     def _authenticate_write(self, request: web.BaseRequest) -> tuple[Claims, bytes]:
         """Return the token's claims and the request id."""
