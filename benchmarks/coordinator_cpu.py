@@ -86,7 +86,7 @@ def build_range_map(intervals):
     for group_id, interval in enumerate(intervals):
         members = tuple(
             Member(
-                index, PeerInfo(f"peer-{group_id}-{index}", "", "host", "region"), True, slot=index
+                index, PeerInfo(f"peer-{group_id}-{index}", "", f"host-{index}", "region"), True, slot=index
             )
             for index in range(GROUP_SIZE)
         )
@@ -115,7 +115,9 @@ def main(profile, descriptors, ranges):
     tables = build_tables(manifest, vectors, ranges)
     grid, partition = Grid(DIMENSIONS, manifest.bounds), build_partition(manifest, list(tables))
     gossip, endpoint = SimpleNamespace(range_map=build_range_map(tables)), ReplayEndpoint(tables)
-    endpoint.local = gossip.range_map.routes[0].record.members[0].peer
+    record = gossip.range_map.routes[0].record
+    endpoint.local = record.members[0].peer
+    gossip.local_group_id, gossip.local_members = record.group_id, record.members
     coordinator = Coordinator(SystemRuntime(), endpoint, manifest, gossip)
 
     def compute_bounds():

@@ -42,15 +42,17 @@ class Coverage:
         """
         if partition is not self._partition:
             self._rank_intervals(partition)
-        for interval in self.answers[self._merged_count :]:
-            self._answered.add(interval)
-        self._merged_count = len(self.answers)
-        uncovered = []
+        uncovered, whole_answers = [], set(self.answers)
         for index in self._order:
             # A descriptor at exactly `radius` can still win the tie by its key.
             if self._bounds[index] > radius:
                 break
             interval = partition.intervals[index]
+            if interval in whole_answers:
+                continue
+            while self._merged_count < len(self.answers):
+                self._answered.add(self.answers[self._merged_count])
+                self._merged_count += 1
             for part in self._answered.find_gaps(interval):
                 if part is interval or self._compute_part_bound(partition, part) <= radius:
                     uncovered.append(part)

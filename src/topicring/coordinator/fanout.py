@@ -155,7 +155,7 @@ class Fanout(Generic[Request, Reply]):
             if (
                 route
                 and route.record.group_id not in context.breakers.entries
-                and (peer := context.replicas.find_idle_partner(route.record))
+                and (peer := context.replicas.find_partner(route.record))
             ):
                 subrequest.retry_time = now + self._hedge_delay.seconds
                 self._send_call(subrequest, route.record, peer, now)
@@ -211,7 +211,7 @@ class Fanout(Generic[Request, Reply]):
         if self._verifier is None:
             self._verifier = LeaseVerifier(
                 self._context.witnesses,
-                self._hedge_delay.seconds,
+                self._hedge_delay.margin,
                 self.contacted_names,
                 self._handle_verdict,
             )

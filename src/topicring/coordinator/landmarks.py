@@ -36,6 +36,7 @@ class LandmarkCache:
         read_policy: ReadPolicy,
     ) -> None:
         self.is_predicting = False
+        self.round_trip = 0.0  # To this peer's partners, as of the last check.
         self._mode = read_policy.radius_prediction
         self._runtime = runtime
         self._endpoint = endpoint
@@ -77,7 +78,8 @@ class LandmarkCache:
         """Return whether nothing is left to do."""
         records = {route.record.group_id: route.record for route in self._range_map.routes}
         round_trip = self._selector.estimate_round_trip(records.values())
-        self.is_predicting = self._mode == "always" or (round_trip or 0.0) > MIN_ROUND_TRIP
+        self.round_trip = round_trip or 0.0
+        self.is_predicting = self._mode == "always" or self.round_trip > MIN_ROUND_TRIP
         if not self.is_predicting:
             return round_trip is not None
         self._entries = {key: entry for key, entry in self._entries.items() if key in records}

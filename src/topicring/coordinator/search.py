@@ -52,6 +52,8 @@ async def run_search(
         plan = SearchPlan(context, coverage, k)
     is_small = k <= MAX_SMALL_K
     hedge_delay = context.search_hedge_delay if is_small else context.large_search_hedge_delay
+    if not hedge_delay.durations and context.landmarks.round_trip:
+        hedge_delay.record_call(context.landmarks.round_trip)  # Or every first call is hedged.
     fanout = Fanout(context, plan, hedge_delay, timeout)
     missing = []
     if await fanout.run():

@@ -9,7 +9,6 @@ from topicring.routing.token_bucket import TokenBucket
 
 # A slow minority of the members does not move the median call time, and a general overload does.
 HEDGE_FACTOR = 1.25
-INITIAL_DELAY = 0.05
 MEDIAN_WINDOW = 64
 UPDATE_INTERVAL = 16
 
@@ -22,20 +21,23 @@ MAX_TOKENS = 100.0
 class HedgeDelay:
     """Follows the median duration of the recent calls of one kind."""
 
-    __slots__ = ("_durations", "_min_seconds", "_samples_until_update", "seconds")
+    __slots__ = ("_min_seconds", "_samples_until_update", "durations", "margin", "seconds")
 
     def __init__(self, min_seconds: float) -> None:
-        self.seconds = max(min_seconds, INITIAL_DELAY)
+        self.seconds = min_seconds
+        self.margin = min_seconds  # For a call whose round trip has passed.
         self._min_seconds = min_seconds
-        self._durations: deque[float] = deque(maxlen=MEDIAN_WINDOW)
+        self.durations: deque[float] = deque(maxlen=MEDIAN_WINDOW)
         self._samples_until_update = 1
 
     def record_call(self, duration: float) -> None:
-        self._durations.append(duration)
+        self.durations.append(duration)
         self._samples_until_update -= 1
         if not self._samples_until_update:
-            durations = sorted(self._durations)
-            self.seconds = max(HEDGE_FACTOR * durations[len(durations) // 2], self._min_seconds)
+            durations = sorted(self.durations)
+            median = durations[len(durations) // 2]
+            self.seconds = max(HEDGE_FACTOR * median, self._min_seconds)
+            self.margin = max(self.seconds - median, self._min_seconds)
             self._samples_until_update = min(len(durations), UPDATE_INTERVAL)
 
 

@@ -4,6 +4,7 @@ A coordinator calls one peer too rarely to learn whether it is slow, so it keeps
 the verdict that the group publishes, and the present state of its own links.
 """
 
+import math
 import statistics
 from collections.abc import Container, Iterable
 
@@ -18,18 +19,25 @@ class ReplicaSelector:
         self._topology = topology
         self._region = endpoint.local.region
 
-    def find_idle_partner(self, record: RangeRecord) -> PeerInfo | None:
-        """Return the preferred member if nothing speaks against it, as `choose_peer` would."""
-        if not (linked := self._topology.get_paths(record).linked):
-            return None
-        member, load = linked[0], record.load
-        peer = member.peer
-        link = self._endpoint.get_link(peer.name)
-        if link is None or link.pending_count or link.health.suspected_until is not None:
-            return None
-        if (load.impairments or load.unreachable_ids) and not load.is_healthy(member.id):
-            return None
-        return peer if peer.region == self._region else None
+    def find_partner(self, record: RangeRecord) -> PeerInfo | None:
+        """Return the less busy of the two preferred members, if nothing speaks against it."""
+        load, best_peer, least_count = record.load, None, math.inf
+        for member in self._topology.get_paths(record).linked[:2]:
+            peer = member.peer
+            link = self._endpoint.get_link(peer.name)
+            if (
+                link is None
+                or link.health.suspected_until is not None
+                or peer.region != self._region
+            ):
+                continue
+            if (load.impairments or load.unreachable_ids) and not load.is_healthy(member.id):
+                continue
+            if not link.pending_count:
+                return peer
+            if link.pending_count < least_count:
+                best_peer, least_count = peer, link.pending_count
+        return best_peer
 
     def choose_peer(self, record: RangeRecord, excluded_names: Container[str]) -> PeerInfo | None:
         """Return the best member of `record`; None only if all are excluded."""

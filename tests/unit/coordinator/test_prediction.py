@@ -105,6 +105,8 @@ async def test_mode_decides_the_round_count(mode, round_trip, service_time, is_p
         exchange.endpoint.round_trips[name] = round_trip
         exchange.endpoint.delays[name] = round_trip + service_time
     await asyncio.sleep(60)
+    await count_second_rounds(exchange, 1)
+    await asyncio.sleep(10)
     second_round_count = await count_second_rounds(exchange, 50)
     assert second_round_count <= 5 if is_predicted else second_round_count >= 40
     await exchange.coordinator.close()
