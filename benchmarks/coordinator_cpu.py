@@ -86,7 +86,10 @@ def build_range_map(intervals):
     for group_id, interval in enumerate(intervals):
         members = tuple(
             Member(
-                index, PeerInfo(f"peer-{group_id}-{index}", "", f"host-{index}", "region"), True, slot=index
+                index,
+                PeerInfo(f"{group_id}-{index}", "", f"host-{index}", "region"),
+                True,
+                slot=index,
             )
             for index in range(GROUP_SIZE)
         )

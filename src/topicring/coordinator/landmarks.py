@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import math
+from collections.abc import Collection
 
 from topicring.curve.interval import Interval
 from topicring.gossip.range_map import RangeMap
@@ -22,6 +23,9 @@ MIN_ROUND_TRIP = 0.008
 CHECK_DELAY = 5.0
 RECHECK_INTERVAL = 60.0
 MAX_FETCHES_PER_CHECK = 50
+# A ring whose rows change by more between two checks is being loaded. Landmarks would be outdated
+# in seconds, so only a peer that has queries fetches them.
+MAX_STABLE_GROWTH = 0.005
 FETCH_TIMEOUT = 5.0
 
 
@@ -43,7 +47,8 @@ class LandmarkCache:
         self._is_cosine = manifest.metric == "cosine"
         self._range_map = range_map
         self._selector = selector
-        self._check_time = -math.inf
+        self._check_time = self._query_time = -math.inf
+        self._ring_size = 0, 0  # Ranges and rows, at the last check.
         self._is_check_due = True
         self._entries: dict[GroupId, CachedLandmarks] = {}
 
@@ -57,6 +62,7 @@ class LandmarkCache:
 
     def request_check(self, now: float) -> None:
         """Queries call this, so that landmarks and round-trip times age only at an idle peer."""
+        self._query_time = now
         if now > self._check_time + RECHECK_INTERVAL and not self._is_check_due:
             self._is_check_due = True
             self._range_map.structure_changed.notify_satisfied()
@@ -70,7 +76,7 @@ class LandmarkCache:
 
         while self._mode != "never":
             await range_map.structure_changed.wait_until(needs_check)
-            await asyncio.sleep(CHECK_DELAY * self._runtime.rng.uniform(0.5, 1.5))
+            await asyncio.sleep(CHECK_DELAY * self._runtime.rng.uniform(0.8, 1.2))
             revision, self._check_time = range_map.structure_revision, self._runtime.get_time()
             self._is_check_due = not await self._update_entries()
 
@@ -82,12 +88,24 @@ class LandmarkCache:
         self.is_predicting = self._mode == "always" or self.round_trip > MIN_ROUND_TRIP
         if not self.is_predicting:
             return round_trip is not None
+        has_queries = self._check_time < self._query_time + RECHECK_INTERVAL
+        if not (self._update_ring_size(records.values()) or has_queries):
+            return False
         self._entries = {key: entry for key, entry in self._entries.items() if key in records}
         outdated = list(filter(self._needs_fetch, records.values()))
         for record in self._runtime.rng.sample(outdated, min(len(outdated), MAX_FETCHES_PER_CHECK)):
             if not self._endpoint.overload.is_lagging():
                 await self._fetch_landmarks(record)
         return not outdated
+
+    def _update_ring_size(self, records: Collection[RangeRecord]) -> bool:
+        """Return whether it has been stable since the last check."""
+        old_range_count, old_row_count = self._ring_size
+        row_count = sum(record.load.descriptor_count for record in records)
+        self._ring_size = len(records), row_count
+        return len(records) == old_range_count and math.isclose(
+            row_count, old_row_count, rel_tol=MAX_STABLE_GROWTH
+        )
 
     def _needs_fetch(self, record: RangeRecord) -> bool:
         """Also True for changed landmarks that are too young to be replaced yet."""

@@ -57,6 +57,21 @@ async def test_landmarks_are_fetched_after_a_change_or_for_a_query_after_their_m
     await exchange.coordinator.close()
 
 
+@pytest.mark.parametrize("has_queries", [False, True])
+@run_in_virtual_time
+async def test_only_a_peer_with_queries_fetches_during_a_bulk_load(has_queries):
+    exchange, fetch_count = start_exchange("always"), 0
+    for step in range(2, 30):
+        for group_id in range(4):
+            publish_record(exchange, group_id, load=RangeLoad(1000 * step))
+        if has_queries:
+            await exchange.coordinator.query(exchange.get_vector(0), 1, 2.0)
+        fetch_count += len(await list_fetched_groups(exchange, 2))
+    assert bool(fetch_count) == has_queries
+    assert has_queries or await list_fetched_groups(exchange) == [0, 1, 2, 3]
+    await exchange.coordinator.close()
+
+
 @run_in_virtual_time
 async def test_silent_range_does_not_keep_the_others_from_being_fetched():
     exchange = start_exchange("always")
