@@ -1,4 +1,4 @@
-"""The CPU time of a bulk load, of single writes and of a restart, in one group of 20.
+"""The CPU time of writes, a bulk load, a restart and a join, in one group of 20.
 
 Usage: python benchmarks/group_costs.py [--rows 250000] [--seconds 8]
 
@@ -63,6 +63,7 @@ def main():
             LocalCluster(PEER_COUNT, directory, group_size=PEER_COUNT) as cluster,
             Client(cluster.urls, cluster.token) as client,
         ):
+            time.sleep(3)  # Links are still opening.
             measure_writes(cluster, client, rng.random((WRITE_RATE * options.seconds, 16)))
             measure_load(cluster, client, rng.random((options.rows, 16), np.float32))
         start_time = time.monotonic()
@@ -72,6 +73,8 @@ def main():
                 f"{read_cpu_seconds(cluster).mean():.2f} s of CPU and a peak RSS of "
                 f"{read_peak_mib(cluster):.0f} MiB per member"
             )
+            cluster.add_peers(1)
+            print(f"join: {read_cpu_seconds(cluster)[-1]:.2f} s of CPU")
 
 
 if __name__ == "__main__":

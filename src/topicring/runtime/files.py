@@ -45,9 +45,13 @@ def is_regular_file(path: Path) -> bool:
     return (status := find_status(path)) is not None and stat.S_ISREG(status.st_mode)
 
 
-def is_file_at_path(opened: os.stat_result, path: Path) -> bool:
+def is_file_at_path(opened: os.stat_result, path: Path | str) -> bool:
     """Return False if an open file was deleted, moved, replaced or hidden by a mount."""
-    return (status := find_status(path)) is not None and os.path.samestat(opened, status)
+    try:
+        status = os.stat(path)  # noqa: PTH116 - every append calls this, and pathlib adds 3 calls.
+    except (FileNotFoundError, NotADirectoryError):
+        return False
+    return status.st_ino == opened.st_ino and status.st_dev == opened.st_dev
 
 
 def list_paths(directory: Path, pattern: str) -> list[Path]:

@@ -58,7 +58,7 @@ class ReplicaStore:
         self._log: LogFile | None = None
         self._log_lock = threading.Lock()
         self._directory = data_directory  # Of the open replica.
-        self._files: dict[Path, os.stat_result] = {}  # All that a restart would need.
+        self._files: dict[str, os.stat_result] = {}  # All that a restart would need.
 
     def load(self) -> StoredReplica | None:
         self.close()
@@ -106,8 +106,8 @@ class ReplicaStore:
         file = retry_without_descriptors(lambda: write_snapshot(directory, member_id, snapshot))
 
         def refer_to_snapshot(log: LogFile) -> None:
-            del self._files[directory / log.trailer.snapshot.name]
-            self._files[directory / file.name] = (directory / file.name).stat()
+            del self._files[str(directory / log.trailer.snapshot.name)]
+            self._files[str(directory / file.name)] = (directory / file.name).stat()
             log.set_snapshot(file, keep_later_entries=keep_later_entries)
 
         self._write_log(refer_to_snapshot)
@@ -158,7 +158,7 @@ class ReplicaStore:
                 # The WAL may be new, and SQLite ignores a failure to sync its directory.
                 files.sync_directory(directory)
                 paths = [path, directory / _WAL_NAME, directory / log.trailer.snapshot.name]
-                self._files = {each: each.stat() for each in paths}
+                self._files = {str(each): each.stat() for each in paths}
             except Exception as error:
                 log.close()
                 if _is_corruption(error, path):
