@@ -197,7 +197,8 @@ class Fanout(Generic[Request, Reply]):
         if self._is_quorum_read:
             request.is_quorum_read = True
         elif record.lease_mode is LeaseMode.THREE_CLOCK:
-            self._ensure_verifier().expect_reading(peer, record.members)
+            expected_at = now + self._hedge_delay.seconds - self._hedge_delay.margin
+            self._ensure_verifier().expect_reading(peer, record.members, expected_at)
         self._context.endpoint.start_call(
             peer,
             self._plan.method,

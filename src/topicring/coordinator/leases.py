@@ -91,16 +91,19 @@ class LeaseVerifier(Generic[Item]):
         self._institutions: set[str] = set()  # Those that were read, or will be soon.
         self._members: Sequence[Member] = ()  # Of a group that spans enough institutions.
         self._pending_witnesses: list[PeerInfo] = []
-        self._expected_at = 0.0  # When the last witness should have answered.
+        self._expected_at = 0.0  # When the last replica or witness should have answered.
         self._withheld: list[tuple[float, Item]] = []
         self._timer: asyncio.TimerHandle | None = None
         self._is_closed = False
         self._record_reading(pool.read_own_clock())
 
-    def expect_reading(self, replica: PeerInfo, members: Sequence[Member]) -> None:
+    def expect_reading(
+        self, replica: PeerInfo, members: Sequence[Member], expected_at: float
+    ) -> None:
         """Record a call to `replica`, one of `members`, whose reply is probably leased."""
         self._institutions.add(replica.institution)
         self._members = members
+        self._expected_at = max(self._expected_at, expected_at)
 
     def request_readings(self) -> None:
         """Ask witnesses for the readings that the calls so far will not bring."""
