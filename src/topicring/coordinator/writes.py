@@ -27,7 +27,7 @@ from topicring.model.errors import (
     TopicringError,
     UnavailableError,
 )
-from topicring.model.keys import split_keys
+from topicring.model.keys import sort_unique_keys, split_keys
 from topicring.model.ring import PeerInfo
 from topicring.replica.messages import (
     MAX_DELETED_KEYS,
@@ -87,18 +87,23 @@ async def register_rows(
     timeout: float,
     is_abandoned: AbandonmentCheck = None,
 ) -> list[RowResult]:
-    keys = split_keys(batch.key_data)
-    last_rows = {key: row for row, key in enumerate(keys)}
-    ascending = sorted(last_rows)
-    if ascending != keys:
-        batch = batch.take([last_rows[key] for key in ascending])
+    if len(batch) == 1:  # With cold caches, each NumPy call would cost as much as its routing.
+        registration = Registration(request_id, batch.encode())
+        write = _RoutedWrite(
+            context, [batch.key_data], lambda _: registration, timeout, is_abandoned
+        )
+        await write.run([0, 1])
+        return [write.results[batch.key_data]]
+    order, ranks = sort_unique_keys(batch.keys)
+    ascending = split_keys(batch.keys[order].tobytes())
 
     def encode_rows(rows: range) -> Registration:
-        return Registration(request_id, batch.slice(rows.start, rows.stop).encode())
+        """Sorting all payloads at once would hold the event loop for up to 50 ms."""
+        return Registration(request_id, batch.take(order[rows.start : rows.stop]).encode())
 
     write = _RoutedWrite(context, ascending, encode_rows, timeout, is_abandoned)
-    await write.run(batch.find_cuts(MAX_WRITE_BYTES))
-    return [write.results[key] for key in keys]
+    await write.run(batch.find_cuts(MAX_WRITE_BYTES, order))
+    return [write.results[ascending[rank]] for rank in ranks.tolist()]
 
 
 async def delete_keys(

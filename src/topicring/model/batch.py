@@ -26,7 +26,7 @@ from topicring.model.descriptor import (
 )
 from topicring.model.errors import InvalidRequestError
 from topicring.model.grid import build_grid
-from topicring.model.keys import Keys, decode_keys
+from topicring.model.keys import Indices, Keys, decode_keys
 from topicring.model.manifest import Manifest
 from topicring.model.vectors import (
     MAX_MAGNITUDE,
@@ -169,12 +169,16 @@ class DescriptorBatch(msgspec.Struct, frozen=True, gc=False):
         """Yield consecutive non-empty parts, each a single row or at most `max_bytes` encoded."""
         return itertools.starmap(self.slice, itertools.pairwise(self.find_cuts(max_bytes)))
 
-    def find_cuts(self, max_bytes: int) -> list[int]:
-        """Return the first row of each part of `split`, and then the row count."""
-        row_count = len(self)
+    def find_cuts(self, max_bytes: int, order: Indices | None = None) -> list[int]:
+        """Return the first row of each part of `split`, and then the row count.
+
+        With `order`, the result is that of `take(order)`.
+        """
+        row_count = len(self if order is None else order)
         if row_count and self.byte_count <= max_bytes:
             return [0, row_count]
-        bytes_before = self.offsets + np.arange(row_count + 1) * self._fixed_row_bytes
+        row_bytes = np.diff(self.offsets).astype(np.int64) + self._fixed_row_bytes
+        bytes_before = np.append(0, (row_bytes if order is None else row_bytes[order]).cumsum())
         cuts = [0]
         while (start := cuts[-1]) < row_count:
             limit = bytes_before[start] + max_bytes - _EMPTY_BATCH_BYTES
