@@ -35,13 +35,20 @@ class Processor:
         self.costs = costs or Costs()
         self._scheduler = scheduler
         self._free_times = [0.0] * core_count
+        self._busy_time = 0.0
         self._runnable = collections.deque()  # The processes that wait for a core.
 
     def occupy_core(self, core_index, duration):
         """Add `duration` seconds of work to a core, and return the time at which that ends."""
         free_time = max(self._free_times[core_index], self._scheduler.now) + duration
         self._free_times[core_index] = free_time
+        self._busy_time += duration
         return free_time
+
+    def get_spare_time(self):
+        """As `Runtime.get_spare_cpu_time`."""
+        idle_time = sum(max(each, self._scheduler.now) for each in self._free_times)
+        return (idle_time - self._busy_time) / min(len(self._free_times), 4)
 
     def find_earliest_core(self):
         return self._free_times.index(min(self._free_times))

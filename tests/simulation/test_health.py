@@ -8,6 +8,7 @@ from unittest import mock
 import pytest
 
 from tests.simulation.interface import Shaper
+from tests.simulation.runtime import SimulatedRuntime
 from tests.simulation.script import define_script_test, run_script
 from topicring.membership import health
 from topicring.model.impairment import Impairment
@@ -311,6 +312,22 @@ async def test_general_overload_demotes_nobody(controller):
     assert not any(node.replica.log.reported_impairment for node in nodes)
     for node in nodes:
         node.process.set_cpu_share(1.0)
+    await asyncio.sleep(3)  # Until the shedding has ended.
+
+
+@define_script_test(7)
+async def test_lagging_leader_and_late_voter_stay_while_all_hosts_are_full(controller):
+    voters = leader, writer, late, *_ = get_voters(controller)
+    await asyncio.sleep(5)
+    with mock.patch.object(SimulatedRuntime, "get_spare_cpu_time", lambda _: 0.0):
+        async with limit_write_stall(controller, writer):
+            await asyncio.sleep(3)
+            leader.process.set_cpu_share(0.1)
+            with controller.degrade_interface(late.host, extra_delay=0.3):
+                await send_queries(controller, [leader], rate=200, duration=15)
+        assert get_voters(controller) == voters
+        assert not any(map(get_impairment, voters))
+    leader.process.set_cpu_share(1.0)
     await asyncio.sleep(3)  # Until the shedding has ended.
 
 

@@ -5,7 +5,7 @@ import contextlib
 import logging
 import math
 
-from topicring.membership.messages import DIAL_BACK
+from topicring.membership.messages import DIAL_BACK, CpuReport
 from topicring.model.errors import OverloadedError, TopicringError
 from topicring.model.impairment import Impairment
 from topicring.model.ring import PeerInfo
@@ -43,6 +43,13 @@ async def measure_lag(runtime: Runtime) -> float:
         await asyncio.sleep(LAG_SAMPLE_INTERVAL)
         sample_count += 1
     return duration / sample_count - LAG_SAMPLE_INTERVAL
+
+
+async def measure_cpu(runtime: Runtime) -> CpuReport:
+    started_at, spare_time = runtime.get_time(), runtime.get_spare_cpu_time()
+    lag = await measure_lag(runtime)
+    duration = runtime.get_time() - started_at
+    return CpuReport(lag, (runtime.get_spare_cpu_time() - spare_time) / duration)
 
 
 async def probe_peer(endpoint: Endpoint, peer: PeerInfo) -> bool:

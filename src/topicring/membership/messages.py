@@ -70,6 +70,11 @@ class RecordReply(msgspec.Struct, array_like=True, tag=1):
     record: RangeRecord | None  # As of a moment after the request was sent.
 
 
+class CpuReport(msgspec.Struct, array_like=True):
+    lag: float  # The mean seconds by which the event loop runs a timer late.
+    spare_cpu: float  # Of the host: the rate of `Runtime.get_spare_cpu_time`.
+
+
 class LocateReply(msgspec.Struct, array_like=True):
     peers: list[PeerInfo]  # The requested peers to which the replier has a link.
     referrals: list[PeerInfo]  # Other peers to ask, so that members with different seeds meet.
@@ -93,5 +98,5 @@ IS_CURRENT: Method[GroupId, bool] = Method(68, GroupId, bool, may_forward=True)
 DIAL_BACK: Method[None, bool] = Method(66, None, bool)
 # Asks a peer to check its links. Any other receiver passes the request on to that peer.
 CHECK_LINKS: Method[PeerInfo, None] = Method(75, PeerInfo, None)
-MEASURE_LAG: Method[None, float] = Method(67, None, float)
+MEASURE_CPU: Method[None, CpuReport] = Method(67, None, CpuReport)
 LOCATE_PEERS: Method[list[str], LocateReply] = Method(69, list[str], LocateReply)

@@ -1,7 +1,7 @@
 """Routes membership calls to the lifecycle, to the current membership or to its leader."""
 
 from topicring.membership import messages
-from topicring.membership.health import measure_lag, probe_peer
+from topicring.membership.health import measure_cpu, probe_peer
 from topicring.membership.leadership.tasks import LeaderTasks
 from topicring.membership.lifecycle import MembershipLifecycle
 from topicring.membership.messages import (
@@ -35,7 +35,7 @@ class MembershipService:
         endpoint.register(messages.IS_CURRENT, self._handle_liveness_probe)
         endpoint.register(messages.DIAL_BACK, lambda _, sender: probe_peer(endpoint, sender.peer))
         endpoint.register(messages.CHECK_LINKS, self._handle_link_check)
-        endpoint.register(messages.MEASURE_LAG, lambda *_: measure_lag(context.runtime))
+        endpoint.register(messages.MEASURE_CPU, lambda *_: measure_cpu(context.runtime))
 
     def _get_leader(self, group_id: GroupId) -> LeaderTasks | None:
         membership = self._membership.current

@@ -12,7 +12,7 @@ from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from typing import Protocol, TypeVar
 
-from topicring.runtime.host import measure_available_memory
+from topicring.runtime.host import measure_available_memory, measure_spare_cpu_time
 
 T = TypeVar("T")
 
@@ -28,6 +28,9 @@ class Runtime(Protocol):
 
     def get_cpu_time(self) -> float:
         """Return the CPU seconds that this process has used."""
+
+    def get_spare_cpu_time(self) -> float:
+        """Return a counter that rises by the host's idle share each second. 4 idle cores give 1."""
 
     def measure_available_memory(self) -> int:
         """Return the bytes that this process can still allocate."""
@@ -55,6 +58,9 @@ class SystemRuntime:
 
     def get_cpu_time(self) -> float:
         return time.process_time()
+
+    def get_spare_cpu_time(self) -> float:
+        return measure_spare_cpu_time()
 
     async def run_in_worker(self, function: Callable[[], T]) -> T:
         return await asyncio.get_running_loop().run_in_executor(self._workers, function)

@@ -5,6 +5,7 @@ import functools
 import os
 import resource
 import sys
+import time
 from collections.abc import Iterator
 from pathlib import Path
 
@@ -44,6 +45,13 @@ def measure_available_memory(max_resident_bytes: int | None = None) -> int:
                 amounts.append(limit - used)
         amounts += _list_cgroup_headroom(Path("/proc/self/cgroup"), Path("/sys/fs/cgroup"))
     return max(0, min(amounts))
+
+
+def measure_spare_cpu_time() -> float:
+    """Derived from the busy time, so that a sandbox that reports none has a fully idle host."""
+    times, core_count = psutil.cpu_times(), os.cpu_count() or 1
+    busy_time = times.user + times.nice + times.system + times.irq + times.softirq + times.steal
+    return float(core_count * time.monotonic() - busy_time) / min(core_count, 4)
 
 
 def _list_cgroup_headroom(membership_path: Path, root: Path) -> Iterator[int]:

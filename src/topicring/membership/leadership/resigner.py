@@ -7,13 +7,14 @@ if two of them have already handed over for that reason, the cause is general, a
 
 import asyncio
 import logging
+import operator
 import statistics
 from dataclasses import replace
 
 from topicring.balancing.placement import list_successors
 from topicring.membership.health import BUSY_LAG, HealthMonitor, measure_lag
 from topicring.membership.leadership.reconfigurator import Reconfigurator
-from topicring.membership.messages import MEASURE_LAG
+from topicring.membership.messages import MEASURE_CPU, CpuReport
 from topicring.model.impairment import Impairment
 from topicring.model.ring import COPY_COUNT, VOTER_COUNT, MemberId
 from topicring.raft.core.health import MIN_BYTES_PER_SECOND
@@ -31,15 +32,21 @@ MAX_OWN_DELAY = 0.1
 # From this mean lateness of timers, a leader is so short of CPU that it batches writes.
 STARVED_LAG = 0.005
 STARVED_MEASUREMENT_COUNT = 6
-# From this one, which shedding cannot mend, fewer measurements suffice.
-SEVERE_LAG = 0.25
-SEVERE_MEASUREMENT_COUNT = 2
-# With this one, a leader is of no more use than a silent one, and a comparison would take too long.
-UNRESPONSIVE_LAG = 1.0
+# A leader is unresponsive if two consecutive lags exceed these, in either order, and it gets less
+# of a core than its share of any busy host. A comparison with the voters would take it too long.
+UNRESPONSIVE_LAGS = (0.05, 0.4)
+UNRESPONSIVE_CPU_SHARE = 0.015
 # A leader that lags although it gets more of a core is busy, as its successor would be.
 STARVED_CPU_SHARE = 0.3
 # Unless the overload is general, the voters' lag is below a starved leader's by this factor.
 VOTER_LAG_RATIO = 5
+# Lag does not show that by itself: the kernel wakes a mostly idle voter promptly on a full host.
+# So a host needs this much spare CPU (see `Runtime.get_spare_cpu_time`) to be a better leader's.
+MIN_SUCCESSOR_SPARE_CPU = 0.5
+# A leader whose host has less blames no member for late appends, for the given time.
+SATURATED_SPARE_CPU = 0.25
+SATURATION_DURATION = 10.0
+SATURATION_CHECK_PERIOD = 1.0
 LAG_CALL_TIMEOUT = 3.0
 # After a comparison that found a general cause, so that the comparisons do not add to it.
 COMPARISON_PAUSE = 3.0
@@ -59,7 +66,7 @@ class Resigner:
         self._own_id = replica.identity.member_id
         self._reconfigurator = reconfigurator
         self._health = health
-        self._starved_lag = 0.0  # The last measurement.
+        self._is_unresponsive = False
 
     async def run(self) -> None:
         while True:
@@ -74,6 +81,20 @@ class Resigner:
                 self._endpoint.close_bulk_links()  # No successor needs the queued entries.
                 self._log.resign(successor_ids)
 
+    async def report_saturation(self) -> None:
+        """If the leader's host is full as well as a member's, the overload is general."""
+        runtime, log = self._runtime, self._log
+        while True:
+            index = log.last_index
+            await asyncio.sleep(SATURATION_CHECK_PERIOD)
+            if log.last_index != index:  # Without appends, none is late.
+                started_at, spare_time = runtime.get_time(), runtime.get_spare_cpu_time()
+                await asyncio.sleep(SATURATION_CHECK_PERIOD)
+                now = runtime.get_time()
+                spare_cpu = (runtime.get_spare_cpu_time() - spare_time) / (now - started_at)
+                if spare_cpu < SATURATED_SPARE_CPU:
+                    log.assume_general_overload(now + SATURATION_DURATION)
+
     async def _wait_for_symptom(self) -> Impairment:
         log, get_time = self._log, self._runtime.get_time
         index, initial_bytes, started_at = 0, 0, 0.0
@@ -83,7 +104,7 @@ class Resigner:
             lag = max(get_time() - due_time, self._endpoint.overload.loop_lag)
             if log.verdict is not None:
                 return log.verdict
-            if lag > STARVED_LAG and await self._is_starved():
+            if lag > STARVED_LAG and await self._is_starved(lag):
                 return Impairment.CPU_STARVED
             if log.get_own_delay() > MAX_OWN_DELAY:
                 return Impairment.SLOW_UPLINK
@@ -96,17 +117,18 @@ class Resigner:
             index, started_at = log.last_index, get_time()
             initial_bytes = log.count_unreplicated_bytes(index)
 
-    async def _is_starved(self) -> bool:
-        runtime, lags = self._runtime, []
+    async def _is_starved(self, lag: float) -> bool:
+        runtime = self._runtime
         for _ in range(STARVED_MEASUREMENT_COUNT):
             started_at, cpu_time = runtime.get_time(), runtime.get_cpu_time()
-            lags.append(await measure_lag(runtime))
+            previous_lag, lag = lag, await measure_lag(runtime)
             cpu_share = (runtime.get_cpu_time() - cpu_time) / (runtime.get_time() - started_at)
-            if lags[-1] < STARVED_LAG or cpu_share > STARVED_CPU_SHARE:
+            if lag < STARVED_LAG or cpu_share > STARVED_CPU_SHARE:
                 return False
-            if sum(lag > SEVERE_LAG for lag in lags) == SEVERE_MEASUREMENT_COUNT:
+            is_late = all(map(operator.gt, sorted((previous_lag, lag)), UNRESPONSIVE_LAGS))
+            self._is_unresponsive = is_late and cpu_share < UNRESPONSIVE_CPU_SHARE
+            if self._is_unresponsive:
                 break
-        self._starved_lag = lags[-1]
         return True
 
     async def _is_slower_than_voters(self, impairment: Impairment) -> bool:
@@ -114,17 +136,20 @@ class Resigner:
         others = [s for s in states if s.member.is_voter and s.member.id != self._own_id]
         if sum(state.avoids_leading for state in others) >= VOTER_COUNT - COPY_COUNT:
             return False
-        if impairment is Impairment.CPU_STARVED and self._starved_lag > UNRESPONSIVE_LAG:
+        if impairment is Impairment.CPU_STARVED and self._is_unresponsive:
             return True
         calls = (
-            self._endpoint.call(state.member.peer, MEASURE_LAG, None, LAG_CALL_TIMEOUT)
+            self._endpoint.call(state.member.peer, MEASURE_CPU, None, LAG_CALL_TIMEOUT)
             for state in others
             if state.is_reachable
         )
         results = asyncio.gather(*calls, return_exceptions=True)
         own_lag = await measure_lag(self._runtime)
-        lags = [result for result in await results if isinstance(result, float)]
-        if 2 * len(lags) <= len(others) + 1:
+        reports = [result for result in await results if isinstance(result, CpuReport)]
+        if 2 * len(reports) <= len(others) + 1:
+            return False
+        lags = [report.lag for report in reports]
+        if statistics.median(report.spare_cpu for report in reports) < MIN_SUCCESSOR_SPARE_CPU:
             return False
         if impairment is Impairment.CPU_STARVED:
             return own_lag > max(STARVED_LAG, VOTER_LAG_RATIO * statistics.median(lags))

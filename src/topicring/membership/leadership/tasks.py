@@ -33,6 +33,7 @@ class LeaderTasks:
         resigner = Resigner(context, replica, self.reconfigurator, health)
         self._tasks = TaskSet()
         self._tasks.spawn(self.reconfigurator.probe_while_idle())
+        self._tasks.spawn(resigner.report_saturation())
         for component in (self.reconfigurator, self.publisher, rebalancer, resigner):
             self._tasks.spawn(component.run())
         self._tasks.spawn(evict_old_records(context.runtime, replica))

@@ -5,10 +5,12 @@ opened. Every write waits for every lease holder, so only a healthy member gets 
 
 The judgement is relative. Each delay is measured from the moment at which a voter majority had
 synced the entry, and while half of the members are impaired, the cause is taken to be general: a
-member that delays writes is then not renewed, but none is blamed, revoked or replaced. A member
-may take longer by as much as it is farther from the leader than that majority.
+member that delays writes is then not renewed, but none is blamed, revoked or replaced. For late
+appends, the same holds while the leader's own host has no spare CPU. A member may take longer
+by as much as it is farther from the leader than that majority.
 """
 
+import math
 import statistics
 
 from topicring.model.impairment import Impairment
@@ -26,6 +28,7 @@ class HealthEvaluator:
     def __init__(self, local: LocalState, tracker: GroupTracker, now: float) -> None:
         self._local = local
         self._tracker = tracker
+        self.general_overload_end = -math.inf
         self._majority_index = 0
         self._majority_time = now  # When a voter majority had synced `_majority_index`.
         self._allowances: dict[Progress, float] = {}  # For the members' distances.
@@ -73,6 +76,8 @@ class HealthEvaluator:
         is_minority = 2 * sum(faults[each] is not None for each in reachable) < len(reachable)
         for progress in members:
             verdict = faults[progress] if is_minority else None
+            if verdict is Impairment.SLOW_APPENDS and now < self.general_overload_end:
+                verdict = None
             is_impaired = verdict is not None or self._is_catching_up(progress)
             progress.monitor.record_verdict(verdict, is_impaired, now)
         local.verdict = tracker.own.monitor.verdict

@@ -159,6 +159,11 @@ class ReplicatedLog(Driver):
         """Tell the leader, with each reply, whether this member's event loop runs late."""
         self._local.is_lagging = is_lagging
 
+    def assume_general_overload(self, end_time: float) -> None:
+        """On the leader, give no verdict for late appends until `end_time`."""
+        if self._node.leader is not None:
+            self._node.leader.health.general_overload_end = end_time
+
     def get_own_delay(self) -> float:
         """On the leader, return the seconds that its round trips to most members have gained."""
         return 0.0 if self._node.leader is None else self._node.leader.health.get_own_delay()
