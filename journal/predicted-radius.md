@@ -177,3 +177,31 @@ delay takes a few hundred replies to fall, and prediction stays off that long.
 
 Speculative requests carry a radius, so that a range that is not needed returns nothing. Sending none is
 simpler, but makes each such range find and send k hits. That option was only reasoned about.
+
+## A published percentile instead of a learned distribution
+
+At 4,000 peers the decision above failed twice. One slow host raised the hedge delay, which turned prediction off
+for its whole region: 88% second rounds. And a coordinator gets 0.75 queries a second, so its model was still
+untrained for the first seconds of every load (51% second rounds in the simulator's first 10 s).
+
+Now `auto` looks only at the links' round-trip time. A range measures the radius at 200 of its own rows, and sends
+the 98th percentile of radius over estimate with its landmarks. That overestimates, as a range sees no other
+range's rows, which is the safe side. The coordinator asks every range within that radius, and keeps one correction
+factor. The regression, the logistic distribution and the expected-cost rule are gone (123 lines to 33).
+
+`python -m benchmarks.fanout topics blob embedding --seeds 1 --sample-rows 0 --descriptors 4000000 --queries 3000`,
+100 ranges, with an untrained coordinator:
+
+| Data | Two rounds: calls | Predicted: calls | Second rounds |
+|---|--:|--:|--:|
+| `topics` | 6.93 | 8.1 | 0.37% |
+| `blob` | 16.5 | 17.6 | 0.33% |
+| `embedding` | 42 | 48.9 | 1.2% |
+
+The earlier model was not rerun on these rings; its figures above are about the same on `topics`, and were 4.8% on
+`embedding`. Only 0.4% need a second round although 2% exceed the prediction, because the requests search up to the
+bound of the first omitted range. The exponent for `nested` data went with the regression; that data was not measured again.
+
+The first version still fetched on a 5 s timer. It woke idle peers, and took about 9% of all CPU during a bulk load of
+1,008 peers, for landmarks that were outdated in seconds. Fetches now follow changes of the map, and without queries
+wait until the ring's size is stable.

@@ -9,8 +9,8 @@ RadiusPrediction = Literal["auto", "always", "never"]
 @dataclass(frozen=True)
 class ReadPolicy:
     # Prediction saves a peer round trip, and contacts about a sixth more peers. `auto` leaves it
-    # off where that round trip is shorter than the replicas' service time: on a local network, and
-    # under load. Use `always` if CPU is plentiful, and `never` if it is scarce.
+    # off where that round trip is under 8 ms, as on a local network. Use `always` if CPU is
+    # plentiful, and `never` if it is scarce.
     # See journal/predicted-radius.md.
     radius_prediction: RadiusPrediction = "auto"
     # Ignores leases, so that no clock affects the answers of this coordinator or this replica. Off,
