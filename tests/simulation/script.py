@@ -184,7 +184,8 @@ class Controller:
         return True
 
     async def open_link(self, caller, node):
-        await self.read_replica(self.client.history.keys[0], caller, node)
+        """Otherwise the calls of `caller` would take a relay, which a partition may cut off."""
+        await caller.process.run(caller.peer.endpoint.open_link(node.address, _STEP_TIMEOUT))
         await asyncio.sleep(_LEASE_RENEWAL_DELAY)
 
     @contextlib.contextmanager

@@ -33,9 +33,9 @@ def bind_rollback_scenario(has_watermark):
     return functools.partial(scenario, has_watermark)
 
 
-def bind_clock_stop_scenario(stops_wall_clocks):
-    scenario = clock_stops.test_leader_and_follower_whose_clocks_stopped_give_no_stale_answer
-    return functools.partial(scenario, stops_wall_clocks)
+def stop_both_clocks():
+    """A replica whose wall clock keeps running would notice the deadline by itself."""
+    clock_stops.test_leader_and_follower_whose_clocks_stopped_give_no_stale_answer(True)
 
 
 # The attribute, its replacement, a scenario that passes unmutated, and the expected violation.
@@ -49,13 +49,13 @@ MUTATIONS = {
     "deadline_check": (
         "topicring.raft.core.rules.is_before_deadline",
         lambda *_: True,
-        bind_clock_stop_scenario(stops_wall_clocks=False),
+        stop_both_clocks,
         STALE_READ,
     ),
     "third_reading": (
         "topicring.raft.core.rules.get_upper_time",
         lambda readings: sorted(time for _, time in readings)[1],
-        bind_clock_stop_scenario(stops_wall_clocks=True),
+        stop_both_clocks,
         STALE_READ,
     ),
     "repeated_search": (
