@@ -19,7 +19,7 @@ from topicring.bench.report import Report, build_report, build_table
 from topicring.bench.runner import run_benchmark
 from topicring.bench.settings import BenchmarkError, Settings, Target
 from topicring.cli.interruption import report_interruption
-from topicring.cli.operator_options import EXISTING_FILE, FiniteRange
+from topicring.cli.operator_options import EXISTING_FILE, FiniteRange, select_given_options
 from topicring.cluster.local import LocalCluster
 from topicring.model.api import MAX_BATCH_SIZE, MAX_K
 from topicring.model.manifest import MAX_SAMPLE_ROWS, MIN_SAMPLE_ROWS
@@ -60,6 +60,12 @@ def _parse_rates(context: click.Context, option: click.Parameter, text: str) -> 
     "--sample-size",
     type=click.IntRange(MIN_SAMPLE_ROWS, MAX_SAMPLE_ROWS),
     help="Fit the grid of the local exchange to this many vectors of the profile.",
+)
+@click.option(
+    "--expected-peers",
+    type=int,
+    metavar="N",
+    help="With --sample-size: the number of peers that the grid is fitted for.  [default: --peers]",
 )
 @click.option("--data-dir", type=Path, help="Keep the local exchange here, for later runs.")
 @click.option("--url", "urls", multiple=True, help="A peer of a running exchange. Repeatable.")
@@ -148,6 +154,7 @@ def _measure_exchange(
     peers: int | None,
     group_size: int | None,
     sample_size: int | None,
+    expected_peers: int | None,
     data_dir: Path | None,
     urls: tuple[str, ...],
     url_file: Path | None,
@@ -158,9 +165,11 @@ def _measure_exchange(
     peer_urls, file_token = _collect_urls(urls, url_file)
     entries, _ = _collect_urls(entry_urls, entry_url_file)
     token = token or file_token
-    if peer_urls and (peers or group_size or sample_size or data_dir):
+    options = select_given_options({"group_size": group_size, "expected_peers": expected_peers})
+    if peer_urls and (peers or sample_size or data_dir or options):
         raise click.UsageError(
-            "--peers, --group-size, --sample-size and --data-dir exclude --url and --url-file"
+            "--peers, --group-size, --sample-size, --expected-peers and --data-dir exclude --url "
+            "and --url-file"
         )
     if entries and not peer_urls:
         raise click.UsageError("--entry-url and --entry-url-file need --url or --url-file")
@@ -170,7 +179,7 @@ def _measure_exchange(
     with ExitStack() as stack:
         if not peer_urls:
             started_at = time.monotonic()
-            cluster = _start_cluster(settings, peers, group_size, sample_size, data_dir)
+            cluster = _start_cluster(settings, peers, sample_size, data_dir, options)
             stack.enter_context(cluster)
             startup_seconds = time.monotonic() - started_at
             peer_urls, token = cluster.urls, cluster.token
@@ -187,13 +196,12 @@ def _measure_exchange(
 def _start_cluster(
     settings: Settings,
     peer_count: int | None,
-    group_size: int | None,
     sample_size: int | None,
     data_dir: Path | None,
+    options: dict[str, Any],
 ) -> LocalCluster:
     peer_count = peer_count or DEFAULT_PEER_COUNT
     _report_progress(f"Starting {peer_count} peers")
-    options: dict[str, Any] = {} if group_size is None else {"group_size": group_size}
     if sample_size:
         options["sample"] = workload.generate_vectors(settings.profile, sample_size, _SAMPLE_SEED)
     metric, bounds = workload.get_metric(settings.profile), workload.get_bounds(settings.profile)

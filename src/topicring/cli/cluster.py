@@ -22,6 +22,7 @@ from topicring.cli.operator_options import (
 )
 from topicring.cluster.fork_server import serve_fork_requests
 from topicring.cluster.launcher import DEFAULT_START_TIMEOUT, Launcher, stop_peers
+from topicring.cluster.manifest import describe_fit
 from topicring.cluster.state import ClusterDirectory
 from topicring.model.read_policy import RadiusPrediction
 from topicring.trust.authority import Authority
@@ -123,6 +124,10 @@ def start_cluster(
         given_options = select_given_options(options)
         launcher.start_cluster(peer_count or _DEFAULT_PEER_COUNT, given_options, timeout)
     peers = launcher.state.peers
+    if "sample" in given_options and (
+        description := describe_fit(Authority.load(Path(launcher.state.exchange_dir)).manifest)
+    ):
+        click.echo(description)
     if peer_count not in (None, len(peers)):
         click.echo(
             f"Ignored --peers {peer_count}: the existing cluster has {len(peers)} peers. "

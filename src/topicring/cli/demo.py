@@ -13,13 +13,16 @@ import click
 from topicring import Client
 from topicring.cli.demo_data import AXIS_LABELS, Catalog, build_topic_vector, generate_catalog
 from topicring.cluster.launcher import DEFAULT_START_TIMEOUT, Launcher, stop_peers
+from topicring.cluster.manifest import describe_fit
 from topicring.cluster.state import ClusterDirectory, ClusterPeer, ClusterState
 from topicring.model.api import QueryResponse
 from topicring.model.errors import TopicringError
 from topicring.oracle.distances import compute_distances
+from topicring.trust.authority import Authority
 
 _PEER_COUNT = 15
 _DESCRIPTOR_COUNT = 30_000
+_SAMPLE_ROW_COUNT = 2000
 _RESULT_COUNT = 20
 _QUERY_WEIGHTS = {"ice": 0.9, "ocean": 0.7, "climate": 0.2, "imagery": 0.2}
 _QUERY_VECTOR = build_topic_vector(_QUERY_WEIGHTS)
@@ -30,9 +33,9 @@ _QUERY_VECTOR = build_topic_vector(_QUERY_WEIGHTS)
 def run_demo(keep: bool) -> None:
     """Start a local exchange, query it, and kill 2 replicas.
 
-    Loads titled sample topics into 15 peer processes, asks for the 20 nearest to one topic, kills
-    2 replicas of the range that holds the nearest, and asks again through another peer. Both
-    answers are verified against brute force.
+    Fits an exchange of 15 peer processes to a sample, loads titled topics, asks for the 20 nearest
+    to one topic, kills 2 replicas of the range that holds the nearest, and asks again through
+    another peer. Both answers are verified against brute force.
 
     \b
     Example:
@@ -42,8 +45,10 @@ def run_demo(keep: bool) -> None:
     with closing(Launcher(directory, is_temporary=not keep)) as launcher:
         _print_heading(f"1. Starting {_PEER_COUNT} peer processes (a first run compiles kernels)")
         start_time = time.perf_counter()
-        options = {"topic_space": "demo", "axis_labels": AXIS_LABELS}
+        sample = generate_catalog(_SAMPLE_ROW_COUNT).vectors
+        options = {"topic_space": "demo", "axis_labels": AXIS_LABELS, "sample": sample}
         launcher.start_cluster(_PEER_COUNT, options, DEFAULT_START_TIMEOUT)
+        click.echo(describe_fit(Authority.load(Path(launcher.state.exchange_dir)).manifest))
         click.echo(f"Ready after {time.perf_counter() - start_time:.1f} s.")
         nearest_id = _run_scenario(launcher.state)
         if keep:

@@ -123,6 +123,7 @@ def _print_summary(peer: Status, ring: Ring, summary: RingSummary) -> None:
         "Descriptors": f"{summary.descriptor_count:,} ({peer.descriptor_count:,} on this peer)",
         "Balance": f"the largest range holds {summary.largest_to_mean:.2f} times the mean",
         "Load": f"{summary.query_rate:,.1f} range searches/s, {summary.write_rate:,.1f} writes/s",
+        **_describe_fanout(peer),
         "Outside bounds": f"{summary.outside_bounds_share:.2%} of vectors",
         "Under-replicated": f"{summary.under_replicated_count} of {summary.range_count} ranges",
         "No live leader": f"{summary.leaderless_count} of {summary.range_count} ranges",
@@ -173,6 +174,18 @@ def _describe_spread(ring: Ring) -> dict[str, str]:
             f"ranges; {remedy}"
         )
     return descriptions
+
+
+def _describe_fanout(peer: Status) -> dict[str, str]:
+    parts = []
+    if peer.peers_per_query is not None:
+        parts.append(f"{peer.peers_per_query:.1f} in this peer's recent queries")
+    if peer.expected_peers_per_query is not None:
+        parts.append(
+            f"{peer.expected_peers_per_query:.1f} predicted from the sample, "
+            f"for {peer.expected_peers:,} peers"
+        )
+    return {"Peers per query": "; ".join(parts)} if parts else {}
 
 
 def _describe_reads(peer: Status) -> dict[str, str]:

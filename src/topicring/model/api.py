@@ -229,6 +229,10 @@ class Status(Struct, frozen=True, omit_defaults=True):
     read_mode_remedy: str | None = None
     # Present if the wall clock disagrees with those of the group's voters: how far it is ahead.
     clock_error_seconds: float | None = None
+    peers_per_query: float | None = None  # The mean of the last 1,000 queries through this peer.
+    # What `init` predicted from its sample: for top-20 queries, in a ring of `expected_peers`.
+    expected_peers_per_query: float | None = None
+    expected_peers: int | None = None
 
 
 class ProbeResponse(Struct, frozen=True):

@@ -36,6 +36,10 @@ class Fit(msgspec.Struct, frozen=True, kw_only=True):
     fitted_fanout: float
     default_fanout: float
 
+    @property
+    def expected_fanout(self) -> float:
+        return self.fitted_fanout if self.tile_paths else self.default_fanout
+
 
 class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     exchange_id: str

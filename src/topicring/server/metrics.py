@@ -1,6 +1,8 @@
 """Prometheus metrics. Each server has its own registry; gauges are computed at scrape time."""
 
+from collections import deque
 from collections.abc import Iterator
+from statistics import fmean
 
 from prometheus_client import (
     CollectorRegistry,
@@ -24,6 +26,7 @@ _PEER_BUCKETS = (1, 2, 4, 8, 16, 32, 64, 128, 256)
 _ROUND_BUCKETS = (1, 2, 3, 5, 8)
 # Observations reach the histograms in batches, in which prometheus-client runs with warm caches.
 MAX_BUFFERED_REQUESTS = 64
+RECENT_QUERY_COUNT = 1000
 
 
 class Metrics:
@@ -31,6 +34,7 @@ class Metrics:
         self._peer = peer
         self._buffered_requests: list[tuple[str, int, float]] = []
         self._buffered_queries: list[tuple[int, int]] = []
+        self._recent_fanouts: deque[int] = deque(maxlen=RECENT_QUERY_COUNT)
         self._registry = registry = CollectorRegistry()
         self._durations = Histogram(
             "topicring_http_request_duration_seconds",
@@ -93,6 +97,11 @@ class Metrics:
         if is_partial:
             self._partial_answers.inc()
 
+    def compute_mean_fanout(self) -> float | None:
+        """Return the mean peers that the recent queries contacted; None before the first."""
+        self._flush_observations()
+        return round(fmean(self._recent_fanouts), 2) if self._recent_fanouts else None
+
     def render_text(self) -> bytes:
         self._flush_observations()
         return generate_latest(self._registry)
@@ -105,6 +114,7 @@ class Metrics:
             self._labelled_durations[labels].observe(duration)
         for peer_count, round_count in self._buffered_queries:
             self._peers_contacted.observe(peer_count)
+            self._recent_fanouts.append(peer_count)
             self._rounds.observe(round_count)
         self._buffered_requests.clear()
         self._buffered_queries.clear()

@@ -8,7 +8,6 @@ from topicring.balancing.spread import DOMAIN_KINDS, find_critical_domains
 from topicring.curve.interval import KEY_SPACE_END, Interval
 from topicring.model import api
 from topicring.model.ring import VOTER_COUNT, RangeRecord
-from topicring.model.status import PeerStatus
 from topicring.server.peer import Peer
 
 RELEASE_VERSION = metadata.version("topicring")
@@ -30,9 +29,13 @@ def describe_ring(peer: Peer) -> api.Ring:
     return api.Ring(ranges, range_map.is_complete, domain_counts)
 
 
-def describe_status(status: PeerStatus, pss_bytes: int | None) -> api.Status:
+def describe_status(peer: Peer, pss_bytes: int | None, mean_fanout: float | None) -> api.Status:
+    status, fit = peer.get_status(), peer.manifest.fit
     cause = status.quorum_read_cause
     return api.Status(
+        peers_per_query=mean_fanout,
+        expected_peers_per_query=fit.expected_fanout if fit else None,
+        expected_peers=fit.expected_peers if fit else None,
         name=status.peer.name,
         role=status.role,
         range=None if status.interval is None else describe_interval(status.interval),

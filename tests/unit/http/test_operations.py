@@ -10,6 +10,7 @@ from prometheus_client.parser import text_string_to_metric_families
 from tests.unit.http.fake_peer import create_intervals, create_record
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.model.impairment import Impairment
+from topicring.model.manifest import Fit
 from topicring.model.request_id import format_request_id, generate_request_id, get_issue_time
 from topicring.model.ring import HandoffSummary
 from topicring.server.http import reads
@@ -152,6 +153,16 @@ def test_exchange_reports_a_fitted_grid_without_its_planes(server):
     assert unfitted["fitted"] is False
     server.peer.manifest = replace(server.peer.manifest, planes=b"planes")
     assert server.send_request("GET", "/v1/exchange").body == {**unfitted, "fitted": True}
+
+
+def test_status_has_the_measured_and_the_predicted_peers_per_query(server):
+    assert "peers_per_query" not in server.send_request("GET", "/v1/status").body
+    fit = Fit(sample_digest="", expected_peers=9, tile_paths=(), fitted_fanout=3, default_fanout=2)
+    server.peer.manifest = replace(server.peer.manifest, fit=fit)
+    stats = server.send_request("POST", "/v1/query", {"vector": [0, 0, 0]}).body["stats"]
+    status = server.send_request("GET", "/v1/status").body
+    assert status["peers_per_query"] == stats["peers_contacted"]
+    assert (status["expected_peers_per_query"], status["expected_peers"]) == (2, 9)
 
 
 def test_status_exchange_and_probes(server):

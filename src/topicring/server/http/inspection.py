@@ -72,7 +72,8 @@ class InspectionHandlers:
             # The kernel walks the page tables for this, which takes milliseconds.
             memory = await self._peer.runtime.run_in_worker(psutil.Process().memory_full_info)
             pss_bytes = memory.pss
-        return Response(encode_json(describe_status(self._peer.get_status(), pss_bytes)))
+        status = describe_status(self._peer, pss_bytes, self._metrics.compute_mean_fanout())
+        return Response(encode_json(status))
 
     async def _check_live(self, call: Call) -> Response:
         """Succeed while the process serves HTTP."""
