@@ -50,7 +50,7 @@ async def start_peer(sample):
     local, timing = write_sample.MEMBER.peer, Timing(recovery_delay=0.0)
     peer = Peer(SystemRuntime(), network, disk, credentials.manifest, local, (), timing)
     verifier = credentials.create_token_verifier()
-    RevocationEnforcer(credentials, verifier, peer.endpoint, peer.gossip)
+    RevocationEnforcer(verifier, peer.endpoint, peer.gossip)
     await peer.start()
     try:
         identity = peer.membership.replica.identity

@@ -40,7 +40,8 @@ from topicring.runtime.environment import SystemRuntime
 from topicring.server.ownership import claim_data_directory
 from topicring.trust import certificates
 from topicring.trust.credentials import Credentials
-from topicring.trust.revocation import RevocationList, sign_revocations
+from topicring.trust.revocation import RevocationList
+from topicring.trust.signing import sign_document
 
 MANIFEST = Manifest(exchange_id="sample", dimensions=4)
 IDENTITY = Identity(ring_id=1, group_id=2, member_id=3)
@@ -173,7 +174,9 @@ async def write_replica(disk):
 
 async def write_gossip_state(disk, signing_key):
     revocations = RevocationList(2, frozenset({"5f0c1d2e3a4b6978"}), frozenset({"tromso"}))
-    signed_list = sign_revocations(revocations, MANIFEST.exchange_id, signing_key)
+    signed_list = sign_document(
+        revocations, "revocation-list", MANIFEST.exchange_id, signing_key
+    ).encode()
     fence = Fence(9, (KEY_SPACE,), (DEAD_GROUP_ID,), (IDENTITY.group_id,), (CONTACT,))
     store = GossipStore(disk)
     store.set_contacts(IDENTITY.ring_id, [CONTACT])
@@ -197,7 +200,7 @@ async def write_sample(output_directory):
         certificate="",
         private_key="",
         ca_certificate="",
-        verification_key=certificates.encode_public_key(key),
+        verification_key=certificates.encode_public_key(key.public_key()),
     )
     await claim_data_directory(disk, output_directory / "data", credentials)
     await disk.close()

@@ -1,4 +1,4 @@
-"""The administrator's offline commands: `init`, `issue-peer` and `issue-token`."""
+"""The offline commands `init`, `issue-peer` and `issue-token`."""
 
 from datetime import UTC, datetime
 from pathlib import Path
@@ -70,7 +70,9 @@ def issue_peer(
 ) -> None:
     """Write the credentials file that admits one peer.
 
-    To renew a certificate, issue the same name again, replace the peer's file and send it SIGHUP.
+    In an institution's directory, the peer is named NAME@INSTITUTION. `renew` extends the
+    certificate of a running peer. To replace its key too, issue the same name again, replace the
+    peer's file and send it SIGHUP.
 
     \b
     Example:
@@ -85,8 +87,8 @@ def issue_peer(
     output.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
     credentials.save(output, overwrite=overwrite)
     click.echo(
-        f"Wrote {output} for peer {name}, valid until {_format_date(credentials.expires_at)}. "
-        "It holds a private key."
+        f"Wrote {output} for peer {credentials.name}, valid until "
+        f"{_format_date(credentials.expires_at)}. It holds a private key."
     )
 
 

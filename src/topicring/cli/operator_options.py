@@ -45,7 +45,7 @@ add_exchange_directory_option = click.option(
     required=True,
     envvar="TOPICRING_EXCHANGE_DIR",
     show_envvar=True,
-    help="The administrator's directory, which holds the exchange's private keys.",
+    help="The directory with the private keys of the administrator, or of an institution.",
 )
 
 

@@ -20,7 +20,7 @@ from topicring.model.manifest import Manifest
 from topicring.model.ring import COPY_COUNT
 from topicring.server.settings import is_wildcard_host
 from topicring.trust.authority import Authority
-from topicring.trust.certificates import validate_name
+from topicring.trust.names import validate_name
 
 # Only the options that the user gave: manifest and settings fields, "exchange_dir", and those of
 # FIT_OPTION_NAMES.
@@ -43,6 +43,7 @@ def create_state(
     if not owns_exchange:
         exchange_directory = Path(options["exchange_dir"]).resolve()
         authority = Authority.load(exchange_directory)
+        authority.check_administrator("start a local cluster")
         _check_manifest_matches(options, manifest, authority.manifest)
     elif settings.seeds:
         raise InvalidRequestError("--join requires the --exchange-dir of the exchange to join")

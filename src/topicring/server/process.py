@@ -26,6 +26,7 @@ from topicring.server.memory import release_free_memory
 from topicring.server.ownership import claim_data_directory
 from topicring.server.peer import Peer
 from topicring.server.preparation import prepare_process
+from topicring.server.renewals import RenewalService
 from topicring.server.revocations import RevocationEnforcer
 from topicring.server.settings import ProcessSettings
 from topicring.server.signals import STOP_SIGNALS, accept_reloads
@@ -63,7 +64,10 @@ class _PeerProcess:
         self._settings = settings
         self._credentials = credentials
         self._stop_requested = asyncio.Event()
-        self._peer_contexts = PeerContexts(credentials, settings.credentials_path)
+        self._peer_contexts = contexts = PeerContexts(
+            credentials, settings.credentials_path, settings.data_directory
+        )
+        contexts.change_callbacks.append(self._record_expiries)
         self._https_context = (
             HttpsContext(settings.http_certificate_path, settings.http_key_path)
             if settings.http_certificate_path and settings.http_key_path
@@ -72,7 +76,8 @@ class _PeerProcess:
         self._tls_contexts: dict[str, PeerContexts | HttpsContext] = {"peer": self._peer_contexts}
         if self._https_context:
             self._tls_contexts["https"] = self._https_context
-        self._certificate_expiries = {kind: c.expires_at for kind, c in self._tls_contexts.items()}
+        self._certificate_expiries: dict[str, int] = {}
+        self._record_expiries()
 
     async def serve_until_stopped(self) -> None:
         loop = asyncio.get_running_loop()
@@ -102,13 +107,21 @@ class _PeerProcess:
         disk = self._open_disk()
         cleanup.push_async_callback(disk.close)
         await claim_data_directory(disk, settings.data_directory, self._credentials)
-        peer = self._create_peer(disk)
+        contexts = self._peer_contexts
+        network = TlsNetwork(
+            settings.peer_listen_address, contexts.server_context, contexts.client_context
+        )
+        peer = self._create_peer(network, disk)
         peer.certificate_expiries = self._certificate_expiries
         peer.process_warnings.append(self._standard_error.describe_losses)
-        verifier = self._credentials.create_token_verifier()
-        RevocationEnforcer(self._credentials, verifier, peer.endpoint, peer.gossip)
+        verifier = contexts.credentials.create_token_verifier()
+        renewals = RenewalService(contexts, verifier, network, peer.endpoint, peer.gossip)
+        RevocationEnforcer(verifier, peer.endpoint, peer.gossip)
         await _start_listener(peer.start, f"the peer on {settings.peer_listen_address}")
         cleanup.push_async_callback(peer.stop)
+        tasks = TaskSet()
+        cleanup.push_async_callback(tasks.close)
+        tasks.spawn(renewals.publish_changes())
 
         control_server = self._create_control_server(peer, disk)
         await control_server.start()
@@ -142,8 +155,8 @@ class _PeerProcess:
         legacy_path = watermark.get_legacy_watermark_path(settings.data_directory)
         return SqliteDisk(settings.data_directory, path, legacy_path)
 
-    def _create_peer(self, disk: SqliteDisk) -> Peer:
-        settings, contexts = self._settings, self._peer_contexts
+    def _create_peer(self, network: TlsNetwork, disk: SqliteDisk) -> Peer:
+        settings = self._settings
         local = PeerInfo(
             self._credentials.name,
             settings.advertised_address,
@@ -152,9 +165,6 @@ class _PeerProcess:
             self._credentials.institution,
             PROTOCOL_VERSION,
             read_boot_id()[:_BOOT_ID_PREFIX_LENGTH],
-        )
-        network = TlsNetwork(
-            settings.peer_listen_address, contexts.server_context, contexts.client_context
         )
         manifest = self._credentials.manifest
         return Peer(
@@ -183,12 +193,16 @@ class _PeerProcess:
         return ControlServer(self._settings.data_directory, handlers, {"leave"})
 
     def _reload_certificates(self) -> None:
-        for kind, context in self._tls_contexts.items():
+        for context in self._tls_contexts.values():
             try:
                 context.reload_certificate()
-                self._certificate_expiries[kind] = context.expires_at
             except TopicringError as error:
                 logger.error("kept the previous certificate: %s", error)
+        self._record_expiries()
+
+    def _record_expiries(self) -> None:
+        for kind, context in self._tls_contexts.items():
+            self._certificate_expiries[kind] = context.expires_at
 
 
 def _start_exit_timer() -> None:

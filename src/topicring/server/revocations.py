@@ -6,8 +6,7 @@ from topicring.gossip.gossip import Gossip
 from topicring.model.errors import UnauthenticatedError
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.method import Method, Sender
-from topicring.trust.credentials import Credentials
-from topicring.trust.revocation import RevocationSet
+from topicring.trust.revocation import RevocationSet, verify_revocations
 from topicring.trust.tokens import TokenVerifier
 
 logger = logging.getLogger(__name__)
@@ -21,10 +20,7 @@ SET_NAME = "revocations"
 class RevocationEnforcer:
     """Create it before gossip starts, so that the lists saved on disk are enforced first."""
 
-    def __init__(
-        self, credentials: Credentials, verifier: TokenVerifier, endpoint: Endpoint, gossip: Gossip
-    ) -> None:
-        self._credentials = credentials
+    def __init__(self, verifier: TokenVerifier, endpoint: Endpoint, gossip: Gossip) -> None:
         self._verifier = verifier
         self._endpoint = endpoint
         self._gossip = gossip
@@ -41,13 +37,15 @@ class RevocationEnforcer:
     def _merge_lists(self, signed_lists: list[bytes]) -> list[bytes]:
         for signed_list in signed_lists:
             try:
-                self._set.add_list(signed_list, self._credentials.verify_revocations(signed_list))
+                self._set.add_list(
+                    signed_list, verify_revocations(signed_list, self._verifier.roots)
+                )
             except UnauthenticatedError as error:
                 logger.warning("ignored a revocation list: %s", error)
         union = self._set.compute_union()
         if not self._verifier.revocations.includes(union):
             self._verifier.revocations = union
-            self._endpoint.set_revoked_names(union.peer_names)
-            counts = len(union.token_ids), len(union.peer_names)
-            logger.info("enforcing the revocation of %d tokens and %d peers", *counts)
+            self._endpoint.set_revocations(union.covers_peer)
+            counts = len(union.token_ids), len(union.peer_names), len(union.institutions)
+            logger.info("revoked are %d tokens, %d peers and %d institutions", *counts)
         return self._set.get_signed_lists()

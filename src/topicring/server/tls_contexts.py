@@ -8,17 +8,22 @@ import logging
 import math
 import ssl
 import time
+from collections.abc import Callable, Iterable
 from pathlib import Path
+from typing import Literal
 
+import msgspec
 from cryptography import x509
 from cryptography.x509.oid import ExtendedKeyUsageOID
 
-from topicring.model.errors import InvalidRequestError
+from topicring.model.errors import InvalidRequestError, UnavailableError
+from topicring.runtime.files import write_private_file
 from topicring.trust.authority import SECONDS_PER_DAY
 from topicring.trust.credentials import Credentials
 
 logger = logging.getLogger(__name__)
 
+_RENEWAL_FILE = "renewal.json"
 _EXPIRY_WARNING_DAYS = 30
 # Short, because the wall clock can jump and a reload can change the expiry.
 _EXPIRY_CHECK_INTERVAL = 10.0
@@ -53,27 +58,81 @@ class _ExpiringContext:
         return f"{self.description} expired {days:.1f} days ago; {self.remedy}"
 
 
+class _Renewal(msgspec.Struct):
+    """What a peer has received since its credentials file was issued. It holds no secret."""
+
+    issued_certificate: str  # A file with another certificate overrides `certificate`.
+    certificate: str
+    root_updates: tuple[str, ...]
+    format_version: Literal[1] = 1
+
+
 class PeerContexts(_ExpiringContext):
+    """The credentials in use: those of the file, with the renewals in the data directory."""
+
     remedy = "other peers refuse it: install new credentials from `topicring issue-peer`"
 
-    def __init__(self, credentials: Credentials, credentials_path: Path) -> None:
+    def __init__(self, credentials: Credentials, credentials_path: Path, data_directory: Path):
         self.description = f"the certificate of peer {credentials.name!r}"
+        self.change_callbacks: list[Callable[[], None]] = []
+        self._credentials_path = credentials_path
+        self._renewal_path = data_directory / _RENEWAL_FILE
+        self._issued_certificate = credentials.certificate
+        self._save_lock = asyncio.Lock()
+        self._set_credentials(self._apply_stored_renewal(credentials))
+        self._check_expiry(self.expires_at)
+
+    def reload_certificate(self) -> None:
+        issued = Credentials.load(self._credentials_path)
+        is_new = issued.certificate != self._issued_certificate
+        self.install_certificate((issued if is_new else self.credentials).certificate, issued)
+        self._issued_certificate = issued.certificate
+        logger.info("reloaded the peer certificate from %s", self._credentials_path)
+
+    def install_certificate(self, chain: str, base: Credentials) -> None:
+        """Use `chain` with the key of `base`. Raises, and changes nothing, if that is invalid."""
+        renewed = msgspec.structs.replace(base, certificate=chain)
+        self._check_expiry(renewed.read_certificate_expiry())
+        self._set_credentials(self.credentials.adopt_renewal(renewed))
+
+    def add_root_updates(self, signed_updates: Iterable[str]) -> bool:
+        """Return whether any of them is valid and new."""
+        extended = self.credentials.add_root_updates(signed_updates)
+        if is_changed := extended != self.credentials:
+            self._set_credentials(extended)
+        return is_changed
+
+    async def save_renewal(self) -> None:
+        async with self._save_lock:
+            current = self.credentials
+            renewal = _Renewal(self._issued_certificate, current.certificate, current.root_updates)
+            content = msgspec.json.encode(renewal)
+            try:
+                await asyncio.to_thread(write_private_file, self._renewal_path, content)
+            except OSError as error:
+                raise UnavailableError(f"cannot write {self._renewal_path}: {error}") from error
+
+    def _apply_stored_renewal(self, credentials: Credentials) -> Credentials:
+        try:
+            renewal = msgspec.json.decode(self._renewal_path.read_bytes(), type=_Renewal)
+        except FileNotFoundError:
+            return credentials
+        except (OSError, ValueError) as error:
+            raise InvalidRequestError(
+                f"cannot read {self._renewal_path}: {error}. Delete it, and the peer uses only "
+                "its credentials file"
+            ) from error
+        if renewal.issued_certificate == credentials.certificate:
+            credentials = msgspec.structs.replace(credentials, certificate=renewal.certificate)
+        return credentials.add_root_updates(renewal.root_updates)
+
+    def _set_credentials(self, credentials: Credentials) -> None:
         self.server_context = credentials.create_server_context()
         self.client_context = credentials.create_client_context()
         self.expires_at = credentials.read_certificate_expiry()
-        self._check_expiry(self.expires_at)
-        self._credentials = credentials
-        self._credentials_path = credentials_path
-
-    def reload_certificate(self) -> None:
-        renewed = Credentials.load(self._credentials_path)
-        self._check_expiry(renewed.read_certificate_expiry())
-        # An invalid certificate or key would leave a live context unusable.
-        self._credentials.verify_renewal(renewed)
-        renewed.install_certificate(self.server_context)
-        renewed.install_certificate(self.client_context)
-        self.expires_at = renewed.read_certificate_expiry()
-        logger.info("reloaded the peer certificate from %s", self._credentials_path)
+        self.credentials = credentials
+        for callback in self.change_callbacks:
+            callback()
 
 
 class HttpsContext(_ExpiringContext):

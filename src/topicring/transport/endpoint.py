@@ -132,9 +132,10 @@ class Endpoint:
             link.send_control(RING, ring_id)
             self._pool.check_ring_id(link)
 
-    def set_revoked_names(self, names: frozenset[str]) -> None:
-        self._pool.negotiator.revoked_names = names
-        if self.local.name in names:
+    def set_revocations(self, is_peer_revoked: Callable[[str, str], bool]) -> None:
+        """`is_peer_revoked` takes a peer's name and institution."""
+        self._pool.negotiator.is_peer_revoked = is_peer_revoked
+        if is_peer_revoked(self.local.name, self.local.institution):
             self._pool.negotiator.mark_revoked()
         self._close_revoked_links()
 
@@ -212,8 +213,9 @@ class Endpoint:
         return len(channel.queue) if channel.link is None else channel.link.pending_count
 
     def _close_revoked_links(self) -> None:
+        is_peer_revoked = self._pool.negotiator.is_peer_revoked
         for link in self._pool.get_links():
-            if self.is_revoked or link.peer.name in self._pool.negotiator.revoked_names:
+            if self.is_revoked or is_peer_revoked(link.peer.name, link.peer.institution):
                 link.fail("one side is revoked")
 
     def _send_request(

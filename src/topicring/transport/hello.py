@@ -99,7 +99,7 @@ class Negotiator:
         self.on_duplicate: Callable[[DuplicateNameError], None] = lambda _: None
         self.incarnation = generate_id(runtime.rng)
         self.ring_id: RingId | None = None
-        self.revoked_names: frozenset[str] = frozenset()
+        self.is_peer_revoked: Callable[[str, str], bool] = lambda name, institution: False
         self.is_revoked = False  # Of this process. Revocation is permanent.
         self.on_revocation: Callable[[], None] = lambda: None
         self.refusals = RefusalTable(runtime.get_time)
@@ -119,7 +119,8 @@ class Negotiator:
         except NotSentError as error:
             # The administrator has decided that a revoked peer is lost.
             if isinstance(error, IncompatiblePeerError) and not (
-                name in self.revoked_names or isinstance(error, RevokedPeerError)
+                isinstance(error, RevokedPeerError)
+                or (name and self.is_peer_revoked(name, name.partition("@")[2]))
             ):
                 self.refusals.add_refusal(address, str(error))
             else:
@@ -198,7 +199,7 @@ class Negotiator:
             problem = f"claims the institution {institution!r}, which is not in its certificate"
         elif name == self._local.name and hello.purpose in _LINK_PURPOSES:
             problem = "is also the name of the peer that it dialed"
-        elif name in self.revoked_names:
+        elif self.is_peer_revoked(name, institution):
             raise RevokedPeerError(f"{name} is revoked")
         elif hello.manifest_digest != self._digest:
             problem = f"has manifest {hello.manifest_digest.hex()}, not {self._digest.hex()}"
@@ -246,7 +247,8 @@ class Negotiation:
         self, purpose: Purpose, refusal: str | None = None, duplicate: PeerInfo | None = None
     ) -> None:
         hello = self._negotiator.build_hello(purpose, refusal, duplicate)
-        if self.connection.remote_name in self._negotiator.revoked_names:
+        connection = self.connection
+        if self._negotiator.is_peer_revoked(connection.remote_name, connection.remote_institution):
             hello = msgspec.structs.replace(hello, is_receiver_revoked=True)
         self.sent_at, self.sent_ring_id = self._negotiator.runtime.get_time(), hello.ring_id
         header = frames.HEADER.pack(frames.HELLO, 0, frames.PROTOCOL_VERSION)

@@ -6,10 +6,12 @@ a handshake nor release the buffers that one large frame has grown (journal/peer
 
 import asyncio
 import logging
+import random
 import socket
 import ssl
 import struct
 import time
+import weakref
 from collections.abc import Callable
 from typing import Any, cast
 
@@ -30,6 +32,7 @@ from topicring.transport.sockets import (
     is_ip_address,
     limit_connection_count,
 )
+from topicring.trust.names import identify_peer
 
 logger = logging.getLogger(__name__)
 
@@ -45,6 +48,8 @@ HANDSHAKE_DESCRIPTOR_SHARE = 1 / 8
 FLUSH_TIMEOUT = 5.0
 # The kernel would otherwise accept megabytes for a slow path, which `get_queued_bytes` cannot see.
 MAX_UNSENT_KERNEL_BYTES = 256 << 10
+# Missing in builds of Python with old kernel headers.
+_TCP_NOTSENT_LOWAT = getattr(socket, "TCP_NOTSENT_LOWAT", 25)
 KEEPALIVE_INTERVAL = 10  # Between unanswered probes. After 9, the kernel closes the connection.
 # OpenSSL's X509_V_ERR_CERT_NOT_YET_VALID and X509_V_ERR_CERT_HAS_EXPIRED.
 _DATE_ERROR_CODES = (9, 10)
@@ -57,15 +62,28 @@ class TlsNetwork:
         server_context: ssl.SSLContext,
         client_context: ssl.SSLContext,
     ) -> None:
+        self.replace_contexts(server_context, client_context)
+        self._listen_address = listen_address
+        self._servers: list[asyncio.Server] = []
+        self._pacer = _HandshakePacer()
+        self._connections: weakref.WeakSet[_TlsConnection] = weakref.WeakSet()
+
+    def replace_contexts(
+        self, server_context: ssl.SSLContext, client_context: ssl.SSLContext
+    ) -> None:
+        """Use these contexts for new connections."""
         for context in (server_context, client_context):
             if context.verify_mode != ssl.CERT_REQUIRED:
                 raise ValueError(f"verify_mode must be CERT_REQUIRED, got {context.verify_mode!r}")
             context.minimum_version = ssl.TLSVersion.TLSv1_3
         self._server_context = server_context
         self._client_context = client_context
-        self._listen_address = listen_address
-        self._servers: list[asyncio.Server] = []
-        self._pacer = _HandshakePacer()
+
+    def close_connections(self, period: float) -> None:
+        """Close each current connection at a random time within `period` seconds."""
+        for connection in self._connections:
+            delay = random.SystemRandom().uniform(0, period)
+            asyncio.get_running_loop().call_later(delay, connection.close)
         self._resolver = Resolver()
 
     async def listen(self, create_receiver: ReceiverFactory) -> None:
@@ -73,7 +91,7 @@ class TlsNetwork:
             return
         for bound in await bind_sockets(*parse_address(self._listen_address)):
             server = await asyncio.get_running_loop().create_server(
-                lambda: _TlsConnection(self._server_context, self._pacer, create_receiver, None),
+                lambda: self._create_connection(self._server_context, create_receiver, None),
                 sock=bound,
                 backlog=MAX_QUEUED_HANDSHAKES,
             )
@@ -84,7 +102,7 @@ class TlsNetwork:
         outcome: asyncio.Future[OSError | None] = loop.create_future()
 
         def create_protocol() -> _TlsConnection:
-            return _TlsConnection(self._client_context, self._pacer, create_receiver, outcome)
+            return self._create_connection(self._client_context, create_receiver, outcome)
 
         try:
             host, port = parse_address(address)
@@ -107,6 +125,16 @@ class TlsNetwork:
     async def close(self) -> None:
         while self._servers:
             self._servers.pop().close()
+
+    def _create_connection(
+        self,
+        context: ssl.SSLContext,
+        create_receiver: ReceiverFactory,
+        outcome: asyncio.Future[OSError | None] | None,
+    ) -> "_TlsConnection":
+        connection = _TlsConnection(context, self._pacer, create_receiver, outcome)
+        self._connections.add(connection)
+        return connection
 
 
 class _HandshakePacer:
@@ -230,7 +258,7 @@ class _TlsConnection(asyncio.Protocol):
         tcp_socket.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
         tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE, KEEPALIVE_IDLE)
         tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPINTVL, KEEPALIVE_INTERVAL)
-        tcp_socket.setsockopt(socket.IPPROTO_TCP, socket.TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES)
+        tcp_socket.setsockopt(socket.IPPROTO_TCP, _TCP_NOTSENT_LOWAT, MAX_UNSENT_KERNEL_BYTES)
         self._close_timer = asyncio.get_running_loop().call_later(HANDSHAKE_TIMEOUT, self.close)
         if self._outcome is None:
             self._pacer.add_accepted(self)
@@ -358,4 +386,8 @@ def _read_subject(certificate: dict[str, Any]) -> tuple[str, str]:
     subject = dict(attributes)
     if "commonName" not in subject or len(subject) < len(attributes):
         raise ssl.SSLError(f"the subject needs a common name and unique keys, got {attributes}")
-    return subject["commonName"], subject.get("organizationName", "")
+    has_unit = "organizationalUnitName" in subject
+    try:
+        return identify_peer(subject["commonName"], subject.get("organizationName", ""), has_unit)
+    except InvalidRequestError as error:
+        raise ssl.SSLError(f"the subject is invalid: {error}") from error

@@ -1,64 +1,53 @@
-"""The administrator's side of an exchange: its keys, and what they sign. Not a service.
+"""The keys of the administrator or of an institution, and what they sign. Not a service.
 
-An exchange directory holds `authority.json` (the manifest and the keys), `issued.jsonl` (one line
-for each certificate and token, without secrets) and `revocations.jwt` (the current signed list).
+An exchange directory holds `authority.json` (the manifest and the keys), `issued.jsonl` and
+`revocations.jwt` (its current signed list). An institution's directory has the same files.
 """
 
+import contextlib
 import fcntl
 import os
 import secrets
 import time
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from pathlib import Path
-from typing import Literal
+from typing import Any, Literal
 
 import msgspec
 
 from topicring.model.descriptor import validate_publisher
 from topicring.model.errors import InvalidRequestError
 from topicring.model.manifest import Manifest
-from topicring.runtime.files import (
-    create_directory,
-    path_exists,
-    sync_directory,
-    write_private_file,
-)
+from topicring.runtime.files import create_directory, path_exists, write_private_file
 from topicring.trust import certificates
+from topicring.trust.certificates import Issuer
 from topicring.trust.credentials import Credentials
-from topicring.trust.revocation import RevocationList, sign_revocations, verify_revocations
-from topicring.trust.signing import sign_document, verify_document
-from topicring.trust.tokens import Claims
+from topicring.trust.issuances import Issuance, append_issuance, read_issuances
+from topicring.trust.names import is_own_publisher, qualify_name
+from topicring.trust.revocation import RevocationList, unite_lists, verify_revocations
+from topicring.trust.roots import Root, RootHistory
+from topicring.trust.signing import DocumentKind, sign_document
+from topicring.trust.tokens import Claims, decode_token
 
 SECONDS_PER_DAY = 86_400
 PEER_LIFETIME_DAYS = 730
 TOKEN_LIFETIME_DAYS = 365
 
-_AUTHORITY_FILE = "authority.json"
+AUTHORITY_FILE = "authority.json"
 
 
-class _AuthorityFile(msgspec.Struct, frozen=True, kw_only=True):
-    format_version: Literal[1] = 1
+class AuthorityFile(msgspec.Struct, frozen=True, kw_only=True):
+    """Keys and certificates are PEM."""
+
+    format_version: Literal[1, 2] = 1  # 2 if any field after `signing_key` is set.
     manifest: Manifest
-    ca_certificate: str
-    ca_key: str
+    ca_certificate: str  # Of the first root.
+    ca_key: str  # The institution's key, or that of the newest root.
     signing_key: str
-
-
-class Issuance(msgspec.Struct, frozen=True):
-    name: str  # Of the peer or the publisher.
-    expires_at: int
-    token_id: str | None = None  # None for a peer certificate.
-    format_version: Literal[1] = 1
-
-
-def _remove_torn_line(lines: bytes) -> bytes:
-    """An interrupted write leaves part of a line, whose token or certificate nobody received."""
-    last_line = lines.rpartition(b"\n")[2]
-    try:
-        msgspec.json.decode(last_line)
-    except ValueError:
-        return lines.removesuffix(last_line)
-    return lines
+    verification_key: str | None = None  # Of the first root; by default, that of `signing_key`.
+    root_updates: tuple[str, ...] = ()
+    previous_ca_key: str | None = None  # While the root is being replaced.
+    institution_certificate: str | None = None
 
 
 def generate_exchange_id() -> str:
@@ -66,33 +55,27 @@ def generate_exchange_id() -> str:
 
 
 class Authority:
-    def __init__(self, directory: Path, stored: _AuthorityFile) -> None:
+    def __init__(self, directory: Path, stored: AuthorityFile) -> None:
+        self.directory = directory
         self.manifest = stored.manifest
         self._revocations_path = directory / "revocations.jwt"
         self._issuances_path = directory / "issued.jsonl"
-        self._authority_path = directory / _AUTHORITY_FILE
-        self._exchange_id = stored.manifest.exchange_id
-        self._ca_certificate = stored.ca_certificate
-        self._ca_key = certificates.decode_private_key(stored.ca_key)
-        self._signing_key = stored.signing_key
-        self._verification_key = certificates.encode_public_key(
-            certificates.decode_private_key(stored.signing_key)
-        )
+        self._set_stored(stored)
 
     @classmethod
     def create(cls, directory: Path, manifest: Manifest) -> "Authority":
         """Create an exchange in `directory`, which must not hold one."""
         ca_key = certificates.generate_key()
-        stored = _AuthorityFile(
+        certificate = certificates.create_root_certificate(ca_key, manifest.exchange_id, 0)
+        stored = AuthorityFile(
             manifest=manifest,
-            ca_certificate=certificates.create_ca_certificate(ca_key, manifest.exchange_id),
+            ca_certificate=certificates.encode_chain(certificate),
             ca_key=certificates.encode_private_key(ca_key),
             signing_key=certificates.encode_private_key(certificates.generate_key()),
         )
         create_directory(directory)
-        content = msgspec.json.format(msgspec.json.encode(stored))
         try:
-            write_private_file(directory / _AUTHORITY_FILE, content, overwrite=False)
+            write_authority_file(directory, stored, overwrite=False)
         except FileExistsError:
             raise InvalidRequestError(
                 f"{directory} already holds an exchange, whose keys are never overwritten"
@@ -101,15 +84,43 @@ class Authority:
 
     @classmethod
     def load(cls, directory: Path) -> "Authority":
-        path = directory / _AUTHORITY_FILE
+        path = directory / AUTHORITY_FILE
         try:
-            return cls(directory, msgspec.json.decode(path.read_bytes(), type=_AuthorityFile))
+            return cls(directory, msgspec.json.decode(path.read_bytes(), type=AuthorityFile))
         except FileNotFoundError:
             raise InvalidRequestError(
-                f"{directory} holds no exchange; create one with `topicring init`"
+                f"{directory} holds no exchange; create one with `topicring init`, or finish an "
+                "institution's admission with `topicring accept-admission`"
             ) from None
         except (OSError, ValueError) as error:
             raise InvalidRequestError(f"cannot read {path}: {error}") from error
+
+    def check_administrator(self, action: str) -> None:
+        if self.institution:
+            raise InvalidRequestError(
+                f"only the exchange's administrator can {action}, and {self.directory} is the "
+                f"directory of institution {self.institution}"
+            )
+
+    @contextlib.contextmanager
+    def lock_directory(self) -> Iterator[None]:
+        """Exclude other commands' changes, and load those that they have made."""
+        descriptor = os.open(self.directory, os.O_RDONLY)
+        try:
+            fcntl.flock(descriptor, fcntl.LOCK_EX)
+            self._set_stored(Authority.load(self.directory).stored)
+            yield
+        finally:
+            os.close(descriptor)
+
+    def save_changes(self, **changes: Any) -> None:
+        """Change fields of `authority.json`. Call it within `lock_directory`."""
+        first_key = self.roots.updates[0].roots[0].verification_key
+        stored = msgspec.structs.replace(
+            self.stored, format_version=2, verification_key=first_key, **changes
+        )
+        write_authority_file(self.directory, stored, overwrite=True)
+        self._set_stored(stored)
 
     def issue_peer(
         self,
@@ -119,16 +130,37 @@ class Authority:
         lifetime: float = PEER_LIFETIME_DAYS * SECONDS_PER_DAY,
     ) -> Credentials:
         """Return credentials with a new key, valid for `lifetime` seconds."""
-        if name in self.read_revocations().peer_names:
+        key = certificates.generate_key()
+        return self._build_credentials(
+            key, self.certify_peer(name, institution, key.public_key(), int(lifetime))
+        )
+
+    def certify_peer(
+        self, name: str, institution: str, key: certificates.PublicKey, lifetime: int
+    ) -> str:
+        """Return the chain of a new certificate for `key`."""
+        if self.institution and institution not in ("", self.institution):
+            self.check_administrator(f"issue a peer of institution {institution}")
+        name, institution = qualify_name(name, self.institution), self.institution or institution
+        revocations = self.read_revocations()
+        if name in revocations.peer_names:
             raise InvalidRequestError(f"peer name {name!r} is revoked; choose another name")
-        credentials = self._create_credentials(name, institution, lifetime)
-        self._record_issuance(Issuance(name, credentials.expires_at))
-        return credentials
+        if institution in revocations.institutions:
+            raise InvalidRequestError(f"institution {institution} is revoked")
+        expires_at = int(time.time() + lifetime)
+        chain = self._create_chain(self.issuer, name, institution, key, expires_at)
+        self.record_issuance(Issuance(name, expires_at, lifetime=lifetime))
+        return chain
 
     def issue_command_credentials(self) -> Credentials:
         """Return credentials for one administrative command, which keeps them in memory."""
-        name = f"administrator-{secrets.token_hex(4)}"
-        return self._create_credentials(name, "", SECONDS_PER_DAY)
+        issuer, key = self.issuer, certificates.generate_key()
+        if previous_key := self.stored.previous_ca_key:  # Peers may not know the new root yet.
+            previous_root = self.roots.current.roots[0].decode_certificate()
+            issuer = Issuer(certificates.decode_private_key(previous_key), previous_root)
+        name, expires_at = f"administrator-{secrets.token_hex(4)}", time.time() + SECONDS_PER_DAY
+        chain = self._create_chain(issuer, name, "", key.public_key(), int(expires_at))
+        return self._build_credentials(key, chain)
 
     def issue_token(
         self,
@@ -136,84 +168,114 @@ class Authority:
         *,
         lifetime: float = TOKEN_LIFETIME_DAYS * SECONDS_PER_DAY,
         is_administrator: bool = False,
+        quota: int = 0,
+        write_rate: int = 0,
     ) -> str:
-        """Return a token for `publisher`, valid for `lifetime` seconds."""
+        """Return a token for `publisher`, valid for `lifetime` seconds. A limit of 0 is none."""
         validate_publisher(publisher)
-        expires_at = int(time.time() + lifetime)
-        claims = Claims(publisher, secrets.token_hex(8), expires_at, is_administrator)
-        self._record_issuance(Issuance(publisher, expires_at, claims.token_id))
-        return sign_document(claims, "token", self._exchange_id, self._signing_key)
+        institution = self.institution
+        if is_administrator:
+            self.check_administrator("issue an administrator token")
+        if institution and not is_own_publisher(publisher, institution):
+            raise InvalidRequestError(
+                f"publisher must be {institution} or NAME@{institution}, got {publisher!r}"
+            )
+        token_id, expires_at = secrets.token_hex(8), int(time.time() + lifetime)
+        token_id = qualify_name(token_id, institution)
+        claims = Claims(
+            publisher, token_id, expires_at, is_administrator, institution, quota, write_rate
+        )
+        self.record_issuance(Issuance(publisher, expires_at, token_id))
+        return self.sign_document(claims, "token")
 
     def decode_token(self, token: str) -> Claims:
-        """Return the claims of a token of this exchange, even if it is expired or revoked."""
-        return verify_document(token, Claims, "token", self._exchange_id, self._verification_key)
+        """Return the claims of a token of this exchange, even if it is no longer valid."""
+        return decode_token(token, self.roots, accepts_retired=True)
+
+    def sign_document(self, document: msgspec.Struct, kind: DocumentKind) -> str:
+        certificate = self.issuer.certificate if self.institution else None
+        exchange_id = self.manifest.exchange_id
+        return sign_document(document, kind, exchange_id, self.stored.signing_key, certificate)
 
     def read_issuances(self) -> list[Issuance]:
-        try:
-            lines = _remove_torn_line(self._issuances_path.read_bytes())
-            return msgspec.json.Decoder(Issuance).decode_lines(lines)
-        except FileNotFoundError:
-            return []
-        except ValueError as error:
-            raise InvalidRequestError(f"cannot read {self._issuances_path}: {error}") from error
+        return read_issuances(self._issuances_path)
+
+    def record_issuance(self, issuance: Issuance) -> None:
+        issuance = msgspec.structs.replace(issuance, root_number=self.roots.newest_root.number)
+        append_issuance(self._issuances_path, issuance)
 
     def read_signed_revocations(self) -> bytes:
         return self._revocations_path.read_bytes() if path_exists(self._revocations_path) else b""
 
     def read_revocations(self) -> RevocationList:
-        signed_list = self.read_signed_revocations()
-        return verify_revocations(signed_list, self._exchange_id, self._verification_key)
+        return verify_revocations(self.read_signed_revocations(), self.roots)
 
     def revoke(
-        self, *, token_ids: Iterable[str] = (), peer_names: Iterable[str] = ()
+        self,
+        *,
+        token_ids: Iterable[str] = (),
+        peer_names: Iterable[str] = (),
+        institutions: Iterable[str] = (),
     ) -> RevocationList:
         """Add to the stored revocation list, and return it."""
-        return self.merge_revocations(
-            RevocationList(0, frozenset(token_ids), frozenset(peer_names))
+        added = RevocationList(
+            0, frozenset(token_ids), frozenset(peer_names), frozenset(institutions)
         )
+        if not added.restrict_to(self.institution).includes(added):
+            self.check_administrator("revoke institutions, or what another has issued")
+        return self.merge_revocations(added)
 
     def merge_revocations(self, other: RevocationList) -> RevocationList:
-        """Make the stored list include `other`, and return it."""
-        with self._authority_path.open("rb") as lock_file:
-            fcntl.flock(lock_file, fcntl.LOCK_EX)
+        """Make the stored list include what this authority may revoke of `other`, and return it."""
+        other = other.restrict_to(self.institution)
+        with self.lock_directory():
             current = self.read_revocations()
             if current.includes(other):
                 return current
-            merged = RevocationList(
-                max(current.version, other.version) + 1,
-                current.token_ids | other.token_ids,
-                current.peer_names | other.peer_names,
-            )
-            signed_list = sign_revocations(merged, self._exchange_id, self._signing_key)
-            write_private_file(self._revocations_path, signed_list)
+            union = unite_lists([current, other])
+            merged = msgspec.structs.replace(union, version=union.version + 1)
+            signed_list = self.sign_document(merged, "revocation-list")
+            write_private_file(self._revocations_path, signed_list.encode())
             return merged
 
-    def _create_credentials(self, name: str, institution: str, lifetime: float) -> Credentials:
-        key = certificates.generate_key()
-        expires_at = int(time.time() + lifetime)
+    def _set_stored(self, stored: AuthorityFile) -> None:
+        self.stored = stored
+        first_key = stored.verification_key or certificates.encode_public_key(
+            certificates.decode_private_key(stored.signing_key).public_key()
+        )
+        first_root = Root(stored.ca_certificate, first_key)
+        self.roots = RootHistory.load(stored.manifest.exchange_id, first_root, stored.root_updates)
+        pem = stored.institution_certificate or self.roots.newest_root.certificate
+        certificate = certificates.decode_chain(pem)[0]
+        self.issuer = Issuer(certificates.decode_private_key(stored.ca_key), certificate)
+        self.institution = certificates.read_institution(certificate)  # "" for the administrator.
+
+    def _create_chain(
+        self,
+        issuer: Issuer,
+        name: str,
+        institution: str,
+        key: certificates.PublicKey,
+        expires_at: int,
+    ) -> str:
+        leaf = certificates.create_peer_certificate(issuer, name, institution, key, expires_at)
+        return certificates.encode_chain(leaf) + (self.stored.institution_certificate or "")
+
+    def _build_credentials(self, key: certificates.PrivateKey, chain: str) -> Credentials:
+        leaf, first_root = certificates.decode_chain(chain)[0], self.roots.updates[0].roots[0]
         return Credentials(
-            name=name,
-            expires_at=expires_at,
+            format_version=self.stored.format_version,
+            name=certificates.read_subject(leaf)[0],
+            expires_at=certificates.read_expiry(leaf),
             manifest=self.manifest,
-            certificate=certificates.create_peer_certificate(
-                self._ca_key, self._exchange_id, name, institution, key, expires_at
-            ),
+            certificate=chain,
             private_key=certificates.encode_private_key(key),
-            ca_certificate=self._ca_certificate,
-            verification_key=self._verification_key,
+            ca_certificate=first_root.certificate,
+            verification_key=first_root.verification_key,
+            root_updates=self.roots.signed_updates,
         )
 
-    def _record_issuance(self, issuance: Issuance) -> None:
-        """Without its record, a token would escape the revocation of its publisher."""
-        with self._issuances_path.open("a+b") as file:
-            fcntl.flock(file, fcntl.LOCK_EX)
-            file.seek(max(0, file.tell() - 1))
-            if file.read() not in (b"", b"\n"):
-                file.seek(0)
-                lines = _remove_torn_line(file.read())
-                file.truncate(len(lines))
-                file.write(b"\n" if lines.rpartition(b"\n")[2] else b"")
-            file.write(msgspec.json.encode(issuance) + b"\n")
-            file.flush()
-            os.fsync(file.fileno())
-        sync_directory(self._issuances_path.parent)
+
+def write_authority_file(directory: Path, stored: AuthorityFile, *, overwrite: bool) -> None:
+    content = msgspec.json.format(msgspec.json.encode(stored))
+    write_private_file(directory / AUTHORITY_FILE, content, overwrite=overwrite)

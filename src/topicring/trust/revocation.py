@@ -1,30 +1,54 @@
 """Signed revocation lists. Peers enforce the union of all lists, so no list undoes another.
 
-Copies of an exchange directory sign independently, so versions do not order lists.
+Institutions and copies of an exchange directory sign independently, so versions do not order lists.
 """
 
+from collections.abc import Iterable
 from typing import Literal
 
 import msgspec
 
-from topicring.trust.signing import sign_document, verify_document
+from topicring.trust.names import is_within
+from topicring.trust.roots import RootHistory
 
 
 class RevocationList(msgspec.Struct, frozen=True):
     version: int = 0
     token_ids: frozenset[str] = frozenset()
     peer_names: frozenset[str] = frozenset()
-    format_version: Literal[1] = 1
+    # Each covers the tokens that it issued, and every peer whose certificate names it.
+    institutions: frozenset[str] = frozenset()
+    format_version: Literal[1, 2] = 1  # 2 with `institutions`, which release 0.3.0 would drop.
+
+    def __post_init__(self) -> None:
+        msgspec.structs.force_setattr(self, "format_version", 2 if self.institutions else 1)
 
     def includes(self, other: "RevocationList") -> bool:
-        return self.token_ids >= other.token_ids and self.peer_names >= other.peer_names
+        return (
+            self.token_ids >= other.token_ids
+            and self.peer_names >= other.peer_names
+            and self.institutions >= other.institutions
+        )
+
+    def covers_peer(self, name: str, institution: str) -> bool:
+        return name in self.peer_names or institution in self.institutions
+
+    def restrict_to(self, signer: str) -> "RevocationList":
+        """Return the entries that the institution `signer` may revoke; all for ""."""
+        if not signer:
+            return self
+        return RevocationList(
+            self.version,
+            frozenset(each for each in self.token_ids if is_within(each, signer)),
+            frozenset(each for each in self.peer_names if is_within(each, signer)),
+        )
 
 
 class RevocationSet:
     """A grow-only set of verified lists, less those that another list includes.
 
     Its content does not depend on the order of additions. A list can be combined only with its
-    signature, so lists that diverge stay separate until a signer issues their union.
+    signature, so lists that diverge stay separate until the administrator signs their union.
     """
 
     def __init__(self) -> None:
@@ -43,24 +67,27 @@ class RevocationSet:
         return sorted(self._lists)
 
     def compute_union(self) -> RevocationList:
-        lists = self._lists.values()
-        return RevocationList(
-            max((each.version for each in lists), default=0),
-            frozenset().union(*(each.token_ids for each in lists)),
-            frozenset().union(*(each.peer_names for each in lists)),
-        )
+        return unite_lists(self._lists.values())
 
 
-def sign_revocations(revocations: RevocationList, exchange_id: str, signing_key: str) -> bytes:
-    return sign_document(revocations, "revocation-list", exchange_id, signing_key).encode()
+def unite_lists(revocation_lists: Iterable[RevocationList]) -> RevocationList:
+    lists = list(revocation_lists)
+    return RevocationList(
+        max((each.version for each in lists), default=0),
+        frozenset().union(*(each.token_ids for each in lists)),
+        frozenset().union(*(each.peer_names for each in lists)),
+        frozenset().union(*(each.institutions for each in lists)),
+    )
 
 
-def verify_revocations(
-    signed_list: bytes, exchange_id: str, verification_key: str
-) -> RevocationList:
-    """Decode `signed_list`; empty bytes stand for version 0. Raises `UnauthenticatedError`."""
+def verify_revocations(signed_list: bytes, roots: RootHistory) -> RevocationList:
+    """Decode `signed_list`; empty bytes stand for version 0. Raises `UnauthenticatedError`.
+
+    A list stays valid after its key is retired. Only an admitted peer can deliver a new one.
+    """
     if not signed_list:
         return RevocationList()
-    return verify_document(
-        signed_list, RevocationList, "revocation-list", exchange_id, verification_key
+    revocations, signer = roots.verify_document(
+        signed_list, RevocationList, "revocation-list", accepts_retired=True
     )
+    return revocations.restrict_to(signer)

@@ -5,31 +5,54 @@ import functools
 import msgspec
 
 from topicring.model.errors import UnauthenticatedError
-from topicring.trust.certificates import encode_private_key, encode_public_key, generate_key
+from topicring.trust import certificates
+from topicring.trust.names import is_own_publisher, is_within
 from topicring.trust.revocation import RevocationList
-from topicring.trust.signing import sign_document, verify_document
+from topicring.trust.roots import Root, RootHistory
+from topicring.trust.signing import sign_document
 
-MAX_TOKEN_LENGTH = 2048
+MAX_TOKEN_LENGTH = 4096
 _CACHED_TOKEN_COUNT = 1024
 
 
-class Claims(msgspec.Struct, frozen=True):
+class Claims(msgspec.Struct, frozen=True, omit_defaults=True):
     publisher: str = msgspec.field(name="sub")
     token_id: str = msgspec.field(name="jti")
     expires_at: int = msgspec.field(name="exp")  # Unix seconds.
     is_administrator: bool = msgspec.field(name="admin", default=False)
+    institution: str = msgspec.field(name="iss", default="")  # "" if the administrator issued it.
+    # Limits on all of the publisher's registrations. 0 means none.
+    quota: int = 0  # Descriptors.
+    write_rate: int = msgspec.field(name="rate", default=0)  # Descriptors per second.
+
+
+def decode_token(token: str, roots: RootHistory, *, accepts_retired: bool = False) -> Claims:
+    """Check the signature, and that its signer may issue the claims. Raises if not."""
+    claims, signer = roots.verify_document(token, Claims, "token", accepts_retired=accepts_retired)
+    if signer and not (
+        claims.institution == signer
+        and is_own_publisher(claims.publisher, signer)
+        and is_within(claims.token_id, signer)
+        and not claims.is_administrator
+    ):
+        raise UnauthenticatedError(
+            f"institution {signer} cannot issue this token for {claims.publisher!r}: only ordinary "
+            f"tokens for {signer} and NAME@{signer}"
+        )
+    return claims
 
 
 class TokenVerifier:
-    def __init__(self, exchange_id: str, verification_key: str) -> None:
+    def __init__(self, roots: RootHistory) -> None:
         self.revocations = RevocationList()
+        self.set_roots(roots)
 
+    def set_roots(self, roots: RootHistory) -> None:
+        self.roots = roots
         # Only the signature check is cached. A failure raises, so forgeries evict nothing.
-        @functools.lru_cache(_CACHED_TOKEN_COUNT)
-        def decode_token(token: str) -> Claims:
-            return verify_document(token, Claims, "token", exchange_id, verification_key)
-
-        self._decode_token = decode_token
+        self._decode_token = functools.lru_cache(_CACHED_TOKEN_COUNT)(
+            functools.partial(decode_token, roots=roots)
+        )
 
     def verify_token(self, token: str, wall_time: float) -> Claims:
         """Return the claims of `token`. Raises `UnauthenticatedError` unless it is valid now."""
@@ -42,6 +65,10 @@ class TokenVerifier:
             raise UnauthenticatedError(
                 f"token {claims.token_id} of publisher {claims.publisher!r} is revoked"
             )
+        if claims.institution in self.revocations.institutions:
+            raise UnauthenticatedError(
+                f"institution {claims.institution}, which issued the token, is revoked"
+            )
         if wall_time >= claims.expires_at:
             raise UnauthenticatedError(
                 f"token {claims.token_id} of publisher {claims.publisher!r} expired "
@@ -52,6 +79,8 @@ class TokenVerifier:
 
 def warm_up_verification() -> None:
     """Verify a token of a temporary key: the first verification initialises two libraries."""
-    key = generate_key()
-    token = sign_document(Claims("publisher", "id", 1), "token", "warm-up", encode_private_key(key))
-    TokenVerifier("warm-up", encode_public_key(key)).verify_token(token, wall_time=0)
+    key = certificates.generate_key()
+    signing_key = certificates.encode_private_key(key)
+    token = sign_document(Claims("publisher", "id", 1), "token", "warm-up", signing_key)
+    root = Root("", certificates.encode_public_key(key.public_key()))
+    decode_token(token, RootHistory.load("warm-up", root, ()))

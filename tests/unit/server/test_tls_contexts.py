@@ -18,6 +18,7 @@ from topicring.model.manifest import Manifest
 from topicring.server.tls_contexts import HttpsContext, PeerContexts
 from topicring.trust import certificates
 from topicring.trust.authority import Authority
+from topicring.trust.renewal import Renewer
 
 
 @pytest.fixture
@@ -28,7 +29,7 @@ def authority(tmp_path):
 def test_peer_certificate_is_replaced_only_by_a_valid_renewal(authority, tmp_path):
     original, renewed = authority.issue_peer("oslo"), authority.issue_peer("oslo")
     path = tmp_path / "oslo.json"
-    contexts = PeerContexts(original, path)
+    contexts = PeerContexts(original, path, tmp_path)
 
     def get_presented_certificates():
         sides = perform_handshake(contexts.server_context, contexts.client_context)
@@ -54,11 +55,26 @@ def test_peer_certificate_is_replaced_only_by_a_valid_renewal(authority, tmp_pat
     assert get_presented_certificates() == {renewed.certificate}
 
 
+async def test_renewal_outlasts_restarts_and_reloads_until_the_file_changes(authority, tmp_path):
+    issued, path = authority.issue_peer("oslo"), tmp_path / "oslo.json"
+    issued.save(path)
+    contexts = PeerContexts(issued, path, tmp_path)
+    renewed = Renewer(authority).renew_chain("oslo", "", issued.certificate, is_forced=True)
+    contexts.install_certificate(renewed, contexts.credentials)
+    await contexts.save_renewal()
+    assert "PRIVATE" not in (tmp_path / "renewal.json").read_text()
+    contexts = PeerContexts(issued, path, tmp_path)
+    contexts.reload_certificate()
+    assert contexts.credentials.certificate == renewed != issued.certificate
+    reissued = authority.issue_peer("oslo")
+    assert PeerContexts(reissued, path, tmp_path).credentials == reissued
+
+
 async def test_running_peer_reports_the_expiry_of_its_current_certificate(
     authority, tmp_path, monkeypatch, caplog
 ):
     day, path, now = 86_400, tmp_path / "oslo.json", time.time() + 60
-    contexts = PeerContexts(authority.issue_peer("oslo", lifetime=40 * day), path)
+    contexts = PeerContexts(authority.issue_peer("oslo", lifetime=40 * day), path, tmp_path)
     authority.issue_peer("oslo", lifetime=100 * day).save(path)
     contexts.reload_certificate()
     end = now + 100.5 * day

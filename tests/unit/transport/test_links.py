@@ -208,7 +208,7 @@ async def test_open_link_closes_when_ring_ids_diverge(fabric, a, b):
 @simulate
 async def test_revoked_peer_is_disconnected_and_refused(fabric, a, b):
     await a.call(b)
-    await b.run_function(b.endpoint.set_revoked_names, frozenset({"a"}))
+    await b.run_function(b.endpoint.set_revocations, lambda name, _: name == "a")
     await asyncio.sleep(1)
     for caller, callee in [(a, b), (b, a)]:
         with pytest.raises(NotSentError, match="a is revoked"):

@@ -1,0 +1,137 @@
+"""Admitting an institution: its request, the administrator's answer, and its acceptance.
+
+Neither file is secret. The institution's key never leaves its directory.
+"""
+
+import hashlib
+from pathlib import Path
+from typing import Literal
+
+import msgspec
+
+from topicring.model.errors import InvalidRequestError
+from topicring.model.manifest import Manifest
+from topicring.runtime.files import create_directory, path_exists, write_private_file
+from topicring.trust import certificates
+from topicring.trust.authority import AUTHORITY_FILE, Authority, AuthorityFile, write_authority_file
+from topicring.trust.issuances import Issuance
+from topicring.trust.names import validate_admitted_name
+from topicring.trust.replacement import allow_intermediates
+from topicring.trust.roots import Root, RootHistory
+
+_KEY_FILE = "institution.key"
+
+
+class Admission(msgspec.Struct, frozen=True):
+    manifest: Manifest
+    certificate: str
+    first_root: Root
+    root_updates: tuple[str, ...]
+    format_version: Literal[1] = 1
+
+
+def compute_fingerprint(public_key: str) -> str:
+    """Return a digest of a PEM key that two people can compare over another channel."""
+    return hashlib.sha256(public_key.encode()).digest()[:12].hex("-", 2)
+
+
+def request_admission(directory: Path, institution: str) -> tuple[str, str]:
+    """Return a signing request and its fingerprint. Creates the key unless `directory` has one."""
+    validate_admitted_name(institution)
+    if not path_exists(directory / _KEY_FILE):
+        if path_exists(directory / AUTHORITY_FILE):
+            raise InvalidRequestError(f"{directory} already holds an exchange; choose a new one")
+        create_directory(directory)
+        pem = certificates.encode_private_key(certificates.generate_key())
+        write_private_file(directory / _KEY_FILE, pem.encode(), overwrite=False)
+    key = _read_key(directory)
+    fingerprint = compute_fingerprint(certificates.encode_public_key(key.public_key()))
+    return certificates.create_signing_request(institution, key), fingerprint
+
+
+def admit_institution(
+    authority: Authority, institution: str, request: bytes, *, allows_new_key: bool = False
+) -> tuple[Admission, str]:
+    """Return the admission, and the fingerprint of `request`."""
+    authority.check_administrator("admit an institution")
+    validate_admitted_name(institution)
+    try:
+        requested_name, key = certificates.read_signing_request(request)
+    except ValueError as error:
+        raise InvalidRequestError(f"the signing request is invalid: {error}") from error
+    if requested_name != institution:
+        raise InvalidRequestError(f"the request is for {requested_name!r}, not {institution!r}")
+    if institution in authority.read_revocations().institutions:
+        raise InvalidRequestError(f"institution {institution} is revoked; choose another name")
+    digest = certificates.compute_institution_digest(institution, key)
+    known_digests = {
+        issuance.institution_digest
+        for issuance in authority.read_issuances()
+        if issuance.name == institution and issuance.institution_digest
+    }
+    if known_digests and digest not in known_digests and not allows_new_key:
+        raise InvalidRequestError(
+            f"institution {institution} was admitted with another key, which stays valid; "
+            "if that key was lost, pass --new-key"
+        )
+    allow_intermediates(authority)
+    certificate = certificates.create_institution_certificate(authority.issuer, institution, key)
+    expires_at = certificates.read_expiry(certificate)
+    authority.record_issuance(Issuance(institution, expires_at, institution_digest=digest))
+    admission = Admission(
+        authority.manifest,
+        certificates.encode_chain(certificate),
+        authority.roots.updates[0].roots[0],
+        authority.roots.signed_updates,
+    )
+    return admission, compute_fingerprint(certificates.encode_public_key(key))
+
+
+def accept_admission(directory: Path, content: bytes) -> Authority:
+    """Make `directory` that of an admitted institution. A later admission replaces an earlier."""
+    key = _read_key(directory)
+    try:
+        admission = msgspec.json.decode(content, type=Admission)
+        certificate = certificates.decode_chain(admission.certificate)[0]
+        exchange_id = admission.manifest.exchange_id
+        roots = RootHistory.load(exchange_id, admission.first_root, admission.root_updates)
+        if not certificates.is_issued_by(certificate, roots.newest_root.decode_certificate()):
+            raise ValueError("its root did not sign its certificate")
+    except ValueError as error:
+        raise InvalidRequestError(f"the admission file is invalid: {error}") from error
+    institution = certificates.read_institution(certificate)
+    if certificate.public_key() != key.public_key():
+        raise InvalidRequestError(f"the admission of {institution} is for another directory's key")
+    if path_exists(directory / AUTHORITY_FILE):
+        current = Authority.load(directory)
+        if (current.institution, current.roots.updates[0]) != (institution, roots.updates[0]):
+            raise InvalidRequestError(
+                f"{directory} belongs to institution {current.institution} of exchange "
+                f"{current.manifest.exchange_id}; request this admission in a new directory"
+            )
+        if len(current.roots.updates) > len(roots.updates):
+            raise InvalidRequestError(f"the admission is older than the one in {directory}")
+    pem = certificates.encode_private_key(key)
+    stored = AuthorityFile(
+        format_version=2,
+        manifest=admission.manifest,
+        ca_certificate=admission.first_root.certificate,
+        ca_key=pem,
+        signing_key=pem,
+        verification_key=admission.first_root.verification_key,
+        root_updates=roots.signed_updates,
+        institution_certificate=admission.certificate,
+    )
+    write_authority_file(directory, stored, overwrite=True)
+    return Authority(directory, stored)
+
+
+def _read_key(directory: Path) -> certificates.PrivateKey:
+    try:
+        return certificates.decode_private_key((directory / _KEY_FILE).read_text())
+    except FileNotFoundError:
+        raise InvalidRequestError(
+            f"{directory} holds no {_KEY_FILE}; start with `topicring request-admission`"
+        ) from None
+    except ValueError as error:
+        raise InvalidRequestError(f"cannot read {directory / _KEY_FILE}: {error}") from error

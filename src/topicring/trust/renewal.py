@@ -1,0 +1,98 @@
+"""Decides which certificates a running peer needs, and signs them for the key that it has."""
+
+import time
+
+from topicring.model.errors import InvalidRequestError
+from topicring.trust import certificates
+from topicring.trust.authority import PEER_LIFETIME_DAYS, SECONDS_PER_DAY, Authority
+from topicring.trust.certificates import Certificate
+from topicring.trust.names import is_within
+
+# A certificate is renewed in this last part of its lifetime.
+RENEWAL_FRACTION = 1 / 3
+
+
+class Renewer:
+    def __init__(self, authority: Authority) -> None:
+        self._authority = authority
+        issuances = authority.read_issuances()
+        self._lifetimes = {
+            issuance.name: issuance.lifetime or PEER_LIFETIME_DAYS * SECONDS_PER_DAY
+            for issuance in issuances
+            if issuance.is_peer
+        }
+        self._institution_digests = {issuance.institution_digest for issuance in issuances}
+
+    def is_responsible(self, name: str) -> bool:
+        """The administrator also renews institutions' certificates, but only for a new root."""
+        if institution := self._authority.institution:
+            return is_within(name, institution)
+        return "@" not in name or self._authority.stored.previous_ca_key is not None
+
+    def adopt_state(self, signed_updates: list[str], chain: str) -> None:
+        """Take a peer's newer root updates, and an institution's certificate under that root."""
+        authority = self._authority
+        if not set(signed_updates).issubset(authority.roots.signed_updates):
+            with authority.lock_directory():
+                roots = authority.roots.add_updates(signed_updates)
+                if not set(signed_updates).issubset(roots.signed_updates) or (
+                    not authority.institution
+                    and roots.newest_root.number != authority.roots.newest_root.number
+                ):
+                    raise InvalidRequestError(
+                        f"it trusts a root that {authority.directory} does not have; use the copy "
+                        "of the directory that replaced the root"
+                    )
+                is_retired = len(roots.current.roots) == 1
+                authority.save_changes(
+                    root_updates=roots.signed_updates,
+                    previous_ca_key=None if is_retired else authority.stored.previous_ca_key,
+                )
+        if authority.institution and not self._has_newest_root(own := authority.issuer.certificate):
+            offered = _decode_chain(chain)[-1]
+            is_own = offered.subject == own.subject and offered.public_key() == own.public_key()
+            if is_own and self._has_newest_root(offered):
+                with authority.lock_directory():
+                    pem = certificates.encode_chain(offered)
+                    authority.save_changes(institution_certificate=pem)
+
+    def renew_chain(self, name: str, institution: str, chain: str, is_forced: bool) -> str | None:
+        """Return the new chain of an authenticated peer, or None if `chain` is still current."""
+        authority, (leaf, *intermediates) = self._authority, _decode_chain(chain)
+        if intermediates and not authority.institution:
+            return self._renew_institution(leaf, intermediates[0], institution)
+        # A record shows that this directory issued the name, and not a thief of its keys.
+        if (lifetime := self._lifetimes.get(name)) is None:
+            raise InvalidRequestError(f"{authority.directory} has no record of it")
+        is_due = certificates.read_expiry(leaf) - time.time() < lifetime * RENEWAL_FRACTION
+        is_outdated = not certificates.is_issued_by(leaf, authority.issuer.certificate) or (
+            not self._has_newest_root([leaf, *intermediates][-1])
+            and self._has_newest_root(authority.issuer.certificate)
+        )
+        if not (is_forced or is_due or is_outdated):
+            return None
+        key = certificates.get_public_key(leaf)
+        return authority.certify_peer(name, institution, key, lifetime)
+
+    def _renew_institution(
+        self, leaf: Certificate, intermediate: Certificate, institution: str
+    ) -> str | None:
+        if self._has_newest_root(intermediate):
+            return None
+        authority, key = self._authority, certificates.get_public_key(intermediate)
+        digest = certificates.compute_institution_digest(institution, key)
+        if digest not in self._institution_digests:
+            raise InvalidRequestError(f"{authority.directory} has no record of its institution")
+        renewed = certificates.create_institution_certificate(authority.issuer, institution, key)
+        return certificates.encode_chain(leaf, renewed)
+
+    def _has_newest_root(self, certificate: Certificate) -> bool:
+        root = self._authority.roots.newest_root.decode_certificate()
+        return certificates.is_issued_by(certificate, root)
+
+
+def _decode_chain(chain: str) -> list[Certificate]:
+    try:
+        return certificates.decode_chain(chain)
+    except ValueError as error:
+        raise InvalidRequestError(f"its certificate is invalid: {error}") from error

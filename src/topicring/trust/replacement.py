@@ -1,0 +1,82 @@
+"""The administrator's changes of the root. Each appends an update that peers must then receive."""
+
+import time
+from collections.abc import Sequence
+
+import msgspec
+
+from topicring.model.errors import InvalidRequestError
+from topicring.trust import certificates
+from topicring.trust.authority import Authority
+from topicring.trust.roots import Root, RootUpdate
+
+
+def allow_intermediates(authority: Authority) -> None:
+    """Reissue a root certificate of release 0.3.0 or earlier, with the same key and subject."""
+    with authority.lock_directory():
+        if certificates.allows_intermediates(authority.issuer.certificate):
+            return
+        root = authority.roots.newest_root
+        reissued = _create_root(authority, authority.issuer.key, root.verification_key, root.number)
+        authority.save_changes(root_updates=_append_update(authority, [reissued], frozenset()))
+
+
+def introduce_root(authority: Authority) -> None:
+    """Create a new root beside the current one, unless a replacement is in progress."""
+    authority.check_administrator("replace the root")
+    allow_intermediates(authority)
+    with authority.lock_directory():
+        if authority.stored.previous_ca_key:
+            return
+        ca_key, signing_key = certificates.generate_key(), certificates.generate_key()
+        verification_key = certificates.encode_public_key(signing_key.public_key())
+        previous, digests = authority.roots.newest_root, authority.roots.current.institution_digests
+        root = _create_root(authority, ca_key, verification_key, previous.number + 1)
+        link = certificates.create_cross_certificate(authority.issuer, root.decode_certificate())
+        root = msgspec.structs.replace(root, cross_certificate=certificates.encode_chain(link))
+        authority.save_changes(
+            root_updates=_append_update(authority, [previous, root], digests),
+            previous_ca_key=authority.stored.ca_key,
+            ca_key=certificates.encode_private_key(ca_key),
+            signing_key=certificates.encode_private_key(signing_key),
+        )
+
+
+def retire_root(authority: Authority) -> None:
+    with authority.lock_directory():
+        if not authority.stored.previous_ca_key:
+            raise InvalidRequestError("no replacement of the root is in progress")
+        revoked = authority.read_revocations().institutions
+        digests = frozenset(
+            issuance.institution_digest
+            for issuance in authority.read_issuances()
+            if issuance.institution_digest and issuance.name not in revoked
+        )
+        updates = _append_update(authority, [authority.roots.newest_root], digests)
+        authority.save_changes(root_updates=updates, previous_ca_key=None)
+
+
+def list_outdated_publishers(authority: Authority) -> list[str]:
+    """Return the publishers whose only valid tokens are signed by the root that will be retired."""
+    revoked_ids, now = authority.read_revocations().token_ids, time.time()
+    root_numbers = {  # The log is chronological, so the latest token counts.
+        issuance.name: issuance.root_number
+        for issuance in authority.read_issuances()
+        if issuance.token_id and issuance.token_id not in revoked_ids and issuance.expires_at > now
+    }
+    previous_number = authority.roots.newest_root.number - 1
+    return sorted(name for name, number in root_numbers.items() if number == previous_number)
+
+
+def _create_root(
+    authority: Authority, key: certificates.PrivateKey, verification_key: str, number: int
+) -> Root:
+    certificate = certificates.create_root_certificate(key, authority.manifest.exchange_id, number)
+    return Root(certificates.encode_chain(certificate), verification_key, number)
+
+
+def _append_update(
+    authority: Authority, roots: Sequence[Root], institution_digests: frozenset[str]
+) -> tuple[str, ...]:
+    update = RootUpdate(len(authority.roots.updates), tuple(roots), institution_digests)
+    return *authority.roots.signed_updates, authority.sign_document(update, "root-update")
