@@ -47,6 +47,7 @@ class Coordinator:
             runtime, endpoint, manifest, gossip, read_policy, read_clock
         )
         self.admission = self._context.admission
+        self.retry_budget = self._context.retry_budget
         self.witnesses = self._context.witnesses
         self.topology = self._context.topology
 

@@ -134,7 +134,7 @@ class Metrics:
             ("loop_lag_seconds", "Event loop delay.", monitor.loop_lag),
             (
                 "shed_ratio",
-                "The share of reads that this peer sheds.",
+                "The share of the offered cost that this peer sheds.",
                 monitor.shed_level / LEVEL_COUNT,
             ),
             ("ring_complete", "1 if this peer knows an owner for every id.", ring.complete),
@@ -169,8 +169,10 @@ class Metrics:
         for kind, expires_at in status.certificate_expiries.items():
             expiries.add_metric([kind], expires_at)
         yield expiries
+        hedge_count = self._peer.coordinator.retry_budget.admitted_count
         for name, description, value in (
             ("searches", "Searches of this peer's range.", status.search_count),
+            ("hedges", "Hedges and retries that the budget admitted.", hedge_count),
             ("handoffs", "Handoffs that this peer led as their source.", status.handoff_count),
             ("handoff_rows", "Descriptors moved in those handoffs.", status.handoff_row_count),
         ):

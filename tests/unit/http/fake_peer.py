@@ -19,6 +19,7 @@ from topicring.model.batch import DescriptorBatch, build_batch
 from topicring.model.ring import Member, PeerInfo, RangeLoad, RangeRecord
 from topicring.model.status import PeerStatus
 from topicring.replica.messages import RowOutcome
+from topicring.routing.hedging import RetryBudget
 from topicring.runtime.environment import SystemRuntime
 from topicring.runtime.overload import OverloadMonitor
 from topicring.runtime.tasks import cancel_tasks
@@ -28,6 +29,7 @@ from topicring.server.http.server import HttpServer
 class FakeCoordinator:
     def __init__(self, runtime, dimensions):
         self.admission = Admission(runtime, OverloadMonitor(runtime))
+        self.retry_budget = RetryBudget(0.0)
         self.dimensions = dimensions
         self.rows = {}
         self.missing = []
