@@ -85,6 +85,17 @@ async def test_every_descriptor_is_listed_and_keeps_its_id(sample, expected, is_
             assert answer.hits[0][:2] == (0.0, batch.get_key(0))
 
 
+async def test_retry_of_an_earlier_release_gets_its_original_outcome(sample, expected):
+    async with start_peer(sample) as (peer, _):
+        for request_id, ids in expected["registrations"].items():
+            stored = [expected["descriptors"].get(each) for each in ids]
+            publishers, sources, vectors, metadata = zip(*filter(None, stored), strict=True)
+            rows = build_batch(peer.manifest, publishers[0], vectors, sources, metadata)
+            retry = decode_write(Registration(bytes.fromhex(request_id), rows.encode()), 4)
+            outcomes = peer.membership.replica.state.apply_write(retry)
+            assert outcomes == bytes([RowOutcome.APPLIED] * len(rows))
+
+
 async def test_deduplication_records_survive(sample, expected):
     async with start_peer(sample) as (peer, _):
         state = peer.membership.replica.state
