@@ -1,6 +1,7 @@
 """The simulator can fail: with one safety rule removed, its checkers report a broken promise."""
 
 import functools
+import math
 
 import pytest
 
@@ -8,8 +9,11 @@ from tests.simulation import test_clock_stops as clock_stops
 from tests.simulation import test_leaderless_reads as leaderless_reads
 from tests.simulation import test_quorum_reads as quorum_reads
 from tests.simulation import test_scenarios as scenarios
+from tests.simulation import test_wall_clocks as wall_clocks
 from tests.simulation.scheduler import SimulationError
 from topicring.coordinator.search import SearchPlan
+from topicring.raft.core import rules
+from topicring.raft.core.progress import LeaseBound
 from topicring.raft.driver.watermark import build_watermark
 from topicring.replica.handoff.steps import SourcePhase
 from topicring.replica.reads import find_readable_interval, scan_table
@@ -31,6 +35,17 @@ def ignore_answered_interval(plan, interval, reply, accept_reply=SearchPlan.acce
 def bind_rollback_scenario(has_watermark):
     scenario = scenarios.test_rolled_back_voter_forms_no_quorum_with_lagging_voters
     return functools.partial(scenario, has_watermark)
+
+
+def bind_wall_clock_scenario(error, skewed_side):
+    scenario = wall_clocks.test_shared_wrong_wall_clock_gives_no_stale_read
+    return functools.partial(scenario, error, skewed_side)
+
+
+def limit_commit_by_deadlines(index, followers, now, limit=rules.limit_commit_by_leases):
+    for follower in followers:
+        follower.lease = LeaseBound(-math.inf, follower.lease.deadline, follower.lease.round)
+    return limit(index, followers, now)
 
 
 def stop_both_clocks():
@@ -56,6 +71,18 @@ MUTATIONS = {
         "topicring.raft.core.rules.get_upper_time",
         lambda readings: sorted(time for _, time in readings)[1],
         stop_both_clocks,
+        STALE_READ,
+    ),
+    "monotonic_expiry_of_holder": (
+        "topicring.raft.driver.log.ReplicatedLog.get_lease_deadline",
+        lambda log: log._local.lease.deadline,
+        bind_wall_clock_scenario(-30, "both"),
+        STALE_READ,
+    ),
+    "monotonic_expiry_of_leader": (
+        "topicring.raft.core.rules.limit_commit_by_leases",
+        limit_commit_by_deadlines,
+        bind_wall_clock_scenario(30, "writer"),
         STALE_READ,
     ),
     "repeated_search": (

@@ -39,6 +39,34 @@ def test_request_ids_are_checked_against_the_voters_and_not_the_leader(error):
     run_script(skew_leader_clock, [5])
 
 
+@pytest.mark.parametrize("error", [-30, 30])
+@pytest.mark.parametrize("skewed_side", ["writer", "reader", "both"])
+def test_shared_wrong_wall_clock_gives_no_stale_read(error, skewed_side):
+    async def skew_shared_clock(controller):
+        own_id, other_id = controller.get_group_ids()
+        voters, others = controller.get_voters(own_id), controller.get_voters(other_id)
+        leader, reader, caller = voters[0], voters[1], others[0]
+        key = controller.get_key(controller.get_interval(own_id))
+        request = controller.client.create_update(key)
+        await controller.open_link(caller, reader)
+        sides = {"writer": [leader, *voters[2:]], "reader": [reader, *others]}
+        skewed = sides.get(skewed_side, voters + others)
+        with controller.partition_nodes([reader], voters):
+            assert await controller.read_replica(key, caller, reader)
+            attempt = asyncio.ensure_future(controller.send_write(request, leader))
+            await asyncio.sleep(0.1)
+            for node in skewed:
+                node.host.wall_clock_error = error
+            while not attempt.done():
+                await controller.read_replica(key, caller, reader, timeout=0.1)
+            await attempt
+            assert not await controller.read_replica(key, caller, reader)
+        for node in skewed:
+            node.host.synchronize_wall_clock()
+
+    run_script(skew_shared_clock, [5, 5])
+
+
 def test_writes_resume_once_the_fast_clock_of_a_recovery_is_corrected(monkeypatch):
     harness = RecoveryHarness(0, monkeypatch)
 

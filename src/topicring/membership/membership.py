@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import logging
 
 from topicring.gossip.gossip import Gossip
 from topicring.membership.fences import FenceSet
@@ -16,7 +17,12 @@ from topicring.membership.messages import (
     MemberStatusReply,
     RemovalNotice,
 )
-from topicring.membership.status import CALL_TIMEOUT, build_status_request, fetch_member_status
+from topicring.membership.status import (
+    CALL_TIMEOUT,
+    build_status_request,
+    fetch_member_status,
+    is_group_dissolved,
+)
 from topicring.model.errors import TopicringError
 from topicring.model.ring import GroupId
 from topicring.raft.storage.disk import StoredReplica
@@ -24,6 +30,8 @@ from topicring.replica.commands import Takeover
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import Replica
 from topicring.runtime.tasks import TaskSet
+
+logger = logging.getLogger(__name__)
 
 SILENCE_CHECK_PERIOD = 3.0
 LEAVE_REQUEST_PERIOD = 0.5
@@ -170,6 +178,7 @@ class Membership:
                 await self._check_member_status(is_leaving=False)
             elif self.leader:
                 await self._check_own_record()
+                await self._check_own_keys()
 
     async def _request_admission(self) -> None:
         """A new id counts only once a leader has admitted it, which a status request asks for.
@@ -200,6 +209,21 @@ class Membership:
             takeover = Takeover(own.generation, record.generation + 1, own.interval, (), b"")
             with contextlib.suppress(TopicringError):
                 await replica.propose(takeover, CALL_TIMEOUT)
+
+    async def _check_own_keys(self) -> None:
+        """If other groups own this leader's keys, it leads a fork of a group that merged away."""
+        replica, state = self.replica, self.replica.state
+        if state.interval is None or state.handoff is not None:
+            return
+        generation, group_id = state.generation, replica.identity.group_id
+        is_dissolved = await is_group_dissolved(self._context, self._gossip.range_map, group_id)
+        if is_dissolved and (replica.state.generation, replica.state.handoff) == (generation, None):
+            logger.error(
+                "quarantining the replica of group %x: other groups own its keys, so old disks "
+                "have formed it again",
+                group_id,
+            )
+            self._handle_status(MemberStatusReply(MemberStatus.GROUP_DISSOLVED, None))
 
     async def _check_member_status(self, is_leaving: bool) -> MemberStatus | None:
         replica = self.replica

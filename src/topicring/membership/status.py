@@ -19,7 +19,7 @@ from topicring.replica.group_caller import GroupCaller
 from topicring.replica.replica import Replica
 
 CALL_TIMEOUT = 3.0
-# Far above the duration of a sweep, as `_is_group_dissolved` requires.
+# Far above the duration of a sweep, as `is_group_dissolved` requires.
 MIN_SILENCE_BEFORE_SWEEP = 10.0
 
 
@@ -42,15 +42,13 @@ async def fetch_member_status(
     def is_leader_silent() -> bool:
         return replica.log.get_leader_silence() > MIN_SILENCE_BEFORE_SWEEP
 
-    is_on_map = range_map.get_record(group_id) is not None
-    if is_leader_silent() and range_map.is_complete and not is_on_map:
-        is_dissolved = await _is_group_dissolved(context, range_map, group_id)
-        if is_dissolved and is_leader_silent():
-            return MemberStatusReply(MemberStatus.GROUP_DISSOLVED, None)
+    is_dissolved = is_leader_silent() and await is_group_dissolved(context, range_map, group_id)
+    if is_dissolved and is_leader_silent():
+        return MemberStatusReply(MemberStatus.GROUP_DISSOLVED, None)
     return None
 
 
-async def _is_group_dissolved(
+async def is_group_dissolved(
     context: ReplicaContext, range_map: RangeMap, group_id: GroupId
 ) -> bool:
     """Sweep the ring: do other groups own every key, with none in a handoff with `group_id`?
@@ -66,6 +64,8 @@ async def _is_group_dissolved(
         except TopicringError:
             return None
 
+    if range_map.get_record(group_id) is not None or not range_map.is_complete:
+        return False
     replies = await asyncio.gather(*map(fetch_record, range_map.get_records()))
     owned = IntervalSet()
     for record in filter(None, replies):

@@ -143,3 +143,11 @@ def test_safe_to_stop(run_command, server, member_count, load, unready_reason, e
     server.peer.set_records([create_record(0, KEY_SPACE, member_count, **load)])
     server.peer.unready_reason = unready_reason
     assert run_command("status", "--safe-to-stop").exit_code == expected_exit_code
+
+
+def test_rebooted_voter_does_not_count_for_safe_to_stop_until_its_new_id_votes(run_command, server):
+    record = create_record(0, KEY_SPACE, member_count=4)
+    new_member = replace(record.members[3], id=99, is_voter=False)
+    server.peer.set_records([replace(record, members=(*record.members, new_member))])
+    result = run_command("status", "--safe-to-stop")
+    assert result.exit_code == 1 and "would have 2 healthy voters" in result.stdout
