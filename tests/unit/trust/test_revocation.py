@@ -26,7 +26,7 @@ def test_revoked_peer_stays_revoked_after_later_revocations(authority):
 async def test_peer_confirms_no_revocation_that_it_could_not_store(authority):
     credentials, endpoint = authority.issue_peer("oslo"), mock.Mock()
     gossip = mock.Mock(flush_state=mock.AsyncMock(side_effect=UnavailableError("disk failure")))
-    RevocationEnforcer(credentials, credentials.create_token_verifier(), endpoint, gossip)
+    RevocationEnforcer(credentials.create_token_verifier(), endpoint, gossip)
     _, handle_offer = endpoint.register.call_args.args
     authority.revoke(token_ids=["a"])
     with pytest.raises(UnavailableError, match="disk failure"):
