@@ -233,6 +233,30 @@ async def test_two_lost_disks_of_three_drop_only_unacknowledged_entries(controll
     assert await controller.read_replica(key, survivor, survivor)
 
 
+def test_candidate_locates_an_empty_voter_that_only_its_unapplied_log_lists():
+    async def move_peers(exchange):
+        await exchange.found_ring(3)
+        founders = list(exchange.nodes.values())
+        newcomers = [exchange.add_node() for _ in range(2)]
+        await exchange.wait_until_converged()
+        await asyncio.sleep(20)
+        leader = next(node for node in founders if node.is_leader)
+        followers = [node for node in founders + newcomers if node is not leader]
+        cut_power(followers)
+        leader.replica.log.probe_members()  # No other log can win now.
+        await asyncio.sleep(0.5)
+        cut_power([leader])
+        newcomers[1].drive.wipe()
+        for node in (leader, newcomers[1]):
+            node.port += 1
+        with mock.patch.object(exchange, "choose_seeds", return_value=[followers[0].address]):
+            start_nodes([*followers, leader])
+        async with asyncio.timeout(60):
+            await exchange.wait_until_converged()
+
+    run_scenario(build_plain_scenario(), script=move_peers)
+
+
 @pytest.mark.parametrize("founder_count", [3, 5])
 def test_ring_forms_although_only_one_founder_stored_it(founder_count):
     async def kill_founders(exchange):

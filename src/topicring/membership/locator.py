@@ -27,7 +27,8 @@ class MemberLocator:
 
     async def connect_members(self, replica: Replica) -> None:
         """Make one attempt to open a link to each voter of the group that has none."""
-        peers = (member.peer for member in replica.log.configuration.members if member.is_voter)
+        # After a restart, the applied configuration may be much older.
+        peers = (member.peer for member in replica.log.latest_configuration.get_slots())
         names = [peer.name for peer in peers if not self._endpoint.is_connected(peer)]
         if not names:
             return
