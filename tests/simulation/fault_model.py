@@ -4,7 +4,7 @@
 | Crash, pause, reboot, partition | None. |
 | Lost, corrupt, old, moved or cloned directory | In each configuration since the oldest restored
     copy: 2 of 4 or more voters, 1 of 3, none of fewer. 3 voters also survive 2 lost disks, unless
-    the voters changed without the third. |
+    the voters changed without the third. A lost directory counts until its range is copied. |
 | Clock stopped, drifting or wrong | 2 institutions, or any wall clocks alone. |
 
 Service needs a majority of voters unaffected, or all running. Every run must end in service, so a
@@ -194,7 +194,13 @@ class FaultModel:
     def _find_damages(self, member):
         admission_time = self._admission_times.get(member.id, self._scheduler.now)
         name = member.peer.name
+        if member.is_voter and self._lacks_copy(name):
+            admission_time = -math.inf  # A recovery election can give a slot to an empty disk.
         return [d for d in self._damages if d.name == name and admission_time <= d.end_time]
+
+    def _lacks_copy(self, name):
+        replica = name in self._nodes and self._nodes[name].drive.image.replica
+        return not (replica and replica.snapshot.point.index)
 
     def _is_affected(self, member):
         admission_time = self._admission_times.get(member.id, self._scheduler.now)
