@@ -14,6 +14,8 @@ from topicring.balancing.view import AUTO_RANGE_COUNT, compute_range_count
 from topicring.model import api
 from topicring.model.errors import InvalidRequestError
 from topicring.model.manifest import (
+    ASSUMED_K,
+    ASSUMED_ROWS_PER_PEER,
     DEFAULT_EXPECTED_PEERS,
     MAX_EXPECTED_PEERS,
     MAX_SAMPLE_ROWS,
@@ -80,15 +82,18 @@ def describe_fit(manifest: Manifest) -> str:
     """Return a line for the operator; empty if there was no sample."""
     if not (fit := manifest.fit):
         return ""
-    estimate = f"With {fit.expected_peers:,} peers, a top-20 query should contact about"
+    estimate = (
+        f"With {fit.expected_peers:,} peers and {ASSUMED_ROWS_PER_PEER * fit.expected_peers:,} "
+        f"descriptors, a top-{ASSUMED_K} query should contact about"
+    )
     if manifest.planes:
         return (
-            f"Fitted the grid to the sample. {estimate} {fit.fitted_fanout:.1f} of them; "
+            f"Fitted the grid to the sample. {estimate} {fit.fitted_fanout:.1f} peers; "
             f"on the default grid, {fit.default_fanout:.1f}."
         )
     return (
         f"Kept the default grid, which suits the sample better. {estimate} "
-        f"{fit.default_fanout:.1f} of them; on a fitted grid, {fit.fitted_fanout:.1f}."
+        f"{fit.default_fanout:.1f} peers; on a fitted grid, {fit.fitted_fanout:.1f}."
     )
 
 

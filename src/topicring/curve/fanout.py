@@ -25,10 +25,10 @@ _BOUNDARY_WINDOW = 0.07
 Vectors = NDArray[np.float32]
 
 
-def estimate_radii(rows: Vectors, queries: Vectors, rank: float) -> NDArray[np.float64]:
-    """Return each query's distance to its neighbour of `rank` among `rows`, which may be below 1.
+def estimate_radii(rows: Vectors, queries: Vectors, ranks: list[float]) -> NDArray[np.float64]:
+    """Return each query's distance to its neighbours among `rows`, with a row for each of `ranks`.
 
-    Locally, the logarithm of the distance is linear in that of the rank.
+    Locally, the logarithm of the distance is linear in that of the rank, so a rank may be below 1.
     """
     origin = np.median(rows[:255], axis=0).astype(np.float64)
     centered = rows - origin
@@ -42,8 +42,8 @@ def estimate_radii(rows: Vectors, queries: Vectors, rank: float) -> NDArray[np.f
     # The k-th neighbour lies at a rank of about k - 1/2.
     log_ranks = np.log(np.arange(_NEIGHBOUR_COUNT) + 0.55)
     slope = np.polyfit(log_ranks, log_distances.mean(axis=0), 1)[0]
-    offset = slope * (math.log(rank) - log_ranks.mean())
-    return np.asarray(np.exp(log_distances.mean(axis=1) + offset))
+    offsets = slope * (np.log(ranks) - log_ranks.mean())
+    return np.asarray(np.exp(log_distances.mean(axis=1) + offsets[:, None]))
 
 
 def find_equal_boundaries(grid: Grid, rows: Vectors, range_count: int) -> list[bytes]:
@@ -63,11 +63,11 @@ def find_equal_boundaries(grid: Grid, rows: Vectors, range_count: int) -> list[b
     return [KEY_SPACE_START, *sorted(inner), KEY_SPACE_END]
 
 
-def compute_mean_fanout(
+def compute_mean_fanouts(
     grid: Grid, is_cosine: bool, edges: list[bytes], queries: Vectors, radii: NDArray[np.float64]
-) -> float:
-    """Return the mean number of the ranges between `edges` within the Euclidean `radii`."""
+) -> list[float]:
+    """Return the mean number of the ranges between `edges`, for each row of Euclidean `radii`."""
     geometry = Geometry(grid, is_cosine, list(map(Interval, edges, edges[1:])))
     bounds = np.array([geometry.compute_bounds(query.tobytes()) for query in queries])
     limits = np.square(radii) / 2 if is_cosine else radii
-    return float((bounds <= limits[:, None]).sum(axis=1).mean())
+    return [float((bounds <= row[:, None]).sum(axis=1).mean()) for row in limits]

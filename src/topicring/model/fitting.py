@@ -5,18 +5,24 @@ import hashlib
 import numpy as np
 from msgspec.structs import replace
 
-from topicring.curve.fanout import compute_mean_fanout, estimate_radii, find_equal_boundaries
+from topicring.curve.fanout import compute_mean_fanouts, estimate_radii, find_equal_boundaries
 from topicring.curve.fitting import MIN_SPLIT_ROWS, fit_tree
 from topicring.curve.tiles import Tiles
 from topicring.model.errors import InvalidRequestError
 from topicring.model.grid import build_grid
-from topicring.model.manifest import MAX_SAMPLE_ROWS, MIN_SAMPLE_ROWS, Fit, Manifest
+from topicring.model.manifest import (
+    ASSUMED_K,
+    ASSUMED_ROWS_PER_PEER,
+    MAX_SAMPLE_ROWS,
+    MIN_SAMPLE_ROWS,
+    Fit,
+    Manifest,
+)
 from topicring.model.vectors import Vectors, canonicalize_vectors
 
-# The queries that `Fit.peers_per_query` describes.
-ASSUMED_ROWS_PER_PEER = 12_500
-ASSUMED_K = 20
-
+# The grids are also compared at this share of the assumed rows, where radii are larger.
+_EARLY_ROW_SHARE = 0.03
+_TIE_RATIO = 1.05  # About the sampling error of an estimate.
 _MAX_HELD_OUT_ROWS = 1000
 _HELD_OUT_SHARE = 0.2
 _MIN_TILE_ROWS = 2 * MIN_SPLIT_ROWS
@@ -58,26 +64,28 @@ def fit_manifest(
         low, high = float(vectors.min()), float(vectors.max())
         fitted = replace(fitted, bounds=(2 * low - high, 2 * high - low))
 
-    rank = ASSUMED_K * len(rows) / (ASSUMED_ROWS_PER_PEER * peer_count)
-    radii = estimate_radii(rows, queries, rank)
+    row_counts = ASSUMED_ROWS_PER_PEER * peer_count * np.array([1, _EARLY_ROW_SHARE])
+    ranks = ASSUMED_K * np.minimum(1, len(rows) / row_counts)
+    radii = estimate_radii(rows, queries, ranks.tolist())
 
-    def estimate_fanout(candidate: Manifest, tiles: Tiles | None) -> float:
+    def estimate_fanouts(candidate: Manifest, tiles: Tiles | None) -> list[float]:
         grid = build_grid(candidate)
         if tiles and range_count in tiles.aligned_counts:
             edges = tiles.compute_boundaries(range_count)
         else:
             edges = find_equal_boundaries(grid, rows, min(range_count, len(rows) // 2))
-        return round(
-            compute_mean_fanout(grid, manifest.metric == "cosine", edges, queries, radii), 2
-        )
+        return compute_mean_fanouts(grid, manifest.metric == "cosine", edges, queries, radii)
 
+    fitted_fanouts = estimate_fanouts(fitted, Tiles(tree.tile_paths))
+    default_fanouts = estimate_fanouts(manifest, None)
     fit = Fit(
         sample_digest=compute_sample_digest(vectors),
         expected_peers=peer_count,
         tile_paths=tree.tile_paths,
-        fitted_fanout=estimate_fanout(fitted, Tiles(tree.tile_paths)),
-        default_fanout=estimate_fanout(manifest, None),
+        fitted_fanout=round(fitted_fanouts[0], 2),
+        default_fanout=round(default_fanouts[0], 2),
     )
-    if fit.default_fanout < fit.fitted_fanout:
+    is_worse_overall = sum(fitted_fanouts) > sum(default_fanouts)
+    if is_worse_overall or fit.fitted_fanout > _TIE_RATIO * fit.default_fanout:
         return replace(manifest, fit=replace(fit, tile_paths=()))
     return replace(fitted, fit=fit)

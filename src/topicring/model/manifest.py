@@ -22,6 +22,9 @@ MAX_SAMPLE_ROWS = 100_000
 # The ring size for which planes are fitted. The default has the ranges of 275 to 1,150 peers.
 DEFAULT_EXPECTED_PEERS = 1000
 MAX_EXPECTED_PEERS = 100_000
+# The exchange and the queries for which a fit predicts the fan-out.
+ASSUMED_ROWS_PER_PEER = 12_500
+ASSUMED_K = 20
 
 _decode_tiles = functools.lru_cache(maxsize=4)(Tiles)
 
@@ -32,7 +35,7 @@ class Fit(msgspec.Struct, frozen=True, kw_only=True):
     sample_digest: str
     expected_peers: int
     tile_paths: tuple[int, ...]  # Empty if the default grid was kept.
-    # The mean ranges that a top-20 query should contact with `expected_peers`, on either grid.
+    # The mean ranges that a query should contact with `expected_peers`, on either grid.
     fitted_fanout: float
     default_fanout: float
 
