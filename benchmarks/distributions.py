@@ -1,6 +1,6 @@
 """The benchmark profiles, and distributions that are hard for a space-filling curve.
 
-embedding  Zero-centred unit vectors: 500 overlapping topics along rotated principal axes.
+overlap    Zero-centred unit vectors: 500 overlapping topics along rotated principal axes.
 seams      1,000 topics with half of their coordinates on the first seam of the default grid.
 dirichlet  Sparse topic mixtures, as a topic model produces them.
 scaled     700 heavy-tailed topics far from the default bounds, with axis scales from 1 to 30.
@@ -34,7 +34,7 @@ def draw_noise(count, rng):
     return rng.standard_normal((count, DIMENSIONS), np.float32)
 
 
-def generate_embedding(count, seed):
+def generate_overlap(count, seed):
     model, rng = np.random.default_rng(MODEL_SEED), np.random.default_rng(seed)
     rotation = np.linalg.qr(model.standard_normal((DIMENSIONS, DIMENSIONS)))[0]
     transform = np.arange(1, DIMENSIONS + 1)[:, None] ** -0.5 * rotation
@@ -79,7 +79,7 @@ DISTRIBUTIONS = {
     )
     for profile in workload.PROFILES
 } | {
-    "embedding": Distribution(generate_embedding, "cosine"),
+    "overlap": Distribution(generate_overlap, "cosine"),
     "seams": Distribution(generate_seams),
     "dirichlet": Distribution(generate_dirichlet),
     "scaled": Distribution(generate_scaled),

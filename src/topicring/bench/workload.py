@@ -1,11 +1,13 @@
 """Benchmark data: clustered 16-dimension topic vectors.
 
 Profiles:
-    topics   2,000 Gaussian topics with Zipf-distributed sizes; 100 of them share one orthant and
-             hold 40% of the descriptors.
-    blob     The same, with the hot 40% in a single Gaussian.
-    uniform  No clusters: the worst case for an exact index.
-    sphere   Unit vectors with most coordinates near zero, like a text embedding.
+    topics     2,000 Gaussian topics with Zipf-distributed sizes; 100 of them share one orthant and
+               hold 40% of the descriptors.
+    blob       The same, with the hot 40% in a single Gaussian.
+    uniform    No clusters: the worst case for an exact index.
+    sphere     Separate topics of unit vectors, with most coordinates near zero.
+    embedding  Unit vectors from a mixture of overlapping Gaussians, which
+               benchmarks/fit_embedding_profile.py fitted to sentence embeddings of real text.
 
 The topic model is fixed; `seed` selects the sample.
 """
@@ -13,6 +15,7 @@ The topic model is fixed; `seed` selects the sample.
 import functools
 from collections.abc import Iterator
 from dataclasses import dataclass
+from importlib import resources
 
 import numpy as np
 from numpy.typing import NDArray
@@ -20,10 +23,11 @@ from numpy.typing import NDArray
 from topicring.model.manifest import Metric
 
 DIMENSIONS = 16
-PROFILES = ("topics", "blob", "uniform", "sphere")
+PROFILES = ("topics", "blob", "uniform", "sphere", "embedding")
 HOT_FRACTION = 0.4
 COLD_TOPIC_COUNT = 1900
 MODEL_SEED = 20270108
+_BLOCK_ROW_COUNT = 512
 
 Vectors = NDArray[np.float32]
 
@@ -31,16 +35,16 @@ Vectors = NDArray[np.float32]
 @dataclass(frozen=True)
 class TopicModel:
     centers: Vectors
-    scales: Vectors
+    scales: Vectors  # Deviations along the axes; for `embedding`, transposed Cholesky factors.
     weights: NDArray[np.float64]
 
 
 def get_metric(profile: str) -> Metric:
-    return "cosine" if profile == "sphere" else "l2"
+    return "cosine" if profile in ("sphere", "embedding") else "l2"
 
 
 def get_bounds(profile: str) -> tuple[float, float]:
-    return (-1.0, 2.0) if profile == "sphere" else (0.0, 1.0)
+    return (-1.0, 2.0) if get_metric(profile) == "cosine" else (0.0, 1.0)
 
 
 def compute_zipf_weights(count: int, exponent: float) -> NDArray[np.float64]:
@@ -51,6 +55,8 @@ def compute_zipf_weights(count: int, exponent: float) -> NDArray[np.float64]:
 
 @functools.cache
 def build_topic_model(profile: str) -> TopicModel:
+    if profile == "embedding":
+        return _read_embedding_model()
     rng = np.random.default_rng(MODEL_SEED)
     hot_count = 1 if profile == "blob" else 100
     hot_centers = rng.uniform(0.1, 0.4, (hot_count, DIMENSIONS))
@@ -94,13 +100,34 @@ def generate_topics(profile: str, count: int, seed: int) -> NDArray[np.uint16]:
 
 def generate_topic_vectors(profile: str, topic: int, count: int, seed: int) -> Vectors:
     """Return `count` vectors of one topic. `uniform` has none, and uses those of `topics`."""
-    topics = np.full(count, topic, np.uint16)
-    return _sample_topics(profile, build_topic_model(profile), topics, np.random.default_rng(seed))
+    model = build_topic_model(profile)
+    topics = np.full(count, topic % len(model.weights), np.uint16)
+    return _sample_topics(profile, model, topics, np.random.default_rng(seed))
 
 
 def format_source(index: int) -> str:
     """Return a unique source address of realistic length (about 60 bytes)."""
     return f"https://data.institute-{index % 4000:04d}.example/datasets/{index:012d}"
+
+
+def _read_embedding_model() -> TopicModel:
+    """Each row has a component's size, its mean, and the lower triangle of its Cholesky factor."""
+    with resources.files("topicring.bench").joinpath("embedding.npy").open("rb") as file:
+        sizes, centers, triangles = np.hsplit(np.load(file).astype(np.float32), [1, 1 + DIMENSIONS])
+    factors = np.zeros((len(sizes), DIMENSIONS, DIMENSIONS), np.float32)
+    rows, columns = np.tril_indices(DIMENSIONS)
+    factors[:, columns, rows] = triangles
+    return TopicModel(
+        centers, factors, sizes[:, 0].astype(np.float64) / sizes.sum(dtype=np.float64)
+    )
+
+
+def _correlate_noise(noise: Vectors, factors: Vectors, topics: NDArray[np.uint16]) -> None:
+    """Multiply each row by its topic's factor, in an order that every machine rounds alike."""
+    for start in range(0, len(noise), _BLOCK_ROW_COUNT):
+        rows = slice(start, start + _BLOCK_ROW_COUNT)
+        terms = factors[topics[rows]] * noise[rows, :, None]
+        noise[rows] = functools.reduce(np.add, terms.swapaxes(0, 1))
 
 
 def _draw_topics(model: TopicModel, count: int, rng: np.random.Generator) -> NDArray[np.uint16]:
@@ -111,8 +138,11 @@ def _sample_topics(
     profile: str, model: TopicModel, topics: NDArray[np.uint16], rng: np.random.Generator
 ) -> Vectors:
     vectors = rng.standard_normal((len(topics), DIMENSIONS), dtype=np.float32)
-    vectors *= model.scales[topics]
+    if profile == "embedding":
+        _correlate_noise(vectors, model.scales, topics)
+    else:
+        vectors *= model.scales[topics]
     vectors += model.centers[topics]
-    if profile == "sphere":
+    if get_metric(profile) == "cosine":
         vectors /= np.linalg.norm(vectors, axis=1, keepdims=True)
     return vectors

@@ -13,6 +13,7 @@ DIGESTS = {
     "blob": "a31512169862744b",
     "uniform": "2bab47025cf8ce30",
     "sphere": "f3875185a9e80089",
+    "embedding": "1200cb1e8481aab6",
 }
 
 
