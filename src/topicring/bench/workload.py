@@ -27,7 +27,7 @@ PROFILES = ("topics", "blob", "uniform", "sphere", "embedding")
 HOT_FRACTION = 0.4
 COLD_TOPIC_COUNT = 1900
 MODEL_SEED = 20270108
-_BLOCK_ROW_COUNT = 512
+_BLOCK_ROW_COUNT = 4096
 
 Vectors = NDArray[np.float32]
 
@@ -35,7 +35,8 @@ Vectors = NDArray[np.float32]
 @dataclass(frozen=True)
 class TopicModel:
     centers: Vectors
-    scales: Vectors  # Deviations along the axes; for `embedding`, transposed Cholesky factors.
+    # Each topic's deviation on each axis. For `embedding`, Cholesky factors, with the topic last.
+    scales: Vectors
     weights: NDArray[np.float64]
 
 
@@ -114,9 +115,8 @@ def _read_embedding_model() -> TopicModel:
     """Each row has a component's size, its mean, and the lower triangle of its Cholesky factor."""
     with resources.files("topicring.bench").joinpath("embedding.npy").open("rb") as file:
         sizes, centers, triangles = np.hsplit(np.load(file).astype(np.float32), [1, 1 + DIMENSIONS])
-    factors = np.zeros((len(sizes), DIMENSIONS, DIMENSIONS), np.float32)
-    rows, columns = np.tril_indices(DIMENSIONS)
-    factors[:, columns, rows] = triangles
+    factors = np.zeros((DIMENSIONS, DIMENSIONS, len(sizes)), np.float32)
+    factors[np.tril_indices(DIMENSIONS)] = triangles.T
     return TopicModel(
         centers, factors, sizes[:, 0].astype(np.float64) / sizes.sum(dtype=np.float64)
     )
@@ -126,8 +126,13 @@ def _correlate_noise(noise: Vectors, factors: Vectors, topics: NDArray[np.uint16
     """Multiply each row by its topic's factor, in an order that every machine rounds alike."""
     for start in range(0, len(noise), _BLOCK_ROW_COUNT):
         rows = slice(start, start + _BLOCK_ROW_COUNT)
-        terms = factors[topics[rows]] * noise[rows, :, None]
-        noise[rows] = functools.reduce(np.add, terms.swapaxes(0, 1))
+        columns, indices = noise[rows].T.copy(), topics[rows].astype(np.intp)
+        products = np.zeros_like(columns)
+        for output_axis, input_axis in zip(*np.tril_indices(DIMENSIONS), strict=True):
+            products[output_axis] += (
+                factors[output_axis, input_axis].take(indices) * columns[input_axis]
+            )
+        noise[rows] = products.T
 
 
 def _draw_topics(model: TopicModel, count: int, rng: np.random.Generator) -> NDArray[np.uint16]:
