@@ -148,12 +148,12 @@ class Resigner:
         reports = [result for result in await results if isinstance(result, CpuReport)]
         if 2 * len(reports) <= len(others) + 1:
             return False
-        lags = [report.lag for report in reports]
+        voter_lag = statistics.median(report.lag for report in reports)
         if statistics.median(report.spare_cpu for report in reports) < MIN_SUCCESSOR_SPARE_CPU:
             return False
         if impairment is Impairment.CPU_STARVED:
-            return own_lag > max(STARVED_LAG, VOTER_LAG_RATIO * statistics.median(lags))
-        return max(own_lag, statistics.median(lags)) < BUSY_LAG
+            return voter_lag < STARVED_LAG < own_lag and own_lag > VOTER_LAG_RATIO * voter_lag
+        return max(own_lag, voter_lag) < BUSY_LAG
 
     def _list_successors(self, impairment: Impairment) -> list[MemberId]:
         """Return none unless they can elect a leader without this member."""
