@@ -88,6 +88,25 @@ def test_no_file_takes_the_descriptor_of_a_closed_stream(peer, start_process):
     assert process.wait(TIMEOUT) == 0
 
 
+def test_stop_ends_at_its_deadline_if_the_disk_hangs(peer):
+    script = (
+        "import asyncio; from topicring.cli.main import main; "
+        "from topicring.raft.storage.sqlite_disk import SqliteDisk; "
+        "from topicring.server import process; process.STOP_TIMEOUT = 1.0; "
+        "SqliteDisk.close = lambda _: asyncio.sleep(3600); main()"
+    )
+    arguments = peer.command[peer.command.index("serve") :]
+    with subprocess.Popen(
+        [sys.executable, "-c", script, *arguments], stderr=subprocess.PIPE
+    ) as run:
+        try:
+            wait_until(lambda: fetch_status(peer))
+            run.terminate()
+            assert run.wait(TIMEOUT) == 1 and b"check the disk" in run.stderr.read()
+        finally:
+            run.kill()
+
+
 def test_pid_1_obeys_sigterm_while_the_kernels_compile(start_process, tmp_path):
     prefix = ["unshare", "--map-root-user", "--pid", "--fork", "--kill-child"]
     if subprocess.run([*prefix, sys.executable, "-V"], capture_output=True).returncode:

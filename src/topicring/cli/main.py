@@ -24,6 +24,7 @@ _COMMANDS = {
     "status": "status:show_status",
     "cluster": "cluster:manage_cluster",
     "serve": "serve:serve_peer",
+    "doctor": "doctor:diagnose_peer",
     "leave": "leave:leave_exchange",
     "recover": "recover:recover_ranges",
     "init": "admin:create_exchange",

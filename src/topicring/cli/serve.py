@@ -1,6 +1,7 @@
 """The `serve` command."""
 
 import ipaddress
+import re
 import socket
 from contextlib import nullcontext
 from pathlib import Path
@@ -12,6 +13,21 @@ from topicring.cli.operator_options import ADDRESS, DIRECTORY, EXISTING_FILE, OU
 from topicring.model.read_policy import DEFAULT_READ_POLICY, RadiusPrediction, ReadPolicy
 from topicring.server.pid_file import hold_pid_file
 from topicring.server.settings import ProcessSettings
+
+_SIZE_PATTERN = re.compile(r"(\d{1,15}(?:\.\d{1,9})?) ?(?:([KMGT])(I?))?(B?)", re.ASCII)
+_MIN_SIZE = 16 << 20
+
+
+def _parse_size(text: str) -> int:
+    """As in coreutils, `4G` and `4GiB` are binary, and `4GB` is decimal."""
+    if (match := _SIZE_PATTERN.fullmatch(text.upper())) is None:
+        raise click.BadParameter(f"expected a size such as 512M, 1.5GiB or 20GB, got {text!r}")
+    number, prefix, infix, unit = match.groups()
+    base = 1000 if unit and not infix else 1024
+    size = int(float(number) * base ** " KMGT".index(prefix or " "))
+    if size < _MIN_SIZE:
+        raise click.BadParameter(f"expected at least 16M, got {text!r}")
+    return size
 
 
 @click.command("serve")
@@ -87,6 +103,28 @@ from topicring.server.settings import ProcessSettings
     type=DIRECTORY,
     default="/dev/shm",
     help="Holds the watermark. Must be on tmpfs, and survive a restart of the peer.",
+)
+@click.option(
+    "--no-vote",
+    "avoids_voting",
+    is_flag=True,
+    help="Store a range and serve reads, but vote and lead only if the group needs it.",
+)
+@click.option(
+    "--max-memory",
+    "max_memory_bytes",
+    type=_parse_size,
+    metavar="SIZE",
+    show_default="what the machine or its cgroup has",
+    help="Hold only a range that fits in this much resident memory, such as 4G.",
+)
+@click.option(
+    "--max-disk",
+    "max_disk_bytes",
+    type=_parse_size,
+    metavar="SIZE",
+    show_default="what the file system has",
+    help="Hold only a range that fits in this much of --data-dir, such as 20G.",
 )
 @click.option("--pid-file", type=OUTPUT_FILE, help="Holds the pid; locked while the peer runs.")
 @click.option(

@@ -33,6 +33,8 @@ class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):
     clock_error: float | None = None
     watermark_path: str | None = None
     warnings: tuple[str, ...] = ()  # Each names a cause and its remedy.
+    faults: tuple[str, ...] = ()  # The causes that this peer's operator can mend, as labels.
+    stored_bytes: int = 0
     is_revoked: bool = False
     refusals: dict[str, str] = {}  # By address: why a link to a running peer is refused.
     certificate_expiries: dict[str, int] = {}  # Unix seconds, by "peer" or "https".

@@ -18,6 +18,7 @@ from topicring.model.errors import ERROR_CODES
 from topicring.runtime.overload import LEVEL_COUNT
 from topicring.server.peer import Peer
 from topicring.server.views import describe_ring
+from topicring.transport.network import Traffic
 
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
 
@@ -32,6 +33,7 @@ RECENT_QUERY_COUNT = 1000
 class Metrics:
     def __init__(self, peer: Peer) -> None:
         self._peer = peer
+        self.http_traffic = Traffic()  # Of the bodies.
         self._buffered_requests: list[tuple[str, int, float]] = []
         self._buffered_queries: list[tuple[int, int]] = []
         self._recent_fanouts: deque[int] = deque(maxlen=RECENT_QUERY_COUNT)
@@ -131,6 +133,12 @@ class Metrics:
             ("term", "The election term of this peer's group.", status.term),
             ("applied_index", "The last log index that this peer applied.", status.applied_index),
             ("descriptors", "Descriptors in this peer's range.", status.descriptor_count),
+            ("stored_bytes", "Size of the files in the data directory.", status.stored_bytes),
+            (
+                "connected_peers",
+                "Other peers with an open link.",
+                len(self._peer.endpoint.get_connected_peers()),
+            ),
             ("loop_lag_seconds", "Event loop delay.", monitor.loop_lag),
             (
                 "shed_ratio",
@@ -169,6 +177,15 @@ class Metrics:
         for kind, expires_at in status.certificate_expiries.items():
             expiries.add_metric([kind], expires_at)
         yield expiries
+        faults = GaugeMetricFamily(
+            "topicring_fault",
+            "1 for each cause that this peer's operator can mend.",
+            labels=["cause"],
+        )
+        for cause in status.faults:
+            faults.add_metric([cause], 1)
+        yield faults
+        yield from self._collect_traffic()
         hedge_count = self._peer.coordinator.retry_budget.admitted_count
         for name, description, value in (
             ("searches", "Searches of this peer's range.", status.search_count),
@@ -177,3 +194,17 @@ class Metrics:
             ("handoff_rows", "Descriptors moved in those handoffs.", status.handoff_row_count),
         ):
             yield CounterMetricFamily(f"topicring_{name}_total", description, value)
+
+    def _collect_traffic(self) -> Iterator[Metric]:
+        sent, received = (
+            CounterMetricFamily(
+                f"topicring_{direction}_bytes_total",
+                f"Bytes {direction}: TLS records of the peer protocol, and HTTP bodies.",
+                labels=["protocol"],
+            )
+            for direction in ("sent", "received")
+        )
+        for protocol, traffic in (("peer", self._peer.traffic), ("http", self.http_traffic)):
+            sent.add_metric([protocol], traffic.sent_bytes)
+            received.add_metric([protocol], traffic.received_bytes)
+        yield from (sent, received)

@@ -27,10 +27,11 @@ from topicring.replica.service import ReplicaService
 from topicring.routing.links import LinkMaintainer
 from topicring.runtime.environment import Runtime
 from topicring.runtime.tasks import TaskSet
+from topicring.server.doctor import Doctor
 from topicring.server.read_mode import find_quorum_read_cause, report_read_problems
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.hello import describe_revocation
-from topicring.transport.network import Network
+from topicring.transport.network import Network, Traffic
 
 
 class Peer:
@@ -47,9 +48,10 @@ class Peer:
     ) -> None:
         self.runtime = runtime
         self.manifest = manifest
-        self.process_warnings: list[Callable[[], str | None]] = []  # For the status.
+        self.process_warnings: dict[str, Callable[[], str | None]] = {}  # By cause.
         self._tasks = TaskSet()
         self.certificate_expiries: dict[str, int] = {}  # Unix seconds, by "peer" or "https".
+        self.traffic = Traffic()
         self.endpoint = endpoint = Endpoint(runtime, network, local, manifest)
         self.gossip = Gossip(runtime, endpoint, disk, seeds)
         self._context = ReplicaContext(
@@ -73,6 +75,7 @@ class Peer:
         )
         self.membership = MembershipLifecycle(self._context, self.gossip, replicas)
         self.recovery = RecoveryProcedure(self._context, self.gossip, self.membership.fences)
+        self.doctor = Doctor(self._context, self.membership, self.get_status)
         HandoffService(endpoint, replicas, self.membership.fences.covers_handoff)
         RecoveryService(self._context, self.gossip.range_map, self.membership)
         MembershipService(self._context, self.membership, replicas)
@@ -116,6 +119,7 @@ class Peer:
 
     def get_status(self) -> PeerStatus:
         counters, replica = self._context.counters, self.membership.replica
+        warnings = self._find_warnings()
         status = PeerStatus(
             peer=self.endpoint.local,
             role=self._get_role(),
@@ -127,7 +131,8 @@ class Peer:
             is_revoked=self.endpoint.is_revoked,
             refusals=self.endpoint.get_refusals(),
             certificate_expiries=self.certificate_expiries,
-            warnings=self._list_warnings(),
+            warnings=tuple(warnings.values()),
+            faults=(*warnings, *self._list_other_faults()),
             watermark_path=self._context.disk.watermark_path,
             search_count=counters.search_count,
             handoff_count=counters.handoff_count,
@@ -142,22 +147,36 @@ class Peer:
             interval=state.interval,
             generation=state.generation,
             descriptor_count=state.table.count_rows(state.interval) if state.interval else 0,
+            stored_bytes=replica.space.stored_bytes,
             clock_error=log.clock_error,
             term=log.term,
             applied_index=log.applied_index,
             leader_name=log.leader.peer.name if log.leader else None,
         )
 
-    def _list_warnings(self) -> tuple[str, ...]:
-        messages = [get_message() for get_message in self.process_warnings]
-        replica = self.membership.replica
-        if replica and (impairment := replica.log.verdict or replica.log.reported_impairment):
-            messages.append(f"this peer is impaired: {impairment.describe()}")
+    def _find_warnings(self) -> dict[str, str]:
+        """Return the messages by the label of their cause."""
+        messages = {cause: get_message() for cause, get_message in self.process_warnings.items()}
+        messages["no_fitting_range"] = self.membership.get_capacity_warning()
         if duplicate := self.membership.get_duplicate_error():
-            messages.append(str(duplicate))
+            messages["duplicate_name"] = str(duplicate)
         if replica := self.membership.replica:
-            messages += replica.space.warning.message, replica.log.download_warning.message
-        return tuple(filter(None, messages))
+            if impairment := replica.log.verdict or replica.log.reported_impairment:
+                messages[impairment.label] = f"this peer is impaired: {impairment.describe()}"
+            messages["low_disk"] = replica.space.warning.message
+            messages["low_memory"] = replica.space.memory_warning.message
+            messages["slow_snapshot"] = replica.log.download_warning.message
+        return {cause: message for cause, message in messages.items() if message}
+
+    def _list_other_faults(self) -> list[str]:
+        """Return the causes that have fields of their own in the status, and no warning."""
+        replica = self.membership.replica
+        conditions = {
+            "disk_failed": self.membership.disk_error,
+            "invalid_credentials": self._find_exclusion_reason(),
+            "clock_error": replica and replica.log.clock_error,
+        }
+        return [cause for cause, condition in conditions.items() if condition]
 
     def _get_role(self) -> Role:
         if (replica := self.membership.replica) is None:

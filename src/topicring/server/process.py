@@ -10,12 +10,15 @@ from collections.abc import Awaitable, Callable
 from contextlib import AsyncExitStack
 from typing import Any
 
+import psutil
 import uvloop
 
+from topicring.membership.joiner import MEMORY_MARGIN_BYTES
 from topicring.model.errors import TopicringError
 from topicring.model.ring import PeerInfo
 from topicring.raft.storage import watermark
 from topicring.raft.storage.sqlite_disk import SqliteDisk
+from topicring.runtime.diagnostics import format_bytes
 from topicring.runtime.environment import SystemRuntime
 from topicring.runtime.host import read_boot_id
 from topicring.runtime.tasks import TaskSet
@@ -53,6 +56,7 @@ def run_peer_process(settings: ProcessSettings) -> None:
     process = _PeerProcess(settings, credentials, standard_error)
     logger.info("loading the kernels; the first start compiles them, for up to a minute")
     prepare_process(credentials.manifest)
+    _check_memory_limit(settings.max_memory_bytes)
     uvloop.run(process.serve_until_stopped())
 
 
@@ -113,7 +117,7 @@ class _PeerProcess:
         )
         peer = self._create_peer(network, disk)
         peer.certificate_expiries = self._certificate_expiries
-        peer.process_warnings.append(self._standard_error.describe_losses)
+        peer.process_warnings["logging"] = self._standard_error.describe_losses
         verifier = contexts.credentials.create_token_verifier()
         renewals = RenewalService(contexts, verifier, network, peer.endpoint, peer.gossip)
         RevocationEnforcer(verifier, peer.endpoint, peer.gossip)
@@ -153,7 +157,7 @@ class _PeerProcess:
             settings.runtime_directory, credentials.manifest.exchange_id, credentials.name
         )
         legacy_path = watermark.get_legacy_watermark_path(settings.data_directory)
-        return SqliteDisk(settings.data_directory, path, legacy_path)
+        return SqliteDisk(settings.data_directory, path, legacy_path, settings.max_disk_bytes)
 
     def _create_peer(self, network: TlsNetwork, disk: SqliteDisk) -> Peer:
         settings = self._settings
@@ -165,10 +169,11 @@ class _PeerProcess:
             self._credentials.institution,
             PROTOCOL_VERSION,
             read_boot_id()[:_BOOT_ID_PREFIX_LENGTH],
+            settings.avoids_voting,
         )
         manifest = self._credentials.manifest
-        return Peer(
-            SystemRuntime(),
+        peer = Peer(
+            SystemRuntime(settings.max_memory_bytes),
             network,
             disk,
             manifest,
@@ -176,6 +181,8 @@ class _PeerProcess:
             settings.seeds,
             read_policy=settings.read_policy,
         )
+        peer.traffic = network.traffic
+        return peer
 
     def _create_control_server(self, peer: Peer, disk: SqliteDisk) -> ControlServer:
         async def leave_exchange(arguments: dict[str, Any]) -> int:
@@ -187,10 +194,11 @@ class _PeerProcess:
 
         handlers: dict[str, CommandHandler] = {
             "leave": leave_exchange,
+            "doctor": lambda _: peer.doctor.run_checks(),
             "preview-recovery": lambda _: peer.recovery.preview_recovery(),
             "recover": lambda arguments: peer.recovery.recover_ranges(arguments.get("plan_id", "")),
         }
-        return ControlServer(self._settings.data_directory, handlers, {"leave"})
+        return ControlServer(self._settings.data_directory, handlers, {"leave", "doctor"})
 
     def _reload_certificates(self) -> None:
         for context in self._tls_contexts.values():
@@ -203,6 +211,15 @@ class _PeerProcess:
     def _record_expiries(self) -> None:
         for kind, context in self._tls_contexts.items():
             self._certificate_expiries[kind] = context.expires_at
+
+
+def _check_memory_limit(max_bytes: int | None) -> None:
+    min_bytes = psutil.Process().memory_info().rss + MEMORY_MARGIN_BYTES
+    if max_bytes is not None and max_bytes < min_bytes:
+        raise TopicringError(
+            f"--max-memory is {format_bytes(max_bytes)}, but a peer without descriptors needs "
+            f"{format_bytes(min_bytes)}"
+        )
 
 
 def _start_exit_timer() -> None:

@@ -26,6 +26,9 @@ class ProcessSettings:
     region: str
     log_level: str
     read_policy: ReadPolicy
+    avoids_voting: bool = False
+    max_memory_bytes: int | None = None
+    max_disk_bytes: int | None = None
 
     def __post_init__(self) -> None:
         if is_wildcard_host(parse_address(self.advertised_address)[0]):

@@ -1,6 +1,7 @@
 """The interface to authenticated frame connections, which TLS and the simulator implement."""
 
 from collections.abc import Callable
+from dataclasses import dataclass
 from typing import Protocol
 
 # Seconds after which the kernel probes an idle connection, without waking the process. Stateful
@@ -41,6 +42,14 @@ class Connection(Protocol):
 
     def reset(self) -> None:
         """Like `close`, but discard all that is not sent yet, also in the kernel."""
+
+
+@dataclass(slots=True)
+class Traffic:
+    """The bytes of all connections since the start, as TLS records, without handshakes."""
+
+    sent_bytes: int = 0
+    received_bytes: int = 0
 
 
 class Receiver(Protocol):

@@ -24,6 +24,7 @@ from topicring.transport.network import (
     CertificateDateError,
     Receiver,
     ReceiverFactory,
+    Traffic,
 )
 from topicring.transport.resolver import Resolver
 from topicring.transport.sockets import (
@@ -66,6 +67,7 @@ class TlsNetwork:
         self._listen_address = listen_address
         self._servers: list[asyncio.Server] = []
         self._pacer = _HandshakePacer()
+        self.traffic = Traffic()
         self._connections: weakref.WeakSet[_TlsConnection] = weakref.WeakSet()
 
     def replace_contexts(
@@ -132,7 +134,7 @@ class TlsNetwork:
         create_receiver: ReceiverFactory,
         outcome: asyncio.Future[OSError | None] | None,
     ) -> "_TlsConnection":
-        connection = _TlsConnection(context, self._pacer, create_receiver, outcome)
+        connection = _TlsConnection(context, self._pacer, self.traffic, create_receiver, outcome)
         self._connections.add(connection)
         return connection
 
@@ -178,6 +180,7 @@ class _TlsConnection(asyncio.Protocol):
         self,
         context: ssl.SSLContext,
         pacer: _HandshakePacer,
+        traffic: Traffic,
         create_receiver: ReceiverFactory,
         outcome: asyncio.Future[OSError | None] | None,
     ) -> None:
@@ -187,6 +190,7 @@ class _TlsConnection(asyncio.Protocol):
         self._outgoing = ssl.MemoryBIO()
         self._tls = context.wrap_bio(self._incoming, self._outgoing, server_side=outcome is None)
         self._pacer = pacer
+        self._traffic = traffic
         self._create_receiver = create_receiver
         self._outcome = outcome
         self._receiver: Receiver | None = None
@@ -217,7 +221,8 @@ class _TlsConnection(asyncio.Protocol):
             asyncio.get_running_loop().call_soon(self._flush_frames)
         elif not self._transport.is_closing():
             self._tls.write(data)
-            self._transport.write(self._outgoing.read())
+            self._transport.write(record := self._outgoing.read())
+            self._traffic.sent_bytes += len(record)
         self._coalesce_until = now + COALESCING_WINDOW
 
     def get_queued_bytes(self) -> int:
@@ -281,7 +286,7 @@ class _TlsConnection(asyncio.Protocol):
             for chunk in _split_into_records(data):
                 self.data_received(chunk)
             return
-        incoming.write(data)
+        self._traffic.received_bytes += incoming.write(data)
         try:
             # Each read returns a whole record, so no plaintext stays behind in OpenSSL.
             while incoming.pending and self._receiver is not None:
@@ -319,13 +324,15 @@ class _TlsConnection(asyncio.Protocol):
             return
         if len(data) <= RECORD_BYTES:
             self._tls.write(data)
-            self._transport.write(self._outgoing.read())
+            self._transport.write(record := self._outgoing.read())
+            self._traffic.sent_bytes += len(record)
             return
         records = []
         for chunk in _split_into_records(data):
             self._tls.write(chunk)
             records.append(self._outgoing.read())
         self._transport.writelines(records)
+        self._traffic.sent_bytes += sum(map(len, records))
 
     def _receive_handshake_data(self, data: bytes | memoryview) -> None:
         if self._incoming.pending + len(data) > MAX_HANDSHAKE_BYTES:

@@ -24,6 +24,7 @@ from topicring.runtime.environment import SystemRuntime
 from topicring.runtime.overload import OverloadMonitor
 from topicring.runtime.tasks import cancel_tasks
 from topicring.server.http.server import HttpServer
+from topicring.transport.network import Traffic
 
 
 class FakeCoordinator:
@@ -120,6 +121,8 @@ class FakePeer:
         self.coordinator = FakeCoordinator(self.runtime, manifest.dimensions)
         self.unready_reason = None
         self.leaderless_ids = set()
+        self.traffic = Traffic()
+        self.endpoint = SimpleNamespace(get_connected_peers=list)
         self.set_records([create_record(0, KEY_SPACE)])
         build_batch(manifest, "alice", [[1] * manifest.dimensions], ["load-kernels"])
 

@@ -111,10 +111,14 @@ class HttpServer:
             connection.release_ticket()
         duration = self._runtime.get_time() - start_time
         self._metrics.record_request(operation.name, response.status, duration)
+        traffic = self._metrics.http_traffic
+        traffic.received_bytes += request.content.total_bytes
         if isinstance(response, Response):
+            traffic.sent_bytes += len(response.body)
             if response.status >= 400 and not request.content.is_eof():
                 return build_refusal(request, response)
             return convert_response(request, response, self._runtime.get_wall_time())
+        traffic.sent_bytes += request.writer.output_size
         return response
 
     async def _run_operation(

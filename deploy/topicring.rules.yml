@@ -1,0 +1,69 @@
+# Prometheus alerts for the operator of one or a few peers. Scrape /metrics as the job "topicring".
+#
+# Each alert is about something that this operator can mend. None uses topicring_ready or the
+# topicring_ring_* metrics, because those change on every peer when others' machines fail.
+groups:
+  - name: topicring-peer
+    rules:
+      - alert: TopicringPeerDown
+        expr: up{job="topicring"} == 0
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }} does not answer. See `journalctl -u topicring`."
+
+      - alert: TopicringPeerRestarting
+        expr: changes(process_start_time_seconds{job="topicring"}[30m]) >= 4
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }} keeps restarting. See `journalctl -u topicring`."
+
+      - alert: TopicringPeerIsolated
+        expr: topicring_connected_peers == 0
+        for: 10m
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }} reaches no other peer. Run `topicring doctor`."
+
+      - alert: TopicringPeerFault
+        expr: topicring_fault{cause!~"slow_uplink|cpu_starved|logging"} == 1
+        for: 5m
+        labels:
+          severity: critical
+        annotations:
+          summary: "{{ $labels.instance }}: {{ $labels.cause }}. Run `topicring doctor`."
+
+      # The peer still serves. One handover reports its cause for 10 minutes, which is no alert.
+      - alert: TopicringPeerDegraded
+        expr: topicring_fault{cause=~"slow_uplink|cpu_starved|logging"} == 1
+        for: 15m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }}: {{ $labels.cause }}. Run `topicring doctor`."
+
+      - alert: TopicringPeerOverloaded
+        expr: avg_over_time(topicring_shed_ratio[5m]) > 0.05
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} sheds reads. Give it a whole core, or fewer clients."
+
+      - alert: TopicringCertificateExpiring
+        expr: topicring_certificate_expiry_timestamp_seconds - time() < 21 * 86400
+        labels:
+          severity: warning
+        annotations:
+          summary: "Rotate the {{ $labels.certificate }} certificate of {{ $labels.instance }}."
+
+      - alert: TopicringOpenFilesNearLimit
+        expr: process_open_fds{job="topicring"} / process_max_fds > 0.8
+        for: 10m
+        labels:
+          severity: warning
+        annotations:
+          summary: "{{ $labels.instance }} is short of file descriptors. Raise LimitNOFILE."
