@@ -113,6 +113,10 @@ class SimulatedConnection:
 
     def reset(self):
         """Close both ends, and lose the frames in flight."""
+        if self._blocked is not None:  # The other end learns of it only after the partition.
+            self._blocked.clear()
+            self.close()
+            return
         self._close_locally()
         self._remote._close_locally()
 

@@ -310,6 +310,8 @@ class Link:
         if is_receiving or connection.get_queued_bytes() < queued_bytes:
             ping_count = 0
         if ping_count == (BULK_PROBE_COUNT if self.is_bulk else PROBE_COUNT):
+            # Or the kernel would deliver every expired request when a partition heals.
+            self._connection.reset()
             self.fail(f"{ping_count} pings got no reply")
             return
         if ping_count and not self.is_bulk:

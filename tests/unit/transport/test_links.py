@@ -4,6 +4,7 @@ from unittest import mock
 import pytest
 
 from tests.simulation.interface import Shaper
+from tests.simulation.network import Partition
 from tests.unit.transport.support import (
     BULK_ECHO,
     DELAY,
@@ -213,3 +214,17 @@ async def test_revoked_peer_is_disconnected_and_refused(fabric, a, b):
     for caller, callee in [(a, b), (b, a)]:
         with pytest.raises(NotSentError, match="a is revoked"):
             await caller.call(callee)
+
+
+@simulate
+async def test_requests_on_a_failed_link_do_not_arrive_after_a_partition(fabric, a, b):
+    await a.call(b)
+    partition = Partition(frozenset("a"))
+    fabric.add_partition(partition)
+    with pytest.raises(NoReplyError):
+        await a.call(b, request=b"expired")
+    await asyncio.sleep(10)
+    fabric.remove_partition(partition)
+    await asyncio.sleep(10)
+    await a.call(b)
+    assert b.received == [b"ping", b"ping"]
