@@ -29,6 +29,12 @@ def fetch_response(client, request):
         return response.status, headers, json.load(response)
 
 
+def get_admitted_cost(server):
+    """A ticket is released just after its response is sent, so let the server's thread finish."""
+    server.send_request("GET", "/unknown")
+    return server.coordinator.admission.cost
+
+
 @pytest.fixture
 def admissions(server, monkeypatch):
     """The arguments of each admission. Large reads are refused."""
@@ -102,7 +108,7 @@ def test_early_refusal_equals_the_handlers_and_keeps_the_connection(
         assert fetch_response(client, build_request(headers="A: 1\r\nA: 2\r\n")) == refusal
     demands = [estimate_read(k) for k in (500, 20, 20, 20, 500)]
     assert admissions == [("127.0.0.1/32", demand) for demand in demands]
-    assert server.coordinator.admission.cost == 0
+    assert get_admitted_cost(server) == 0
 
 
 def test_pipelined_requests_get_their_responses_in_order(server, admissions):
@@ -116,7 +122,7 @@ def test_pipelined_requests_get_their_responses_in_order(server, admissions):
             for expected_status in [b"429", b"200", b"429"] * 20:
                 assert stream.readline().split()[1] == expected_status
                 stream.read(int(http.client.parse_headers(stream)["Content-Length"]))
-    assert server.coordinator.admission.cost == 0
+    assert get_admitted_cost(server) == 0
 
 
 def test_client_is_its_valid_token_or_else_its_address(server, admissions):
@@ -129,4 +135,4 @@ def test_client_is_its_valid_token_or_else_its_address(server, admissions):
             assert status == (401 if token == "forged" else 200)
     clients = [client for client, _ in admissions]
     assert clients[0] == clients[1] != clients[2] == clients[3] == "127.0.0.1/32"
-    assert server.coordinator.admission.cost == 0
+    assert get_admitted_cost(server) == 0
