@@ -15,6 +15,7 @@ import collections
 import math
 from dataclasses import dataclass
 
+from topicring.membership.leadership.reconfigurator import CONFIRMATION_TIMEOUT
 from topicring.model.ring import COPY_COUNT
 
 MAX_FAULTY_INSTITUTIONS = 2
@@ -144,10 +145,12 @@ class FaultModel:
         )
 
     def _has_tolerable_damage(self, members, learners):
-        """One of `learners` counts too: its promotion may already be on its way."""
+        """One of `learners` counts too, while its promotion may already be on its way."""
         voters = [member for member in members if member.is_voter]
         damaged_count = sum(bool(self._find_damages(voter)) for voter in voters)
-        learner_count = min(1, sum(bool(self._find_damages(learner)) for learner in learners))
+        damages = [damage for learner in learners for damage in self._find_damages(learner)]
+        oldest_time = self._scheduler.now - CONFIRMATION_TIMEOUT
+        learner_count = any(damage.end_time >= oldest_time for damage in damages)
         return damaged_count + learner_count <= min(2, max(0, len(voters) - 2))
 
     def _has_intact_third_voter(self, group_id, periods):
@@ -205,6 +208,9 @@ class FaultModel:
     def _is_affected(self, member):
         admission_time = self._admission_times.get(member.id, self._scheduler.now)
         is_rebooted = admission_time <= self._reboot_times.get(member.peer.name, -math.inf)
+        # An elector can reboot between its vote and its admission.
+        node = self._nodes.get(member.peer.name)
+        is_rebooted |= node is not None and node.host.boot_id != member.peer.boot_id
         return is_rebooted or bool(self._find_damages(member))
 
     def _forget_repaired_copies(self):

@@ -13,10 +13,12 @@ from tests.simulation.run import apply_load, run_scenario
 from tests.simulation.scenario import build_plain_scenario
 from tests.simulation.script import define_script_test, run_script
 from tests.simulation.workload import Workload
-from topicring.membership.messages import RemovalNotice
-from topicring.model.errors import TopicringError
+from topicring.membership.messages import FoundRequest, RemovalNotice
+from topicring.model.errors import TopicringError, UnavailableError
+from topicring.model.ring import Member
 from topicring.raft.core.node import Node
 from topicring.raft.core.state import Lineage, Recovery
+from topicring.raft.storage.disk import Identity
 
 
 def get_voters(controller):
@@ -231,6 +233,52 @@ async def test_two_lost_disks_of_three_drop_only_unacknowledged_entries(controll
     await update_first_key(controller, survivor)
     await controller.send_write(request, survivor)
     assert await controller.read_replica(key, survivor, survivor)
+
+
+@pytest.mark.parametrize("is_power_cut", [False, True])
+@pytest.mark.parametrize("is_loss", [False, True])
+def test_disks_of_two_voters_and_of_every_learner_fail_together(is_loss, is_power_cut):
+    async def damage_disks(controller):
+        leader, follower, intact, *lagging = voters = get_voters(controller)
+        nodes = list(controller.exchange.nodes.values())
+        damaged = [leader, follower, *(node for node in nodes if node not in voters)]
+        images = [node.drive.image for node in damaged]
+        with controller.partition_nodes(lagging, nodes):
+            key = await update_first_key(controller, leader)
+            for node, image in zip(damaged, images, strict=True):
+                node.kill()
+                node.drive.wipe() if is_loss else node.drive.restore(image)
+            intact.kill()
+            if is_power_cut:
+                cut_power(nodes)
+        start_nodes(damaged + lagging)
+        await asyncio.sleep(20)
+        for node in lagging:
+            assert not await controller.read_replica(key, node, node)
+        intact.start()
+
+    run_script(damage_disks, [8])
+
+
+@define_script_test(6, 5)
+async def test_offer_for_a_split_does_not_end_a_membership_that_an_invitation_began(controller):
+    own_id, other_id = controller.get_group_ids()
+    voters = controller.get_voters(own_id)
+    [node] = (each for each in controller.exchange.get_group_nodes(own_id) if each not in voters)
+    membership, identity = node.peer.membership, node.replica.identity
+
+    async def offer_and_accept_invitation():
+        member_id = membership.offer_member_id(identity.member_id)
+        membership._elector.invitation = Identity(identity.ring_id, other_id, 1)
+        await membership.current.request_removal()
+        await asyncio.sleep(0.5)
+        assert membership.replica.identity.group_id == other_id
+        members = (Member(member_id, node.info, is_voter=True),)
+        with pytest.raises(UnavailableError, match="withdrew its offer"):
+            await membership.create_group(FoundRequest(identity.ring_id, 2, members, None))
+        assert membership.replica.identity.group_id == other_id
+
+    await node.process.run(offer_and_accept_invitation())
 
 
 def test_candidate_locates_an_empty_voter_that_only_its_unapplied_log_lists():

@@ -167,7 +167,7 @@ class MembershipLifecycle:
             is_eligible = bool(
                 self.replica and self.replica.identity.member_id == current_member_id
             )
-        if not is_eligible or self._is_leaving or self._founding:
+        if not is_eligible or self._is_leaving or self._founding or self._elector.invitation:
             raise UnavailableError(f"peer {self._context.endpoint.local.name} cannot found a group")
         runtime = self._context.runtime
         self._offered_id = self._offered_id or generate_id(runtime.rng)
@@ -364,6 +364,7 @@ class MembershipLifecycle:
     async def _create_learner(
         self, identity: Identity, configuration: Configuration, term: int
     ) -> None:
+        self._offered_id = None  # Otherwise a late `create_group` would end this membership.
         self._elector.withdraw_id(identity.group_id)
         await self.tombstones.record_membership(identity.group_id, (term, configuration.index))
         await self._open_replica(await create_learner(self._context.disk, identity, configuration))
