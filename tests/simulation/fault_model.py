@@ -74,7 +74,7 @@ class FaultModel:
         self._forget_repaired_copies()
         damages = [Damage(node.name, end_time, copy_time, is_loss) for node in nodes]
         self._damages += damages
-        if self._is_within_limits(nodes):
+        if self.is_within_limits(nodes):
             return damages
         del self._damages[-len(damages) :]
         return []
@@ -111,7 +111,7 @@ class FaultModel:
     def end_clock_fault(self, fault):
         self._clock_faults.remove(fault)
 
-    def _is_within_limits(self, nodes):
+    def is_within_limits(self, nodes):
         group_ids = self._find_group_ids(nodes)
         return all(self._is_data_safe(key) and self._can_serve(key) for key in group_ids)
 

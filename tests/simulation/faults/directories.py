@@ -83,7 +83,13 @@ async def run_clone(name, injector, nodes):
     clone.start()
     await injector.hold_fault()
     are_both_present = node.label in exchange.nodes and clone.label in exchange.nodes
-    if are_both_present and injector.rng.random() < 0.3:
+    keeps_clone = injector.rng.random() < 0.3
+    if not injector.model.is_within_limits([node]):
+        # The peer was no voter when the fault began. Removing the process that now votes would be
+        # a further fault.
+        voters = [member for member in injector.get_members(clone) if member.is_voter]
+        keeps_clone = any(member.peer.address == clone.address for member in voters)
+    if are_both_present and keeps_clone:
         exchange.replace_with_clone(clone)
     else:
         clone.decommission()
