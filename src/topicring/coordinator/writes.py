@@ -50,12 +50,14 @@ AbandonmentCheck = Callable[[], bool] | None
 
 MAX_CONCURRENT_CHUNKS = 16
 CHUNK_SPACING = 0.002  # Sending the first chunks in one loop iteration would delay queries.
-# An attempt with this many rows waits until earlier ones have left this peer, and is not repeated
-# while it is in flight.
+# An attempt with this many rows waits until earlier ones have left this peer. No attempt of a
+# request with this many is repeated while it is in flight, which would multiply an overload.
 MIN_LARGE_ROWS = 64
 LEADER_CHECK_INTERVAL = 0.5
 # After this long without a reply, the members on a write's path are asked to check their links.
 LINK_CHECK_DELAY = 0.8
+# Unless more than this many of a request's attempts are late too: each check costs handshakes.
+MAX_CHECKED_ATTEMPTS = 4
 BACKLOG_POLL_INTERVAL = 0.005
 FIRST_ATTEMPT_TIMEOUT = 2.5
 ATTEMPT_TIMEOUT_PER_ROW = 0.001
@@ -160,6 +162,7 @@ class _RoutedWrite:
         self.keys = keys
         self.encode_rows = encode_rows
         self.results: dict[bytes, RowResult] = {}
+        self.attempt_count = 0  # In flight.
         self.deadline = context.runtime.get_time() + timeout
         self.last_attempt_time = self.deadline - min(MIN_RETRY_TIMEOUT, max(timeout, 0) / 4)
         self.batching_period = (
@@ -245,7 +248,7 @@ class _SpanWrite:
         runtime = self._context.runtime
         # Read first, so that a pause between the two readings cannot extend the deadline.
         leader_time = runtime.get_wall_time() + self._leader_clock_offset
-        timeout, is_large = self._get_remaining_time(), len(self._rows) >= MIN_LARGE_ROWS
+        timeout, is_large = self._get_remaining_time(), len(self._write.keys) >= MIN_LARGE_ROWS
         if not is_large:
             timeout = min(timeout, self._attempt_timeout)
         request = WriteRequest(
@@ -255,6 +258,7 @@ class _SpanWrite:
             batching_period=self._write.batching_period,
             start_deadline=leader_time + LEADER_TIMEOUT_FRACTION * timeout,
         )
+        self._write.attempt_count += 1
         try:
             call = self._context.endpoint.call(peer, WRITE, request, timeout)
             if len(self._rows) > 1:
@@ -271,6 +275,8 @@ class _SpanWrite:
             if is_final := isinstance(error, _FINAL_REFUSALS):
                 self._fail_rows()
             return is_final
+        finally:
+            self._write.attempt_count -= 1
         if isinstance(reply, DeadlinePassed):
             self._leader_clock_offset = reply.wall_time - runtime.get_wall_time()
             self._failure = f"{peer.name}: the write reached the leader after its deadline"
@@ -284,25 +290,31 @@ class _SpanWrite:
     async def _wait_while_leading(self, peer: PeerInfo, call: asyncio.Future[WriteResult]) -> None:
         """A transfer may take any time. Give it up only for a new leader, or with its link."""
         initial_leader, runtime = self._find_leader(), self._context.runtime
-        probe_time = runtime.get_time() + self._attempt_timeout
+        probe_interval = self._attempt_timeout
+        probe_time = runtime.get_time() + probe_interval
         pong: asyncio.Future[bool] | None = None  # It follows the request on its link.
         is_in_transit = peer != initial_leader  # To a relay, which may know the new leader.
         while not (await asyncio.wait([call], timeout=LEADER_CHECK_INTERVAL))[0]:
             if not is_in_transit and self._find_leader() not in (None, peer, initial_leader):
                 raise NoReplyError("the range has another leader now")
+            is_due = runtime.get_time() >= probe_time
+            if not is_due and self._write.attempt_count > MAX_CHECKED_ATTEMPTS:
+                continue
             if link := self._context.endpoint.get_link(peer.name):
-                if pong and not pong.done():
+                if is_due or (pong and not pong.done()):
                     link.start_probe()
                 pong = pong or link.send_ping()
                 is_in_transit &= not pong.done()
-            if runtime.get_time() >= probe_time:
-                if link:
-                    link.start_probe()
-                self._context.request_refresh(self._get_range())
+            if is_due:
+                probe_interval *= ATTEMPT_TIMEOUT_GROWTH
+                probe_time = runtime.get_time() + probe_interval
+                if self._write.attempt_count <= MAX_CHECKED_ATTEMPTS:
+                    self._context.request_refresh(self._get_range())
 
     def _request_checks(self, peer: PeerInfo) -> None:
         """Only a sender can tell that its frames do not arrive. Its own link may be blocked."""
-        if (route := self._find_route()) is None:
+        route = self._find_route()
+        if route is None or self._write.attempt_count > MAX_CHECKED_ATTEMPTS:
             return
         endpoint, suspects = self._context.endpoint, [peer, route.record.get_leader() or peer]
         linked = (each.peer for each in self._context.topology.get_paths(route.record).linked)

@@ -11,18 +11,35 @@ RATE_TOLERANCE = 0.15
 RATE_NOISE_DEVIATIONS = 3
 
 
+def is_member_change(old: RangeRecord | None, new: RangeRecord) -> bool:
+    """Return whether the keys, the members or those that are reachable differ."""
+    return (
+        old is None
+        or old.version[:2] != new.version[:2]
+        or old.load.unreachable_ids != new.load.unreachable_ids
+    )
+
+
+def is_urgent_change(old: RangeRecord | None, new: RangeRecord) -> bool:
+    """Return whether the keys, members, leader or handoff differ. These change only in steps."""
+    return (
+        old is None
+        or is_member_change(old, new)
+        or (old.term, old.leader_id) != (new.term, new.leader_id)
+        or old.load.handoff != new.load.handoff
+        or old.load.leaderless_groups != new.load.leaderless_groups
+    )
+
+
 def is_structural_change(old: RangeRecord | None, new: RangeRecord) -> bool:
-    """Return whether the keys, members, leader, health, handoff or size of the range differ."""
-    if old is None or old.version[:3] != new.version[:3] or old.leader_id != new.leader_id:
+    """Return whether the change is urgent, or the health or size of the range differ."""
+    if old is None or is_urgent_change(old, new):
         return True
     before, after = old.load, new.load
     count_threshold = max(COUNT_NOISE, COUNT_TOLERANCE * before.descriptor_count)
     byte_threshold = max(BYTE_NOISE, COUNT_TOLERANCE * before.byte_count)
     return (
-        before.handoff != after.handoff
-        or before.unreachable_ids != after.unreachable_ids
-        or before.impairments != after.impairments
-        or before.leaderless_groups != after.leaderless_groups
+        before.impairments != after.impairments
         or abs(after.descriptor_count - before.descriptor_count) > count_threshold
         or abs(after.byte_count - before.byte_count) > byte_threshold
     )

@@ -6,7 +6,7 @@ import math
 from collections.abc import Iterable, Sequence
 
 from topicring.curve.interval import Interval
-from topicring.gossip.changes import is_significant_change, is_structural_change
+from topicring.gossip.changes import is_significant_change, is_structural_change, is_urgent_change
 from topicring.gossip.partners import CONTACT_COUNT, Partners
 from topicring.gossip.protocol import CALL_TIMEOUT, GossipProtocol
 from topicring.gossip.range_map import RangeMap
@@ -37,6 +37,13 @@ MAX_REFRESH_INTERVALS = 4
 CONTACT_CHECK_INTERVAL = 60.0
 # Insignificant load changes that enter the map each second, over the whole ring.
 MINOR_UPDATE_RATE = 3.0
+# In a load or an overload, the size or health of every range changes all the time, and every peer
+# must merge each change. A leader's share of this rate paces them, after a burst for health.
+PACED_UPDATE_RATE = 20.0
+HEALTH_UPDATE_BURST = 4
+# A range that grows by this factor is about to need members, so that change is not paced.
+URGENT_GROWTH = 2.0
+MIN_URGENT_COUNT = 5_000
 # Up to this many ranges, announcing every change costs little and keeps `status` exact.
 SMALL_RING_RANGE_COUNT = 8
 
@@ -63,6 +70,7 @@ class Gossip:
         self._started_refresh_count = 0
         self._finished_refresh_count = 0
         self._published_at = -math.inf
+        self._health_time = -math.inf  # Up to when the budget for changes of health is spent.
         self._previous_count = 0
         self._is_final_count_due = False
 
@@ -98,13 +106,15 @@ class Gossip:
             # No leader announced to this peer while it was between groups.
             self._restart_rounds()
         if (group_id, members) != (self._partners.group_id, self._partners.members):
-            self.range_map.mark_structural_change()  # The local group's record may follow later.
+            self.range_map.mark_member_change()  # The local group's record may follow later.
         self._partners.group_id, self._partners.members = group_id, members
 
     def publish_record(self, record: RangeRecord) -> None:
         """Offer the local group's newest `record`. A minor change of load may be left out."""
         now, range_count = self._runtime.get_time(), len(self.range_map.routes)
         known = self.range_map.get_record(record.group_id)
+        if known and not self._acquire_turn(known, record, now, range_count / PACED_UPDATE_RATE):
+            return
         is_urgent = is_structural_change(known, record)
         is_urgent |= self._track_count(record.load.descriptor_count, is_urgent)
         if known is not None and not is_urgent:
@@ -146,6 +156,23 @@ class Gossip:
     async def flush_state(self) -> None:
         """Return once the shared sets are on disk. Raises `UnavailableError`."""
         await self._store.flush_state()
+
+    def _acquire_turn(
+        self, known: RangeRecord, record: RangeRecord, now: float, period: float
+    ) -> bool:
+        """Return whether `record` may be published now."""
+        if is_urgent_change(known, record):
+            return True
+        if record.load.impairments != known.load.impairments:
+            health_time = max(self._health_time, now - HEALTH_UPDATE_BURST * period) + period
+            if health_time <= now:
+                self._health_time = health_time
+                return True
+        growth_limit = URGENT_GROWTH * max(known.load.descriptor_count, MIN_URGENT_COUNT)
+        is_resized = record.load.descriptor_count > growth_limit
+        # A change of rate alone reaches only the leaders.
+        is_paced = is_structural_change(known, record)
+        return is_resized or not is_paced or now >= self._published_at + period
 
     def _track_count(self, count: int, is_announced: bool) -> bool:
         """Return True once when `count` stops changing after a burst, to make the totals exact."""

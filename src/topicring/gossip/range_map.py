@@ -8,7 +8,7 @@ from msgspec.structs import replace
 
 from topicring.curve.interval import KEY_SPACE, Interval
 from topicring.curve.interval_set import IntervalSet
-from topicring.gossip.changes import is_structural_change
+from topicring.gossip.changes import is_member_change, is_structural_change
 from topicring.model.ring import GroupId, RangeRecord
 from topicring.runtime.tasks import Signal
 
@@ -25,6 +25,7 @@ class RangeMap:
         self.layout_version = 0  # Rises when the route intervals change.
         self.revision = 0  # Rises with every change.
         self.structure_revision = 0  # Rises with every structural change.
+        self.member_revision = 0  # Rises with those that may change the topology.
         self.structure_changed = Signal()
         self._routes: list[Route] = []
         self._starts: list[bytes] = []
@@ -94,8 +95,12 @@ class RangeMap:
             self._starts[first:stop] = [route.interval.start for route in new_routes]
             self._gaps = None
             self.layout_version += 1
-        if is_structural_change(self.get_record(record.group_id), record):
-            self.mark_structural_change()
+        known = self.get_record(record.group_id)
+        if is_member_change(known, record):
+            self.mark_member_change()
+        elif is_structural_change(known, record):
+            self.structure_revision += 1
+            self.structure_changed.notify_satisfied()
         self._routes[first:stop] = new_routes
         self._index_routes(old_routes, new_routes)
         self.revision += 1
@@ -109,12 +114,13 @@ class RangeMap:
         self._starts = [route.interval.start for route in self._routes]
         self._gaps = None
         self.layout_version += 1
-        self.mark_structural_change()
+        self.mark_member_change()
         self.revision += 1
 
-    def mark_structural_change(self) -> None:
+    def mark_member_change(self) -> None:
+        self.member_revision += 1
         self.structure_revision += 1
-        self.structure_changed.notify()
+        self.structure_changed.notify_satisfied()
 
     def _find_overlap(self, interval: Interval) -> tuple[int, int]:
         first = bisect_right(self._starts, interval.start)

@@ -62,12 +62,12 @@ class LinkMaintainer:
         self._endpoint.watch_lost_links(self._handle_lost_link)
 
         def needs_plan() -> bool:
-            return self._planned_revision != range_map.structure_revision
+            return self._planned_revision != range_map.member_revision
 
         while True:
             await range_map.structure_changed.wait_until(lambda: self._missing or needs_plan())
             if needs_plan():
-                self._planned_revision = range_map.structure_revision
+                self._planned_revision = range_map.member_revision
                 if not await self._plan_dials():
                     self._planned_revision = None
             await self._dial_until(

@@ -33,7 +33,7 @@ class Topology:
         self._local = endpoint.local
         self._seed = xxhash.xxh3_64_intdigest(endpoint.local.name.encode())
         self._range_map = gossip.range_map
-        self._revision = -1  # The structure revision that the fields below were checked against.
+        self._revision = -1  # The member revision that the fields below were checked against.
         self._layout: GroupLayout | None = None  # Of the last group that listed this peer.
         self._capacity = 0
         self._paths: dict[GroupId, Paths] = {}
@@ -42,7 +42,7 @@ class Topology:
 
     def get_paths(self, record: RangeRecord) -> Paths:
         """Return the same object for as long as the members and their order stay the same."""
-        if self._revision != self._range_map.structure_revision:
+        if self._revision != self._range_map.member_revision:
             self._update_position()
         paths = self._paths.get(record.group_id)
         if paths is None or not (paths.record is record or _has_same_members(paths.record, record)):
@@ -104,9 +104,9 @@ class Topology:
         record = range_map.get_record(self._group_ids.get(name))
         if record and _is_listed(record, name):
             return record
-        if self._indexed_revision == range_map.structure_revision:
+        if self._indexed_revision == range_map.member_revision:
             return None
-        self._indexed_revision = range_map.structure_revision
+        self._indexed_revision = range_map.member_revision
         records = [range_map.get_record(route.record.group_id) for route in range_map.routes]
         self._group_ids = {
             member.peer.name: record.group_id
@@ -117,7 +117,7 @@ class Topology:
 
     def _update_position(self) -> None:
         range_map = self._range_map
-        self._revision = range_map.structure_revision
+        self._revision = range_map.member_revision
         capacity = compute_capacity(len(range_map.routes))
         # A former group may still list this peer, and an absent member keeps its partners.
         record = range_map.get_record(self._gossip.local_group_id)
