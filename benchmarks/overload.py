@@ -32,8 +32,9 @@ CLIENT_TIMEOUT = 5.0
 MAX_CONNECTIONS = 3600  # To one peer, from all processes. A peer keeps 4,096.
 RAMP_FACTOR = 1.15
 LIGHT_RATE = 100
+HEAVY_CLIENTS = [("top-1000", 32), ("single writes", 256), ("single writes", 2000), ("batches", 8)]
 START_DELAY = 0.5
-SETTLING_TIME = 3.0
+SETTLING_TIME = 2.0
 
 
 def build_requests(server, kind, token, seed):
@@ -113,7 +114,8 @@ def offer_rate(pool, options, urls, rate, duration):
 
 
 def measure_overload(pool, options, urls):
-    sustainable_rate, rate = 0, options.first_rate
+    sustainable_rate, rate = 0, options.first_rate * len(urls) ** 0.8
+    offer_rate(pool, options, urls, rate, 1.0)  # Opens the links, and builds what is built lazily.
     while True:
         statuses, _, timely_count = offer_rate(pool, options, urls, rate, options.seconds / 3)
         if timely_count < 0.99 * len(statuses):
@@ -137,7 +139,7 @@ def measure_overload(pool, options, urls):
 
 
 def measure_fairness(pool, options, cluster):
-    for kind, loop_count in [("top-1000", 32), ("single writes", 2000), ("batches", 8)]:
+    for kind, loop_count in HEAVY_CLIENTS:
         time.sleep(SETTLING_TIME)
         window = time.monotonic() + START_DELAY, options.seconds
         urls, token = cluster.urls[:1], cluster.token
@@ -157,7 +159,7 @@ def main():
     parser.add_argument("--peers", type=int, default=10)
     parser.add_argument("--entry-peers", type=int, nargs="+", default=[1])
     parser.add_argument("--descriptors", type=int, default=125_000)
-    parser.add_argument("--first-rate", type=float, default=2000, help="where the ramp starts")
+    parser.add_argument("--first-rate", type=float, default=2000, help="of the ramp, for one peer")
     parser.add_argument("--seconds", type=float, default=6)
     parser.add_argument("--processes", type=int, default=4, help="that generate the load")
     parser.add_argument("--only", choices=["overload", "fairness"])

@@ -35,7 +35,7 @@ MAX_COST = 800_000
 # A burst may queue up to MAX_COST. A queue that has not emptied for this long is an overload, in
 # which a long queue would only make every answer late.
 MAX_BURST_DURATION = 0.25
-MAX_QUEUED_SMALL_READ_COST = 100_000
+MAX_QUEUED_SMALL_READ_COST = 70_000
 MAX_QUEUED_COST = 400_000
 # A client may hold this multiple of what is left of a limit, so one takes 80% and two 44% each.
 CLIENT_SHARE_FACTOR = 4

@@ -15,7 +15,8 @@ from topicring.runtime.tasks import TaskSet
 from topicring.server.http.connections import STALL_TIMEOUT
 from topicring.transport.sockets import bind_sockets, limit_connection_count
 
-LISTEN_BACKLOG = 1024
+# A connection that overflows the backlog waits a second for its retransmission.
+LISTEN_BACKLOG = 4096
 # Bounds the TLS handshakes of one iteration.
 MAX_ACCEPTS_PER_ITERATION = 64
 # Accepted, but not yet known to the protocol factory, which limits the other connections.
