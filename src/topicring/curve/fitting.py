@@ -28,6 +28,9 @@ MIN_EXCESS = 0.04
 NOISE_MARGIN = 1.5
 # A node of n tiles may deviate by n ** -this of what one tile may.
 TOLERANCE_EXPONENT = 0.35
+MAX_TILE_DEPTH = MAX_DEPTH - 2  # Leaves room for the planes that divide a tile.
+# A query's radius in all the data, relative to a row's nearest neighbour in the sample.
+RADIUS_RATIO = 0.7
 
 _TILE_EFFORT = Effort(row_count=8000, ball_count=16000, clustering_count=10, step_count=20)
 _SUBTILE_EFFORT = Effort(row_count=2000, ball_count=2000, clustering_count=3, step_count=6)
@@ -55,7 +58,8 @@ def fit_tree(vectors: NDArray[np.float32], tile_count: int) -> FittedTree:
     max_excess = max(MIN_EXCESS, MAX_TILE_RATIO - 1 - NOISE_MARGIN * tile_size**-0.5)
     min_row_count = min(MIN_SPLIT_SHARE * len(rows), MIN_SPLIT_TILE_SHARE * tile_size)
     planes, tile_paths = [], []
-    pending = deque([_Node(ROOT_PATH, rows, Balls(rows, _estimate_radii(rows)), tile_count)])
+    balls = Balls(rows, RADIUS_RATIO * _estimate_neighbour_distances(rows))
+    pending = deque([_Node(ROOT_PATH, rows, balls, tile_count)])
     while pending:
         node = pending.popleft()  # Breadth first, so the paths ascend.
         is_leaf = len(node.rows) < max(MIN_SPLIT_ROWS, min_row_count) or not len(node.balls.radii)
@@ -86,7 +90,10 @@ def _rate_shares(node: _Node, tile_size: float, max_excess: float) -> tuple[Floa
     A deviation is that of the worse side's size, in units of what is tolerated.
     """
     count = node.tile_count
-    lower_counts = np.arange(1.0, count) if count > 1 else np.array([count / 2])
+    max_count = min(count - 1, 2.0 ** (MAX_TILE_DEPTH - get_depth(node.path) - 1))
+    lower_counts = (
+        np.arange(count - max_count, max_count + 1) if count > 1 else np.array([count / 2])
+    )
     size = len(node.rows) / tile_size
 
     def compute_deviations(shares: Floats, counts: Floats) -> Floats:
@@ -111,19 +118,16 @@ def _cut_node(node: _Node, side: int, normal: Floats, offset: float, tile_count:
     return _Node(2 * node.path + side, node.rows[node.rows @ normal >= offset], balls, tile_count)
 
 
-def _estimate_radii(rows: Floats) -> Floats:
-    """A row's nearest neighbour in the sample stands in for its k-th nearest in all the data.
-
-    Only the row's own block of a principal-axis tree is searched.
-    """
+def _estimate_neighbour_distances(rows: Floats) -> Floats:
+    """Return each row's distance to the nearest other in its block of a principal-axis tree."""
     centered = rows - np.median(rows[:255], axis=0)
     if len(rows) > _NEIGHBOUR_BLOCK_ROWS:
         axis = np.linalg.eigh(np.cov(centered.T)).eigenvectors[:, -1]
-        radii = np.empty(len(rows))
+        distances = np.empty(len(rows))
         for half in np.array_split((centered @ axis).argsort(), 2):
             half.sort()  # Keeps the order random.
-            radii[half] = _estimate_radii(rows[half])
-        return radii
+            distances[half] = _estimate_neighbour_distances(rows[half])
+        return distances
     scores = centered @ centered.T - np.square(centered).sum(axis=1) / 2
     np.fill_diagonal(scores, -np.inf)
     return np.asarray(np.linalg.norm(rows - rows[scores.argmax(axis=1)], axis=1))

@@ -5,6 +5,7 @@ from msgspec.structs import replace
 from tests.batches import encode_vectors
 from topicring.bench.workload import generate_vectors
 from topicring.cluster.manifest import build_manifest, describe_fit
+from topicring.curve import fitting
 from topicring.curve.fitting import fit_tree
 from topicring.curve.geometry import Geometry
 from topicring.curve.interval import (
@@ -14,6 +15,7 @@ from topicring.curve.interval import (
     Interval,
     find_shortest_boundary,
 )
+from topicring.curve.paths import get_depth
 from topicring.curve.planes import PlaneTree
 from topicring.curve.tiles import Tiles
 from topicring.model.errors import InvalidRequestError
@@ -82,6 +84,13 @@ def test_tiles_hold_equal_shares_of_other_rows():
     assert manifest.fit.fitted_fanout < 0.7 * manifest.fit.default_fanout
 
 
+def test_every_tile_fits_within_the_depth_limit(monkeypatch):
+    monkeypatch.setattr(fitting, "MAX_TILE_DEPTH", 5)
+    tree = fit_tree(generate_vectors("topics", 3000, 1), 30)
+    assert len(tree.tile_paths) == 30
+    assert max(map(get_depth, tree.tile_paths)) == 5
+
+
 def test_default_grid_is_kept_if_held_out_rows_do_better_on_it():
     """The default grid's first cuts separate these clusters, and a small sample blurs them."""
     rng = np.random.default_rng(0)
@@ -114,4 +123,6 @@ def test_truncated_planes_are_rejected():
 
 def test_digest_covers_planes_only_if_they_are_set():
     assert MANIFEST.compute_digest().hex() == "b6bfaf77dfa112d779853624fed521bc"
-    assert replace(MANIFEST, planes=b"x").compute_digest() != MANIFEST.compute_digest()
+    # As release 0.3.0 computes it.
+    fitted_digest = replace(MANIFEST, planes=b"x").compute_digest()
+    assert fitted_digest.hex() == "3d45f44fcc6a5f5733ac7dcac6ee8a9f"
