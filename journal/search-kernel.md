@@ -102,3 +102,21 @@ first separates the rows that are 16 times as far from the centre as the median 
 
 The rounding margins are needed: with both removed, 24 of the 32 cases of
 `test_row_exactly_at_the_radius_passes_the_filter` fail.
+
+## Near-duplicates
+
+Among 500,000 vectors that differ by 2e-7, a search could take 16 to 23 ms. Our first reproduction put the
+queries inside the cluster, and found nothing. The slow queries are those far from it: the filter
+computed whole squared distances in float32, with a relative margin of 2^-16, and at a distance of 0.4
+that margin is wider than the cluster. Every row then reached the exact check.
+
+A score now omits the part that all rows of a block share, which stays in float64. What is left is
+`code * (a + code * b)` on each axis: two multiply-adds, as before. One run each, on a busy machine that
+was about 1.5 times slower in the second:
+
+| Query's offset on each axis | 2e-7 | 1e-4 | 0.01 | 0.1 | 1 |
+|---|--:|--:|--:|--:|--:|
+| Before, ms | 0.35 | 0.41 | 1.4 | 16 | 16 |
+| After, ms | 0.67 | 0.73 | 0.74 | 0.78 | 0.77 |
+
+Boxes hardly prune one Gaussian in 16 dimensions, so the rest is a scan of its 4 MB of codes.
