@@ -19,6 +19,7 @@ PEER_COUNT = 20
 ENTRY_ROWS = 200
 WRITE_RATE = 10
 SETTLE_SECONDS = 7
+LINK_SECONDS = 12  # Links open gradually after the start.
 
 
 def read_cpu_seconds(cluster):
@@ -63,7 +64,7 @@ def main():
             LocalCluster(PEER_COUNT, directory, group_size=PEER_COUNT) as cluster,
             Client(cluster.urls, cluster.token) as client,
         ):
-            time.sleep(3)  # Links are still opening.
+            time.sleep(LINK_SECONDS)
             measure_writes(cluster, client, rng.random((WRITE_RATE * options.seconds, 16)))
             measure_load(cluster, client, rng.random((options.rows, 16), np.float32))
         start_time = time.monotonic()

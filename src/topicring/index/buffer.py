@@ -6,6 +6,8 @@ from topicring.model.batch import DescriptorBatch
 MAX_SINGLE_ROWS = 128
 # A bulk load arrives in small batches. A segment of this size takes about 1 ms to build.
 MAX_BATCH_BYTES = 240 << 10
+# While nobody searches, as in a first load or a replay, larger segments save one or two merges.
+MAX_UNSEARCHED_BATCH_BYTES = 2 << 20
 
 
 class WriteBuffer:
@@ -37,10 +39,12 @@ class WriteBuffer:
             offset = data.index(vector, offset + 1)
         self.vector_data = data[:offset] + data[offset + len(vector) :]
 
-    def add_batch(self, batch: DescriptorBatch) -> None:
+    def add_batch(self, batch: DescriptorBatch, unsearched_bytes: int) -> None:
+        """`unsearched_bytes` is the size of the batches since the last search."""
         self.batches.append(batch)
         self._batch_bytes += batch.byte_count
-        self.is_full = self._batch_bytes >= MAX_BATCH_BYTES
+        limit = min(max(unsearched_bytes // 2, MAX_BATCH_BYTES), MAX_UNSEARCHED_BATCH_BYTES)
+        self.is_full = self._batch_bytes >= limit
 
     def list_contents(self) -> list[DescriptorBatch]:
         """Return the rows and batches, oldest first."""

@@ -60,6 +60,7 @@ class DescriptorTable:
         self._is_cosine = manifest.metric == "cosine"
         self._compaction: Compaction | None = None
         self._buffer = WriteBuffer()
+        self._unsearched_bytes = 0
         self._set_segments([])
         self._delete_rows, self._is_any_within, self._search_segments = _bind_kernels()
 
@@ -116,7 +117,8 @@ class DescriptorTable:
         elif keys:
             if not are_keys_ascending(keys):
                 raise ValueError("batch.keys must be strictly ascending")
-            self._buffer.add_batch(batch)
+            self._buffer.add_batch(batch, self._unsearched_bytes)
+            self._unsearched_bytes += batch.byte_count
         if self._buffer.is_full:
             self._flush_buffer()
 
@@ -148,6 +150,7 @@ class DescriptorTable:
         self._check_vector(vector)
         if not 1 <= k <= MAX_SEARCH_HITS:
             raise ValueError(f"k must be in 1..{MAX_SEARCH_HITS}, got {k}")
+        self._unsearched_bytes = 0
         if self._buffer.batches:
             self._flush_buffer()
         encoded_hits = self._search_segments(

@@ -175,7 +175,10 @@ def test_random_operations_match_the_reference(seed):
 
 def test_deletions_during_a_threaded_compaction_are_kept():
     batch = generate_batch(20_000)
-    table = create_table(*(batch.take(range(start, 20_000, 4)) for start in range(4)))
+    table = create_table()
+    for start in range(4):
+        table.upsert(batch.take(range(start, 20_000, 4)))
+        assert table.count_rows(KEY_SPACE) == 5000 * (start + 1)  # It flushes the buffer.
     compaction = table.plan_compaction(is_idle=False)
     with ThreadPoolExecutor(1) as executor:
         future = executor.submit(compaction.run)

@@ -2,6 +2,7 @@ import asyncio
 
 import numpy as np
 
+from topicring.curve.interval import KEY_SPACE
 from topicring.index.buffer import MAX_BATCH_BYTES
 from topicring.index.table import DescriptorTable
 from topicring.model.batch import build_batch
@@ -26,6 +27,7 @@ def build_table(segment_count, row_count=MAX_BATCH_BYTES // 128):
     for _ in range(segment_count):
         batch = build_batch(manifest, "publisher", rng.random((row_count, 16)), ["a"] * row_count)
         table.upsert(batch.take(sort_unique_keys(batch.keys)[0]))
+        table.count_rows(KEY_SPACE)  # It flushes the buffer.
     return table
 
 
