@@ -352,6 +352,19 @@ def run_mtu_black_hole(exchange):
     exchange.print_diagnosis(10)
 
 
+def run_doctor(exchange):
+    exchange.found_ring(6)
+    for host in exchange.processes:  # With jumbo frames, the TLS handshake passes a black hole.
+        run_shell(f"ip link set v{host} mtu 9000")
+        exchange.run_on_host(host, "ip link set eth0 mtu 9000")
+    exchange.run_on_host(4, "tc qdisc add dev eth0 root tbf rate 5mbit burst 32k latency 50ms")
+    exchange.add_rule(5, "input 'tcp dport 7401 tcp flags & (syn | ack) == syn drop'")
+    exchange.add_rule(6, "input 'meta length > 4000 drop'")
+    for host, fault in ((3, "none"), (4, "5 Mbit/s uplink"), (5, "closed port"), (6, "black hole")):
+        result = exchange.run_command("doctor", "--data-dir", f"data{host}", host=host)
+        print(f"  fault: {fault}; exit code {result.returncode}\n{result.stdout}{result.stderr}")
+
+
 def run_throttled_leader(exchange):
     exchange.found_ring(6)
     leader, other, *_ = exchange.get_voters()

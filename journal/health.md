@@ -31,8 +31,8 @@ that of the throttled leader only for lack of a report.
 The stalls there are now 1.0 s for failing dials, 6.5 s for a 1 Mbit/s uplink, 2.0 s for the cut (15 s, to
 the end, before), and none for a second process (up to 8.3 s before).
 
-The cut costs 7 s on real processes, probably because the writer's own link to the new owner's leader is the
-one that is cut, and has to time out. With another writer, as in the simulator, only the 2 s of one step remain.
+The cut cost 7 s on real processes, probably because the writer's own link to the new owner's leader was the
+one that was cut. With the bounded topology, one run showed 2.1 s.
 
 No peer logged an impairment in a bulk load of 400,000 rows and 45 s at 1,500 queries and 200 writes a second,
 on 22 peers. Twenty minutes of peak load with churn have not been run.
@@ -45,7 +45,27 @@ on 22 peers. Twenty minutes of peak load with churn have not been run.
 | Old bulk links are reset, not closed; `TCP_NOTSENT_LOWAT` (16 MB from here on) | 25 s | 29 MB | 3.3 s |
 | A large retry is relayed, not redirected; a probe counts partial frames as progress | 22 s | 26 MB | 3.1 s |
 
-One copy takes 13 s. Most of the rest passes before the handover, about 4.5 s after the import starts.
+One copy takes 13 s, but that is not the floor. The HTTP responses cross the same uplink, and their ids take 106 bytes a
+row (`benchmarks/footprint.py`), or 7 MB. That makes 18 s. The rest passes before the handover.
+
+## Stalls at the leader, slow hosts and general overload
+
+Four isolated faults were exempt from the simulator's liveness check. Of 24 seeds each, 10 stalled a write for over 10 s
+under `mtu_black_hole`, 1 under `cpu_throttle` and none under `thin_uplink`.
+
+| Problem | Change | Result |
+|---|---|---|
+| Only the sender of a large frame can tell that it does not arrive. | A write without a reply after 0.8 s has its relay and its leader check their links, with all witnesses at once. | 121 of 121 seeds pass. A request only after a timeout left 4 failures in 70. |
+| A leader with 0.2% of a core feeds its own backlog: its timers ran 0.6, 3.4 and over 6 s late, while its heartbeats kept the followers content. | It resigns without a comparison, once its lag exceeds 80 s times its CPU share. It gets no lease while it lags. | See below. |
+| A member had its whole round trip as an allowance, after the majority had synced. So 150 ms of added delay passed. | Only the distance beyond the majority's counts. A leader hands over if most round trips grow by 100 ms. | `load slow-host`, 80 peers, the host in every group: the write p99 of 10 s windows was 1,129 to 1,328 ms throughout. In three seeds it is now 565 to 1,484 ms until the demotion, after 10 to 30 s, and 445 to 559 ms then. |
+| A slow leader delays its requests for syncs, and blamed the disks. | The member reports the age of its write in progress. | No false `slow_disk`. |
+| A member that is throttled from its start has no short round trip. | It measures its lag in each new term, and then gets the distance of its region. | Tested with an injected lag only. |
+| 1,008 real peers, 63 on 4 cores, 90% busy in a bulk load: 199 handovers for `cpu_starved` in 7 minutes, and 104 warnings of late appends. | A successor's host must be half idle. A leader on a full host gives no verdict for late appends. | Tested in the simulator only. |
+
+Lag cannot tell a starved leader from a busy one on a full host, because the kernel wakes a mostly idle voter promptly.
+Shorter confirmations failed: two measurements over 50 ms, or a limit of 50 s times the share, made the leader hand over
+when every member had 2% of a core. A fixed limit on the share, 1.5%, missed a leader with 2%, and writes stalled for 11 s.
+The kernel's TCP round trip would show a throttled member's distance, but a proxy would make a distant member seem near.
 
 ## Decisions
 
@@ -70,7 +90,6 @@ One copy takes 13 s. Most of the rest passes before the handover, about 4.5 s af
   90 ms, but not in the simulator: shedding holds the lag near 12 ms there, while write batching starts at 4 ms.
 - After the handover, writes still took 70 ms. The throttled follower delayed every reply alike, so its delay
   counted as distance. A minimum over 2 minutes fixed nothing with leases on, since the writes were in phase
-  with the throttling. A member that reports a lack of CPU now gets no allowance for distance. A throttled
-  member that has never led can still pass for distant.
+  with the throttling. A member that reports a lack of CPU now gets no allowance for distance.
 - Closing a link does not stop its traffic: the kernel went on sending megabytes of obsolete entries.
 - The black hole's newcomer was not promoted by mistake. It became a voter by founding the group of a split.

@@ -75,6 +75,8 @@ class HealthMonitor:
         self._warning_times: dict[Impairment, float] = {}
 
     def report_leader_impairment(self, impairment: Impairment) -> None:
+        if impairment is Impairment.CPU_STARVED:
+            self._log.report_lag(True)  # Until the measurement of the next term.
         self._leader_impairment = impairment
         self._leader_impairment_expiry = self._runtime.get_time() + LEADER_IMPAIRMENT_DURATION
         self._update_report()

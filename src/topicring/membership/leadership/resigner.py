@@ -7,7 +7,6 @@ if two of them have already handed over for that reason, the cause is general, a
 
 import asyncio
 import logging
-import operator
 import statistics
 from dataclasses import replace
 
@@ -32,10 +31,11 @@ MAX_OWN_DELAY = 0.1
 # From this mean lateness of timers, a leader is so short of CPU that it batches writes.
 STARVED_LAG = 0.005
 STARVED_MEASUREMENT_COUNT = 6
-# A leader is unresponsive if two consecutive lags exceed these, in either order, and it gets less
-# of a core than its share of any busy host. A comparison with the voters would take it too long.
-UNRESPONSIVE_LAGS = (0.05, 0.4)
-UNRESPONSIVE_CPU_SHARE = 0.015
+# A leader is unresponsive if two consecutive lags are severe, and one is long for its share of a
+# core. Its backlog then grows too fast for a comparison with the voters.
+SEVERE_LAG = 0.05
+UNRESPONSIVE_LAG_PER_SHARE = 80.0
+MIN_UNRESPONSIVE_LAG = 0.4
 # A leader that lags although it gets more of a core is busy, as its successor would be.
 STARVED_CPU_SHARE = 0.3
 # Unless the overload is general, the voters' lag is below a starved leader's by this factor.
@@ -125,8 +125,9 @@ class Resigner:
             cpu_share = (runtime.get_cpu_time() - cpu_time) / (runtime.get_time() - started_at)
             if lag < STARVED_LAG or cpu_share > STARVED_CPU_SHARE:
                 return False
-            is_late = all(map(operator.gt, sorted((previous_lag, lag)), UNRESPONSIVE_LAGS))
-            self._is_unresponsive = is_late and cpu_share < UNRESPONSIVE_CPU_SHARE
+            limit = max(UNRESPONSIVE_LAG_PER_SHARE * cpu_share, MIN_UNRESPONSIVE_LAG)
+            low_lag, high_lag = sorted((previous_lag, lag))
+            self._is_unresponsive = low_lag > SEVERE_LAG and high_lag > limit
             if self._is_unresponsive:
                 break
         return True

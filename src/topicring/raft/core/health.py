@@ -94,8 +94,9 @@ class HealthEvaluator:
 
     def _get_distance(self, follower: Progress) -> float:
         """A throttled process can delay every reply alike, so its region's distance applies."""
-        if not follower.monitor.is_lagging:
-            return follower.monitor.distance
+        monitor = follower.monitor
+        if not monitor.is_lagging and monitor.reported_impairment is not Impairment.CPU_STARVED:
+            return monitor.distance
         region = follower.member.peer.region
         distances = [
             other.monitor.distance

@@ -97,6 +97,8 @@ class ProgressMonitor:
             self._slow_disk_until = reported_at + _SLOW_DISK_DURATION
 
     def is_append_late(self, now: float) -> bool:
+        if self.is_lagging and self.reported_impairment is Impairment.CPU_STARVED:
+            return True  # It has just been too slow to lead. A lease would stall the next write.
         return (self.append_index > 0 and now > self._append_deadline) or self._is_still_slow(now)
 
     def is_disk_slow(self, now: float) -> bool:
