@@ -1,5 +1,7 @@
 # Reads of unavailable ranges
 
+The mechanisms below were replaced by [one routing model](routing-model.md).
+
 ## Problem
 
 With 1,000 peers, a partition of 5 of 16 hosts overloaded the other 11: they refused 48% of their queries,

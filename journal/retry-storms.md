@@ -1,5 +1,7 @@
 # Overload that sustains itself
 
+The mechanisms below were replaced by [one routing model](routing-model.md).
+
 ## Problem
 
 Near saturation, 1,000 peers on one machine opened up to 3,000 TLS connections a second. Partitions

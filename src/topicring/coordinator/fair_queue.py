@@ -17,7 +17,7 @@ from topicring.runtime.overload import OverloadMonitor
 WINDOW_COST = 8_000
 # A request that waits for other peers needs no CPU, so it leaves the window after this multiple of
 # WINDOW_COST or of its own cost, plus the time of the loop iterations that a request takes.
-HOLD_FACTOR = 1.25
+HOLD_FACTOR = 1.5
 ITERATIONS_PER_REQUEST = 8
 TIMER_RESOLUTION = 0.001
 
