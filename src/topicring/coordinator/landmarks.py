@@ -120,7 +120,7 @@ class LandmarkCache:
         if (cached := self._entries.get(record.group_id)) and cached.is_current(record, now):
             return
         peer = self._selector.choose_peer(record, ())
-        if peer and endpoint.is_connected(peer) and not endpoint.is_suspected(peer):
+        if peer and self._selector.is_reachable(record, peer):
             with contextlib.suppress(TopicringError):
                 reply = await endpoint.call(peer, GET_LANDMARKS, record.group_id, FETCH_TIMEOUT)
                 self._entries[record.group_id] = CachedLandmarks(reply, now)

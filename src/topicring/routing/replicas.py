@@ -60,6 +60,11 @@ class ReplicaSelector:
         """Return whether a call to `peer` takes one round trip within this region."""
         return peer.region == self._region and self._endpoint.is_connected(peer)
 
+    def is_reachable(self, record: RangeRecord, peer: PeerInfo) -> bool:
+        """Return whether `peer` has not failed, and has a link or needs none to be dialed."""
+        has_path = self._endpoint.is_connected(peer) or not self._topology.get_paths(record).linked
+        return has_path and not self._endpoint.is_suspected(peer)
+
     def estimate_round_trip(self, records: Iterable[RangeRecord]) -> float | None:
         """Return the median round-trip time to the partners in `records`, if any is known."""
         paths = map(self._topology.get_paths, records)
