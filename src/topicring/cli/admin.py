@@ -22,6 +22,11 @@ from topicring.trust.authority import (
     Authority,
 )
 
+# journal/quotas.md has the reasons for both values.
+DEFAULT_QUOTA = 2_000_000
+DEFAULT_WRITE_RATE = 5_000
+
+_LIMIT = click.IntRange(0, 10**12)
 _DAYS = click.IntRange(1, 36_500)
 
 
@@ -97,20 +102,50 @@ def issue_peer(
 @click.option("--publisher", required=True, help="The name shown with the token's descriptors.")
 @click.option("--days", type=_DAYS, default=TOKEN_LIFETIME_DAYS, help="Token lifetime.")
 @click.option("--administrator", is_flag=True, help="May write any publisher's descriptors.")
-def issue_token(exchange_directory: Path, publisher: str, days: int, administrator: bool) -> None:
+@click.option(
+    "--quota",
+    type=_LIMIT,
+    show_default=f"{DEFAULT_QUOTA}",
+    help="The most descriptors that the publisher may have; 0 for no limit.",
+)
+@click.option(
+    "--write-rate",
+    type=_LIMIT,
+    show_default=f"{DEFAULT_WRITE_RATE}",
+    help="The descriptors that it may register each second; 0 for no limit.",
+)
+def issue_token(
+    exchange_directory: Path,
+    publisher: str,
+    days: int,
+    administrator: bool,
+    quota: int | None,
+    write_rate: int | None,
+) -> None:
     """Print a token that lets a publisher write.
+
+    An institution issues tokens for its own name and for NAME@INSTITUTION. An administrator token
+    has no limits.
 
     \b
     Example:
       export TOPICRING_TOKEN=$(topicring issue-token --exchange-dir exchange --publisher polar-lab)
     """
+    if administrator and (quota or write_rate):
+        raise click.UsageError("--quota and --write-rate do not apply to --administrator")
     authority = Authority.load(exchange_directory)
     token = authority.issue_token(
-        publisher, lifetime=days * SECONDS_PER_DAY, is_administrator=administrator
+        publisher,
+        lifetime=days * SECONDS_PER_DAY,
+        is_administrator=administrator,
+        quota=0 if administrator else DEFAULT_QUOTA if quota is None else quota,
+        write_rate=0 if administrator else DEFAULT_WRITE_RATE if write_rate is None else write_rate,
     )
     claims = authority.decode_token(token)
     click.echo(
-        f"Token id {claims.token_id}, valid until {_format_date(claims.expires_at)}.", err=True
+        f"Token id {claims.token_id}, valid until {_format_date(claims.expires_at)}. "
+        f"Quota: {claims.quota or 'none'}. Write rate: {claims.write_rate or 'no limit'}.",
+        err=True,
     )
     click.echo(token)
 

@@ -1,5 +1,6 @@
 """`topicring register` and `topicring delete`."""
 
+import itertools
 from typing import Any
 
 import click
@@ -7,11 +8,20 @@ import msgspec
 
 from topicring.cli.file_options import add_remove_field_option
 from topicring.cli.interruption import report_interruption
-from topicring.cli.options import VECTOR_HELP, add_client_options, parse_vector, read_publisher
+from topicring.cli.options import (
+    VECTOR_HELP,
+    add_client_options,
+    parse_vector,
+    read_claims,
+    read_publisher,
+)
 from topicring.cli.terminal import print_json, print_line
 from topicring.client.files.field_removal import FieldRemovals, fetch_metadata
 from topicring.client.sync_client import Client
 from topicring.model.descriptor import parse_id
+from topicring.model.errors import ForbiddenError
+
+_DELETION_CHUNK_SIZE = 50_000
 
 
 @click.command("register")
@@ -65,26 +75,41 @@ def register_descriptor(
 @click.option(
     "--publisher",
     metavar="NAME",
-    help="With --source, for an administrator. Default: the token's publisher.",
+    help="Alone: delete all its descriptors. With --source, the default is the token's publisher.",
 )
+@click.option("--yes", is_flag=True, help="Do not ask before deleting a whole publisher.")
 @add_client_options
 @report_interruption(
     "The deletions that were already sent are applied, or may still be. Run it again to finish."
 )
 def delete_descriptors(
-    client: Client, as_json: bool, ids: tuple[str, ...], source: str | None, publisher: str | None
+    client: Client,
+    as_json: bool,
+    ids: tuple[str, ...],
+    source: str | None,
+    publisher: str | None,
+    yes: bool,
 ) -> None:
-    """Delete descriptors, by id or by source.
+    """Delete descriptors, by id, by source or by publisher.
 
     \b
     Examples:
       topicring delete ID ID
       topicring delete --source https://data.example/sea-ice
+      topicring delete --publisher polar-lab
     """
-    if bool(ids) == (source is not None) or (ids and publisher):
-        raise click.UsageError("give either ids, or --source and optionally --publisher")
+    if bool(ids) == (source is not None or publisher is not None):
+        raise click.UsageError("give either ids, or one or both of --source and --publisher")
+    if publisher is not None and source is None:
+        deleted_count = _purge_publisher(client, publisher, is_confirmed=yes)
+        if as_json:
+            print_json({"deleted_count": deleted_count})
+        else:
+            print_line(f"Deleted: {deleted_count}.")
+        return
     if source is not None:
-        publisher = publisher or read_publisher(click.get_current_context().params["token"])
+        if publisher is None:
+            publisher = read_publisher(click.get_current_context().params["token"])
         matches = client.list_descriptors(publisher=publisher, source=source)
         ids = tuple(descriptor.id for descriptor in matches)
     ids = tuple(dict.fromkeys(parse_id(text).hex() for text in ids))
@@ -97,3 +122,21 @@ def delete_descriptors(
     else:
         deleted_count = sum(outcomes.values())
         print_line(f"Deleted: {deleted_count}. Already absent: {len(ids) - deleted_count}.")
+
+
+def _purge_publisher(client: Client, publisher: str, is_confirmed: bool) -> int:
+    """Return the number of descriptors that were deleted."""
+    claims = read_claims(click.get_current_context().params["token"])
+    if claims.publisher != publisher and not claims.is_administrator:
+        raise ForbiddenError(
+            f"the token is of publisher {claims.publisher!r}; only an administrator token can "
+            f"delete the descriptors of {publisher!r}"
+        )
+    if not is_confirmed:
+        count = client.count_descriptors(publisher=publisher).get(publisher, 0)
+        click.confirm(f"Delete all {count:,} descriptors of {publisher}?", abort=True, err=True)
+    ids = (descriptor.id for descriptor in client.list_descriptors(publisher=publisher))
+    deleted_count = 0
+    while chunk := list(itertools.islice(ids, _DELETION_CHUNK_SIZE)):
+        deleted_count += sum(client.delete_many(chunk))
+    return deleted_count

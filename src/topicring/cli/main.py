@@ -21,6 +21,7 @@ _COMMANDS = {
     "import": "files:run_import",
     "sync": "files:run_sync",
     "export": "export:run_export",
+    "publishers": "publishers:show_publishers",
     "status": "status:show_status",
     "cluster": "cluster:manage_cluster",
     "serve": "serve:serve_peer",

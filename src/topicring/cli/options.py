@@ -53,6 +53,13 @@ _CLIENT_OPTIONS = (
         is_flag=True,
         help="Send the token over plain HTTP to other hosts too.",
     ),
+    click.option(
+        "--topic-space",
+        envvar="TOPICRING_TOPIC_SPACE",
+        show_envvar=True,
+        metavar="NAME",
+        help="Of your vectors. An exchange with another refuses queries and writes.",
+    ),
 )
 
 
@@ -66,6 +73,7 @@ def add_client_options(command: Callable[..., None]) -> Callable[..., None]:
         timeout: float | None,
         ca_file: str | None,
         allow_insecure_token: bool,
+        topic_space: str | None,
         **arguments: Any,
     ) -> None:
         try:
@@ -75,9 +83,12 @@ def add_client_options(command: Callable[..., None]) -> Callable[..., None]:
                 timeout=timeout,
                 ssl_context=ssl.create_default_context(cafile=ca_file) if ca_file else None,
                 allow_insecure_token=allow_insecure_token,
+                topic_space=topic_space,
             )
         except InvalidRequestError as error:
-            raise click.BadParameter(str(error), param_hint="--url") from None
+            raise click.BadParameter(
+                str(error), param_hint="--topic-space" if topic_space == "" else "--url"
+            ) from None
         with client:
             command(client=client, **arguments)
 

@@ -26,8 +26,9 @@ class AsyncClient:
         timeout: float | None = None,
         ssl_context: SSLContext | None = None,
         allow_insecure_token: bool = False,
+        topic_space: str | None = None,
     ) -> None:
-        self._session = Session(urls, token, timeout, allow_insecure_token)
+        self._session = Session(urls, token, timeout, allow_insecure_token, topic_space=topic_space)
         self.urls = tuple(self._session.urls)
         self._transport = AsyncTransport(ssl_context)
 
@@ -141,6 +142,14 @@ class AsyncClient:
                 yield descriptor
             if (cursor := page.next_cursor) is None:
                 return
+
+    async def count_descriptors(
+        self, *, publisher: str | None = None, timeout: float | None = None
+    ) -> dict[str, int]:
+        """Return the count of each publisher that has descriptors, largest first."""
+        return await self._run_procedure(
+            procedures.count_descriptors(self._session, publisher, timeout)
+        )
 
     async def get_ring(self, *, timeout: float | None = None) -> api.Ring:
         """Return the answering peer's map of the ring."""

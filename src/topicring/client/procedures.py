@@ -125,6 +125,18 @@ def get_page(
     return call.send_request("GET", f"/v1/descriptors?{query}", None, EncodedPage)
 
 
+def count_descriptors(
+    session: Session, publisher: str | None, timeout: float | None
+) -> Procedure[dict[str, int]]:
+    target = "/v1/publishers"
+    if publisher is not None:
+        validate_publisher(publisher)
+        target += f"?{urlencode({'publisher': publisher})}"
+    call = Call(session, timeout, is_bulk=True)
+    response = yield from call.send_request("GET", target, None, api.PublisherList)
+    return {each.name: each.descriptor_count for each in response.publishers}
+
+
 def get_status(session: Session, memory: bool, timeout: float | None) -> Procedure[api.Status]:
     target = "/v1/status?memory=true" if memory else "/v1/status"
     return get_resource(session, target, api.Status, timeout)

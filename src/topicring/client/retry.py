@@ -5,6 +5,7 @@ import random
 import time
 from collections.abc import Callable, Iterable
 from typing import SupportsFloat, TypeVar
+from urllib.parse import quote
 
 import msgspec
 
@@ -75,7 +76,11 @@ class Session:
         timeout: float | None = None,
         allow_insecure_token: bool = False,
         clock: Callable[[], float] = time.monotonic,
+        topic_space: str | None = None,
     ) -> None:
+        if not (topic_space is None or (isinstance(topic_space, str) and topic_space)):
+            raise InvalidRequestError(f"topic_space must be a name, got {topic_space!r}")
+        self.topic_space = topic_space
         is_collection = isinstance(urls, Iterable) and not isinstance(urls, str)
         self.urls = [normalize_url(str(url)) for url in (urls if is_collection else [urls])]
         if not self.urls:
@@ -209,6 +214,8 @@ class Call:
         timeout = max(min(self._attempt_timeout, self._deadline - now), 0.001)
         peer_timeout = min(self._peer_timeout, timeout - min(RESPONSE_MARGIN, timeout / 4))
         target += f"{'&' if '?' in target else '?'}timeout_ms={math.ceil(peer_timeout * 1000)}"
+        if method != "GET" and (topic_space := self._session.topic_space):
+            target += f"&topic_space={quote(topic_space, safe='', errors='replace')}"
         self._url = self._session.selector.choose_url(self._urls, now, self._should_rotate)
         return HttpRequest(self._url, method, target, self._headers, body, timeout)
 

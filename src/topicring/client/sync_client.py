@@ -27,6 +27,7 @@ class Client:
             and 60 for a write or page. Every method can override it.
         ssl_context: For https URLs. By default, the system's certificate authorities are trusted.
         allow_insecure_token: Send the token over plain HTTP to other hosts too.
+        topic_space: Of this client's vectors. An exchange with another refuses queries and writes.
     """
 
     def __init__(
@@ -37,8 +38,9 @@ class Client:
         timeout: float | None = None,
         ssl_context: SSLContext | None = None,
         allow_insecure_token: bool = False,
+        topic_space: str | None = None,
     ) -> None:
-        self._session = Session(urls, token, timeout, allow_insecure_token)
+        self._session = Session(urls, token, timeout, allow_insecure_token, topic_space=topic_space)
         self.urls = tuple(self._session.urls)
         self._transport = SyncTransport(ssl_context)
 
@@ -149,6 +151,12 @@ class Client:
             yield from page.decode_descriptors()
             if (cursor := page.next_cursor) is None:
                 return
+
+    def count_descriptors(
+        self, *, publisher: str | None = None, timeout: float | None = None
+    ) -> dict[str, int]:
+        """Return the count of each publisher that has descriptors, largest first."""
+        return self._run_procedure(procedures.count_descriptors(self._session, publisher, timeout))
 
     def get_ring(self, *, timeout: float | None = None) -> api.Ring:
         """Return the answering peer's map of the ring."""

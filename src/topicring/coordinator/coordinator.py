@@ -1,5 +1,6 @@
 """The entry point for the requests that a peer serves on behalf of the whole exchange."""
 
+from collections import Counter
 from collections.abc import Sequence
 
 import numpy as np
@@ -8,6 +9,8 @@ from numpy.typing import NDArray
 from topicring.coordinator.context import CoordinatorContext
 from topicring.coordinator.coverage import build_partition
 from topicring.coordinator.leases import ReadClock
+from topicring.coordinator.publishers import count_descriptors
+from topicring.coordinator.quotas import QuotaEnforcer
 from topicring.coordinator.scan import run_scan
 from topicring.coordinator.search import QueryAnswer, run_search
 from topicring.coordinator.writes import (
@@ -46,6 +49,7 @@ class Coordinator:
         self._context = CoordinatorContext(
             runtime, endpoint, manifest, gossip, read_policy, read_clock
         )
+        self.charge_rows = QuotaEnforcer(self._context).charge_rows
         self.admission = self._context.admission
         self.retry_budget = self._context.retry_budget
         self.witnesses = self._context.witnesses
@@ -103,3 +107,7 @@ class Coordinator:
         """Return a page of at most `limit` matches, and the `start` of the next page if any."""
         request = ScanRequest(Interval(start, KEY_SPACE_END), limit, publisher, source, timeout)
         return await run_scan(self._context, request)
+
+    async def count_descriptors(self, publisher: str | None, timeout: float) -> Counter[str]:
+        """Count by publisher. UnavailableError unless every range answers."""
+        return await count_descriptors(self._context, publisher, timeout)

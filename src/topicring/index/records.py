@@ -94,6 +94,20 @@ def find_publisher_end(columns: Columns, row: int) -> int:
 
 
 @compile_kernel()
+def hash_publisher(columns: Columns, row: int, multiplier: np.uint64) -> np.uint64:
+    """Return a 64-bit hash of the payload of `row`, up to its first comma."""
+    records = columns.records
+    state = np.uint64(0)
+    for start, stop in _locate_parts(columns, row):
+        for offset in range(start, stop):
+            byte = np.uint64(records[np.uint64(offset)])
+            if byte == _COMMA:
+                return state
+            state = (state ^ (state >> np.uint64(32)) ^ byte) * multiplier
+    return state
+
+
+@compile_kernel()
 def compress_record(columns: Columns, row: int, stop: int) -> None:
     """Convert the last record in place: it holds a whole payload, from its header to `stop`."""
     records, offsets, templates = columns.records, columns.record_offsets, columns.template_rows

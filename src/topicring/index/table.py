@@ -23,6 +23,7 @@ from topicring.index.compaction import (
 )
 from topicring.index.distance import is_any_within
 from topicring.index.keys import ABSENT_ROW, find_rows
+from topicring.index.publishers import count_publishers
 from topicring.index.rows import (
     OUTCOME_DELETED,
     OUTCOME_FORBIDDEN,
@@ -246,6 +247,11 @@ class DescriptorTable:
         buffered_count = sum(key in interval for key in self._buffer.rows)
         return buffered_count + sum(segment.count_rows(interval) for segment in self._segments)
 
+    def capture_spans(self, interval: Interval) -> list[tuple[Segment, slice]]:
+        """Return each segment with its rows in `interval`, for `count_publishers`."""
+        self._flush_buffer()
+        return [(segment, segment.find_span(interval)) for segment in self._segments]
+
     def count_outside_bounds(self, interval: Interval) -> int:
         """Return the number of rows with a coordinate below or above the manifest's bounds."""
         low, high = self._bounds
@@ -384,3 +390,4 @@ def warm_up_kernels(manifest: Manifest) -> None:
     table.get_rows(batch.key_data)
     table.scan(KEY_SPACE, 1)
     table.compute_checksum(KEY_SPACE)
+    count_publishers(table.capture_spans(KEY_SPACE))

@@ -132,6 +132,17 @@ class DescriptorPage(Struct, frozen=True):
     next_cursor: str | None
 
 
+class Publisher(Struct, frozen=True, gc=False):
+    name: str
+    descriptor_count: int
+
+
+class PublisherList(Struct, frozen=True):
+    """The publishers that have descriptors, largest first. A count can be a few seconds old."""
+
+    publishers: list[Publisher]
+
+
 class Handoff(Struct, frozen=True):
     """The ids in `range` are moving. `role` is "source" or "target"; `partner` is a group."""
 

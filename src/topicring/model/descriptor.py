@@ -99,6 +99,12 @@ def encode_payload_prefix(publisher: str) -> bytes:
     return b'{"publisher":%b' % msgspec.json.encode(publisher)
 
 
+def read_publisher(payloads: bytes, offset: int) -> str:
+    """Return the publisher of the payload that starts at `offset`."""
+    start = offset + len(b'{"publisher":"')
+    return payloads[start : payloads.index(b'"', start)].decode()
+
+
 def encode_source_field(source: str) -> bytes:
     """Return the bytes that start at a payload's first comma if and only if it has `source`."""
     return b',"source":%b' % msgspec.json.encode(source)

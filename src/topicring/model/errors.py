@@ -45,6 +45,13 @@ class ForbiddenError(TopicringError):
     http_status = 403
 
 
+class QuotaExceededError(TopicringError):
+    """The publisher would have more descriptors than its token allows. Nothing was written."""
+
+    code = "quota_exceeded"
+    http_status = 403
+
+
 class NotFoundError(TopicringError):
     """No descriptor has this id."""
 

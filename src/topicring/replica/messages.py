@@ -73,6 +73,18 @@ class ScanReply(msgspec.Struct, array_like=True, tag=1, gc=False):
     lease: LeaseClaim | None = None
 
 
+class CountRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
+    """Count descriptors from `interval.start`, which the replica must own."""
+
+    interval: Interval
+    publisher: str | None  # None for all.
+
+
+class CountReply(msgspec.Struct, array_like=True):
+    counts: dict[str, int]  # By publisher, of the keys below `end`.
+    end: bytes
+
+
 class Landmarks(msgspec.Struct, array_like=True, gc=False):
     """A range's landmarks, and its state when they were computed."""
 
@@ -155,3 +167,6 @@ BULK_WRITE: Method[WriteRequest, WriteResult] = Method(28, WriteRequest, WriteRe
 # None if the peer is in no group, or its voters' clocks contradict its own.
 READ_CLOCK: Method[None, ClockReading | None] = Method(23, None, ClockReading | None)
 GET_LANDMARKS: Method[GroupId, Landmarks] = Method(24, GroupId, Landmarks, may_forward=True)
+COUNT_ROWS: Method[CountRequest, CountReply] = Method(
+    34, CountRequest, CountReply, may_forward=True
+)

@@ -10,6 +10,7 @@ from topicring.replica.context import ReplicaContext
 from topicring.replica.landmarks import LandmarkBuilder
 from topicring.replica.messages import (
     BULK_WRITE,
+    COUNT_ROWS,
     GET_LANDMARKS,
     READ_CLOCK,
     SCAN,
@@ -24,6 +25,7 @@ from topicring.replica.messages import (
     WriteRequest,
     WriteResult,
 )
+from topicring.replica.publishers import PublisherCounter
 from topicring.replica.reads import (
     Pending,
     find_readable_interval,
@@ -51,6 +53,10 @@ class ReplicaService:
         context.endpoint.register(WRITE, self._handle_write)
         context.endpoint.register(BULK_WRITE, self._handle_write)
         context.endpoint.register(GET_LANDMARKS, self._handle_landmarks)
+        counter = PublisherCounter(context.runtime)
+        context.endpoint.register(
+            COUNT_ROWS, lambda request, _: counter.count_rows(self.replica, request)
+        )
         context.endpoint.register(REPORT_LOW_SPACE, self._handle_low_space)
 
     def get_replica(self, group_id: GroupId) -> Replica | None:

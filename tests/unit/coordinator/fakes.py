@@ -93,6 +93,9 @@ class FakeEndpoint:
         self.cold_names = set()
         self._handle_call = handle_call
 
+    def register(self, method, handler):
+        """No peer calls the coordinator."""
+
     def call(self, peer, method, request, timeout):
         loop, name = asyncio.get_running_loop(), peer.name
         future = loop.create_future()

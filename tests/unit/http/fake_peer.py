@@ -5,6 +5,7 @@ import contextlib
 import itertools
 import json
 import threading
+from collections import Counter
 from types import SimpleNamespace
 
 import numpy as np
@@ -39,6 +40,8 @@ class FakeCoordinator:
         self.row_errors = []  # One is consumed for each written row; None lets the row through.
         self.request_ids = []
         self.cancelled = []
+        self.charges = []
+        self.charge_error = None
         self.timeouts = []
 
     async def query(self, vector, k, timeout):
@@ -90,6 +93,15 @@ class FakeCoordinator:
         )
         page = DescriptorBatch.concatenate(map(self.rows.get, keys[:limit]), self.dimensions)
         return page, keys[limit] if len(keys) > limit else None
+
+    async def count_descriptors(self, publisher, timeout):
+        names = (json.loads(get_payload(row, 0))["publisher"] for row in self.rows.values())
+        return Counter(name for name in names if publisher in (None, name))
+
+    async def charge_rows(self, charge, timeout):
+        self.charges.append(charge)
+        if self.charge_error is not None:
+            raise self.charge_error
 
     def _record_call(self, timeout, request_id=None):
         self.timeouts.append(timeout)

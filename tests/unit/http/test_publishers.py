@@ -1,8 +1,13 @@
-"""Registration under a publisher that the request names."""
+"""Publishers: naming another, counts, limits, purges and the declared topic space."""
+
+import json
 
 import pytest
+from click.testing import CliRunner
 
+from topicring.cli.main import main
 from topicring.client.sync_client import Client
+from topicring.model.errors import InvalidRequestError, QuotaExceededError
 
 ROW = {"vector": [1, 2, 3], "source": "s"}
 
@@ -43,3 +48,54 @@ def test_invalid_publisher_is_refused(server, administrator_token, publisher):
     response = server.send_request("POST", "/v1/descriptors/batch", body, administrator_token)
     assert (response.status, server.coordinator.rows) == (400, {})
     assert "descriptors[1].publisher" in response.body["error"]["message"]
+
+
+def run_command(server, token, command_line, **options):
+    runner = CliRunner(env={"TOPICRING_URL": server.url, "TOPICRING_TOKEN": token})
+    return runner.invoke(main, command_line, catch_exceptions=False, **options)
+
+
+def test_publisher_is_counted_and_purged_after_confirmation(server, authority, administrator_token):
+    for source in "abc":
+        server.register_descriptor([1, 2, 3], source, authority.issue_token("bob"))
+    server.register_descriptor([1, 2, 3])
+    assert server.send_request("GET", "/v1/publishers").body["publishers"] == [
+        {"name": "bob", "descriptor_count": 3},
+        {"name": "alice", "descriptor_count": 1},
+    ]
+    purge = "delete --publisher bob"
+    assert "administrator" in run_command(server, server.token, f"{purge} --yes").stderr
+    assert "all 3 descriptors" in run_command(server, administrator_token, purge, input="n").stderr
+    assert run_command(server, administrator_token, "delete --publisher '' --yes").exit_code == 1
+    assert len(server.coordinator.rows) == 4
+    assert "Deleted: 3" in run_command(server, administrator_token, purge, input="y").stdout
+    listed = json.loads(run_command(server, "", "publishers --json").stdout)["publishers"]
+    assert listed == [{"name": "alice", "descriptor_count": 1}]
+
+
+def test_only_a_token_with_limits_is_charged_and_a_refusal_writes_nothing(server, authority):
+    options = f"--exchange-dir {authority.directory} --publisher bob"
+    limited, unlimited = (
+        run_command(server, "", f"issue-token {options} {limits}").stdout.strip()
+        for limits in ("", "--quota 0 --write-rate 0")
+    )
+    server.coordinator.charge_error = QuotaExceededError("full")
+    with Client(server.url, limited) as client, pytest.raises(QuotaExceededError):
+        client.register([1, 2, 3], "s")
+    response = server.send_request("POST", "/v1/descriptors/batch", {"descriptors": [ROW]}, limited)
+    assert (response.status, server.coordinator.rows) == (403, {})
+    assert server.register_descriptor([1, 2, 3], "s", unlimited)
+    assert [(each.quota, each.write_rate) for each in server.coordinator.charges] == [
+        (2_000_000, 5_000)
+    ] * 2
+
+
+def test_other_topic_space_is_refused(server):
+    with Client(server.url, server.token, topic_space="other & new") as client:
+        for call in (lambda: client.register([1, 2, 3], "s"), lambda: client.query([1, 2, 3])):
+            with pytest.raises(InvalidRequestError, match=r"'default', got 'other & new'"):
+                call()
+    register = "register --source s --vector 1,2,3 --topic-space"
+    assert run_command(server, server.token, f"{register} other").exit_code == 1
+    assert not server.coordinator.rows
+    assert run_command(server, server.token, f"{register} default").exit_code == 0

@@ -18,8 +18,9 @@ _PARAMETERS = {
     "timeout_ms": ("query", "integer", "Default: 2000 for a read, 15000 for a write."),
     "limit": ("query", "integer", f"The largest page size. Default: {api.DEFAULT_PAGE_SIZE}."),
     "cursor": ("query", "string", "The previous page's next_cursor. Repeat its filters."),
-    "publisher": ("query", "string", "List only this publisher's descriptors."),
+    "publisher": ("query", "string", "Only this publisher's descriptors."),
     "source": ("query", "string", "List only descriptors with exactly this source."),
+    "topic_space": ("query", "string", "Refuse the request unless the exchange has this one."),
     "memory": ("query", "boolean", "Also measure pss_bytes."),
 }
 _LOCAL_ERRORS = {400: "invalid_request", 413: "too_large", 429: "overloaded", 503: "unavailable"}
@@ -30,7 +31,7 @@ _ERRORS = {
         **_LOCAL_ERRORS,
         400: "invalid_request, request_expired or clock_skew",
         401: "unauthenticated",
-        403: "forbidden",
+        403: "forbidden or quota_exceeded",
         504: "outcome_unknown: retry with the same Idempotency-Key",
         507: "insufficient_storage: only registrations are refused",
     },

@@ -90,6 +90,16 @@ class ReadHandlers:
                 parameters=("limit", "cursor", "publisher", "source", "timeout_ms"),
                 estimate_demand=_estimate_page,
             ),
+            Operation(
+                "publishers",
+                "GET",
+                "/v1/publishers",
+                self._count_descriptors,
+                "read",
+                api.PublisherList,
+                parameters=("publisher", "timeout_ms"),
+                estimate_demand=lambda *_: estimate_read(api.MAX_PAGE_SIZE),
+            ),
         ]
 
     async def _answer_query(self, call: Call) -> Response:
@@ -142,6 +152,14 @@ class ReadHandlers:
         return Response(
             b'{"descriptors":[%b],"next_cursor":%b}' % (b",".join(chunks), encode_json(next_cursor))
         )
+
+    async def _count_descriptors(self, call: Call) -> Response:
+        """Count the descriptors of each publisher."""
+        if (publisher := call.parameters.get("publisher")) is not None:
+            validate_publisher(publisher)
+        counts = await self._coordinator.count_descriptors(publisher, call.get_timeout())
+        ranking = sorted(counts.items(), key=lambda item: (-item[1], item[0]))
+        return Response(encode_json(api.PublisherList([api.Publisher(*item) for item in ranking])))
 
     async def _fetch_row(self, key: bytes, timeout: float) -> DescriptorBatch:
         row = await self._coordinator.get_descriptor(key, timeout)

@@ -57,7 +57,7 @@ class Operation:
     kind: Literal["read", "write", "local", "asset"]
     response_type: type | None = None
     request_type: type | None = None
-    parameters: tuple[str, ...] = ("timeout_ms",)
+    parameters: tuple[str, ...] = ("timeout_ms", "topic_space")
     max_body_bytes: int = MAX_ITEM_BYTES
     # Without one, the operation skips admission, so that an overloaded peer can be inspected.
     estimate_demand: DemandEstimator | None = None

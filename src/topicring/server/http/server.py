@@ -61,6 +61,7 @@ class HttpServer:
         self._runtime = peer.runtime
         self._admission = peer.coordinator.admission
         self._verifier = verifier
+        self._topic_space = peer.manifest.topic_space
         self._host, self.port = parse_address(listen_address)
         self._ssl_context = ssl_context
         self._is_encrypted = ssl_context is not None or is_behind_tls_proxy
@@ -132,6 +133,8 @@ class HttpServer:
         if request.rel_url.raw_query_string and operation.kind != "asset":
             parameters = parse_parameters(request, operation.parameters)
             timeout = parse_integer(parameters, "timeout_ms", int(timeout * 1000)) / 1000
+            if "topic_space" in parameters:
+                self._check_topic_space(parameters["topic_space"])
         body: bytes | bytearray = b""
         if operation.request_type:
             check_body_encoding(request)
@@ -202,6 +205,13 @@ class HttpServer:
         if idempotency_key is None:
             return claims, generate_request_id(wall_time, self._runtime.rng)
         return claims, parse_request_id(idempotency_key)
+
+    def _check_topic_space(self, declared: str) -> None:
+        if declared != self._topic_space:
+            raise InvalidRequestError(
+                f"topic_space must be the exchange's, {self._topic_space!r}, got "
+                f"{declared[:80]!r}; vectors of different models are not comparable"
+            )
 
     def _refuse_route(self, request: web.BaseRequest, allowed_methods: str) -> Response:
         if not allowed_methods:

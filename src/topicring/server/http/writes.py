@@ -8,6 +8,7 @@ import msgspec
 
 from topicring.coordinator.admission import Demand, estimate_write
 from topicring.coordinator.coordinator import Coordinator
+from topicring.coordinator.quotas import Charge
 from topicring.coordinator.writes import RowResult
 from topicring.curve.interval import KEY_BYTES
 from topicring.model import api
@@ -124,9 +125,7 @@ class WriteHandlers:
     async def _register_descriptor(self, call: Call) -> Response:
         """Register a descriptor, or replace its metadata."""
         batch = self._build_row(call, decode_body(_REGISTER_DECODER, call.body))
-        (outcome,) = await self._coordinator.register(
-            batch, call.request_id, call.get_timeout(), call.is_abandoned
-        )
+        (outcome,) = await self._register_rows(call, batch)
         if isinstance(outcome, TopicringError):
             raise outcome
         return Response(encode_json(api.RegisterResponse(batch.key_data.hex())))
@@ -141,9 +140,7 @@ class WriteHandlers:
             await self._yield_to_loop()
         batch = DescriptorBatch.concatenate(slices, self._manifest.dimensions)
         del slices
-        outcomes = await self._coordinator.register(
-            batch, call.request_id, call.get_timeout(), call.is_abandoned
-        )
+        outcomes = await self._register_rows(call, batch)
         return await self._report_outcomes(batch.key_data, outcomes, is_deletion=False)
 
     async def _delete_descriptor(self, call: Call) -> Response:
@@ -181,6 +178,15 @@ class WriteHandlers:
             errors = await self._coordinator.cancel_request(keys, call.request_id, timeout)
         outcomes = [error or RowOutcome.APPLIED for error in errors]
         return await self._report_outcomes(b"".join(keys), outcomes, is_deletion=False)
+
+    async def _register_rows(self, call: Call, batch: DescriptorBatch) -> list[RowResult]:
+        claims = call.get_claims()
+        if claims.quota or claims.write_rate:
+            charge = Charge(claims.publisher, len(batch), claims.quota, claims.write_rate)
+            await self._coordinator.charge_rows(charge, call.get_timeout())
+        return await self._coordinator.register(
+            batch, call.request_id, call.get_timeout(), call.is_abandoned
+        )
 
     async def _decode_keys(self, call: Call) -> list[bytes]:
         keys = []

@@ -1,0 +1,38 @@
+"""Counts the rows of each publisher, in any thread."""
+
+from collections import Counter
+from collections.abc import Iterable
+
+import numpy as np
+from numpy.typing import NDArray
+
+from topicring.curve.jit import compile_kernel
+from topicring.index.columns import DELETED, Columns, Rows
+from topicring.index.keys import HASH_MULTIPLIER
+from topicring.index.records import hash_publisher
+from topicring.index.segment import Segment
+from topicring.model.descriptor import read_publisher
+
+
+def count_publishers(spans: Iterable[tuple[Segment, slice]]) -> dict[str, int]:
+    """A row that is deleted meanwhile may or may not count."""
+    counts: Counter[str] = Counter()
+    for segment, span in spans:
+        hashes = np.empty(span.stop - span.start, np.uint64)
+        rows = _hash_live_rows(segment.columns, span.start, hashes)
+        _, indices, sizes = np.unique(hashes[: len(rows)], return_index=True, return_counts=True)
+        batch = segment.read_rows(rows[indices])
+        for offset, size in zip(batch.offsets[:-1].tolist(), sizes.tolist(), strict=True):
+            counts[read_publisher(batch.payloads, offset)] += size
+    return dict(counts)
+
+
+@compile_kernel(nogil=True)
+def _hash_live_rows(columns: Columns, start: int, hashes: NDArray[np.uint64]) -> Rows:
+    """Return the live rows from `start` on, and put their publishers' hashes first in `hashes`."""
+    rows, row_count = np.empty(len(hashes), np.int64), 0
+    for row in range(start, start + len(hashes)):
+        if columns.states[row] != DELETED:
+            rows[row_count], hashes[row_count] = row, hash_publisher(columns, row, HASH_MULTIPLIER)
+            row_count += 1
+    return rows[:row_count]

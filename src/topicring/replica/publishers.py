@@ -1,0 +1,41 @@
+"""A replica's counts of descriptors by publisher. They need not be fresh."""
+
+import asyncio
+import math
+
+from topicring.curve.interval import Interval
+from topicring.index.publishers import count_publishers
+from topicring.model.errors import UnavailableError
+from topicring.replica.messages import CountReply, CountRequest
+from topicring.replica.replica import Replica
+from topicring.runtime.environment import Runtime
+
+# Counts are reused for a second for each this many rows, which bounds their share of a core.
+ROWS_PER_SECOND = 50_000
+
+
+class PublisherCounter:
+    def __init__(self, runtime: Runtime) -> None:
+        self._runtime = runtime
+        self._lock = asyncio.Lock()
+        self._interval: Interval | None = None
+        self._counts: dict[str, int] = {}
+        self._expiry = -math.inf
+
+    async def count_rows(self, replica: Replica | None, request: CountRequest) -> CountReply:
+        if replica is None or not replica.log.is_current():
+            raise UnavailableError("the replica is not caught up")
+        await replica.wait_for_committed_entries()
+        async with self._lock:
+            state = replica.state
+            interval = state.interval and state.interval.intersect(request.interval)
+            if interval is None or interval.start != request.interval.start:
+                raise UnavailableError(f"the replica does not hold {request.interval}")
+            if interval != self._interval or self._runtime.get_time() >= self._expiry:
+                spans = state.table.capture_spans(interval)
+                counts = await self._runtime.run_in_worker(lambda: count_publishers(spans))
+                self._interval, self._counts = interval, counts
+                self._expiry = self._runtime.get_time() + sum(counts.values()) / ROWS_PER_SECOND
+            if (publisher := request.publisher) is None:
+                return CountReply(self._counts, interval.end)
+            return CountReply({publisher: self._counts.get(publisher, 0)}, interval.end)

@@ -1,0 +1,70 @@
+import asyncio
+
+import pytest
+
+from tests.simulation.script import define_script_test
+from topicring.coordinator.quotas import BURST_SECONDS, Charge
+from topicring.model.errors import OverloadedError, QuotaExceededError, UnavailableError
+
+
+def list_nodes(controller):
+    return [node for group in controller.get_group_ids() for node in controller.get_voters(group)]
+
+
+async def register_rows(controller, node, count):
+    client = controller.client
+    vector = client.history.get_vector(controller.get_key(node.peer.get_status().interval))
+    request = client.create_registration("lab", [vector] * count, list(map(str, range(count))))
+    await controller.send_write(request, node)
+
+
+@define_script_test(5, 5)
+async def test_quota_counts_descriptors_over_all_ranges_and_coordinators(controller):
+    nodes = list_nodes(controller)
+    assert len(controller.get_group_ids()) == 2
+    first, last = nodes[0].peer.coordinator, nodes[-1].peer.coordinator
+    for node, count in ((nodes[0], 5), (nodes[-1], 3)):
+        await node.peer.coordinator.charge_rows(Charge("lab", count, 10, 0), 5)
+        await register_rows(controller, node, count)
+    await asyncio.sleep(1)
+    counts = await last.count_descriptors(None, 5)
+    assert counts["lab"] == 8
+    assert counts.total() == sum(
+        nodes[index].peer.get_status().descriptor_count for index in (0, -1)
+    )
+    with pytest.raises(QuotaExceededError, match="has 8 descriptors, and 3 more"):
+        await first.charge_rows(Charge("lab", 3, 10, 0), 5)
+    # Rows that replace descriptors, or that are never written, use none of the quota.
+    for _ in range(3):
+        await asyncio.sleep(1)
+        await first.charge_rows(Charge("lab", 2, 10, 0), 5)
+
+
+@define_script_test(5)
+async def test_write_rate_is_shared_by_coordinators_and_covers_small_writes(controller):
+    coordinators = [node.peer.coordinator for node in list_nodes(controller)]
+    admitted_count = 0
+    for index in range(4000):  # Five times the rate, for 20 s.
+        await asyncio.sleep(0.005)
+        try:
+            await coordinators[index % 5].charge_rows(Charge("lab", 2, 0, 200), 5)
+            admitted_count += 2
+        except OverloadedError as error:
+            message = str(error)
+    assert "write rate of 200" in message
+    assert 200 * 20 <= admitted_count < 200 * (BURST_SECONDS + 30)
+    await coordinators[0].charge_rows(Charge("other", 1000, 0, 200), 5)
+
+
+@define_script_test(5, 5)
+async def test_lost_range_fails_a_count_but_no_charge(controller):
+    lost_id, other_id = controller.get_group_ids()
+    coordinator = controller.get_voters(other_id)[0].peer.coordinator
+    for node in (lost_nodes := controller.get_voters(lost_id)):
+        node.kill()
+    with pytest.raises(UnavailableError, match="unreachable"):
+        await coordinator.count_descriptors(None, 5)
+    for publisher in "abcdefgh":  # Some have their account in each range.
+        await coordinator.charge_rows(Charge(publisher, 5, 10, 10), 5)
+    for node in lost_nodes:
+        node.start()
