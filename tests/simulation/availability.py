@@ -33,8 +33,9 @@ async def check_writes_resume(workload, nodes, rng):
 class IsolatedInjector(FaultInjector):
     """Injects one fault into a converged, idle ring, and holds it during the liveness check."""
 
-    def __init__(self, exchange, workload):
-        super().__init__(exchange)
+    def __init__(self, exchange, workload, model=None):
+        """`model` has the earlier faults: a destroyed voter may still await its replacement."""
+        super().__init__(exchange, model)
         self._workload = workload
         self._name = None
         self._faulty_names = set()  # Of processes and hosts.

@@ -23,13 +23,10 @@ class Backup:
 
 
 class FaultInjector:
-    def __init__(self, exchange):
+    def __init__(self, exchange, model=None):
         self.exchange = exchange
         self.rng = exchange.scheduler.create_rng("faults")
-        self.model = FaultModel(exchange.scheduler, exchange.nodes)
-        for group_id, view in exchange.monitor.groups.items():
-            self.model.record_configuration(group_id, view.configuration)
-        exchange.monitor.configuration_listeners.append(self.model.record_configuration)
+        self.model = model or _create_model(exchange)
         self.is_stopping = False
         self.backups = [self.take_backup()]
         self._stop_signal = Signal()
@@ -129,3 +126,11 @@ class FaultInjector:
         busy_ids = [key for key, view in groups.items() if view.handoff_phases != (None, None)]
         if nodes := self._choose_members(self.rng.choice([group_id, *busy_ids])):
             self.inject(self.rng.choice(HANDOFF_FAULTS), nodes)
+
+
+def _create_model(exchange):
+    model = FaultModel(exchange.scheduler, exchange.nodes)
+    for group_id, view in exchange.monitor.groups.items():
+        model.record_configuration(group_id, view.configuration)
+    exchange.monitor.configuration_listeners.append(model.record_configuration)
+    return model

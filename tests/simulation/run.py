@@ -97,7 +97,8 @@ async def apply_load(exchange):
     await exchange.wait_until_converged()
     logger.info("converged")
     if names := exchange.scenario.isolated_faults:
-        await IsolatedInjector(exchange, workload).run_fault(injector.rng.choice(names))
+        isolated_injector = IsolatedInjector(exchange, workload, injector.model)
+        await isolated_injector.run_fault(injector.rng.choice(names))
         exchange.replace_stale_seeds()
         await exchange.wait_until_converged()
     await workload.check_service()
