@@ -160,6 +160,14 @@ class Exchange:
             else:
                 await asyncio.to_thread(self.cluster.kill_peer, name)
 
+    async def stop_peer(self, name):
+        """Send SIGTERM to a peer that gets no load, and wait for its exit."""
+        if process := self._subprocesses.pop(name, None):
+            process.terminate()
+            await asyncio.to_thread(process.wait)
+        else:
+            await asyncio.to_thread(self.cluster.stop_peer, name)
+
     def wipe_disks(self, *names):
         for name in names:
             shutil.rmtree(self.get_data_directory(name))

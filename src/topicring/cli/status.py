@@ -13,6 +13,7 @@ from topicring.model.api import Ring, RingRange, Status
 from topicring.model.ring import COPY_COUNT
 
 _MAX_PRINTED_REFUSALS = 10
+_MAX_PRINTED_PEERS = 10
 _MIN_DOMAIN_COUNT = 3  # For 5 voters, of which a group can lose 2.
 
 
@@ -120,6 +121,7 @@ def _print_summary(peer: Status, ring: Ring, summary: RingSummary) -> None:
         **_describe_certificates(peer),
         "Ranges": f"{summary.range_count:,}{'' if ring.complete else ' (the map has gaps)'}",
         "Peers": f"{summary.peer_count:,}",
+        **_describe_versions(peer, ring),
         "Descriptors": f"{summary.descriptor_count:,} ({peer.descriptor_count:,} on this peer)",
         "Balance": f"the largest range holds {summary.largest_to_mean:.2f} times the mean",
         "Load": f"{summary.query_rate:,.1f} range searches/s, {summary.write_rate:,.1f} writes/s",
@@ -186,6 +188,16 @@ def _describe_fanout(peer: Status) -> dict[str, str]:
             f"for {peer.expected_peers:,} peers"
         )
     return {"Peers per query": "; ".join(parts)} if parts else {}
+
+
+def _describe_versions(peer: Status, ring: Ring) -> dict[str, str]:
+    parts = [f"release {peer.version} on this peer"] if peer.version else []
+    parts += (f"protocol {key} on {count:,} peers" for key, count in ring.protocol_versions.items())
+    descriptions = {"Versions": ", ".join(parts)} if parts else {}
+    if names := ring.outdated_peers:
+        remainder = ", and more: see --json" if len(names) > _MAX_PRINTED_PEERS else ""
+        descriptions["Not upgraded"] = ", ".join(names[:_MAX_PRINTED_PEERS]) + remainder
+    return descriptions
 
 
 def _describe_reads(peer: Status) -> dict[str, str]:

@@ -38,7 +38,7 @@ class Announcement(msgspec.Struct, array_like=True, gc=False):
     origin: PeerInfo  # Has the whole records.
 
 
-class Digest(msgspec.Struct, array_like=True, gc=False):
+class Digest(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=True):
     fingerprints: bytes  # FINGERPRINT_BYTES for each record.
     set_hashes: dict[str, int]
 
@@ -49,7 +49,7 @@ class Difference(msgspec.Struct, array_like=True, gc=False):
     unknown: Digest
 
 
-class FetchRequest(msgspec.Struct, array_like=True, gc=False):
+class FetchRequest(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=True):
     """Asks for the whole records of `group_ids`, and for those that overlap `intervals`."""
 
     group_ids: list[GroupId]

@@ -11,20 +11,20 @@ from topicring.replica.messages import Redirect
 from topicring.transport.method import Method
 
 
-class OfferRequest(msgspec.Struct, array_like=True):
+class OfferRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     """Asks a peer for a member id that it will accept one `FoundRequest` for."""
 
     current_member_id: MemberId | None  # The membership that it would end; None in a new ring.
 
 
-class FoundRequest(msgspec.Struct, array_like=True):
+class FoundRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     ring_id: RingId
     group_id: GroupId
     members: tuple[Member, ...]
     incoming: Incoming | None  # The split that fills the group; None if it owns all keys.
 
 
-class JoinRequest(msgspec.Struct, array_like=True):
+class JoinRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     group_id: GroupId
     member: Member
     verify_address: bool
@@ -35,7 +35,7 @@ class JoinReply(msgspec.Struct, array_like=True, tag=1):
     term: int  # The leader's.
 
 
-class MemberStatusRequest(msgspec.Struct, array_like=True):
+class MemberStatusRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     group_id: GroupId
     member_id: MemberId
     is_leaving: bool

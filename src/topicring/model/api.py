@@ -182,6 +182,8 @@ class Ring(Struct, frozen=True):
     ranges: list[RingRange]
     complete: bool
     domain_counts: dict[str, int] = {}  # How many hosts, institutions and regions the peers have.
+    protocol_versions: dict[str, int] = {}  # How many peers have each.
+    outdated_peers: list[str] = []  # Those below the highest protocol version.
 
 
 class Exchange(Struct, frozen=True):

@@ -8,6 +8,12 @@ import msgspec
 MAX_CLOCK_OFFSET = 0.25
 # The clocks of any 2 institutions may be faulty, so those of 3 include a correct one.
 CLOCK_QUORUM = 3
+# Covers the age of a piggybacked grant (2 heartbeats), an election and a new grant. It is also the
+# longest time for which a crashed member blocks commits.
+LEASE_DURATION = 3.5
+# The longest lease of any leader that this release waits for. Peers link only if each waits for
+# the other's leases, so a change of both values takes two releases.
+MAX_LEASE_DURATION = 3.5
 
 
 class LeaseMode(enum.IntEnum):

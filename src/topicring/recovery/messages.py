@@ -33,7 +33,7 @@ class MemberReport(msgspec.Struct, array_like=True):
     confirmed_state: StateSummary | None  # Set by a leader whose majority has confirmed it.
 
 
-class SurveyRequest(msgspec.Struct, array_like=True):
+class SurveyRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     fences: list[Fence]
     # If set, the receiver promises to refuse the takeovers of any other recovery.
     generation: int | None
@@ -50,7 +50,7 @@ class SurveyReply(msgspec.Struct, array_like=True):
     tombstones: dict[GroupId, Tombstone] | None
 
 
-class TakeoverRequest(msgspec.Struct, array_like=True):
+class TakeoverRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     fence: Fence
     takeover: Takeover
     identity: Identity | None  # The receiver's membership at the survey.

@@ -75,7 +75,7 @@ class RecoveryProcedure:
             )
         )
         # An unreachable member may still hold a lease, which no leader can renew.
-        await asyncio.sleep(add_drift(self._context.timing.lease_duration))
+        await asyncio.sleep(add_drift(self._context.timing.max_lease_duration))
         # The median, because a floor from one fast clock would refuse all writes.
         wall_time = statistics.median_low(reply.wall_time for reply in survey.replies.values())
         for assignment in plan.assignments:

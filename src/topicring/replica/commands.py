@@ -4,6 +4,7 @@ import msgspec
 
 from topicring.curve.interval import KEY_BYTES, Interval, increment_key
 from topicring.model.batch import DescriptorBatch
+from topicring.model.errors import TopicringError
 from topicring.model.keys import count_keys
 from topicring.model.ring import GroupId
 from topicring.replica.handoff.steps import SourceStep, TargetStep
@@ -11,7 +12,7 @@ from topicring.replica.history import compute_digest, compute_digests
 from topicring.replica.messages import Deletion, Registration
 
 
-class Takeover(msgspec.Struct, array_like=True, tag=30):
+class Takeover(msgspec.Struct, array_like=True, tag=30, forbid_unknown_fields=True):
     """Part of a recovery: sets the group's interval, and ends its handoff with a dead group."""
 
     previous_generation: int
@@ -21,13 +22,13 @@ class Takeover(msgspec.Struct, array_like=True, tag=30):
     request_floor: bytes
 
 
-class FloorCorrection(msgspec.Struct, array_like=True, tag=38):
+class FloorCorrection(msgspec.Struct, array_like=True, tag=38, forbid_unknown_fields=True):
     """Lowers a `Takeover.request_floor` that came from a fast clock."""
 
     request_floor: bytes
 
 
-class Eviction(msgspec.Struct, array_like=True, tag=39):
+class Eviction(msgspec.Struct, array_like=True, tag=39, forbid_unknown_fields=True):
     """Evicts some of the deduplication records that were issued up to this time."""
 
     last_issue_time_ms: int
@@ -78,7 +79,13 @@ def decode_write(write: Registration | Deletion, dimensions: int) -> Write:
 
 
 def decode_command(data: bytes, dimensions: int) -> DecodedCommand:
-    command = _decoder.decode(data)
+    try:
+        command = _decoder.decode(data)
+    except msgspec.ValidationError as error:
+        # Skipping it would fork the state. The peer exits, and keeps its data.
+        raise TopicringError(
+            f"the group's log has a command of a later release ({error}): upgrade topicring"
+        ) from error
     if isinstance(command, (Registration, Deletion)):
         return decode_write(command, dimensions)
     return command

@@ -31,7 +31,7 @@ class LeaseClaim(msgspec.Struct, array_like=True, gc=False):
     reading: ClockReading | None  # The replica's, from after the request arrived.
 
 
-class SearchRequest(msgspec.Struct, array_like=True, gc=False):
+class SearchRequest(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=True):
     vector: bytes  # Canonical little-endian float32.
     k: int
     radius: float  # In the metric's distance, inclusive; infinite if unknown.
@@ -56,7 +56,7 @@ class SearchReply(msgspec.Struct, array_like=True, tag=1, gc=False):
     lease: LeaseClaim | None = None
 
 
-class ScanRequest(msgspec.Struct, array_like=True, gc=False):
+class ScanRequest(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=True):
     """List descriptors in key order from `interval.start`, which the replica must own."""
 
     interval: Interval
@@ -100,7 +100,7 @@ class Landmarks(msgspec.Struct, array_like=True, gc=False):
             raise ValueError(f"data must hold float32 values, got {len(self.data)} bytes")
 
 
-class Registration(msgspec.Struct, array_like=True, tag=0, gc=False):
+class Registration(msgspec.Struct, array_like=True, tag=0, gc=False, forbid_unknown_fields=True):
     request_id: bytes  # A UUIDv7: its first 6 bytes are the issue time in Unix milliseconds.
     rows: bytes  # An encoded DescriptorBatch with strictly ascending keys.
 
@@ -110,7 +110,9 @@ class Registration(msgspec.Struct, array_like=True, tag=0, gc=False):
 NO_PUBLISHER = ""
 
 
-class Deletion(msgspec.Struct, array_like=True, tag=1, omit_defaults=True, gc=False):
+class Deletion(
+    msgspec.Struct, array_like=True, tag=1, omit_defaults=True, gc=False, forbid_unknown_fields=True
+):
     request_id: bytes
     keys: bytes  # Concatenated, strictly ascending.
     publisher: str | None  # None for an administrator, who may delete any descriptor.
@@ -129,7 +131,7 @@ MAX_WRITE_BYTES = 256 << 10
 MAX_DELETED_KEYS = 1024  # Each takes several cache misses.
 
 
-class WriteRequest(msgspec.Struct, array_like=True, gc=False):
+class WriteRequest(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=True):
     """A write for the leader. It is redirected as a whole unless the group owns every key."""
 
     write: Registration | Deletion  # At most MAX_WRITE_BYTES of rows or keys.

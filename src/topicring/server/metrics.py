@@ -11,13 +11,13 @@ from prometheus_client import (
     ProcessCollector,
     generate_latest,
 )
-from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, Metric
+from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, InfoMetricFamily, Metric
 
 from topicring.model.api import QueryStats
 from topicring.model.errors import ERROR_CODES
 from topicring.runtime.overload import LEVEL_COUNT
 from topicring.server.peer import Peer
-from topicring.server.views import describe_ring
+from topicring.server.views import RELEASE_VERSION, describe_ring
 from topicring.transport.network import Traffic
 
 CONTENT_TYPE = "text/plain; version=0.0.4; charset=utf-8"
@@ -177,6 +177,14 @@ class Metrics:
         for kind, expires_at in status.certificate_expiries.items():
             expiries.add_metric([kind], expires_at)
         yield expiries
+        versions = GaugeMetricFamily(
+            "topicring_ring_peers", "Peers in this peer's map.", labels=["protocol_version"]
+        )
+        for version, peer_count in ring.protocol_versions.items():
+            versions.add_metric([version], peer_count)
+        yield versions
+        build = {"version": RELEASE_VERSION, "protocol_version": str(status.peer.version)}
+        yield InfoMetricFamily("topicring_build", "This peer's release.", build)
         faults = GaugeMetricFamily(
             "topicring_fault",
             "1 for each cause that this peer's operator can mend.",

@@ -2,6 +2,7 @@
 
 import os
 import time
+from collections import Counter
 from importlib import metadata
 
 from topicring.balancing.spread import DOMAIN_KINDS, find_critical_domains
@@ -26,7 +27,18 @@ def describe_ring(peer: Peer) -> api.Ring:
     ]
     peers = [member.peer for route in range_map.routes for member in route.record.members]
     domain_counts = {kind: len({getattr(each, kind) for each in peers}) for kind in DOMAIN_KINDS}
-    return api.Ring(ranges, range_map.is_complete, domain_counts)
+    versions = {each.name: each.version for each in peers}
+    version_counts = Counter(versions.values())
+    newest_version = max(version_counts, default=0)
+    return api.Ring(
+        ranges,
+        range_map.is_complete,
+        domain_counts,
+        protocol_versions={str(key): count for key, count in sorted(version_counts.items())},
+        outdated_peers=sorted(
+            name for name, version in versions.items() if version < newest_version
+        ),
+    )
 
 
 def describe_status(peer: Peer, pss_bytes: int | None, mean_fanout: float | None) -> api.Status:

@@ -10,7 +10,7 @@ import msgspec
 
 from topicring.model.errors import OverloadedError, TopicringError, UnavailableError, build_error
 from topicring.runtime.tasks import cancel_tasks
-from topicring.transport.frames import ERROR, REPLY, UndecodableBodyError
+from topicring.transport.frames import ERROR, PROTOCOL_VERSION, REPLY, UndecodableBodyError
 from topicring.transport.method import (
     Method,
     NoReplyError,
@@ -71,6 +71,11 @@ class Dispatcher:
             return
         try:
             request = registration.decode_request(body)
+        except msgspec.ValidationError as error:
+            # A later release may have added a field. The sender can ask another peer.
+            message = f"protocol version {PROTOCOL_VERSION} cannot read this request: {error}"
+            self._send_error(origin, call_id, UnavailableError(message))
+            return
         except Exception as error:
             raise UndecodableBodyError(error) from error
         try:

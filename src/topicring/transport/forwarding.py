@@ -33,7 +33,7 @@ RELAYED_TIMEOUT_FRACTION = 0.9
 Router = Callable[[PeerInfo, bool], PeerInfo | None]
 
 
-class Forward(msgspec.Struct, array_like=True, gc=False):
+class Forward(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=True):
     target: PeerInfo
     method_number: int
     body: bytes

@@ -15,6 +15,7 @@ from typing import Literal
 
 import msgspec
 
+from topicring.model.clocks import LEASE_DURATION, MAX_LEASE_DURATION
 from topicring.model.manifest import Manifest
 from topicring.model.ring import PeerInfo, RingId, generate_id
 from topicring.runtime.environment import Runtime
@@ -61,6 +62,8 @@ class Hello(msgspec.Struct, frozen=True):
     duplicate: PeerInfo | None = None  # The process because of which the dialer is refused.
     padding: bytes = b""
     is_receiver_revoked: bool = False
+    lease_duration: float = LEASE_DURATION
+    max_lease_duration: float = MAX_LEASE_DURATION
 
 
 def describe_revocation(name: str) -> str:
@@ -193,6 +196,10 @@ class Negotiator:
             raise frames.UndecodableBodyError(error) from error
         if hello.min_version > frames.PROTOCOL_VERSION:
             problem = f"needs protocol version {hello.min_version}, not {frames.PROTOCOL_VERSION}"
+        elif hello.lease_duration > MAX_LEASE_DURATION:
+            problem = f"grants leases of {hello.lease_duration} s, over {MAX_LEASE_DURATION} s"
+        elif hello.max_lease_duration < LEASE_DURATION:
+            problem = f"waits {hello.max_lease_duration} s for leases of {LEASE_DURATION} s"
         elif hello.peer.name != name:
             problem = f"uses the name {hello.peer.name!r}, which is not in its certificate"
         elif (institution := hello.peer.institution) != connection.remote_institution:

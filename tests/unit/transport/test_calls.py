@@ -4,6 +4,7 @@ import pytest
 
 from tests.unit.transport.support import BULK_ECHO, ECHO, SLEEP, simulate
 from topicring.model.errors import ForbiddenError, OverloadedError, TopicringError, UnavailableError
+from topicring.replica.messages import SEARCH, SearchRequest
 from topicring.transport.dispatch import MAX_RUNNING_HANDLERS
 from topicring.transport.frames import MAX_BODY_BYTES
 from topicring.transport.link import MAX_PENDING_CALLS
@@ -79,6 +80,18 @@ async def test_invalid_replies_fail_the_call(fabric, a, b):
     assert a.endpoint.is_connected(b.peer)
     with pytest.raises(NoReplyError, match="undecodable body"):
         await a.call(b, Method(9, int, float), 1)
+
+
+@simulate
+async def test_request_with_an_unknown_field_is_refused_and_keeps_the_link(fabric, a, b):
+    class NextSearchRequest(SearchRequest):
+        filter: str = ""
+
+    b.endpoint.register(SEARCH, lambda request, sender: pytest.fail("the filter is ignored"))
+    request = NextSearchRequest(b"", 1, 1.0, b"", b"", 1, 1, 1.0, filter="x")
+    with pytest.raises(UnavailableError, match="cannot read this request"):
+        await a.call(b, SEARCH, request)
+    assert a.endpoint.is_connected(b.peer)
 
 
 @simulate

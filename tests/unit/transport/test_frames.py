@@ -8,6 +8,7 @@ from hypothesis import given
 from hypothesis import strategies as st
 
 from tests.unit.transport.support import ECHO, MANIFEST, limit_memory_growth, simulate, start_node
+from topicring.model.clocks import LEASE_DURATION, MAX_LEASE_DURATION
 from topicring.model.errors import InvalidRequestError
 from topicring.model.ring import PeerInfo
 from topicring.transport import frames
@@ -45,8 +46,8 @@ class RawClient:
         self.is_closed = True
 
 
-def encode_hello(peer, version=frames.PROTOCOL_VERSION):
-    hello = Hello(peer, None, MANIFEST.compute_digest(), 1, "calls", min_version=version)
+def encode_hello(peer, version=frames.PROTOCOL_VERSION, **fields):
+    hello = Hello(peer, None, MANIFEST.compute_digest(), 1, "calls", min_version=version, **fields)
     return HEADER.pack(frames.HELLO, 0, version) + msgspec.msgpack.encode(hello)
 
 
@@ -84,6 +85,17 @@ def test_fuzzed_stream_yields_only_its_own_bytes():
             with contextlib.suppress(ProtocolError):
                 FrameReader(received.append).feed_data(stream)
             assert stream.startswith(b"".join(LENGTH.pack(len(part)) + part for part in received))
+
+
+@simulate
+async def test_peers_link_only_if_each_waits_for_the_leases_of_the_other(fabric, a, b):
+    for fields, is_compatible in (
+        ({"lease_duration": MAX_LEASE_DURATION + 1}, False),
+        ({"max_lease_duration": LEASE_DURATION - 1}, False),
+        ({"lease_duration": 1.0, "max_lease_duration": MAX_LEASE_DURATION + 1}, True),
+    ):
+        await RawClient(a).send_frames(b, [encode_hello(a.peer, **fields)])
+        assert b.endpoint.is_connected(a.peer) == is_compatible
 
 
 @simulate

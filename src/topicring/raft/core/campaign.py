@@ -42,7 +42,7 @@ def build_copyless_vote(
         # A peer that has lost a fork has compared its copy with the candidate's log.
         may_lack_entries=tombstone.winner is None,
         silence=math.inf,
-        lease_horizon=rules.add_drift(timing.lease_duration),
+        lease_horizon=rules.add_drift(timing.max_lease_duration),
         highest_deadline=math.inf,
         wall_time=-math.inf,
     )

@@ -15,7 +15,7 @@ class GroupClocks:
     def __init__(self, local: LocalState, tracker: GroupTracker) -> None:
         self._local = local
         self._tracker = tracker
-        self._timer_duration = rules.add_drift(local.timing.lease_duration)
+        self._timer_duration = rules.add_drift(local.timing.max_lease_duration)
 
     def record_status(self, follower: Progress, status: Status, now: float) -> None:
         follower.clock.record_wall_time(status.wall_time, now)

@@ -101,7 +101,8 @@ class GrantIssuer:
         elif progress.grant is not None and progress.grant.request == request.number:
             return None  # The request stays, and yields a lease once the member has caught up.
         index = rules.get_grant_index(self._local.log.commit_index, self._first_index)
-        progress.grant = Grant(request.number, index, is_caught_up, deadline)
+        duration = self._local.timing.lease_duration
+        progress.grant = Grant(request.number, index, is_caught_up, deadline, duration)
         return progress.grant
 
     def expire_deadlines(self, now: float) -> None:

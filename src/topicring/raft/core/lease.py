@@ -75,7 +75,7 @@ class LeaseHolder:
             self.confirmed_request = grant.request
         if grant.index > self.confirmed_index:
             self.confirmed_index = grant.index
-        expiry = self._request_times.get(grant.request, -math.inf) + self._timing.lease_duration
+        expiry = self._request_times.get(grant.request, -math.inf) + grant.duration
         if grant.is_caught_up and expiry > self.expiry:
             self.expiry, self.deadline = expiry, grant.deadline
             self.released_request = 0

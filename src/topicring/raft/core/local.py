@@ -117,7 +117,8 @@ class LocalState:
 
     def get_lease_horizon(self, now: float) -> float:
         """Return the seconds until every lease that this member confirmed has expired."""
-        return max(self.leader_heard_at + rules.add_drift(self.timing.lease_duration) - now, 0.0)
+        duration = rules.add_drift(self.timing.max_lease_duration)
+        return max(self.leader_heard_at + duration - now, 0.0)
 
     def observe_write_age(self, now: float) -> float:
         """Return a lower bound on the duration of the disk write in progress."""

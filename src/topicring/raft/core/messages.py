@@ -17,6 +17,7 @@ class Grant(msgspec.Struct, frozen=True, array_like=True, gc=False):
     is_caught_up: bool  # The member counts as ready for the lease duration.
     # The wall time at which the lease ends: -inf if there is none, and inf on one host.
     deadline: float
+    duration: float  # The leader's lease duration, which can differ from the member's.
 
     @property
     def is_lease(self) -> bool:

@@ -68,6 +68,11 @@ class Configuration(msgspec.Struct, frozen=True, array_like=True, gc=False):
         return bool(self.settings.old_voter_ids)
 
     @property
+    def version(self) -> int:
+        """The protocol version that every member has. A log command must need no higher one."""
+        return min((member.peer.version for member in self.members), default=0)
+
+    @property
     def is_recovery(self) -> bool:
         recoveries = self.settings.recoveries
         return bool(recoveries) and recoveries[-1].index == self.index

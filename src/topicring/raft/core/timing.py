@@ -2,10 +2,12 @@
 
 from dataclasses import dataclass
 
+from topicring.model.clocks import LEASE_DURATION, MAX_LEASE_DURATION
+
 
 @dataclass(frozen=True)
 class Timing:
-    """The defaults suit round trips up to 165 ms. All peers must use one `lease_duration`."""
+    """The defaults suit round trips up to 165 ms."""
 
     heartbeat_interval: float = 0.5
     # A voter campaigns after 1 to 4/3 times this much silence; later if it has observed delays.
@@ -13,9 +15,8 @@ class Timing:
     # A low-latency group (heartbeats.py) finishes an election so soon that it can start it later.
     low_latency_heartbeat_interval: float = 0.85
     low_latency_election_delay: float = 0.75
-    # Covers the age of a piggybacked grant (2 heartbeats), an election and a new grant. It is
-    # also the longest time for which a crashed member blocks commits.
-    lease_duration: float = 3.5
+    lease_duration: float = LEASE_DURATION
+    max_lease_duration: float = MAX_LEASE_DURATION
     # The silence after which a leader treats a member as unreachable.
     member_timeout: float = 2.5
     # How long the peers of a small group wait for a newer log before a recovery election.
@@ -32,6 +33,11 @@ class Timing:
     deferred_sync_delay: float = 5.0
 
     def __post_init__(self) -> None:
+        if self.lease_duration > self.max_lease_duration:
+            raise ValueError(
+                f"lease_duration must be at most max_lease_duration ({self.max_lease_duration}), "
+                f"got {self.lease_duration}"
+            )
         shortest_timeout = min(self.election_timeout, self.lease_duration, self.member_timeout)
         if not 0 < self.heartbeat_interval < shortest_timeout:
             raise ValueError(

@@ -18,7 +18,7 @@ class Envelope(msgspec.Struct, frozen=True, array_like=True, gc=False):
     stamp: Stamp | None = None
 
 
-class SourceRequest(msgspec.Struct, frozen=True, array_like=True):
+class SourceRequest(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """Asks the leader which member to fetch a snapshot from."""
 
     group_id: GroupId
@@ -38,7 +38,7 @@ class SourceReply(msgspec.Struct, frozen=True, array_like=True):
     size: StateSize
 
 
-class ChunkRequest(msgspec.Struct, frozen=True, array_like=True):
+class ChunkRequest(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     group_id: GroupId
     receiver_id: MemberId
     sender_id: MemberId

@@ -20,7 +20,7 @@ class DiskFailedError(TopicringError):
     """A write or an fsync failed. What the disk holds is unknown until the next `load`."""
 
 
-class Identity(msgspec.Struct, frozen=True, array_like=True):
+class Identity(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """The membership that a stored replica belongs to."""
 
     ring_id: RingId

@@ -16,7 +16,7 @@ class HandoffRefusedError(TopicringError):
     """A step was out of sequence: for example, the target is in another handoff."""
 
 
-class StepRequest(msgspec.Struct, array_like=True):
+class StepRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     group_id: GroupId
     step: TargetStep
     may_relay: bool = True  # A follower passes it to its leader, which the source may not reach.
@@ -27,7 +27,7 @@ class StepReply(msgspec.Struct, array_like=True, tag=1):
     record: RangeRecord | None  # The target's, after the step.
 
 
-class PhaseRequest(msgspec.Struct, array_like=True):
+class PhaseRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     group_id: GroupId
     handoff_id: int
     begin_index: int

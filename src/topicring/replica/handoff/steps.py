@@ -86,7 +86,7 @@ class Incoming(msgspec.Struct, array_like=True):
     stage_count: int = 0
 
 
-class Step(msgspec.Struct, array_like=True):
+class Step(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     handoff_id: int
 
 

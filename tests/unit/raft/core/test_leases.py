@@ -1,9 +1,11 @@
+import dataclasses
 import math
 
 import pytest
 
 from tests.unit.raft.core.group import TIMING, Group
 from topicring.model.ring import MAX_CLOCK_DRIFT
+from topicring.raft.core.lease import LeaseHolder
 from topicring.raft.core.messages import Append, Grant, Status, TimeoutNow
 
 
@@ -12,6 +14,19 @@ def test_commit_waits_for_an_unreachable_lease_holder():
     group.isolate_members(6)
     assert TIMING.lease_duration - 0.1 < group.commit_write() < TIMING.lease_duration + 0.1
     assert group.commit_write() < 0.01
+
+
+def test_lease_lasts_as_long_as_the_leader_granted_it():
+    lease = LeaseHolder(TIMING)
+    lease.add_grant(Grant(lease.refresh_request(10.0), 0, True, math.inf, 1.0), 0)
+    assert lease.is_held(10.9)
+    assert not lease.is_held(11.0)
+
+
+def test_voter_waits_for_the_longest_lease_of_any_release():
+    voter = Group(5).start()[2]
+    voter.local.timing = dataclasses.replace(TIMING, lease_duration=1.0)
+    assert voter.local.get_lease_horizon(voter.local.leader_heard_at) > TIMING.max_lease_duration
 
 
 def test_lease_wait_allows_for_clock_drift():
@@ -65,7 +80,7 @@ def test_grant_of_an_earlier_term_does_not_become_usable_under_a_new_leader():
     group.intercept_messages(lambda _, receiver, m: receiver == 4 and getattr(m, "grant", None))
     group.run_until(lambda: not holder.has_lease)
     lease = holder.local.lease
-    grant = Grant(lease.refresh_request(holder.now), last_index + 1, True, math.inf)
+    grant = Grant(lease.refresh_request(holder.now), last_index + 1, True, math.inf, 3.5)
     lease.add_grant(grant, last_index)
     group[1].transfer_leadership(2)
     group.run_until(lambda: holder.log.last_index > last_index, timeout=0.1)
