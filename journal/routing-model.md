@@ -76,3 +76,17 @@ arrived at the return, and were answered. A link that fails its pings is now res
 125 µs for a query, against 186 µs in 0.3.0, run at the same time. The kernels were 20% faster in the first process too, so part
 of the difference is noise. A busy partner no longer sends a call through the ranking of all members, a proof by whole
 ranges builds no interval set, and a predicted query ranks the ranges once.
+
+A sampled profile of one entry peer (60 processes on one busy machine, 300 predicted queries a second, 5.3 peers contacted,
+0.39% second rounds, 1.2 ms of CPU each; leases without witnesses):
+
+| Part | Share |
+|---|--:|
+| The event loop itself, with its waits and reads | 35% |
+| Encrypting and sending frames | 19% |
+| HTTP, admission and JSON | about 20% |
+| Plan, fan-out, proof and choice of members | 14% |
+| Links and calls | 6% |
+
+Merging the four functions that pass each leased reply along would save an estimated 2%, and was not done. What is left is
+mostly a wake-up and two system calls for each call, so further gains need fewer calls.
