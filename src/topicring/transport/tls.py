@@ -67,6 +67,7 @@ class TlsNetwork:
         self._listen_address = listen_address
         self._servers: list[asyncio.Server] = []
         self._pacer = _HandshakePacer()
+        self._resolver = Resolver()
         self.traffic = Traffic()
         self._connections: weakref.WeakSet[_TlsConnection] = weakref.WeakSet()
 
@@ -86,7 +87,6 @@ class TlsNetwork:
         for connection in self._connections:
             delay = random.SystemRandom().uniform(0, period)
             asyncio.get_running_loop().call_later(delay, connection.close)
-        self._resolver = Resolver()
 
     async def listen(self, create_receiver: ReceiverFactory) -> None:
         if self._listen_address is None:

@@ -69,6 +69,11 @@ async def test_frames_of_all_sizes_round_trip(authority, a, b):
 
 
 @use_real_endpoints
+async def test_peer_is_dialed_by_its_host_name(authority, a, b):
+    assert (await a.identify(f"localhost:{parse_address(b.local.address)[1]}", 30)).peer == b.local
+
+
+@use_real_endpoints
 async def test_failing_callback_is_reported_and_keeps_the_link(authority, a, b):
     failures = []
     asyncio.get_running_loop().set_exception_handler(lambda _, info: failures.append(info))
