@@ -18,6 +18,8 @@ class LeaderLocator:
         self._tried_names: set[str] = set()
         self._unconnectable: set[PeerInfo] = set()
         self._silent_until: dict[str, float] = {}
+        self._leader: PeerInfo | None = None
+        self._failed_host: str | None = None  # Of a leader. Its other peers may share the fault.
 
     def choose_peer(self, record: RangeRecord) -> PeerInfo | None:
         """Return the leader if it has a link, or else the nearest member; None to back off."""
@@ -26,17 +28,25 @@ class LeaderLocator:
         if hint and not self._is_silent(hint, now):
             return hint
         leader = record.get_leader()
+        if leader and self._leader and leader.name != self._leader.name:
+            self._tried_names.intersection_update(self._silent_until)  # Relays may work now.
+        self._leader = leader or self._leader
         if leader and leader.name not in self._tried_names and self._is_usable(leader):
             return leader
         paths, members = self._context.topology.get_paths(record), []
+        host = self._failed_host
+        if host is not None and all(member.peer.host == host for member in record.members):
+            host = None
         for member in paths.linked + paths.relayed:
             if member.peer.name not in self._tried_names:
-                if self._is_usable(member.peer) and record.load.is_healthy(member.id):
+                is_fit = member.peer.host != host and record.load.is_healthy(member.id)
+                if is_fit and self._is_usable(member.peer):
                     return member.peer
                 members.append(member)
 
-        def rank_member(member: Member) -> tuple[bool, bool]:
-            return endpoint.is_suspected(member.peer), not record.load.is_healthy(member.id)
+        def rank_member(member: Member) -> tuple[bool, bool, bool]:
+            is_impaired = not record.load.is_healthy(member.id)
+            return endpoint.is_suspected(member.peer), is_impaired, member.peer.host == host
 
         if members:
             return min(members, key=rank_member).peer
@@ -56,6 +66,8 @@ class LeaderLocator:
             self._unconnectable.add(peer)
             return
         self._unconnectable.clear()
+        if self._leader and not isinstance(error, OverloadedError):
+            self._failed_host = self._failed_host or self._leader.host
         if isinstance(error, NoReplyError):
             self._silent_until[peer.name] = self._context.runtime.get_time() + SILENT_LEADER_DELAY
         elif isinstance(error, OverloadedError):
