@@ -1,0 +1,27 @@
+# Compiling the kernels at the first start
+
+The first start compiled for 30 to 45 s on one core, with one line of output.
+
+| Kernel, with its callees | CPU, s |
+|---|--:|
+| `search_segments` | 11 |
+| `create_columns`, `write_rows`, `order_rows`, `encode_nodes` | 12 |
+| `delete_rows`, `merge_rows`, `read_rows`, `filter_rows` | 8 |
+| Hilbert keys, geometry and landmarks | about 8 |
+
+numba compiles under a global lock, so threads gain nothing. Three subprocesses now fill the cache with the first three
+rows while the peer compiles the fourth. The floor is `search_segments` plus two imports of numba, about 14 s. One run
+took 17.7 s, and 56 s of CPU instead of about 40, because the jobs compile shared callees again. In a fresh checkout on
+an idle 32-core machine, `make install` took 75 s instead of 93, downloads included (one run each).
+
+Each compiler needs a few hundred MiB, so their number follows the free memory, cgroup limits included. Of peers that
+start together, only the one that locks the cache directory starts any. The others compile alone, as before: waiting for
+the lock would let one paused process block every start.
+
+Only reasoned about: shipping a compiled cache, which is specific to the CPU, the Python version and numba's; and
+splitting `search_segments`, whose callees LLVM inlines and optimises again in each caller.
+
+## Python 3.13 and 3.14
+
+With conda-forge's builds, no peer could open a link: their `socket` module lacks `TCP_NOTSENT_LOWAT`. CI had run only the
+storage tests on 3.14. The constant now has a default, and CI runs the transport tests there too.
