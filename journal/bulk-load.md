@@ -142,3 +142,31 @@ the same period. Nothing was measured on 1,000 processes.
 | Written to disk, bytes per row and replica | 542, 549, 529 | 555, 565, 561 |
 | Mean PSS, MiB | 74.1, 74.6, 74.4 | 74.4, 74.5, 74.8 |
 | Mean peak RSS, MiB | 211, 213, 212 | 212, 212, 211 |
+
+## Why segments are not built once and shipped
+
+With warm caches, a member's whole state machine takes 2.1 µs for a row of a load: decoding, deduplication, indexing and
+every merge. In a real group of 20, a row costs each member 9 to 12 µs. A follower's profile is flat: about a quarter
+applies entries, a quarter is the log and checkpoints, a tenth is merges, and the rest is TLS, HTTP and the event loop.
+Shipping segments could thus save a third at most, would send every row at least twice, and would make the in-memory layout part of
+the protocol. It was not built. At 10 µs, 32 cores load 160,000 rows a second into groups of 20. A rate of 400,000 would
+allow 4 µs, which needs smaller groups during the load.
+
+| Change | Before | After |
+|---|--:|--:|
+| The write buffer grows to 2 MiB while nobody searches: µs a row, warm | 2.17, 2.19 | 1.86, 1.73 |
+| A restore builds one segment from each ascending run: µs a row, warm, in separate runs | 1.2 | 0.7 to 1.0 |
+| Segments under 1 MiB use the heap, and so cause no page faults | | Not measured by itself |
+
+`benchmarks/group_costs.py`, with both versions running at once on an oversubscribed machine:
+
+| Per member, 250,000 rows | 0.3.0 | 0.4 |
+|---|---|---|
+| Load, µs a row | 11.8, 10.7, 9.8 | 11.8, 11.1, 9.8 |
+| Restart, s of CPU | 0.72, 0.70, 0.66 | 0.81, 0.88, 0.70 |
+| Join, s of CPU | 0.85, 1.32, 0.80 | 0.70, 0.77, 0.66 |
+
+The gains only pay for 0.4's digests and smaller steps. **A restart did not get cheaper.** We had expected the faster
+restore to carry over, but a third of a restart's CPU is system time, probably page faults. Checkpoints are now staggered, so some members replay a
+longer log, and merge it afterwards. At 0.7 s, 1,000 members need 22 s of 32 cores; the rest of the 77 s that 0.3.0 took is not
+in this path.

@@ -280,3 +280,28 @@ which shrinks at the next append. The peak does not fall.
 
 That change was withdrawn. All logs of a load become idle together, so 841 of 1,000 peers wrote a checkpoint
 within 40 s, and an idle exchange used 11 cores.
+
+## After the safety work of 0.4
+
+Joint consensus, lease deadlines, health and the checks of the log's paths all joined the write path. Figures are ms of
+CPU per write in one group of 20 at 10 writes a second, idle cost included, with both versions running at once on an
+oversubscribed machine.
+
+| | 0.3.0 | 0.4 |
+|---|---|---|
+| One thread writing to both in turn, two windows of 6 s | 18.3, 17.3 | 20.6, 19.1 |
+| Of that: the leader | 3.36, 3.21 | 3.76, 3.70 |
+| A voter that syncs | 1.71, 1.49 | 1.91, 1.82 |
+| A learner | 0.605, 0.569 | 0.682, 0.613 |
+| `benchmarks/group_costs.py`, three runs, with the path checks below | 20.3, 14.6, 13.0 | 22.6, 17.0, 18.3 |
+
+So a write costs 10 to 16% more, and 41% more in one pair of runs. **It was not won back, and the aim of 12 ms is missed.**
+A count of the calls for each write found no single cause. A learner runs about 70 distinct functions, of which about 15
+are new: fork stamps, wall-clock readings, digests and the disk reserve. With cold caches each costs a few µs. The leader
+adds about five calls for each reply. The only change made is that the path checks call `os.stat` directly, which removes
+15 calls on each syncing voter; these runs cannot resolve it.
+
+The floor is still the 38 messages of a write, at about 0.2 ms each. Only reasoned about: holding every write for 15 ms
+would merge 13% of the appends at this rate, and would take the write p99 past 30 ms.
+
+Our first measurement showed twice the cost on learners. It began 3 s after the start, while links were still opening.
