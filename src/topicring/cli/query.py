@@ -1,12 +1,19 @@
 """`topicring query`."""
 
+import csv
+import io
+import json
 import re
+from typing import Any
 
 import click
+import msgspec
 
 from topicring.cli.options import VECTOR_HELP, add_client_options, parse_vector
-from topicring.cli.terminal import format_range, print_json, print_line, print_table
+from topicring.cli.terminal import escape_text, format_range, print_json, print_line, print_table
 from topicring.client.errors import PartialResultError
+from topicring.client.files.spreadsheet import escape_cell
+from topicring.client.queries import Distinct
 from topicring.client.sync_client import Client
 from topicring.model.api import DEFAULT_K, MAX_K, Hit, QueryResponse
 
@@ -20,6 +27,17 @@ MAX_TITLE_LENGTH = 48
 @click.option("--vector", help=VECTOR_HELP)
 @click.option("--like", metavar="ID", help="Use the vector of the descriptor with this id.")
 @click.option("-k", "--k", type=click.IntRange(1, MAX_K), default=DEFAULT_K, help="Result count.")
+@click.option(
+    "--filter",
+    "filters",
+    multiple=True,
+    metavar="JSON|KEY=VALUE",
+    help="Conditions on publisher, source or metadata.NAME. Repeatable; all must hold.",
+)
+@click.option("--distinct", type=click.Choice(["source"]), help="List each source once.")
+@click.option("--max-distance", type=click.FloatRange(0), help="Omit more distant results.")
+@click.option("--after", metavar="DISTANCE,ID", help="Continue after this result.")
+@click.option("--csv", "as_csv", is_flag=True, help="Print CSV that is safe in a spreadsheet.")
 @click.option("--ids", "show_ids", is_flag=True, help="Show each result's id.")
 @add_client_options
 def run_query(
@@ -29,6 +47,11 @@ def run_query(
     vector: str | None,
     like: str | None,
     k: int,
+    filters: tuple[str, ...],
+    distinct: Distinct | None,
+    max_distance: float | None,
+    after: str | None,
+    as_csv: bool,
     show_ids: bool,
 ) -> None:
     """Find the sources nearest to a topic.
@@ -39,7 +62,8 @@ def run_query(
     Examples:
       topicring query v0=0.9,v3=0.4 -k 5 --ids
       topicring query --vector "$(cat vector.json)" --json
-      topicring query --like ID
+      topicring query --like ID --distinct source --csv > similar.csv
+      topicring query v0=0.9 --filter publisher=noaa --filter '{"metadata.year": {"gte": 2015}}'
     """
     for argument in vector_arguments:
         if re.match(r"-[^\d.]", argument):
@@ -47,16 +71,32 @@ def run_query(
     vector_argument = " ".join(vector_arguments)
     if sum(map(bool, (vector_argument, vector, like))) != 1:
         raise click.UsageError("give exactly one of VECTOR, --vector and --like")
+    if as_csv and as_json:
+        raise click.UsageError("give at most one of --csv and --json")
+    conditions, position = _parse_filters(filters), None if after is None else _parse_after(after)
     text = vector_argument or vector
     values = parse_vector(text, client) if text else None
     try:
-        answer = client.query(values, k, like=like, allow_partial=False)
+        answer = client.query(
+            values,
+            k,
+            like=like,
+            filter=conditions or None,
+            distinct=distinct,
+            max_distance=max_distance,
+            after=position,
+            allow_partial=False,
+        )
     except PartialResultError as error:
         answer = error.answer
     if as_json:
         print_json(answer)
+    elif as_csv:
+        click.echo(_format_csv(answer.results).encode(), nl=False)
     else:
         print_answer(answer, show_ids)
+        if show_ids and len(answer.results) == k and not (distinct or answer.partial):
+            print_line(f"Next page: --after {answer.results[-1].distance},{answer.results[-1].id}")
     if answer.partial:
         missing = ", ".join(format_range(entry.start, entry.end) for entry in answer.missing_ranges)
         print_line(
@@ -64,6 +104,68 @@ def run_query(
             is_error=True,
         )
         raise click.exceptions.Exit(PARTIAL_EXIT_CODE)
+
+
+def _parse_filters(texts: tuple[str, ...]) -> dict[str, Any]:
+    conditions: dict[str, Any] = {}
+    for text in texts:
+        parsed = _parse_object(text, "--filter") if _is_object(text) else _parse_equality(text)
+        if repeated := sorted(conditions.keys() & parsed.keys()):
+            raise click.BadParameter(
+                f'{repeated[0]} has two conditions; give one, such as {{"in": [...]}}',
+                param_hint="--filter",
+            )
+        conditions |= parsed
+    return conditions
+
+
+def _parse_equality(text: str) -> dict[str, Any]:
+    """A shell has no types, so `metadata.year=2015` matches the number and the string."""
+    key, separator, value = text.partition("=")
+    if not separator or key.endswith(("<", ">", "!")):
+        raise click.BadParameter(
+            f'must be KEY=VALUE, or JSON such as {{"metadata.year": {{"gte": 2015}}}}, '
+            f"got {text!r}",
+            param_hint="--filter",
+        )
+    try:
+        return {key: {"in": [value, msgspec.json.decode(value, type=int | float | bool)]}}
+    except (msgspec.DecodeError, UnicodeError):
+        return {key: value}
+
+
+def _parse_after(text: str) -> dict[str, Any]:
+    if _is_object(text):
+        return _parse_object(text, "--after")
+    try:
+        distance, descriptor_id = text.split(",")
+        return {"distance": float(distance), "id": descriptor_id.strip()}
+    except ValueError:
+        message = f"must be DISTANCE,ID, got {text!r}"
+        raise click.BadParameter(message, param_hint="--after") from None
+
+
+def _is_object(text: str) -> bool:
+    return text.lstrip().startswith("{")
+
+
+def _parse_object(text: str, option: str) -> dict[str, Any]:
+    try:
+        return msgspec.json.decode(text, type=dict[str, Any])
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise click.BadParameter(f"{error}, in {text[:200]!r}", param_hint=option) from None
+
+
+def _format_csv(hits: list[Hit]) -> str:
+    """An id, a publisher and a JSON object never start with a formula character."""
+    output = io.StringIO("distance,id,publisher,source,title,metadata\n")
+    output.seek(0, io.SEEK_END)
+    writer = csv.writer(output, quoting=csv.QUOTE_NONNUMERIC, lineterminator="\n")
+    for hit in hits:
+        title = escape_text(str(hit.metadata.get("title") or ""))
+        cells = escape_cell(hit.source), title and escape_cell(title), json.dumps(hit.metadata)
+        writer.writerow((hit.distance, hit.id, hit.publisher, *cells))
+    return output.getvalue()
 
 
 def print_answer(answer: QueryResponse, show_ids: bool = False) -> None:

@@ -1,7 +1,5 @@
 """The single-request operations of the API, as procedures that both clients run."""
 
-import sys
-import warnings
 from collections.abc import Iterator
 from typing import TypeVar
 from urllib.parse import urlencode
@@ -13,10 +11,8 @@ from topicring.client.encoding import (
     Metadata,
     Vector,
     convert_descriptor,
-    convert_vector,
     encode_body,
 )
-from topicring.client.errors import PartialResultError, PartialResultWarning
 from topicring.client.retry import Call, Session
 from topicring.client.settlement import Item, record_unknown_write, settle_items
 from topicring.model import api
@@ -41,35 +37,6 @@ class EncodedPage(msgspec.Struct):
             yield from map(msgspec.json.Decoder(api.Descriptor).decode, self.descriptors)
         except (msgspec.DecodeError, UnicodeDecodeError) as error:
             raise TopicringError(f"a page has an invalid descriptor: {error}") from None
-
-
-def query_nearest(
-    session: Session,
-    vector: Vector | None,
-    like: str | None,
-    k: int,
-    explain: bool,
-    timeout: float | None,
-) -> Procedure[api.QueryResponse]:
-    values = None if vector is None else convert_vector(vector)
-    body = encode_body(api.QueryRequest(values, like, k, explain))
-    call = Call(session, timeout)
-    answer = yield from call.send_request("POST", "/v1/query", body, api.QueryResponse)
-    if answer.partial:  # It may be this peer that is partitioned, rather than the ranges.
-        call.avoid_peer()
-    return answer
-
-
-def check_answer(answer: api.QueryResponse, allow_partial: bool) -> api.QueryResponse:
-    if answer.partial:
-        error = PartialResultError(answer)
-        if not allow_partial:
-            raise error
-        # `warnings.warn` would show only the first partial answer of each line that queries.
-        caller = sys._getframe(2)
-        location = caller.f_code.co_filename, caller.f_lineno, caller.f_globals.get("__name__", "")
-        warnings.warn_explicit(str(error), PartialResultWarning, *location)
-    return answer
 
 
 def register_descriptor(

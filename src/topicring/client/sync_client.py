@@ -6,7 +6,7 @@ from collections.abc import Iterable, Iterator
 from ssl import SSLContext
 from typing import Self, TypeVar, cast
 
-from topicring.client import bulk, procedures, settlement
+from topicring.client import bulk, procedures, queries, settlement
 from topicring.client.effects import HttpRequest, Procedure, Reply
 from topicring.client.encoding import Metadata, Vector
 from topicring.client.retry import Session
@@ -59,17 +59,45 @@ class Client:
         k: int = api.DEFAULT_K,
         *,
         like: str | None = None,
+        filter: queries.Filter | None = None,
+        distinct: queries.Distinct | None = None,
+        max_distance: float | None = None,
+        after: queries.After | None = None,
         allow_partial: bool = True,
         explain: bool = False,
         timeout: float | None = None,
     ) -> api.QueryResponse:
         """Return the `k` descriptors nearest to `vector`, or to the descriptor with id `like`.
 
+        `filter`, `distinct` and `max_distance` restrict which descriptors qualify, and `after`
+        takes the last hit of the previous page. See docs/http-api.md#query-options.
+
         A partial answer emits PartialResultWarning; with `allow_partial=False` it raises
         PartialResultError. `explain` fills `stats.searched_ranges`.
         """
-        procedure = procedures.query_nearest(self._session, vector, like, k, explain, timeout)
-        return procedures.check_answer(self._run_procedure(procedure), allow_partial)
+        request = queries.build_request(k, explain, filter, distinct, max_distance, after)
+        procedure = queries.query_nearest(self._session, vector, like, request, timeout)
+        answer = self._run_procedure(procedure)
+        queries.check_answers([answer], allow_partial)
+        return answer
+
+    def query_many(
+        self,
+        vectors: Iterable[Vector],
+        k: int = api.DEFAULT_K,
+        *,
+        filter: queries.Filter | None = None,
+        distinct: queries.Distinct | None = None,
+        max_distance: float | None = None,
+        allow_partial: bool = True,
+        explain: bool = False,
+        timeout: float | None = None,
+    ) -> list[api.QueryResponse]:
+        """Like `query` for each row of a matrix of any length, in batches."""
+        request = queries.build_request(k, explain, filter, distinct, max_distance)
+        answers = self._run_procedure(queries.query_many(self._session, vectors, request, timeout))
+        queries.check_answers(answers, allow_partial)
+        return answers
 
     def register(
         self,

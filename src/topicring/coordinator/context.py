@@ -27,6 +27,8 @@ IMMEDIATE_RETRY_COUNT = 3
 # On a local network, shorter delays are the jitter of the scheduler.
 MIN_SEARCH_HEDGE_DELAY = 0.01
 MIN_SCAN_HEDGE_DELAY = 0.2
+# A hedge repeats the work, which for a filter may be to index a field.
+MIN_SELECTION_HEDGE_DELAY = 0.06
 MIN_BACKOFF = 0.01
 MAX_BACKOFF = 0.32
 REFRESH_TIMEOUT = 1.0
@@ -61,6 +63,8 @@ class CoordinatorContext:
         )
         self.search_hedge_delay = HedgeDelay(MIN_SEARCH_HEDGE_DELAY)
         self.large_search_hedge_delay = HedgeDelay(MIN_SEARCH_HEDGE_DELAY)
+        self.selection_hedge_delay = HedgeDelay(MIN_SELECTION_HEDGE_DELAY)
+        self.batch_hedge_delay = HedgeDelay(MIN_SCAN_HEDGE_DELAY)
         self.scan_hedge_delay = HedgeDelay(MIN_SCAN_HEDGE_DELAY)
         self.retry_budget = RetryBudget(runtime.get_time())
         self.breakers = BreakerTable(self.range_map)

@@ -13,6 +13,7 @@ from topicring.coordinator.publishers import count_descriptors
 from topicring.coordinator.quotas import QuotaEnforcer
 from topicring.coordinator.scan import run_scan
 from topicring.coordinator.search import QueryAnswer, run_search
+from topicring.coordinator.selection import BatchSearch
 from topicring.coordinator.writes import (
     AbandonmentCheck,
     RowResult,
@@ -25,6 +26,7 @@ from topicring.gossip.gossip import Gossip
 from topicring.model.batch import DescriptorBatch
 from topicring.model.errors import TopicringError
 from topicring.model.manifest import Manifest
+from topicring.model.query import Query
 from topicring.model.read_policy import DEFAULT_READ_POLICY, ReadPolicy
 from topicring.replica.messages import ScanRequest
 from topicring.runtime.environment import Runtime
@@ -67,6 +69,12 @@ class Coordinator:
     ) -> QueryAnswer:
         """Return the top `k` for the canonical `vector`. UnavailableError if no range answers."""
         return await run_search(self._context, bytes(vector), k, timeout)
+
+    async def query_many(
+        self, queries: Sequence[Query], timeout: float
+    ) -> list[QueryAnswer | TopicringError]:
+        """Return the result of each query, in order. Only this method applies options."""
+        return await BatchSearch(self._context, queries, timeout).run()
 
     async def register(
         self,

@@ -19,7 +19,15 @@ from topicring.curve.interval import Interval
 from topicring.model.clocks import LeaseMode
 from topicring.model.errors import OverloadedError, TopicringError
 from topicring.model.ring import PeerInfo, RangeRecord
-from topicring.replica.messages import Redirect, ScanReply, ScanRequest, SearchReply, SearchRequest
+from topicring.replica.messages import (
+    Redirect,
+    ScanReply,
+    ScanRequest,
+    SearchReply,
+    SearchRequest,
+    SelectReply,
+    SelectRequest,
+)
 from topicring.routing.hedging import HedgeDelay
 from topicring.transport.method import Method
 
@@ -30,8 +38,8 @@ MAX_UNANSWERED_RANGES = 8
 MIN_CALL_TIMEOUT = 1.0
 TIMER_RESOLUTION = 0.001
 
-Request = TypeVar("Request", bound=SearchRequest | ScanRequest)
-Reply = TypeVar("Reply", bound=SearchReply | ScanReply)
+Request = TypeVar("Request", bound=SearchRequest | SelectRequest | ScanRequest)
+Reply = TypeVar("Reply", bound=SearchReply | SelectReply | ScanReply)
 
 
 class ReadPlan(Protocol[Request, Reply]):

@@ -1,20 +1,19 @@
 """Independent jobs that together put the table's slowest kernels into numba's cache.
 
-`python -m topicring.index.compilation INDEX...` runs them. Each takes about a quarter of the first
-start's compilation. A kernel that no job covers is compiled by `warm_up_kernels`.
+`python -m topicring.index.compilation INDEX...` runs them. A kernel that no job covers is compiled
+by `warm_up_kernels`.
 """
 
 import math
 import sys
-from collections import deque
 
 import numpy as np
 
-from topicring.curve.interval import KEY_BYTES
 from topicring.index import rows
+from topicring.index.field_index import warm_up_field_index
 from topicring.index.search import create_searcher, search_segments
-from topicring.index.segment import BatchColumns, Segment, list_columns
-from topicring.model.batch import DescriptorBatch
+from topicring.index.segment import Segment, list_columns
+from topicring.index.view import warm_up_view
 
 _DIMENSIONS = 2
 
@@ -22,11 +21,6 @@ _DIMENSIONS = 2
 def _compile_search() -> None:
     searcher = create_searcher(list_columns([]), False)
     search_segments(searcher, bytes(4 * _DIMENSIONS), 1, math.inf, b"", b"")
-
-
-def _compile_building() -> None:
-    batch = DescriptorBatch(_DIMENSIONS, bytes(KEY_BYTES), bytes(4 * _DIMENSIONS), bytes(8), b"")
-    Segment.from_parts(deque([BatchColumns.view_batch(batch)]), (0.0, 1.0))
 
 
 def _compile_row_operations() -> None:
@@ -37,7 +31,7 @@ def _compile_row_operations() -> None:
     segment.read_rows(rows.filter_rows(columns, (0, 1), 1, 1, b"", b""))
 
 
-JOBS = (_compile_search, _compile_building, _compile_row_operations)
+JOBS = (warm_up_view, _compile_search, warm_up_field_index, _compile_row_operations)
 
 if __name__ == "__main__":
     for argument in sys.argv[1:]:

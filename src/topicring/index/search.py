@@ -5,11 +5,13 @@ and only the remaining *candidates* are compared by their exact distance.
 """
 
 import heapq
+from collections.abc import Callable
 from typing import Any
 
 import numpy as np
 from numba import from_dtype, types
 from numba.experimental import structref
+from numba.extending import overload_method
 from numpy.typing import NDArray
 
 from topicring.curve.jit import compile_kernel
@@ -67,6 +69,7 @@ class Searcher(structref.StructRefProxy):  # type: ignore[misc]
     coefficients: NDArray[np.float32]
     scores: NDArray[np.float32]
     candidates: Rows
+    check_candidates: Callable[[Columns, tuple[int, int], int], None]  # See `overload_method`.
 
 
 @structref.register
@@ -75,26 +78,31 @@ class _SearcherType(types.StructRef):  # type: ignore[misc]
 
 
 structref.define_boxing(_SearcherType, Searcher)
-_SEARCHER_TYPE = _SearcherType(
-    [
-        ("segments", types.ListType(COLUMNS_TYPE)),
-        ("is_cosine", types.boolean),
-        ("query", types.float64[::1]),
-        ("heap", from_dtype(HIT_DTYPE)[::1]),
-        ("block_distances", types.float64[::1]),
-        ("square_offsets", types.float64[::1]),
-        ("scales", types.float64[::1]),
-        ("coefficients", types.float32[::1]),
-        ("scores", types.float32[::1]),
-        ("candidates", types.int64[::1]),
-    ]
-)
+SEARCHER_FIELDS = [
+    ("segments", types.ListType(COLUMNS_TYPE)),
+    ("is_cosine", types.boolean),
+    ("query", types.float64[::1]),
+    ("heap", from_dtype(HIT_DTYPE)[::1]),
+    ("block_distances", types.float64[::1]),
+    ("square_offsets", types.float64[::1]),
+    ("scales", types.float64[::1]),
+    ("coefficients", types.float32[::1]),
+    ("scores", types.float32[::1]),
+    ("candidates", types.int64[::1]),
+]
+_SEARCHER_TYPE = _SearcherType(SEARCHER_FIELDS)
 
 
 @compile_kernel()
 def create_searcher(segments: list[Columns], is_cosine: bool) -> Searcher:
     searcher: Searcher = structref.new(_SEARCHER_TYPE)
     searcher.segments = segments
+    allocate_scratch(searcher, is_cosine)
+    return searcher
+
+
+@compile_kernel()
+def allocate_scratch(searcher: Searcher, is_cosine: bool) -> None:
     searcher.is_cosine = is_cosine
     searcher.block_distances = np.empty(BRANCH_BLOCKS, np.float64)
     searcher.square_offsets = np.empty(BRANCH_BLOCKS, np.float64)
@@ -102,7 +110,6 @@ def create_searcher(segments: list[Columns], is_cosine: bool) -> Searcher:
     searcher.coefficients = np.zeros(2 * MAX_DIMENSIONS * BRANCH_BLOCKS, np.float32)
     searcher.scores = np.empty(BLOCK_ROWS, np.float32)
     searcher.candidates = np.empty(_CANDIDATE_BATCH_SIZE + BLOCK_ROWS, np.int64)
-    return searcher
 
 
 @compile_kernel()
@@ -117,7 +124,7 @@ def search_segments(
     for segment, columns in enumerate(segments):
         reset_heap(heap, hits[-1].distance if len(hits) == k else radius, segment)
         span = find_boundary_row(columns, start), find_boundary_row(columns, end)
-        _search_segment(searcher, columns, span)
+        search_segment(searcher, columns, span)
         hit_count = sort_heap(heap)
         if hit_count:
             hits = merge_hits(segments, hits, heap[:hit_count], k)
@@ -136,7 +143,7 @@ def _can_improve(
 
 
 @compile_kernel()
-def _search_segment(searcher: Searcher, columns: Columns, span: tuple[int, int]) -> None:
+def search_segment(searcher: Searcher, columns: Columns, span: tuple[int, int]) -> None:
     heap, spans = searcher.heap, columns.row_spans
     distances = np.empty(columns.branch_count, np.float64)
     compute_box_distances(
@@ -188,10 +195,10 @@ def _search_branch(
         )
         count = filter_block(codes, block, coefficients, limit, scores, candidates, count)
         if count >= _CANDIDATE_BATCH_SIZE:
-            _check_candidates(searcher, columns, span, count)
+            searcher.check_candidates(columns, span, count)
             count = 0
     if count:
-        _check_candidates(searcher, columns, span, count)
+        searcher.check_candidates(columns, span, count)
 
 
 @compile_kernel(forceinline=True)
@@ -213,6 +220,14 @@ def _prefetch_blocks(
                 for index in range(0, BLOCK_ROWS, CACHE_LINE_BYTES // 4):
                     total += codes[first_block + sibling, np.uint64(word * BLOCK_ROWS + index)]
     return total
+
+
+@overload_method(_SearcherType, "check_candidates", jit_options={"forceinline": True})  # type: ignore[untyped-decorator]
+def _overload_check(searcher: Any, columns: Any, span: Any, candidate_count: Any) -> Any:
+    def check_candidates(searcher: Any, columns: Any, span: Any, candidate_count: Any) -> None:
+        _check_candidates(searcher, columns, span, candidate_count)
+
+    return check_candidates
 
 
 @compile_kernel(forceinline=True)

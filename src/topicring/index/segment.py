@@ -65,6 +65,7 @@ class Segment:
         "_record_bytes",
         "columns",
         "dimensions",
+        "field_indexes",
         "payload_bytes",
         "states",
     )
@@ -74,6 +75,7 @@ class Segment:
         offsets = compute_column_offsets(row_count, dimensions, payload_bytes)
         memory = allocate_memory(offsets.item(-1), offsets.item(-2), is_temporary=True)
         self.dimensions = dimensions
+        self.field_indexes: dict[object, Any] = {}  # See `index.field_index`.
         self.payload_bytes = payload_bytes  # Uncompressed, deleted rows included.
         self.states: Bytes = np.zeros(row_count, np.uint8)
         self._live_count = np.array([row_count], np.int64)

@@ -22,6 +22,7 @@ from topicring.index.compaction import (
     choose_sources,
 )
 from topicring.index.distance import is_any_within
+from topicring.index.field_index import warm_up_field_index
 from topicring.index.keys import ABSENT_ROW, find_rows
 from topicring.index.publishers import count_publishers
 from topicring.index.rows import (
@@ -33,10 +34,12 @@ from topicring.index.rows import (
 )
 from topicring.index.search import create_searcher, search_segments
 from topicring.index.segment import BatchColumns, Segment, count_fixed_bytes, list_columns
+from topicring.index.view import Selection, TableView, warm_up_view
 from topicring.model.batch import DescriptorBatch, build_batch
 from topicring.model.descriptor import encode_payload_prefix, encode_source_field
 from topicring.model.keys import are_keys_ascending, count_keys, sort_unique_keys
 from topicring.model.manifest import Manifest
+from topicring.model.query import Query
 from topicring.model.vectors import Vectors
 
 CAPTURE_BATCH_BYTES = 1 << 20
@@ -44,7 +47,7 @@ MAX_SEARCH_HITS = 1 << 20  # Bounds the memory of one search.
 # A flush itself merges segments below this size: that costs less than a switch of threads.
 _INLINE_MERGE_ROWS = 128
 
-_HITS_DECODER = msgspec.msgpack.Decoder(list[tuple[float, bytes, bytes]])
+HITS_DECODER = msgspec.msgpack.Decoder(list[tuple[float, bytes, bytes]])
 
 
 class DescriptorTable:
@@ -157,7 +160,7 @@ class DescriptorTable:
         encoded_hits = self._search_segments(
             self._searcher, vector, k, radius, interval.start, interval.end
         )
-        hits = [] if encoded_hits is None else _HITS_DECODER.decode(encoded_hits)
+        hits = [] if encoded_hits is None else HITS_DECODER.decode(encoded_hits)
         final_radius = hits[-1][0] if len(hits) == k else radius
         if self._buffer.rows and self._is_any_within(
             vector, self._buffer.vector_data, final_radius, self._is_cosine
@@ -165,6 +168,23 @@ class DescriptorTable:
             self._flush_buffer()
             return self.search(vector, k, final_radius, interval)
         return hits
+
+    def try_search(self, query: Query, interval: Interval, max_work: int) -> Selection | None:
+        """Like `search`, with options. Return None if that takes more than `max_work`."""
+        if self._buffer.batches:
+            self._flush_buffer()
+        selection = self._create_view(is_frozen=False).try_search(query, interval, max_work)
+        if selection and self.is_any_within(
+            query.vector, self._buffer.vector_data, selection.radius
+        ):
+            self._flush_buffer()
+            return self.try_search(query, interval, max_work)
+        return selection
+
+    def freeze_view(self) -> TableView:
+        """Capture the rows now. Any thread may then search them."""
+        self._flush_buffer()
+        return self._create_view(is_frozen=True)
 
     def is_any_within(self, vector: bytes, vector_data: bytes, radius: float) -> bool:
         """Return whether `search` would report a distance <= `radius` for any of `vector_data`."""
@@ -309,6 +329,12 @@ class DescriptorTable:
         self._compaction = None
         self._set_segments(compaction.replace_sources(self._segments))
 
+    def _create_view(self, *, is_frozen: bool) -> TableView:
+        self._unsearched_bytes = 0
+        return TableView(
+            self._segments, self._columns, self._dimensions, self._is_cosine, is_frozen=is_frozen
+        )
+
     def _flush_buffer(self) -> None:
         if batches := self._buffer.list_contents():
             batch = self._merge_batches(batches, sum(map(len, batches)))
@@ -387,6 +413,8 @@ def warm_up_kernels(manifest: Manifest) -> None:
     table = DescriptorTable.from_segments(manifest, [batch.take([0]).encode()])
     table._merge_segments(table._segments)
     table.search(vector, 1, math.inf, KEY_SPACE)
+    warm_up_view()
+    warm_up_field_index()
     table.get_rows(batch.key_data)
     table.scan(KEY_SPACE, 1)
     table.compute_checksum(KEY_SPACE)

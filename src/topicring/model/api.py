@@ -4,7 +4,7 @@ Requests refuse unknown fields. Responses ignore them, so an old client reads a 
 The docstrings become the descriptions in /openapi.json.
 """
 
-from typing import Annotated, Any
+from typing import Annotated, Any, Literal
 
 from msgspec import Meta, Struct, convert
 from msgspec.structs import asdict
@@ -14,6 +14,9 @@ from topicring.model.manifest import Manifest
 DEFAULT_K = 20
 MAX_K = 1_000
 MAX_BATCH_SIZE = 10_000
+MAX_BATCH_QUERIES = 1_000
+MAX_BATCH_HITS = 100_000  # The sum of k.
+MAX_QUERY_BATCH_BYTES = 4 << 20
 DEFAULT_PAGE_SIZE = 1_000
 MAX_PAGE_SIZE = 10_000
 MAX_BODY_BYTES = 32 << 20
@@ -25,6 +28,35 @@ DEFAULT_WRITE_TIMEOUT = 15.0
 MAX_TIMEOUT = 300.0
 
 
+Conditions = dict[str, Any]
+_VALUE_SCHEMA = {"type": ["string", "number", "boolean"]}
+_OPERATORS_SCHEMA = {
+    "type": "object",
+    "properties": {
+        **{name: {"type": "array", "items": _VALUE_SCHEMA} for name in ("in", "not_in")},
+        **{name: {"type": ["string", "number"]} for name in ("gt", "gte", "lt", "lte")},
+        "prefix": {"type": "string"},
+    },
+    "minProperties": 1,
+    "additionalProperties": False,
+}
+# Only a description: `model.filters` validates, so that its errors can name the condition.
+_FILTER_SCHEMA = Meta(
+    description="Conditions that must all hold. A plain value means equality.",
+    extra_json_schema={
+        "propertyNames": {"pattern": r"^(publisher$|source$|metadata\.)"},
+        "additionalProperties": {"anyOf": [_VALUE_SCHEMA, _OPERATORS_SCHEMA]},
+    },
+)
+
+
+class Position(Struct, forbid_unknown_fields=True, gc=False):
+    """The `distance` and `id` of the previous page's last result."""
+
+    distance: Annotated[float, Meta(ge=0)]
+    id: str
+
+
 class QueryRequest(Struct, forbid_unknown_fields=True, omit_defaults=True, gc=False):
     """Has either `vector`, or in `like` the id of the descriptor whose vector to use."""
 
@@ -32,6 +64,19 @@ class QueryRequest(Struct, forbid_unknown_fields=True, omit_defaults=True, gc=Fa
     like: str | None = None
     k: Annotated[int, Meta(ge=1, le=MAX_K)] = DEFAULT_K
     explain: bool = False
+    filter: Annotated[Conditions, _FILTER_SCHEMA] | None = None
+    distinct: Literal["source"] | None = None
+    max_distance: Annotated[float, Meta(ge=0)] | None = None
+    after: Position | None = None
+
+    def has_options(self) -> bool:
+        return bool(self.filter or self.distinct or self.after) or self.max_distance is not None
+
+
+class BatchQueryRequest(Struct, forbid_unknown_fields=True):
+    """Up to 1,000 queries, whose k total at most 100,000."""
+
+    queries: list[QueryRequest]
 
 
 class RegisterRequest(Struct, forbid_unknown_fields=True, omit_defaults=True, gc=False):
@@ -91,6 +136,25 @@ class QueryResponse(Struct, frozen=True):
     partial: bool
     missing_ranges: list[KeyRange]
     stats: QueryStats
+
+
+class BatchQueryResponse(Struct, frozen=True):
+    """A QueryResponse or an ErrorResponse for each query, in request order."""
+
+    # msgspec has no unions of untagged structs.
+    answers: list[
+        Annotated[
+            Any,
+            Meta(
+                extra_json_schema={
+                    "oneOf": [
+                        {"$ref": "#/components/schemas/QueryResponse"},
+                        {"$ref": "#/components/schemas/ErrorResponse"},
+                    ]
+                }
+            ),
+        ]
+    ]
 
 
 class RegisterResponse(Struct, frozen=True):

@@ -11,6 +11,8 @@ import msgspec
 
 from topicring.curve.interval import Interval
 from topicring.model.clocks import ClockReading
+from topicring.model.filters import Filter
+from topicring.model.query import Query
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord
 from topicring.transport.method import Method
 
@@ -52,6 +54,24 @@ class SearchRequest(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fi
 class SearchReply(msgspec.Struct, array_like=True, tag=1, gc=False):
     interval: Interval | None  # The requested keys that `hits` is exact for; None means all.
     hits: list[RawHit]  # Ascending.
+    records: tuple[RangeRecord, ...] = ()  # Set if the coordinator's record is outdated.
+    lease: LeaseClaim | None = None
+
+
+class SelectRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
+    """Any number of queries, with or without options."""
+
+    interval: Interval
+    queries: list[tuple[Query, int]]  # Each has a key of `filters` in place of its own filter.
+    filters: dict[int, Filter]
+    version: tuple[int, int]  # The `version[:2]` of the record that the coordinator routed by.
+    timeout: float
+    is_quorum_read: bool = False
+
+
+class SelectReply(msgspec.Struct, array_like=True, tag=1):
+    interval: Interval  # The requested keys that `hits` is exact for.
+    hits: list[bytes]  # For each of the first one or more queries, an encoded list of RawHit.
     records: tuple[RangeRecord, ...] = ()  # Set if the coordinator's record is outdated.
     lease: LeaseClaim | None = None
 
@@ -157,6 +177,9 @@ WriteResult = WriteReply | DeadlinePassed | Redirect
 
 SEARCH: Method[SearchRequest, SearchReply | Redirect] = Method(
     20, SearchRequest, SearchReply | Redirect, may_forward=True
+)
+SELECT: Method[SelectRequest, SelectReply | Redirect] = Method(
+    36, SelectRequest, SelectReply | Redirect, may_forward=True
 )
 SCAN: Method[ScanRequest, ScanReply | Redirect] = Method(
     21, ScanRequest, ScanReply | Redirect, may_forward=True

@@ -9,7 +9,7 @@ commands are applied or known to be uncommitted.
 import asyncio
 import math
 from collections.abc import Awaitable, Callable, Collection
-from typing import TypeVar
+from typing import Protocol, TypeVar
 
 import numpy as np
 
@@ -27,8 +27,8 @@ from topicring.replica.messages import (
     Redirect,
     ScanReply,
     ScanRequest,
-    SearchReply,
     SearchRequest,
+    SelectRequest,
 )
 from topicring.replica.replica import Replica
 from topicring.replica.state import RangeState, remove_edge
@@ -39,8 +39,13 @@ _MAX_UNSORTED_KEYS = 16
 # With less time to its deadline, a lease would probably fail the coordinator's check.
 MIN_LEASE_REMAINING = 0.1
 
-Request = TypeVar("Request", SearchRequest, ScanRequest)
-Reply = TypeVar("Reply", bound=SearchReply | ScanReply | Redirect)
+
+class Leased(Protocol):
+    lease: LeaseClaim | None
+
+
+Request = TypeVar("Request", SearchRequest, SelectRequest, ScanRequest)
+Reply = TypeVar("Reply", bound=Leased | Redirect)
 Pending = Collection[DecodedCommand]
 # Answers from the applied state, or returns None if a pending command could change the answer.
 ReadAttempt = Callable[[Replica, Request, Pending], Reply | None]
@@ -133,15 +138,24 @@ def search_table(
 ) -> list[RawHit] | None:
     hits = state.table.search(request.vector, request.k, request.radius, interval)
     radius = hits[-1][0] if len(hits) == request.k else request.radius
+    if pending and may_change_hits(state, pending, request.vector, hits, radius):
+        return None
+    return hits
+
+
+def may_change_hits(
+    state: RangeState, pending: Pending, vector: bytes, hits: list[RawHit], radius: float
+) -> bool:
+    """Valid with any options: a change of metadata is a registration at the row's own vector."""
     for command in pending:
         if not isinstance(command, Write):
             continue
         if command.rows is None:
             if hits and _may_delete_hit(command, hits):
-                return None
-        elif state.table.is_any_within(request.vector, command.rows.vector_data, radius):
-            return None
-    return hits
+                return True
+        elif state.table.is_any_within(vector, command.rows.vector_data, radius):
+            return True
+    return False
 
 
 def _may_delete_hit(deletion: Write, hits: list[RawHit]) -> bool:

@@ -15,6 +15,7 @@ from topicring.replica.messages import (
     READ_CLOCK,
     SCAN,
     SEARCH,
+    SELECT,
     WRITE,
     Landmarks,
     Redirect,
@@ -22,6 +23,8 @@ from topicring.replica.messages import (
     ScanRequest,
     SearchReply,
     SearchRequest,
+    SelectReply,
+    SelectRequest,
     WriteRequest,
     WriteResult,
 )
@@ -34,6 +37,7 @@ from topicring.replica.reads import (
     search_table,
 )
 from topicring.replica.replica import Replica
+from topicring.replica.selection import SelectionService
 from topicring.replica.space import REPORT_LOW_SPACE
 from topicring.replica.writes import commit_write, relay_write, validate_write
 from topicring.transport.method import Sender
@@ -47,7 +51,9 @@ class ReplicaService:
         self._overload = context.endpoint.overload
         self._counters = context.counters
         self._landmark_builder = LandmarkBuilder(context)
+        self._selections = SelectionService(context)
         context.endpoint.register(SEARCH, self._handle_search)
+        context.endpoint.register(SELECT, self._handle_selection)
         context.endpoint.register(SCAN, self._handle_scan)
         context.endpoint.register(READ_CLOCK, lambda *_: self.read_clock())
         context.endpoint.register(WRITE, self._handle_write)
@@ -104,6 +110,17 @@ class ReplicaService:
         if is_partial or (request.generation, request.configuration_index) < version:
             return SearchReply(interval, hits, self._range_map.get_records(request.interval))
         return SearchReply(None, hits)
+
+    def _handle_selection(
+        self, request: SelectRequest, _: Sender
+    ) -> SelectReply | Redirect | Awaitable[SelectReply | Redirect]:
+        replica = self.replica
+        if replica is None:
+            return self._redirect_to_owners(request.interval)
+        self._overload.admit_remote_read()
+        self._counters.search_count += len(request.queries)
+        replica.search_meter.event_count += 1  # The balancer follows calls, not one batch's burst.
+        return self._selections.select_hits(replica, request)
 
     def _handle_scan(
         self, request: ScanRequest, _: Sender

@@ -94,8 +94,9 @@ class Metrics:
     def record_item_error(self, code: str) -> None:
         self._item_errors.labels(code).inc()
 
-    def record_query(self, stats: QueryStats, is_partial: bool) -> None:
-        self._buffered_queries.append((stats.peers_contacted, stats.rounds))
+    def record_query(self, stats: QueryStats | None, is_partial: bool) -> None:
+        if stats is not None:
+            self._buffered_queries.append((stats.peers_contacted, stats.rounds))
         if is_partial:
             self._partial_answers.inc()
 

@@ -6,11 +6,12 @@ import pickle
 
 import pytest
 
-from topicring.client import bulk, procedures
+from topicring.client import bulk, procedures, queries
 from topicring.client.effects import HttpRequest, HttpResponse, TransportFailure
 from topicring.client.errors import BulkWriteError
 from topicring.client.retry import Session
 from topicring.model import errors
+from topicring.model.api import QueryRequest
 from topicring.model.errors import InvalidRequestError
 
 URLS = ["https://a.test", "https://b.test"]
@@ -123,7 +124,7 @@ def test_query_after_a_partial_answer_goes_to_another_peer():
     answer = {"results": [], "partial": True, "missing_ranges": [], "stats": stats}
     shell = ScriptedShell(HttpResponse(200, json.dumps(answer).encode()))
     for _ in URLS:
-        shell.run_procedure(procedures.query_nearest(shell.session, [1], None, 1, False, None))
+        shell.run_procedure(queries.query_nearest(shell.session, [1], None, QueryRequest(), None))
     assert [request.url for request in shell.requests] == URLS
 
 

@@ -61,8 +61,8 @@ def build_openapi(operations: Iterable[Operation]) -> dict[str, Any]:
 
 def _describe_operation(operation: Operation) -> dict[str, Any]:
     responses = {"200": _describe_body("Success.", operation.response_type)}
-    if operation.response_type is api.BatchResponse:
-        responses["207"] = _describe_body("At least one item failed.", api.BatchResponse)
+    if operation.response_type in (api.BatchResponse, api.BatchQueryResponse):
+        responses["207"] = _describe_body("At least one item failed.", operation.response_type)
     for status, codes in sorted(_ERRORS[operation.kind].items()):
         responses[str(status)] = _describe_body(codes, api.ErrorResponse)
     responses["429"]["headers"] = {"Retry-After": {"schema": {"type": "integer"}}}

@@ -1,0 +1,162 @@
+"""Queries, alone or in batches, as procedures that both clients run."""
+
+import itertools
+import math
+import numbers
+import reprlib
+import sys
+import warnings
+from collections.abc import Iterable, Mapping
+from typing import Any, Literal
+
+import msgspec
+from msgspec.structs import replace
+
+from topicring.client.effects import Procedure
+from topicring.client.encoding import Vector, convert_vector, encode_body
+from topicring.client.errors import PartialResultError, PartialResultWarning
+from topicring.client.retry import Call, Session, is_retryable
+from topicring.model import api
+from topicring.model.errors import InvalidRequestError, TooLargeError, TopicringError, build_error
+
+Filter = Mapping[str, Any]
+Distinct = Literal["source"]
+After = api.Hit | Mapping[str, Any]  # A hit, or its `distance` and `id`.
+
+# Smaller than a peer's limit, so that one request takes it about a tenth of a second.
+BATCH_HIT_COUNT = 20_000
+_MAX_VECTOR_BYTES = 1024
+
+
+class _BatchItem(msgspec.Struct):
+    """A `QueryResponse` or an `ErrorResponse`, which have no tag to tell them apart."""
+
+    results: list[api.Hit] = []
+    partial: bool = False
+    missing_ranges: list[api.KeyRange] = []
+    stats: api.QueryStats | None = None
+    error: api.ErrorDetail | None = None
+
+
+class _BatchResponse(msgspec.Struct):
+    answers: list[_BatchItem]
+
+
+def build_request(
+    k: int,
+    explain: bool,
+    conditions: Filter | None,
+    distinct: Distinct | None,
+    max_distance: float | None,
+    after: After | None = None,
+) -> api.QueryRequest:
+    """Return a request without a vector. The peer checks what JSON can carry."""
+    if max_distance == math.inf:
+        max_distance = None
+    elif isinstance(max_distance, numbers.Real) and not math.isfinite(max_distance):
+        raise InvalidRequestError(f"max_distance must be 0 or more, got {max_distance}")
+    position = None
+    if isinstance(after, api.Hit):
+        position = api.Position(after.distance, after.id)
+    elif isinstance(after, Mapping) and after.keys() >= {"distance", "id"}:
+        position = api.Position(after["distance"], after["id"])
+    elif after is not None:
+        raise InvalidRequestError(
+            f"after must be a Hit, or a mapping with distance and id, got {reprlib.repr(after)}"
+        )
+    filter_object: Any = conditions
+    return api.QueryRequest(None, None, k, explain, filter_object, distinct, max_distance, position)
+
+
+def query_nearest(
+    session: Session,
+    vector: Vector | None,
+    like: str | None,
+    request: api.QueryRequest,
+    timeout: float | None,
+) -> Procedure[api.QueryResponse]:
+    request.vector, request.like = None if vector is None else convert_vector(vector), like
+    body = encode_body(request)
+    call = Call(session, timeout)
+    answer = yield from call.send_request("POST", "/v1/query", body, api.QueryResponse)
+    if answer.partial:  # It may be this peer that is partitioned, rather than the ranges.
+        call.avoid_peer()
+    return answer
+
+
+def query_many(
+    session: Session, vectors: Iterable[Vector], template: api.QueryRequest, timeout: float | None
+) -> Procedure[list[api.QueryResponse]]:
+    if not (isinstance(template.k, numbers.Integral) and 1 <= template.k <= api.MAX_K):
+        raise InvalidRequestError(f"k must be an integer in 1..{api.MAX_K}, got {template.k!r}")
+    query_bytes = len(encode_body(template)) + _MAX_VECTOR_BYTES
+    batch_size = min(
+        api.MAX_BATCH_QUERIES,
+        BATCH_HIT_COUNT // int(template.k),
+        max(api.MAX_QUERY_BATCH_BYTES // query_bytes, 1),
+    )
+    if hasattr(vectors, "to_numpy"):  # Iterating over a DataFrame gives its column labels.
+        vectors = vectors.to_numpy()
+    if not isinstance(vectors, Iterable):
+        raise InvalidRequestError(f"vectors must be a matrix, got {reprlib.repr(vectors)}")
+    rows, answers = enumerate(vectors), list[api.QueryResponse]()
+    while batch := list(itertools.islice(rows, batch_size)):
+        requests = {row: replace(template, vector=_convert_row(row, each)) for row, each in batch}
+        answers += yield from _send_batch(session, requests, timeout)
+    return answers
+
+
+def _convert_row(row: int, vector: Vector) -> list[float]:
+    try:
+        return convert_vector(vector)
+    except InvalidRequestError as error:
+        raise InvalidRequestError(f"row {row}: {error}") from None
+
+
+def _send_batch(
+    session: Session, requests: dict[int, api.QueryRequest], timeout: float | None
+) -> Procedure[list[api.QueryResponse]]:
+    """Repeat the queries that are refused for now. `requests` is keyed by row."""
+    call, answers = Call(session, timeout, is_bulk=True), dict[int, api.QueryResponse]()
+    batch_size = len(requests)
+    while rows := [row for row in requests if row not in answers][:batch_size]:
+        body = encode_body(api.BatchQueryRequest([requests[row] for row in rows]))
+        try:
+            response = yield from call.send_request("POST", "/v1/query/batch", body, _BatchResponse)
+        except TooLargeError:  # The hits are large, or a proxy has a lower limit.
+            if not (batch_size := len(rows) // 2):
+                raise
+            continue
+        if len(response.answers) != len(rows):
+            raise TopicringError(f"{len(rows)} queries got {len(response.answers)} answers")
+        failure = None
+        for row, item in zip(rows, response.answers, strict=True):
+            if item.stats is not None:
+                answers[row] = api.QueryResponse(
+                    item.results, item.partial, item.missing_ranges, item.stats
+                )
+                continue
+            detail = item.error or api.ErrorDetail(TopicringError.code, "the answer is empty")
+            failure = build_error(detail.code, f"row {row}: {detail.message}")
+            if not is_retryable(failure):
+                raise failure
+        if failure or any(item.partial for item in response.answers):
+            call.avoid_peer()
+        if failure and not (yield from call.wait_for_retry()):
+            raise failure
+    return [answers[row] for row in requests]
+
+
+def check_answers(answers: Iterable[api.QueryResponse], allow_partial: bool) -> None:
+    """Raise, or warn once, for the first partial answer."""
+    for answer in answers:
+        if answer.partial:
+            error = PartialResultError(answer)
+            if not allow_partial:
+                raise error
+            # `warnings.warn` would show only the first partial answer of each line that queries.
+            caller = sys._getframe(2)
+            module = caller.f_globals.get("__name__", "")
+            location = caller.f_code.co_filename, caller.f_lineno, module
+            warnings.warn_explicit(str(error), PartialResultWarning, *location)
+            return

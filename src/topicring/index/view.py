@@ -1,0 +1,100 @@
+"""Searches with options, on a table's segments as they were at one time."""
+
+import math
+import sys
+from typing import NamedTuple
+
+import numpy as np
+
+from topicring.curve.interval import KEY_BYTES, KEY_SPACE, Interval
+from topicring.curve.jit import bind_on_first_call
+from topicring.index import selection
+from topicring.index.columns import Columns
+from topicring.index.field_index import select_rows
+from topicring.index.segment import Segment, list_columns
+from topicring.index.values import build_program
+from topicring.model.api import MAX_K
+from topicring.model.filters import Filter
+from topicring.model.query import Query
+
+# Reading every payload of a smaller segment takes about as long as a search.
+MIN_INDEXED_ROWS = 512
+_BEFORE_ALL = -math.inf, bytes(KEY_BYTES)
+
+_create_selector = bind_on_first_call(selection.create_selector)
+_set_filter = bind_on_first_call(selection.set_filter)
+_select_hits = bind_on_first_call(selection.select_hits)
+
+
+class Selection(NamedTuple):
+    encoded_hits: bytes  # MessagePack of the ascending (distance, key, payload).
+    radius: float  # No row beyond it could change the hits.
+
+
+class TableView:
+    """Only one thread at a time may use a view. A frozen one is unaffected by later writes."""
+
+    def __init__(
+        self,
+        segments: list[Segment],
+        columns: list[Columns],
+        dimensions: int,
+        is_cosine: bool,
+        *,
+        is_frozen: bool,
+    ) -> None:
+        self.work = 0  # Of all searches so far, in the units of `index.selection`.
+        self._vector_bytes = 4 * dimensions
+        self._segments = list(segments)
+        self._selector = _create_selector(columns, is_cosine, is_frozen)
+        self._filter: Filter | None = None
+        self._has_masks = False
+
+    def try_search(self, query: Query, interval: Interval, max_work: int) -> Selection | None:
+        """Return None if the search takes more than `max_work`."""
+        if len(query.vector) != self._vector_bytes or not 1 <= query.k <= MAX_K:
+            raise ValueError(
+                f"a query must have a vector of {self._vector_bytes} bytes and k in 1..{MAX_K}, "
+                f"got {len(query.vector)} bytes and k={query.k}"
+            )
+        self._use_filter(query.filter)
+        encoded_hits, radius, work = _select_hits(
+            self._selector,
+            query.vector,
+            query.k,
+            query.radius,
+            query.is_distinct,
+            *(query.after or _BEFORE_ALL),
+            interval.start,
+            interval.end,
+            max_work,
+        )
+        self.work += work
+        return Selection(encoded_hits, radius) if work <= max_work else None
+
+    def search(self, query: Query, interval: Interval) -> Selection:
+        """Search with field indexes, and build the missing ones. This may read every row."""
+        self._use_filter(query.filter)
+        if query.filter and not self._has_masks:
+            for index, segment in enumerate(self._segments):
+                if len(segment.states) >= MIN_INDEXED_ROWS:
+                    mask = select_rows(segment, query.filter)
+                    selection.set_mask(self._selector, index, mask, np.flatnonzero(mask))
+            self._has_masks = True
+        result = self.try_search(query, interval, sys.maxsize)
+        if result is None:
+            raise RuntimeError("a search without a limit exceeded its limit")
+        return result
+
+    def _use_filter(self, clauses: Filter) -> None:
+        if clauses is not self._filter and clauses != self._filter:
+            _set_filter(self._selector, *build_program(clauses))
+            self._filter, self._has_masks = clauses, False
+
+
+def warm_up_view() -> None:
+    """Compile or load the kernels of views."""
+    segment = Segment(1, 1, 0)  # Its only row counts as deleted.
+    view = TableView([segment], list_columns([segment]), 1, False, is_frozen=True)
+    view.search(Query(bytes(4), 1), KEY_SPACE)
+    selection.set_mask(view._selector, 0, np.zeros(1, np.bool_), np.zeros(0, np.int64))

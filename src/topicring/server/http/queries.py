@@ -1,0 +1,251 @@
+"""Queries: one at a time or in a batch, with or without options."""
+
+import functools
+import math
+from collections.abc import Awaitable, Callable, Mapping
+
+import msgspec
+
+from topicring.coordinator.admission import BASE_COST, MAX_COST, Demand, estimate_read
+from topicring.coordinator.coordinator import Coordinator
+from topicring.coordinator.search import QueryAnswer
+from topicring.model import api
+from topicring.model.batch import DescriptorBatch
+from topicring.model.descriptor import parse_id
+from topicring.model.errors import InvalidRequestError, TooLargeError, TopicringError
+from topicring.model.filters import MAX_FILTER_BYTES, Filter, compile_filter
+from topicring.model.manifest import Manifest
+from topicring.model.query import Query
+from topicring.model.vectors import encode_vector
+from topicring.runtime.tasks import gather_results
+from topicring.server.http.decoding import BatchDecoder, decode_body
+from topicring.server.http.responses import (
+    Response,
+    describe_error,
+    encode_json,
+    encode_query_response,
+)
+from topicring.server.http.routing import Call, Operation
+from topicring.server.metrics import Metrics
+from topicring.server.views import describe_interval
+
+# In microseconds, as all costs. Any option takes a query out of the class of plain ones. A filter
+# or `after` may need every range, and a long filter is sent to each.
+OPTION_COST = 1_000
+WIDENING_COST = 5_000
+BATCH_QUERY_COST = 100
+# Every range may receive all of a batch's different filters.
+MAX_BATCH_FILTER_BYTES = 2 * MAX_FILTER_BYTES
+# The queries, or the hits, between two yields to the event loop.
+SLICE_QUERY_COUNT = 32
+SLICE_HIT_COUNT = 1_000
+
+_QUERY_DECODER = msgspec.json.Decoder(api.QueryRequest)
+_BATCH_DECODER = BatchDecoder(api.BatchQueryRequest, "queries")
+_ABSENT = msgspec.Raw(b"null")
+
+
+class _CostlyFields(msgspec.Struct, gc=False):
+    """The fields of a query that determine its cost. The decoder skips the others."""
+
+    k: int = api.DEFAULT_K
+    filter: msgspec.Raw = _ABSENT
+    after: msgspec.Raw = _ABSENT
+    distinct: str | None = None
+    max_distance: float | None = None
+
+    def estimate_option_cost(self) -> int:
+        if self.filter != _ABSENT or self.after != _ABSENT:
+            return WIDENING_COST + len(self.filter)
+        return 0 if self.distinct is None and self.max_distance is None else OPTION_COST
+
+
+class _CostlyBatch(msgspec.Struct):
+    queries: list[_CostlyFields]
+
+
+_COSTLY_FIELDS_DECODER = msgspec.json.Decoder(_CostlyFields)
+_COSTLY_BATCH_DECODER = msgspec.json.Decoder(_CostlyBatch)
+# A longer body gets the highest cost unread. It has over 1,000 objects only if it has options.
+_MAX_ESTIMATED_BYTES = 512 << 10
+_MAX_ESTIMATED_OBJECTS = 4 * api.MAX_BATCH_QUERIES
+
+
+def _estimate_query(_: int, body: bytes | bytearray, __: Mapping[str, str]) -> Demand:
+    try:
+        fields = _COSTLY_FIELDS_DECODER.decode(body)
+    except (ValueError, RecursionError):
+        fields = _CostlyFields()
+    return estimate_read(
+        fields.k if 0 < fields.k <= api.MAX_K else 0, fields.estimate_option_cost()
+    )
+
+
+def _estimate_batch(byte_count: int, body: bytes | bytearray, _: Mapping[str, str]) -> Demand:
+    if byte_count > _MAX_ESTIMATED_BYTES or body.count(b"{") > _MAX_ESTIMATED_OBJECTS:
+        return estimate_read(0, MAX_COST)
+    try:
+        queries = _COSTLY_BATCH_DECODER.decode(body).queries
+    except (ValueError, RecursionError):
+        queries = []
+    # A batch shares the calls, which are most of an option's cost.
+    option_cost = sum(query.estimate_option_cost() for query in queries) * BATCH_QUERY_COST
+    cost = OPTION_COST + BATCH_QUERY_COST * len(queries) + option_cost // (4 * BASE_COST)
+    return estimate_read(sum(max(query.k, 0) for query in queries), cost)
+
+
+class _FilterCompiler:
+    """Gives the equal filters of one request the same object."""
+
+    def __init__(self) -> None:
+        self._filters: dict[bytes, Filter] = {}
+        self._byte_count = 0
+
+    def compile_filter(self, conditions: api.Conditions | None) -> Filter:
+        if not conditions:
+            return ()
+        text = encode_json(conditions)
+        if text not in self._filters:
+            if self._filters and self._byte_count + len(text) > MAX_BATCH_FILTER_BYTES:
+                raise TooLargeError(
+                    f"the different filters of a batch must total at most {MAX_BATCH_FILTER_BYTES} "
+                    "bytes; send this query in another batch"
+                )
+            self._filters[text] = compile_filter(conditions)
+            self._byte_count += len(text)
+        return self._filters[text]
+
+
+class QueryHandlers:
+    def __init__(
+        self,
+        manifest: Manifest,
+        coordinator: Coordinator,
+        metrics: Metrics,
+        fetch_row: Callable[[bytes, float], Awaitable[DescriptorBatch]],
+    ) -> None:
+        self._manifest = manifest
+        self._coordinator = coordinator
+        self._metrics = metrics
+        self._fetch_row = fetch_row
+
+    def list_operations(self) -> list[Operation]:
+        create_operation = functools.partial(Operation, method="POST", kind="read")
+        return [
+            create_operation(
+                name="query",
+                path="/v1/query",
+                handler=self._answer_query,
+                response_type=api.QueryResponse,
+                request_type=api.QueryRequest,
+                estimate_demand=_estimate_query,
+            ),
+            create_operation(
+                name="query_batch",
+                path="/v1/query/batch",
+                handler=self._answer_batch,
+                response_type=api.BatchQueryResponse,
+                request_type=api.BatchQueryRequest,
+                max_body_bytes=api.MAX_QUERY_BATCH_BYTES,
+                estimate_demand=_estimate_batch,
+            ),
+        ]
+
+    async def _answer_query(self, call: Call) -> Response:
+        """Return the exact k nearest descriptors that qualify."""
+        request = decode_body(_QUERY_DECODER, call.body)
+        if not request.has_options():
+            vector = await self._resolve_vector(request, call)
+            answer = await self._coordinator.query(vector, request.k, call.get_timeout())
+            return Response(self._encode_answer(request, answer, is_plain=True))
+        query = await self._build_query(request, call, _FilterCompiler())
+        if isinstance(query, TopicringError):
+            raise query
+        [result] = await self._coordinator.query_many([query], call.get_timeout())
+        if isinstance(result, TopicringError):
+            raise result
+        return Response(self._encode_answer(request, result, is_plain=False))
+
+    async def _answer_batch(self, call: Call) -> Response:
+        """Answer up to 1,000 queries, each on its own terms."""
+        admission = self._coordinator.admission
+        requests = await self._decode_batch(call.body)
+        compiler, queries = _FilterCompiler(), []
+        for start in range(0, len(requests), SLICE_QUERY_COUNT):
+            part = requests[start : start + SLICE_QUERY_COUNT]
+            builders = [self._build_query(request, call, compiler) for request in part]
+            if any(request.like for request in part):
+                queries += await gather_results(*builders)
+            else:
+                queries += [await builder for builder in builders]
+            await admission.yield_to_queries()
+        valid_queries = [query for query in queries if isinstance(query, Query)]
+        results = iter(await self._coordinator.query_many(valid_queries, call.get_timeout()))
+        parts, hit_count, status = [], 0, 200
+        for request, query in zip(requests, queries, strict=True):
+            result = next(results) if isinstance(query, Query) else query
+            if isinstance(result, TopicringError):
+                self._metrics.record_error(result.code)
+                parts.append(encode_json(api.ErrorResponse(describe_error(result))))
+                status = 207
+                continue
+            parts.append(self._encode_answer(request, result, is_plain=False))
+            if (hit_count := hit_count + len(result.hits) + 10) >= SLICE_HIT_COUNT:
+                hit_count = 0
+                await admission.yield_to_queries()
+        return Response(b'{"answers":[%b]}' % b",".join(parts), status)
+
+    async def _decode_batch(self, body: bytes | bytearray) -> list[api.QueryRequest]:
+        requests: list[api.QueryRequest] = []
+        for _, part in _BATCH_DECODER.decode_slices(body):
+            requests += part.queries
+            if len(requests) > api.MAX_BATCH_QUERIES:
+                raise TooLargeError(
+                    f"queries must have at most {api.MAX_BATCH_QUERIES} items, "
+                    f"got {len(requests)} or more"
+                )
+            await self._coordinator.admission.yield_to_queries()
+        if (hit_count := sum(request.k for request in requests)) > api.MAX_BATCH_HITS:
+            raise TooLargeError(
+                f"the k of all queries must total at most {api.MAX_BATCH_HITS}, got {hit_count}"
+            )
+        return requests
+
+    async def _build_query(
+        self, request: api.QueryRequest, call: Call, compiler: _FilterCompiler
+    ) -> Query | TopicringError:
+        try:
+            after = None
+            if request.after is not None:
+                after = request.after.distance, parse_id(request.after.id, "after.id")
+            if after and request.distinct:
+                raise InvalidRequestError(
+                    "after cannot be combined with distinct, because a later page would repeat "
+                    "sources; raise k instead"
+                )
+            clauses = compiler.compile_filter(request.filter)
+            radius = math.inf if request.max_distance is None else request.max_distance
+            vector = await self._resolve_vector(request, call)
+        except TopicringError as error:
+            return error
+        return Query(vector, request.k, radius, request.distinct is not None, after, clauses)
+
+    async def _resolve_vector(self, request: api.QueryRequest, call: Call) -> bytes:
+        if request.vector is not None and request.like is None:
+            return encode_vector(request.vector, self._manifest.dimensions, self._manifest.metric)
+        if request.like is not None and request.vector is None:
+            row = await self._fetch_row(parse_id(request.like, "like"), call.get_timeout())
+            return row.vector_data
+        given = "neither" if request.like is None else "both"
+        raise InvalidRequestError(f"a query needs either vector or like, got {given}")
+
+    def _encode_answer(
+        self, request: api.QueryRequest, answer: QueryAnswer, *, is_plain: bool
+    ) -> bytes:
+        searched = list(map(describe_interval, answer.searched)) if request.explain else None
+        stats = api.QueryStats(
+            answer.peers_contacted, answer.ranges_searched, answer.rounds, searched
+        )
+        # Operators compare the fan-out of plain queries with the one that the grid was fitted for.
+        self._metrics.record_query(stats if is_plain else None, is_partial=bool(answer.missing))
+        return encode_query_response(answer.hits, answer.missing, stats)

@@ -1,0 +1,147 @@
+"""Query options and batches on a real cluster: through HTTP, both clients and the command."""
+
+import asyncio
+import csv
+import io
+import json
+
+import numpy as np
+from click.testing import CliRunner
+
+from tests.faults.exchange import Exchange
+from topicring import AsyncClient, Client
+from topicring.cli.query import run_query
+from topicring.oracle.distances import compute_distances
+from topicring.oracle.filters import matches_filter
+
+ROW_COUNT = 9000
+FILTERS = [
+    None,
+    {"metadata.year": {"gte": 2015}, "metadata.tags": {"in": ["t1", "t2"]}},
+    {"metadata.number": {"lt": 9}},
+    {"source": {"prefix": "=s1"}, "metadata.tags": {"not_in": ["t0"]}},
+    {"publisher": "nobody"},
+]
+
+
+class Catalog:
+    def __init__(self):
+        self.vectors = np.random.default_rng(0).random((ROW_COUNT, 4))
+        self.sources = [f"=s{row % 300}" for row in range(ROW_COUNT)]
+        self.metadata = [
+            {"number": row, "year": 2000 + row % 20, "tags": [f"t{row % 7}", f"t{row % 3}"]}
+            | {"title": "@SUM(1)"}
+            for row in range(ROW_COUNT)
+        ]
+        self.ids = []
+
+    def find_hits(self, vector, k, filter=None, distinct=None, max_distance=np.inf):
+        distances, hits = compute_distances(self.vectors, vector, "l2").tolist(), {}
+        for distance, key, row in sorted(zip(distances, self.ids, range(ROW_COUNT), strict=True)):
+            fields = {"publisher": "", "source": self.sources[row], "metadata": self.metadata[row]}
+            if len(hits) == k or distance > max_distance:
+                break
+            if matches_filter(filter or {}, fields):
+                hits.setdefault(self.sources[row] if distinct else key, (distance, key))
+        return list(hits.values())
+
+
+def list_ranks(answer):
+    assert not answer.partial
+    return [(hit.distance, hit.id) for hit in answer.results]
+
+
+async def test_options_and_batches_are_exact(tmp_path):
+    catalog = Catalog()
+    exchange = await Exchange.create(5, tmp_path / "exchange", dimensions=4)
+    try:
+        url = exchange.recorder.get_urls()[0]
+        async with AsyncClient(url, exchange.recorder.token) as client:
+            catalog.ids = await client.register_many(
+                catalog.vectors, catalog.sources, catalog.metadata
+            )
+            await exchange.add_peers(10)
+            assert len(await exchange.wait_until_healthy()) == 3
+            await check_async_client(client, catalog)
+        await check_http(exchange.recorder.session, url, catalog)
+        await asyncio.to_thread(check_sync_client, url, catalog)
+        await asyncio.to_thread(check_command, url, catalog)
+    finally:
+        await exchange.close()
+
+
+async def check_async_client(client, catalog):
+    vectors = np.random.default_rng(1).random((2, 4))
+    for conditions in FILTERS:
+        for others in ({}, {"distinct": "source", "max_distance": 0.3}):
+            options = {"filter": conditions, **others}
+            answers = await client.query_many(vectors, 30, **options)
+            for vector, answer in zip(vectors, answers, strict=True):
+                expected = catalog.find_hits(vector, 30, **options)
+                assert list_ranks(answer) == expected
+                assert list_ranks(await client.query(vector, 30, **options)) == expected
+    # A change of metadata is visible at once, in a row that an index has excluded.
+    catalog.metadata[500]["number"] = -1
+    await client.register(catalog.vectors[500], catalog.sources[500], catalog.metadata[500])
+    answer = await client.query(like=catalog.ids[500], filter=FILTERS[2])
+    assert [answer.results[0].id, len(answer.results)] == [catalog.ids[500], 10]
+
+
+def check_sync_client(url, catalog):
+    with Client(url) as client:
+        ranks, last_hit = [], None
+        while (answer := client.query([0.5] * 4, 1000, after=last_hit)).results:
+            ranks += list_ranks(answer)
+            last_hit = answer.results[-1]
+        assert ranks == catalog.find_hits([0.5] * 4, ROW_COUNT)
+        answers = client.query_many(catalog.vectors[:2500], 1)
+        assert [answer.results[0].id for answer in answers] == catalog.ids[:2500]
+        assert client.query_many([]) == []
+
+
+async def check_http(session, url, catalog):
+    async def post_json(path, body):
+        async with session.post(url + path, json=body) as response:
+            return response.status, await response.json()
+
+    query, after = {"vector": [0.5] * 4}, {"distance": 0, "id": catalog.ids[0]}
+    queries = [{"like": catalog.ids[7], "k": 1}, {"vector": [1]}, {"like": "0" * 96}, query]
+    queries.append(query | {"distinct": "source", "after": after})
+    status, document = await post_json("/v1/query/batch", {"queries": queries})
+    codes = [answer.get("error", {}).get("code") for answer in document["answers"]]
+    assert (status, codes) == (207, [None, "invalid_request", "not_found", None, "invalid_request"])
+    assert document["answers"][0]["results"][0]["id"] == catalog.ids[7]
+    assert await post_json("/v1/query/batch", {"queries": []}) == (200, {"answers": []})
+    for queries in ([query] * 1001, [query | {"k": 1000}] * 101):
+        assert (await post_json("/v1/query/batch", {"queries": queries}))[0] == 413
+    for option in (
+        {"distinct": "publisher"},
+        {"max_distance": -1},
+        {"filter": {"year": 1}},
+        {"filter": []},
+        {"after": {"distance": 0, "id": "0"}},
+        {"after": after, "distinct": "source"},
+    ):
+        status, document = await post_json("/v1/query", query | option)
+        assert status == 400
+        assert next(iter(option)) in document["error"]["message"]
+
+
+def check_command(url, catalog):
+    def run_command(*arguments):
+        result = CliRunner().invoke(run_query, ["0.5,0.5,0.5,0.5", "--url", url, *arguments])
+        assert result.exit_code == 0, result.output
+        return result.stdout
+
+    filters = "--filter", "metadata.year=2015", "--filter", '{"metadata.number": {"gt": 99}}'
+    conditions = {"metadata.year": 2015, "metadata.number": {"gt": 99}}
+    options = "--distinct", "source", "--max-distance", "0.2"
+    rows = list(csv.DictReader(io.StringIO(run_command(*filters, *options, "--csv"))))
+    expected = catalog.find_hits([0.5] * 4, 20, conditions, "source", 0.2)
+    assert [(float(row["distance"]), row["id"]) for row in rows] == expected != []
+    assert {(row["source"][:3], row["title"]) for row in rows} == {("'=s", "'@SUM(1)")}
+    assert json.loads(rows[0]["metadata"])["year"] == 2015
+    next_page = run_command(*filters, "--ids").split()[-2:]
+    hits = json.loads(run_command(*filters, *next_page, "--json"))["results"]
+    expected = catalog.find_hits([0.5] * 4, 40, conditions)[20:]
+    assert [(hit["distance"], hit["id"]) for hit in hits] == expected

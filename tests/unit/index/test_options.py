@@ -1,0 +1,182 @@
+"""Searches with options equal the oracle's filter applied to a brute-force search."""
+
+import json
+import math
+import random
+
+import numpy as np
+import pytest
+
+from tests.unit.index.reference import ReferenceTable
+from topicring.curve.interval import KEY_SPACE, Interval
+from topicring.index import field_index
+from topicring.index.table import HITS_DECODER, DescriptorTable
+from topicring.model.batch import build_batch
+from topicring.model.errors import InvalidRequestError, TooLargeError
+from topicring.model.filters import compile_filter
+from topicring.model.keys import sort_unique_keys
+from topicring.model.manifest import Manifest
+from topicring.model.query import Query
+from topicring.oracle.filters import matches_filter
+
+NUMBERS = [0, -0.0, 1, 1.0, -1, 10, 100, 0.1, 0.05, -0.12, -0.125, -0.1, 1.5, 2015, 2015.5, 1e-7]
+NUMBERS += [2**53, 2**53 + 1, -(2**63), 10**30, 1e16, 10**16, 5e-324, -1.7e308, 123456.789]
+STRINGS = ["", "a", "ab", "b", "1", "true", 'a"b', "a\\", "a\n", "a\0", "\x1f", "é", "\uffff", "😀"]
+STRINGS += [',"x":1', "]}", "a,b", "a\x7f"]
+SCALARS = [*NUMBERS, *STRINGS, True, False]
+NAMES = ["x", "y", "x.y", "", 'q"', "source", "é"]
+SOURCES = [*filter(str.isprintable, STRINGS[1:]), ',"metadata":', "a,", *map(str, range(60))]
+PUBLISHERS = ["a", "ab", "b"]
+
+
+def draw_value(rng):
+    others = [None, {"x": 1, "y": ["a"]}, [], [[1], None, {"x": 1}, "a"], rng.sample(SCALARS, 3)]
+    return rng.choice(SCALARS if rng.random() < 0.7 else others)
+
+
+def draw_condition(rng):
+    operands = {
+        "in": rng.sample(SCALARS, rng.choice([0, 2, 25])),
+        "not_in": rng.sample(SCALARS, rng.choice([0, 2, 25])),
+        "prefix": rng.choice(STRINGS),
+        **{name: rng.choice(NUMBERS + STRINGS) for name in ("gt", "gte", "lt", "lte")},
+    }
+    operators = dict(rng.sample(sorted(operands.items()), rng.choice([1, 1, 2])))
+    return rng.choice([rng.choice(SCALARS), operators, operators])
+
+
+def draw_filter(rng):
+    keys = ["publisher", "source", "metadata.absent", *(f"metadata.{name}" for name in NAMES)]
+    return {key: draw_condition(rng) for key in rng.sample(keys, rng.choice([0, 1, 1, 1, 2]))}
+
+
+def upsert_rows(rng, manifest, tables, count):
+    """Vectors are on a coarse grid, so that distances tie and some rows replace others."""
+    vectors = [[rng.randint(1, 12) / 12 for _ in range(manifest.dimensions)] for _ in range(count)]
+    metadata = [
+        {name: draw_value(rng) for name in rng.sample(NAMES, rng.randint(0, 6))} for _ in vectors
+    ]
+    sources = rng.choices(SOURCES, k=count)
+    batch = build_batch(manifest, rng.choice(PUBLISHERS), vectors, sources, metadata)
+    for table in tables:
+        table.upsert(batch.take(sort_unique_keys(batch.keys)[0]))
+
+
+def draw_query(rng, reference):
+    """Return a query, an interval, and the expected hits."""
+    vector = np.float32([rng.randint(1, 12) / 12 for _ in range(2)]).tobytes()
+    low, high = sorted(rng.sample(list(reference.rows), 2))
+    interval = rng.choice([KEY_SPACE, KEY_SPACE, Interval(low, high)])
+    hits, conditions = reference.search(vector, interval), draw_filter(rng)
+    radius = rng.choice([math.inf, math.inf, rng.choice(hits)[0]])
+    is_distinct = rng.random() < 0.3
+    after = rng.choice([None, None, rng.choice(hits)[:2]])
+    expected = {}
+    for hit in hits:
+        if hit[0] <= radius and (after is None or hit[:2] > after):
+            descriptor = json.loads(hit[2])
+            if matches_filter(conditions, descriptor):
+                expected.setdefault(descriptor["source"] if is_distinct else hit[1], hit)
+    k = rng.choice([1, 5, 20, 1000])
+    query = Query(vector, k, radius, is_distinct, after, compile_filter(conditions))
+    return query, interval, list(expected.values())[:k]
+
+
+def decode_hits(selection):
+    return HITS_DECODER.decode(selection.encoded_hits)
+
+
+@pytest.mark.parametrize("metric", ["l2", "cosine"])
+def test_random_options_during_writes(metric):
+    rng, manifest = random.Random(metric), Manifest(exchange_id="test", dimensions=2, metric=metric)
+    table, reference = tables = DescriptorTable(manifest), ReferenceTable(manifest)
+    upsert_rows(rng, manifest, tables, 1200)
+    nonempty_count = 0
+    for _ in range(250):
+        query, interval, expected = draw_query(rng, reference)
+        nonempty_count += bool(expected and query.filter)
+        assert decode_hits(table.try_search(query, interval, 1 << 40)) == expected
+        view = table.freeze_view()
+        deleted_key = (expected[0][1] if expected else None) or rng.choice(list(reference.rows))
+        for each in tables:
+            each.delete(deleted_key, None)
+        upsert_rows(rng, manifest, tables, rng.choice([1, 1, 1, 5]))
+        assert decode_hits(view.search(query, interval)) == expected
+    assert nonempty_count > 60
+
+
+def build_table(metadata):
+    manifest = Manifest(exchange_id="test", dimensions=2)
+    vectors = np.random.default_rng(0).random((len(metadata), 2))
+    batch = build_batch(manifest, "a", vectors, ["source"] * len(metadata), metadata)
+    table = DescriptorTable(manifest)
+    table.upsert(batch.take(sort_unique_keys(batch.keys)[0]))
+    return table
+
+
+def test_an_index_bounds_the_work_of_a_selective_filter():
+    table = build_table([{"n": row % 1000, "list": [row, -row]} for row in range(20_000)])
+    query = Query(bytes(8), 100, filter=compile_filter({"metadata.n": 7}))
+    assert table.try_search(query, KEY_SPACE, 30_000) is None
+    view = table.freeze_view()
+    assert len(decode_hits(view.search(query, KEY_SPACE))) == 20
+    assert view.work < 1000
+    query = Query(bytes(8), 100, filter=compile_filter({"metadata.list": {"lt": -19_990}}))
+    assert len(decode_hits(view.search(query, KEY_SPACE))) == 9
+
+
+def test_the_indexes_of_a_segment_are_bounded():
+    table = build_table([{f"f{n}": row % 7 for n in range(30)} for row in range(1000)])
+    for number in range(30):
+        query = Query(bytes(8), 1000, filter=compile_filter({f"metadata.f{number}": 6}))
+        assert len(decode_hits(table.freeze_view().search(query, KEY_SPACE))) == 142
+    [segment] = table._segments
+    assert (b'"metadata":', b'"f29":') in segment.field_indexes
+    arrays = [array for index in segment.field_indexes.values() for array in index]
+    assert sum(array.nbytes for array in arrays) <= 1000 * field_index.MAX_BYTES_PER_ROW
+
+
+@pytest.mark.parametrize(
+    ("condition", "value", "is_match"),
+    [
+        (1, 1.0, True),
+        (1, True, False),
+        (1, "1", False),
+        (2**53 + 1, 2**53, False),
+        ({"gte": 2015}, "2016", False),
+        ({"gt": 1, "lt": 5}, [0, 9], False),
+        ({"gt": 1, "lt": 5}, [0, 3], True),
+        ({"not_in": ["a"]}, ["a", "b"], False),
+        ({"not_in": ["a"]}, None, True),
+        ({"not_in": ["a"], "prefix": ""}, None, False),
+        ({"prefix": "CC"}, "CC-BY", True),
+    ],
+)
+def test_documented_semantics(condition, value, is_match):
+    conditions = {"metadata.x": condition}
+    assert matches_filter(conditions, {"metadata": {"x": value}}) == is_match
+    query = Query(bytes(8), 1, filter=compile_filter(conditions))
+    selection = build_table([{"x": value}]).try_search(query, KEY_SPACE, 1000)
+    assert len(decode_hits(selection)) == is_match
+
+
+@pytest.mark.parametrize(
+    ("conditions", "message"),
+    [
+        ({"year": 1}, "metadata.NAME, got 'year'"),
+        ({"source": None}, "got null"),
+        ({"source": ["a"]}, '{"in"'),
+        ({"source": {}}, "one or more of the operators"),
+        ({"source": {"eq": "a"}}, "'eq'"),
+        ({"source": {"in": "a"}}, "in must be a list"),
+        ({"source": {"not_in": [[1]]}}, r"not_in\[0\]"),
+        ({"source": {"gt": True}}, "gt must be a string or a number"),
+        ({"source": {"prefix": 1}}, "prefix must be a string"),
+        ({f"metadata.{n}": 1 for n in range(17)}, "at most 16 conditions"),
+        ({"source": {"in": list(range(1001))}}, "at most 1000 values"),
+        ({"source": "a" * 70_000}, "at most 65536 bytes"),
+    ],
+)
+def test_invalid_filters_are_refused(conditions, message):
+    with pytest.raises((InvalidRequestError, TooLargeError), match=message):
+        compile_filter(conditions)
