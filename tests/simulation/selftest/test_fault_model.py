@@ -26,8 +26,9 @@ def create_node(index):
     snapshot = Snapshot(SnapshotPoint(1, 1, Configuration(1, ())), ())
     replica = StoredReplica(Identity(1, 1, index), HardState(), snapshot, [])
     drive = SimpleNamespace(image=DiskImage(replica))
+    host = SimpleNamespace(boot_id="")
     return SimpleNamespace(
-        name=f"p{index}", stored_identity=replica.identity, drive=drive, is_ready=False
+        name=f"p{index}", stored_identity=replica.identity, drive=drive, host=host, is_ready=False
     )
 
 
@@ -72,6 +73,25 @@ def test_unapplied_configuration_and_one_learner_count():
     group = Group(4)
     group.nodes[0].drive.image.replica.entries.append(Entry(2, 1, b"", build_members(range(3))))
     assert not group.model.admit_damage(group.nodes[:2])
+
+
+def test_learner_stops_counting_once_its_promotion_cannot_be_pending():
+    group = Group(5)
+    group.apply_configuration(range(5), [5])
+    assert group.model.admit_damage(group.nodes[4:6])
+    group.clock.now += 10
+    assert group.model.admit_damage(group.nodes[:1])
+
+
+def test_lost_disk_counts_under_a_new_id_until_it_has_a_copy():
+    group = Group(4)
+    assert group.model.admit_damage(group.nodes[:1], is_loss=True)
+    image, group.nodes[0].drive.image = group.nodes[0].drive.image, DiskImage(None)
+    group.nodes[0].stored_identity = None
+    group.apply_configuration([10, 1, 2, 3])
+    assert not group.model.admit_damage(group.nodes[1:3], is_loss=True)
+    group.nodes[0].drive.image = image
+    assert group.model.admit_damage(group.nodes[1:3], is_loss=True)
 
 
 def test_group_with_a_destroyed_voter_keeps_an_unaffected_majority():
