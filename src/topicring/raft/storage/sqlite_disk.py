@@ -6,6 +6,7 @@ import os
 import queue
 import shutil
 import sqlite3
+import stat
 import sys
 import tempfile
 import threading
@@ -281,10 +282,13 @@ class _SpoolFile:
 
 def _count_file_bytes(directory: Path) -> int:
     byte_count = 0
-    for parent, _, names in os.walk(directory):
-        for name in names:
-            with suppress(OSError):  # The snapshot thread renames and deletes files meanwhile.
-                byte_count += Path(parent, name).lstat().st_size
+    # The snapshot thread renames and deletes files meanwhile.
+    with suppress(OSError):
+        for path in directory.iterdir():
+            with suppress(OSError):
+                status = path.lstat()
+                is_directory = stat.S_ISDIR(status.st_mode)
+                byte_count += _count_file_bytes(path) if is_directory else status.st_size
     return byte_count
 
 
