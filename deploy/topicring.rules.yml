@@ -58,7 +58,7 @@ groups:
         labels:
           severity: warning
         annotations:
-          summary: "Rotate the {{ $labels.certificate }} certificate of {{ $labels.instance }}."
+          summary: "Renew the {{ $labels.certificate }} certificate of {{ $labels.instance }}."
 
       - alert: TopicringOpenFilesNearLimit
         expr: process_open_fds{job="topicring"} / process_max_fds > 0.8

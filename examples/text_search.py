@@ -18,7 +18,8 @@ MODEL = "sentence-transformers/all-MiniLM-L6-v2"
 DIMENSIONS = 32
 CANDIDATE_COUNT = 200
 SPACE_PATH = "space.npz"
-SAMPLE_MODULES = "numpy numpy.linalg numpy.ma numpy.random os socket asyncio math click".split()
+SAMPLE_MODULES = ["numpy", "numpy.linalg", "numpy.ma", "numpy.random", "os", "socket", "asyncio"]
+SAMPLE_MODULES += ["math", "click", "statistics", "logging", "inspect"]
 
 
 def embed_texts(model, texts):

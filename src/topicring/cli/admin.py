@@ -50,7 +50,8 @@ def create_exchange(exchange_directory: Path, **manifest_options: Any) -> None:
     click.echo(
         f"Created exchange {manifest.exchange_id} ({manifest.dimensions} dimensions, "
         f"{manifest.metric}) in {exchange_directory}.\n"
-        "Back this directory up and keep it private. Admit peers with `topicring issue-peer`."
+        "Back this directory up and keep it private. Continue with `topicring "
+        "admit-institution` or `topicring issue-peer`."
     )
 
 
