@@ -16,6 +16,7 @@ from msgspec.structs import replace
 from topicring.balancing.alignment import find_split_boundary, plan_alignment
 from topicring.balancing.history import RingHistory
 from topicring.balancing.members import (
+    LIMITED_SIZE_RATIO,
     PREFERENCE_PROBABILITY,
     MemberQuotas,
     choose_range,
@@ -144,8 +145,7 @@ def choose_group(
 class Balancer:
     def __init__(self, manifest: Manifest, rng: random.Random) -> None:
         self.is_assigned = False  # Whether the last plan had a part for this group.
-        # If that part is to split, the range's size relative to the mean; otherwise 0.
-        self.split_ratio = 0.0
+        self.is_limited = False  # Whether the range was above LIMITED_SIZE_RATIO.
         self._manifest = manifest
         self._rng = rng
         self._map_revision: int | None = None
@@ -165,7 +165,7 @@ class Balancer:
         Call it about once a second, and more often while `is_assigned`.
         """
         if not range_map.is_complete or own.load.handoff is not None:
-            self.is_assigned, self.split_ratio = False, 0.0
+            self.is_assigned = False
             return None
         revision = range_map.structure_revision
         is_unchanged = revision == self._map_revision and not self._proposed_since
@@ -206,14 +206,16 @@ class Balancer:
         donations = plan_donations(view, plan, quotas, stalled_ids)
         self._history.track_assignments(view, plan, {donor for donor, _ in donations}, now)
         self.is_assigned = plan.piece_counts[index] > 1
-        splits_rows = self.is_assigned and is_oversized(view, view.sizes[index], 1.0)
-        self.split_ratio = view.sizes[index] / view.mean_size if splits_rows else 0.0
+        self.is_limited = is_oversized(view, view.sizes[index], LIMITED_SIZE_RATIO)
 
         yield from _propose_repair_merge(view, index, donations, leaving_count)
         for (donor, recipient), count in donations.items():
             if donor == index and self._can_donate_to(view.records[recipient]):
                 is_repair = view.live_counts[recipient] < VOTER_COUNT
-                delay = DONATION_DELAY if view.has_data and not is_repair else REPAIR_DELAY
+                is_urgent = is_repair or is_oversized(
+                    view, view.sizes[recipient], URGENT_MERGE_RATIO
+                )
+                delay = DONATION_DELAY if view.has_data and not is_urgent else REPAIR_DELAY
                 yield Donate(view.records[recipient], count), delay
                 if is_repair:
                     return

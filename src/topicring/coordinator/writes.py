@@ -66,6 +66,8 @@ ATTEMPT_TIMEOUT_GROWTH = 1.5
 MIN_RETRY_TIMEOUT = 0.5
 # For a range that reads have found unavailable.
 OUTAGE_BACKOFF = 1.2
+# At most. Each retry sends the rows again, to a leader that has just refused them.
+OVERLOAD_BACKOFF_PER_ROW = 0.003
 # The leader times out before the call expires, so that its refusal can still arrive.
 LEADER_TIMEOUT_FRACTION = 0.8
 # A bulk request is divided into a small log entry on every peer. Leaders batch those entries for
@@ -234,6 +236,8 @@ class _SpanWrite:
                 backoff = OUTAGE_BACKOFF * context.runtime.rng.uniform(0.5, 1.0)
             elif self._error_type is not OverloadedError:
                 context.request_refresh(self._get_range())
+            else:
+                backoff += OVERLOAD_BACKOFF_PER_ROW * len(self._rows) * context.runtime.rng.random()
             await asyncio.sleep(min(backoff, self._get_remaining_time()))
         self._fail_rows()
 

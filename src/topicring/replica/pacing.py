@@ -6,8 +6,9 @@ from topicring.model.errors import OverloadedError
 from topicring.runtime.environment import Runtime
 from topicring.runtime.tasks import Signal
 
-# A limited range accepts this share of its rows each second, and at least this many rows.
-LIMITED_GROWTH_RATE = 0.1
+# A limited range accepts this share of its rows each second, and at least this many rows. A split
+# takes 10 s or more, and halves it.
+LIMITED_GROWTH_RATE = 0.02
 MIN_LIMITED_ROW_RATE = 4_000
 
 # Each append wakes every member, so a leader that waits for a core sends fewer of them.

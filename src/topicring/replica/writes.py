@@ -37,6 +37,9 @@ from topicring.transport.method import NoReplyError, NotSentError
 # Half the deduplication retention, so that a fast clock cannot evict the records of current writes.
 MAX_CLOCK_LEAD = 60.0
 MAX_UNAPPLIED_BYTES = 16 << 20
+# Large entries wait while the leader has this much to send, over all members: about a second at
+# 200 Mbit/s. The entries of a handoff or a membership change would queue behind it.
+BULK_SEND_WINDOW = 24 << 20
 # The leader times out before the relayed call expires, so that its refusal can still arrive.
 RELAYED_TIMEOUT_FRACTION = 0.85
 # A larger write is relayed on the bulk link, so that it delays no reply to a heartbeat.
@@ -146,6 +149,8 @@ def _check_admission(replica: Replica, request_id: bytes) -> None:
 async def _pace_bulk_write(replica: Replica, request: WriteRequest, write: Write) -> None:
     row_count = write.row_count
     cost = compute_bulk_cost(row_count, write.rows.byte_count if write.rows else 0)
+    if cost > MAX_BATCHED_ENTRY_COST:
+        await _wait_for_send_window(replica, request.timeout / 2)
     if replica.growth_limiter.is_enabled:
         stored_count = replica.state.table.row_count
         delay = replica.growth_limiter.reserve_rows(row_count, stored_count, request.timeout / 2)
@@ -155,6 +160,15 @@ async def _pace_bulk_write(replica: Replica, request: WriteRequest, write: Write
         await replica.write_batcher.wait_for_release(period)
     elif replica.is_serving_queries:
         await asyncio.sleep(replica.bulk_pacer.reserve_turn(cost, request.timeout / 2))
+
+
+async def _wait_for_send_window(replica: Replica, timeout: float) -> None:
+    def has_room() -> bool:
+        byte_count = replica.log.unapplied_bytes * len(replica.log.configuration.members)
+        return byte_count < BULK_SEND_WINDOW or not replica.log.is_leader
+
+    if not await replica.changed.wait_for(has_room, timeout):
+        raise OverloadedError("the range's leader is still sending earlier batches")
 
 
 def _is_responsible(replica: Replica, write: Write) -> bool:

@@ -30,6 +30,9 @@ MAX_REDIAL_DELAY = 60.0
 # links would be obsolete in seconds. Requests open those that they need meanwhile.
 REGROUPING_SHARE = 0.1
 REGROUPING_WINDOW = 6.0
+# The same holds while one range has this many times the mean size: many groups are about to move.
+OVERSIZED_RATIO = 2.5
+MIN_OVERSIZED_BYTES = 1 << 20
 RECORDS_PER_ITERATION = 16  # Pairing takes about 0.1 ms for each.
 
 
@@ -125,6 +128,7 @@ class LinkMaintainer:
         due_count = compute_range_count(self._manifest, live_count) - len(group_ids)
         return (
             sample_time <= now - REGROUPING_WINDOW
+            and not _is_load_skewed(records)
             and len(group_ids ^ old_ids) + max(0, due_count)
             <= 1 + REGROUPING_SHARE * len(group_ids)
             and abs(member_count - old_count) <= REGROUPING_SHARE * member_count
@@ -155,3 +159,8 @@ class LinkMaintainer:
                 return
             overload.request_sample()
             await asyncio.sleep(MAX_DIAL_WAIT)
+
+
+def _is_load_skewed(records: list[RangeRecord]) -> bool:
+    sizes = [record.load.byte_count for record in records] or [0]
+    return max(sizes) > max(MIN_OVERSIZED_BYTES, OVERSIZED_RATIO * sum(sizes) / len(sizes))

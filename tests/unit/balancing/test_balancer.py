@@ -241,9 +241,10 @@ def test_every_action_on_an_arbitrary_map_is_executable():
     assert action_types == {Shift, Merge, Split, Donate}
 
 
-def test_joiners_prefer_a_range_that_needs_several_splits_even_if_it_can_almost_split():
-    records = build_ring([400_000] + [1_000] * 20, [9] + [6] * 20)
-    assert count_choices(records, build_member(1).peer)[1] > 150
+def test_joiners_give_a_limited_range_only_the_members_for_its_next_split():
+    joiner = build_member(1).peer
+    assert count_choices(build_ring([400_000] + [1_000] * 20, [5] + [6] * 20), joiner)[1] > 150
+    assert count_choices(build_ring([400_000] + [1_000] * 20, [12] + [6] * 20), joiner)[1] < 60
 
 
 def build_regional_ring(region_counts):

@@ -61,7 +61,7 @@ async def test_limiter_queues_rows_up_to_the_maximum_delay_and_refuses_the_rest(
     with pytest.raises(OverloadedError, match="4000 rows a second"):
         limiter.reserve_rows(4_000, 0, max_delay=2.5)
     await asyncio.sleep(3.1)
-    delays = [limiter.reserve_rows(4_000, 400_000, max_delay=2.5) for _ in range(2)]
+    delays = [limiter.reserve_rows(4_000, 2_000_000, max_delay=2.5) for _ in range(2)]
     assert delays == pytest.approx([0, 0.1])
 
 

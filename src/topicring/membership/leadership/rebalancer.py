@@ -36,8 +36,6 @@ logger = logging.getLogger(__name__)
 MIN_PLANNING_PERIOD = 0.1
 ASSIGNED_PLANNING_PERIOD = 0.25
 IDLE_PLANNING_PERIOD = 1.0
-# A range that is due to split slows bulk writes above this many times the mean size.
-LIMITED_GROWTH_RATIO = 4.0
 
 
 class Rebalancer:
@@ -93,7 +91,7 @@ class Rebalancer:
         leaving_count = sum(state.is_leaving and state.member.is_voter for state in states)
         now = self._runtime.get_time()
         action = self._balancer.plan_action(own, self._range_map, now, leaving_count)
-        self._replica.growth_limiter.is_enabled = self._balancer.split_ratio > LIMITED_GROWTH_RATIO
+        self._replica.growth_limiter.is_enabled = self._balancer.is_limited
         match action:
             case Shift(target=target, cut=cut):
                 if edge := self._find_edge(own, cut):
