@@ -49,8 +49,28 @@ Each stall had its own stack in the log, which gives the share of each change:
 | `malloc_trim` | 13 to 20 | Free blocks are allocated and released first, in steps. 11 ms was seen once afterwards. |
 | A batch's payloads sorted at the entry peer | 10 to 15 | Each message gathers its own rows. |
 
+On an idle 32-core machine, with 200,000 rows and 16 MiB/s, commits `63dc231` and `537398a` in turn:
+
+| p99, ms | Alone | Export | Import | Deletion | Compaction | Copy | Longest stall |
+|---|---|---|---|---|---|---|---|
+| Before | 2.6, 2.6, 2.7 | 12, 16, 15 | 114, 90, 69 | 33, 24, 36 | 2.9, 3.3, 3.3 | 8.1, 4.7, 5.8 | 40, 36, 32 |
+| After | 3.4, 3.3, 3.6 | 5.7, 5.3, 5.4 | 14, 17, 19 | 7.3, 7.5, 9.1 | 3.5, 3.2, 3.0 | 3.6, 3.3, 3.2 | 21, 18, 16 |
+
+The p99 alone rose in the first phase only; the newer commit also has the other work of that period. The import still
+exceeded 3 times the p99 alone, so three variants ran side by side on the busy machine, once:
+
+| | Alone | Import | Its duration, s | Deletion |
+|---|--:|--:|--:|--:|
+| 16 MiB/s | 4.4 | 34 | 4 | 15 |
+| 8 MiB/s | 4.0 | 17 | 7 | 11 |
+| 8 MiB/s, JSON slices of 64 KiB, entries of 128 KiB | 4.2 | 14 | 8 | 6.7 |
+
+We kept 8 MiB/s and the smaller slices. Entries stay at 256 KiB, because each one costs every member a wake-up.
+
 ## Wrong guesses
 
+- **A sampled stack names the cause.** The sampling thread needs the GIL, so it favours calls that release it, such as
+  `write_rows` and TLS. Read a stack together with the stall's CPU time.
 - **Smaller steps are enough.** They cut the longest stall to a third, and left the import's p99 where it
   was. The loop was saturated, and one iteration held many small steps: the driver applied a backlog of
   appends inline, because its burst window counted from the start of the previous flush.
@@ -62,11 +82,12 @@ Each stall had its own stack in the log, which gives the share of each change:
 
 ## Costs
 
-Pacing limits a group that has had 10 queries a second to 16 MiB/s or 65,000 rows a second of bulk
-writes, and to as much again for a handoff. The published query rate decays over about 10 s, so the
+Pacing limits a group that has had 10 queries a second to 8 MiB/s or 32,000 rows a second of bulk
+writes, and to 16 MiB/s for a handoff. The published query rate decays over about 10 s, so the
 limit outlasts the queries. Just after a series of queries, one batch of 10,000 rows to two ranges took
-200 ms instead of 105, and its deletion 123 instead of 52 (one run each, side by side). A group
-without queries is not paced.
+200 ms instead of 105, and its deletion 123 instead of 52 (one run each, side by side, at 16 MiB/s). A group
+without queries is not paced, and pacing starts up to 6 s after the first query. An import in those
+seconds, on an oversubscribed machine, had a p99 of 180 ms and 8 misses.
 
 ## Reads that wait for writes
 

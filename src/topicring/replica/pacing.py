@@ -16,10 +16,10 @@ MIN_BATCHING_LAG = 0.004
 BATCHING_PERIOD_PER_LAG = 75
 MAX_BATCHING_PERIOD = 0.25
 
-# While a group answers queries, bulk entries get about a quarter of each member's event loop, and
+# While a group answers queries, bulk entries get about an eighth of each member's event loop, and
 # arrive one at a time. See journal/event-loop-stalls.md.
 MIN_PACED_QUERY_RATE = 10.0
-PACED_BYTES_PER_SECOND = 16 << 20
+PACED_BYTES_PER_SECOND = 8 << 20
 _MIN_ROW_COST = 256  # Applying a smaller row, or deleting one, takes as long as this many bytes.
 
 

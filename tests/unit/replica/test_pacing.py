@@ -68,7 +68,7 @@ async def test_limiter_queues_rows_up_to_the_maximum_delay_and_refuses_the_rest(
 @run_in_virtual_time
 async def test_bulk_entries_are_spaced_by_their_cost_and_never_wait_past_their_limit():
     pacer = BulkPacer(SimulatedRuntime(asyncio.get_running_loop()))
-    costs = [PACED_BYTES_PER_SECOND, compute_bulk_cost(65_536, 0), 1, 1]
+    costs = [PACED_BYTES_PER_SECOND, compute_bulk_cost(32_768, 0), 1, 1]
     assert [pacer.reserve_turn(cost, 1.5) for cost in costs] == pytest.approx([0, 1, 1.5, 1.5])
     await asyncio.sleep(2.5)
     assert pacer.reserve_turn(1, 1.5) == 0

@@ -55,12 +55,12 @@ def test_interrupted_command_is_cancelled_only_if_the_peer_confirms_it(
 ):
     monkeypatch.setattr(control, "_CANCELLATION_TIMEOUT", 30 if command == "cancellable" else 0.1)
     previous_handler = signal.signal(signal.SIGUSR1, signal.default_int_handler)
-    loop, tasks = asyncio.new_event_loop(), []
+    loop, futures = asyncio.new_event_loop(), []
 
     async def interrupt_client(_):
-        tasks.append(asyncio.current_task())
+        futures.append(loop.create_future())
         signal.pthread_kill(threading.main_thread().ident, signal.SIGUSR1)
-        await asyncio.Future()
+        await futures[0]
 
     server = ControlServer(tmp_path, {command: interrupt_client}, {"cancellable"})
     loop.run_until_complete(server.start())
@@ -70,7 +70,7 @@ def test_interrupted_command_is_cancelled_only_if_the_peer_confirms_it(
             CommandCancelledError if command == "cancellable" else KeyboardInterrupt
         ):
             send_command(tmp_path, command, 30)
-        assert tasks[0].done() == (command == "cancellable")
+        assert futures[0].cancelled() == (command == "cancellable")
     finally:
         signal.signal(signal.SIGUSR1, previous_handler)
         asyncio.run_coroutine_threadsafe(server.close(), loop).result()

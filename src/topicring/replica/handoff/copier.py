@@ -16,7 +16,6 @@ from topicring.replica.handoff.messages import HandoffRefusedError
 from topicring.replica.handoff.steps import Handoff, Seal, Stage
 from topicring.replica.history import filter_records, group_records
 from topicring.replica.messages import MAX_WRITE_BYTES
-from topicring.replica.pacing import PACED_BYTES_PER_SECOND
 from topicring.replica.state import RangeState
 from topicring.runtime.environment import Runtime
 from topicring.runtime.tasks import TaskSet
@@ -27,6 +26,8 @@ RECORD_BYTES_PER_STAGE = 64 << 10
 # With one, a copy competes on equal terms with each of a bulk load's concurrent batches, and loses.
 MAX_STAGES_IN_FLIGHT = 16
 MAX_BYTES_PER_SECOND = 48 << 20
+# While the group answers queries. Twice the rate of paced bulk writes, which a copy must outrun.
+PACED_BYTES_PER_SECOND = 16 << 20
 
 
 class Copier:

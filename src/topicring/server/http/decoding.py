@@ -16,7 +16,7 @@ T = TypeVar("T")
 
 # A slice, the work between two yields to the event loop, ends at either bound: 1 to 2 ms.
 SLICE_ITEM_COUNT = 256
-WINDOW_BYTES = 128 << 10
+WINDOW_BYTES = 64 << 10
 
 _DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 _IS_STRUCTURAL = bytes(byte in b'"[]{},' for byte in range(256))
