@@ -4,7 +4,7 @@ import asyncio
 import random
 import re
 import time
-from collections.abc import AsyncIterator
+from collections.abc import AsyncIterator, Callable
 from typing import TypeVar
 from urllib.parse import quote
 
@@ -15,11 +15,14 @@ from topicring.bench.settings import BenchmarkError
 from topicring.model.api import (
     DEFAULT_WRITE_TIMEOUT,
     MAX_PAGE_SIZE,
+    BatchRegisterRequest,
+    BatchResponse,
     Descriptor,
     DescriptorPage,
     Hit,
     QueryRequest,
     QueryResponse,
+    RegisterRequest,
 )
 from topicring.model.request_id import format_request_id, generate_request_id
 
@@ -63,7 +66,7 @@ class ExchangeApi:
         self.client = client
         self._token = token
         self._rng = random.Random()
-        # Writes stay with one peer until it fails: its first batch opens a link to every leader.
+        # Writes stay with one peer until it fails: its first batch may open a link to every group.
         self._write_server = self._rng.choice(client.servers)
 
     async def read_json(self, path: str, response_type: type[T]) -> T:
@@ -79,6 +82,19 @@ class ExchangeApi:
         key = idempotency_key or generate_idempotency_key(self._rng)
         return await self._send_until_accepted("POST", path, body, key, WRITE_TIMEOUT)
 
+    async def register_batch(self, descriptors: list[RegisterRequest]) -> None:
+        """Resend only the rows that failed, so that one slow range adds no load to the others."""
+
+        def encode_failed_rows(response: bytes) -> bytes:
+            results = msgspec.json.decode(response, type=BatchResponse).results
+            rows = zip(descriptors, results, strict=True)
+            descriptors[:] = [descriptor for descriptor, result in rows if result.error]
+            return msgspec.json.encode(BatchRegisterRequest(descriptors))
+
+        body = msgspec.json.encode(BatchRegisterRequest(descriptors))
+        key, path = generate_idempotency_key(self._rng), "/v1/descriptors/batch"
+        await self._send_until_accepted("POST", path, body, key, WRITE_TIMEOUT, encode_failed_rows)
+
     async def list_descriptors(self) -> AsyncIterator[list[Descriptor]]:
         path = f"/v1/descriptors?limit={MAX_PAGE_SIZE}&timeout_ms=15000"
         page = await self.read_json(path, DescriptorPage)
@@ -88,14 +104,20 @@ class ExchangeApi:
             yield page.descriptors
 
     async def _send_until_accepted(
-        self, method: str, path: str, body: bytes, key: str | None, timeout: float
+        self,
+        method: str,
+        path: str,
+        body: bytes,
+        key: str | None,
+        timeout: float,
+        encode_failed_rows: Callable[[bytes], bytes] | None = None,
     ) -> bytes:
         deadline = time.monotonic() + timeout
-        failure_count = 0
+        failure_count, status = 0, 200
         while True:
             server = self._rng.choice(self.client.servers)
             if key is not None:
-                server = self._write_server = server if failure_count else self._write_server
+                server = self._write_server = self._write_server if status in (200, 207) else server
             headers = "" if key is None else format_write_headers(self._token, key)
             request = server.format_request(method, path, body, headers)
             status, response = await self.client.fetch_response(server, request, ATTEMPT_TIMEOUT)
@@ -109,5 +131,7 @@ class ExchangeApi:
             ):
                 detail = response[:300].decode(errors="replace")
                 raise BenchmarkError(f"{method} {server.url}{path} failed with {cause} {detail}")
+            if status == 207 and encode_failed_rows:
+                body = encode_failed_rows(response)
             await asyncio.sleep(compute_retry_delay(failure_count, self._rng))
             failure_count += 1

@@ -5,7 +5,6 @@ import itertools
 import time
 from collections.abc import Iterator
 
-import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -14,7 +13,7 @@ from topicring.bench.api import ExchangeApi
 from topicring.bench.http_client import HttpClient
 from topicring.bench.rows import RowSize, derive_metadata, format_loaded_source
 from topicring.bench.settings import Settings, Target
-from topicring.model.api import BatchRegisterRequest, RegisterRequest
+from topicring.model.api import RegisterRequest
 
 Batch = tuple[NDArray[np.int64], workload.Vectors]  # Row indices and their vectors.
 
@@ -31,7 +30,7 @@ async def load_share(target: Target, settings: Settings, worker_index: int) -> f
 
     async def send_batches(api: ExchangeApi) -> None:
         for batch in batches:
-            await api.write_json("/v1/descriptors/batch", _encode_batch(batch, settings.row_size))
+            await api.register_batch(_build_descriptors(batch, settings.row_size))
 
     async with HttpClient(target.urls) as client:
         apis = [ExchangeApi(client, target.token) for _ in range(settings.load_concurrency)]
@@ -65,9 +64,8 @@ def generate_sorted_batches(settings: Settings, worker_index: int) -> Iterator[B
         yield rows * stride + worker_index, vectors[rows]
 
 
-def _encode_batch(batch: Batch, row_size: RowSize) -> bytes:
+def _build_descriptors(batch: Batch, row_size: RowSize) -> list[RegisterRequest]:
     indices, vectors = batch
     sources = [format_loaded_source(index, row_size) for index in indices.tolist()]
     metadata = [derive_metadata(source, row_size) for source in sources]
-    descriptors = list(map(RegisterRequest, vectors.tolist(), sources, metadata))
-    return msgspec.json.encode(BatchRegisterRequest(descriptors))
+    return list(map(RegisterRequest, vectors.tolist(), sources, metadata))
