@@ -11,6 +11,8 @@ from tests.simulation.run import run_scenario
 from tests.simulation.scenario import build_plain_scenario
 from tests.simulation.script import define_script_test, run_script
 from topicring.balancing.balancer import Cut, Split
+from topicring.raft.driver.machine import StateSize
+from topicring.replica.machine import RangeMachine
 from topicring.transport.method import NotSentError
 
 
@@ -93,3 +95,14 @@ def test_founding_fails_if_a_connection_is_refused():
             await exchange.found_ring(3)
 
     assert run_scenario(build_plain_scenario(), script=found_ring).range_count == 0
+
+
+@define_script_test(5)
+async def test_newcomer_leaves_a_range_that_has_outgrown_its_record(controller):
+    exchange, [group_id] = controller.exchange, controller.get_group_ids()
+    with mock.patch.object(RangeMachine, "estimate_size", return_value=StateSize(1, 1 << 60)):
+        node = exchange.add_node()
+        await exchange.wait_until(lambda: node.replica, poll_interval=0.01)
+        async with asyncio.timeout(10):
+            await exchange.wait_until(lambda: node.replica is None, poll_interval=0.01)
+        assert node not in exchange.get_group_nodes(group_id)

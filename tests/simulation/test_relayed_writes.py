@@ -44,6 +44,7 @@ async def test_leader_checks_a_relayed_write(controller):
 @define_script_test(5, 5)
 async def test_unanswered_relay_has_an_unknown_outcome(controller):
     leader, follower, *_ = controller.get_voters(controller.get_group_ids()[0])
+    await controller.open_link(controller.get_voters(controller.get_group_ids()[1])[0], follower)
     with controller.partition_nodes([follower], [leader]):
         error = await delete_absent_key(controller, follower, may_relay=True)
     assert isinstance(error, OutcomeUnknownError)

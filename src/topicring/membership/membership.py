@@ -73,6 +73,7 @@ class Membership:
         self._tasks.spawn(self._health.log_verdicts())
         self._tasks.spawn(self._health.report_lag())
         self._tasks.spawn(self._leave_when_over_limit())
+        self._tasks.spawn(self._leave_if_copy_does_not_fit())
         while self._outcome is None:
             await self._follow_replica()
         if isinstance(self._outcome, Exception):
@@ -112,6 +113,14 @@ class Membership:
         space = self.replica.space
         while True:
             await space.limit_reached.wait_until(lambda: space.is_over_limit)
+            await self._check_member_status(is_leaving=True)
+            await asyncio.sleep(LEAVE_REQUEST_PERIOD)
+
+    async def _leave_if_copy_does_not_fit(self) -> None:
+        """The record by which this peer chose its range may have been outdated."""
+        log = self.replica.log
+        while True:
+            await log.control_changed.wait_until(lambda: log.cannot_hold_copy)
             await self._check_member_status(is_leaving=True)
             await asyncio.sleep(LEAVE_REQUEST_PERIOD)
 

@@ -51,6 +51,7 @@ class SnapshotDownloader:
         self, runtime: Runtime, disk: Disk, local: LocalState, messenger: Messenger
     ) -> None:
         self.warning = ActiveWarning(logger)
+        self.lacks_capacity = False  # The last attempt found too little memory or disk space.
         self._runtime = runtime
         self._disk = disk
         self._local = local
@@ -115,6 +116,7 @@ class SnapshotDownloader:
         if reply.term > self._local.term:
             # A leader of the local term may lack entries that the later term has committed.
             raise UnavailableError(f"this member has not entered the leader's term {reply.term}")
+        self.lacks_capacity = reply.source is None
         if (source := reply.source) is None:
             self._warn_about_capacity(reply.size, memory_bytes, disk_bytes)
             await asyncio.sleep(_CAPACITY_RETRY_DELAY)

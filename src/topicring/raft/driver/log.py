@@ -57,6 +57,11 @@ class ReplicatedLog(Driver):
         return self._log.configuration.get_member(self._local.id) is not None
 
     @property
+    def cannot_hold_copy(self) -> bool:
+        """Whether the first snapshot does not fit. `control_changed` signals a change."""
+        return self._snapshots.downloader.lacks_capacity and not self._log.last_index
+
+    @property
     def acknowledged_index(self) -> int:
         """The entries up to this index are known to be committed on COPY_COUNT voters' disks."""
         return self._local.acknowledged_index
