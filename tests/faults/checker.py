@@ -7,9 +7,10 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from tests.faults.history import Call, Listing, Lookup, Query, Write
+from tests.faults.history import PART_SEPARATOR, Call, Listing, Lookup, Query, Write
 from topicring.oracle import reads, registers
 from topicring.oracle.distances import convert_to_stored
+from topicring.oracle.filters import matches_filter
 from topicring.oracle.registers import Register, Span
 from topicring.oracle.search import BoxTree
 
@@ -99,9 +100,7 @@ class Checker:
         return [Violation(*finding, call) for call, each in findings for finding in each]
 
     def get_last_rank(self, call):
-        if len(call.rows) < call.k:
-            return math.inf, None
-        return max((row.distance, row.id) for row in call.rows)
+        return reads.get_last_rank(self._convert_query(call), call.rows)
 
     def _add_write(self, call, clock_id):
         for row in call.rows:
@@ -131,7 +130,8 @@ class Checker:
         ]
 
     def _convert_query(self, call):
-        return reads.Query(convert_to_stored(call.vector, self.metric), call.k, self.metric)
+        query = reads.Query(convert_to_stored(call.vector, self.metric), call.k, self.metric)
+        return apply_options(query, call.options) if call.options else query
 
     def _find_interval(self, key_range):
         start, end = key_range["start"], key_range["end"]
@@ -175,6 +175,26 @@ class Checker:
         last_rank = self.get_last_rank(call)
         violations = reads.check_omitted_neighbours(query, hits, neighbours, span, (), last_rank)
         yield from name_promises("P2/P3", violations)
+
+
+def apply_options(query, options):
+    """A recorded filter may name `source` and `metadata.version`."""
+
+    def get_source(register):
+        return register.name.partition(PART_SEPARATOR)[0]
+
+    def is_selected(register, version):
+        metadata = {"version": version} if version >= 0 else {}
+        descriptor = {"source": get_source(register), "metadata": metadata}
+        return matches_filter(options.get("filter", {}), descriptor)
+
+    after = options.get("after")
+    return query._replace(
+        is_selected=is_selected,
+        max_distance=options.get("max_distance", math.inf),
+        after=after and (after["distance"], after["id"]),
+        get_source=get_source if "distinct" in options else None,
+    )
 
 
 def name_promises(default_promise, violations):

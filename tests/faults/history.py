@@ -7,6 +7,7 @@ from pathlib import Path
 import msgspec
 
 FORMAT_VERSION = 3
+PART_SEPARATOR = "#part="
 
 
 class Header(msgspec.Struct):
@@ -30,7 +31,10 @@ class Call(msgspec.Struct, tag=True, kw_only=True, omit_defaults=True):
 
 
 class Row(msgspec.Struct, omit_defaults=True):
-    """A descriptor. `version` identifies its metadata, and is negative unless a recorder set it."""
+    """A descriptor. `version` identifies its metadata, and is negative unless a recorder set it.
+
+    `source` identifies a recorded descriptor. Those that share a real source end in "#part=NUMBER".
+    """
 
     source: str
     version: int | None = None
@@ -71,6 +75,7 @@ class Query(Call):
     partial: bool = False
     missing_ranges: list[dict] = []
     digest: Digest | None = None
+    options: dict = {}  # Further fields of the request.
 
     @property
     def is_complete(self):

@@ -8,14 +8,16 @@ from collections import Counter
 
 import aiohttp
 import msgspec
+from msgspec.structs import replace
 
-from tests.faults.history import Listing, Lookup, Query, Row, Write
+from tests.faults.history import PART_SEPARATOR, Listing, Lookup, Query, Row, Write
 
 # Seconds to wait for a response after the request's own timeout_ms.
 RESPONSE_GRACE_PERIOD = 20
 CONNECT_ATTEMPTS = 8
 # A peer with this many open requests is tried last, so that a silent one does not absorb the load.
 BACKLOG_THRESHOLD = 8
+ITEM_STATUSES = {"overloaded": 429, "unavailable": 503}
 
 
 def create_session():
@@ -37,23 +39,39 @@ def parse_version(metadata):
 
 
 def parse_row(document):
+    source, metadata = document["source"], document["metadata"]
+    if metadata.keys() == {"version", PART_SEPARATOR}:
+        source += PART_SEPARATOR + metadata.pop(PART_SEPARATOR)
     return Row(
-        document["source"],
-        parse_version(document["metadata"]),
+        source,
+        parse_version(metadata),
         document["id"],
         document.get("vector"),
         document.get("distance"),
     )
 
 
+def parse_answer(query, document):
+    query.rows = [parse_row(result) for result in document["results"]]
+    query.partial = document["partial"]
+    query.missing_ranges = document["missing_ranges"]
+
+
+def build_query_request(query):
+    return {"vector": query.vector, "k": query.k, **query.options}
+
+
+def build_descriptor(row):
+    source, separator, part = row.source.partition(PART_SEPARATOR)
+    metadata = {"version": row.version, **({separator: part} if separator else {})}
+    return {"vector": row.vector, "source": source, "metadata": metadata}
+
+
 def build_write_request(rows):
     # aiohttp repeats a DELETE on a closed connection, which would hide an attempt.
     if rows[0].version is None:
         return "/v1/descriptors/delete", {"ids": [row.id for row in rows]}
-    descriptors = [
-        {"vector": row.vector, "source": row.source, "metadata": {"version": row.version}}
-        for row in rows
-    ]
+    descriptors = list(map(build_descriptor, rows))
     if len(rows) == 1:
         return "/v1/descriptors", descriptors[0]
     return "/v1/descriptors/batch", {"descriptors": descriptors}
@@ -86,15 +104,29 @@ class Recorder:
         self.record_call(write)
         return write
 
-    async def send_query(self, vector, k=20, **options):
-        query = Query(vector, k)
-        body = {"vector": vector, "k": k}
+    async def send_query(self, vector, k=20, query_options=None, **options):
+        query = Query(vector, k, options=query_options or {})
+        body = build_query_request(query)
         if document := await self._send_request(query, "/v1/query", body, **options):
-            query.rows = [parse_row(result) for result in document["results"]]
-            query.partial = document["partial"]
-            query.missing_ranges = document["missing_ranges"]
+            parse_answer(query, document)
         self.record_call(query)
         return query
+
+    async def send_query_batch(self, queries, **options):
+        """Record each `Query` as a call of its own, with the times of the whole batch."""
+        batch, body = Query([], 0), {"queries": list(map(build_query_request, queries))}
+        document = await self._send_request(batch, "/v1/query/batch", body, **options)
+        answers = document["answers"] if document else [None] * len(queries)
+        for request, answer in zip(queries, answers, strict=True):
+            query = replace(batch, vector=request.vector, k=request.k, options=request.options)
+            if answer and (error := answer.get("error")):
+                query.error_code, query.error_message = error["code"], error["message"]
+                # An item has no status or header of its own.
+                query.status, query.retry_after = ITEM_STATUSES.get(error["code"], 500), "0"
+            elif answer:
+                query.status = 200
+                parse_answer(query, answer)
+            self.record_call(query)
 
     async def send_lookup(self, row, **options):
         lookup = Lookup(row.source)

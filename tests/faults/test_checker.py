@@ -55,6 +55,9 @@ def find_promises(*histories, **options):
 NEW, FIRST, SECOND, THIRD = map(build_row, range(4))
 DELETION = build_row(1, version=None)
 TIE = replace(SECOND, source="tie", id="2a")
+PARTS = [replace(build_row(number), source=f"shared#part={number}") for number in (4, 5)]
+DISTINCT = {"distinct": "source", "after": {"distance": 3.0, "id": "3"}}
+NEW_VERSIONS = {"filter": {"metadata.version": {"gt": 1}}}
 LOAD = build_write(0, FIRST, SECOND, THIRD)
 
 VALID_HISTORIES = {
@@ -78,6 +81,12 @@ VALID_HISTORIES = {
         build_write(2, replace(DELETION, deleted=True)),
         build_write(4, replace(DELETION, deleted=False)),
         build_write(6, replace(DELETION, deleted=True), key="key-2"),
+    ],
+    "options": [
+        build_write(2, *PARTS, build_row(2, 2)),
+        build_query(4, build_row(2, 2), options=NEW_VERSIONS),
+        build_query(4, FIRST, options={"max_distance": 1.0}),
+        build_query(4, PARTS[0], options=DISTINCT),
     ],
     "explicit errors": [
         build_query(2, **REFUSED),
@@ -121,6 +130,22 @@ INVALID_HISTORIES = {
         "P2/P3",
         build_write(2, NEW, replace(TIE, error_code="unavailable"), status=207),
         build_query(4, FIRST, SECOND),
+    ),
+    "unfiltered hit": ("P3", build_query(2, FIRST, options=NEW_VERSIONS)),
+    "omitted match": (
+        "P2/P3",
+        build_write(2, build_row(3, 2)),
+        build_query(4, options=NEW_VERSIONS),
+    ),
+    "beyond max_distance": ("P3", build_query(2, FIRST, SECOND, options={"max_distance": 1.5})),
+    "omitted at max_distance": ("P2/P3", build_query(2, FIRST, options={"max_distance": 2.0})),
+    "repeated cursor": ("P3", build_query(2, THIRD, options=DISTINCT)),
+    "omitted after cursor": ("P2/P3", build_write(2, *PARTS), build_query(4, options=DISTINCT)),
+    "repeated source": ("P5", build_write(2, *PARTS), build_query(4, *PARTS, options=DISTINCT)),
+    "farther of a source": (
+        "P2/P3",
+        build_write(2, *PARTS),
+        build_query(4, PARTS[1], options=DISTINCT),
     ),
     "omitted neighbour": ("P2/P3", build_query(2, FIRST, THIRD)),
     "short answer": ("P2/P3", build_query(2, FIRST)),

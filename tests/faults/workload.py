@@ -11,12 +11,14 @@ from collections import deque
 import numpy as np
 from msgspec.structs import replace
 
-from tests.faults.history import Row
+from tests.faults.history import PART_SEPARATOR, Query, Row
 
 WRITE_ATTEMPTS = 5
 RETRY_DELAY = 0.2
 # The share of acknowledged writes that are never overwritten, so that their loss stays observable.
 FINAL_WRITE_SHARE = 0.25
+# The share of writes that are also followed by queries with options.
+OPTION_QUERY_SHARE = 0.25
 TOPIC_COUNT = 64
 DRIFT_TOPIC_COUNT = 6
 DRIFT_BATCH_SIZE = 100
@@ -32,6 +34,7 @@ def create_topics(manifest):
 class Workload:
     max_operations_in_flight = 256
     write_row_counts = (1, 1, 1, 4)
+    has_shared_sources = True
 
     def __init__(self, recorder, topics, seed):
         self.recorder = recorder
@@ -39,6 +42,7 @@ class Workload:
         self.skipped_count = 0
         self._spread = 0.1 * float(np.std(topics[:10_000]))
         self._random = np.random.default_rng(seed)
+        self._option_random = self._random.spawn(1)[0]
         self._source_prefix = f"urn:faults:{uuid.uuid4().hex[:12]}"
         self._sequence = itertools.count(1)
         # The last acknowledged row of each descriptor that has no write in flight.
@@ -116,11 +120,41 @@ class Workload:
             tasks.create_task(self.recorder.send_query(row.vector, k=5))
             if row.id:
                 tasks.create_task(self.recorder.send_lookup(row))
+            if self._option_random.random() < OPTION_QUERY_SHARE:
+                tasks.create_task(self._run_option_queries(row))
+
+    async def _run_option_queries(self, row):
+        """Versions ascend, so a replacement moves `row` across the bound of these filters."""
+        bound, prefix = row.version or 0, {"prefix": self._source_prefix}
+        choices = [
+            {"filter": {"metadata.version": {"gte": bound}, "source": prefix}},
+            {"filter": {"metadata.version": {"lt": bound}}, "max_distance": 5 * self._spread},
+            {"filter": {"metadata.version": {"not_in": [bound]}}, "distinct": "source"},
+            {"distinct": "source"},
+            {"after": {"distance": 0.0, "id": row.id or "0" * 96}},
+        ]
+        if self._option_random.random() < 0.25:
+            queries = [Query(row.vector, 5, options=options) for options in [{}, *choices]]
+            await self.recorder.send_query_batch(queries)
+        else:
+            options = choices[self._option_random.integers(len(choices))]
+            await self.recorder.send_query(row.vector, 5, options)
+
+    def _create_rows(self, row_count):
+        """Some writes give all their rows one source."""
+        rows = [self.create_row() for _ in range(row_count)]
+        if row_count == 1 or not self.has_shared_sources or self._option_random.random() < 0.5:
+            return rows
+        offsets = self._option_random.normal(0, self._spread / 10, (row_count, len(rows[0].vector)))
+        return [
+            Row(f"{rows[0].source}{PART_SEPARATOR}{part}", row.version, vector=vector.tolist())
+            for part, (row, vector) in enumerate(zip(rows, offsets + rows[0].vector, strict=True))
+        ]
 
     def _choose_rows(self):
         row_count = self._choose_item(self.write_row_counts)
         if len(self.idle_rows) < 20 or self._random.random() < 0.4:
-            return [self.create_row() for _ in range(row_count)]
+            return self._create_rows(row_count)
         version = None if self._random.random() < 0.6 else next(self._sequence)
         rows = [self.idle_rows.pop(-self._random.integers(1, 16)) for _ in range(row_count)]
         return [replace(row, version=version) for row in rows]

@@ -1,6 +1,7 @@
 """Sends requests through the peers' coordinators, records them, and checks every reply."""
 
 import logging
+import math
 from dataclasses import dataclass
 
 from tests.batches import get_payload
@@ -12,6 +13,8 @@ from topicring.curve.interval import KEY_SPACE_END, Interval
 from topicring.model import errors
 from topicring.model.api import DEFAULT_K, DEFAULT_READ_TIMEOUT, DEFAULT_WRITE_TIMEOUT
 from topicring.model.batch import build_batch
+from topicring.model.filters import compile_filter
+from topicring.model.query import Query
 from topicring.model.request_id import generate_request_id
 from topicring.replica.messages import RowOutcome
 
@@ -133,6 +136,26 @@ class CheckedClient:
         self.history.check_query(vector, k, answer.hits, answer.missing, tick)
         return not answer.missing
 
+    async def query_many(self, queries, timeout=READ_TIMEOUT, node=None):
+        """Each query is (vector, k, options). Return its answer, or None after an error."""
+        tick, compiled = self.history.take_tick(), [_compile_query(*query) for query in queries]
+        results = await self._call_coordinator(
+            f"queries {[query[1:] for query in queries]}",
+            tick,
+            node,
+            lambda target: target.query_many(compiled, timeout),
+        )
+        if isinstance(results, Exception):
+            results = [results] * len(queries)
+        for (vector, k, options), result in zip(queries, results, strict=True):
+            if isinstance(result, _EXPECTED_ERRORS):
+                outcome = getattr(result, "code", "killed")
+            else:
+                outcome = "partial" if result.missing else "complete"
+                self.history.check_query(vector, k, result.hits, result.missing, tick, options)
+            self._exchange.counters[f"selections.{outcome}"] += 1
+        return [None if isinstance(result, Exception) else result for result in results]
+
     async def get_descriptor(self, key, node=None):
         tick = self.history.take_tick()
         rows = await self._call_coordinator(
@@ -214,6 +237,12 @@ def serve_request(node, send, body_bytes=None):
             admission.release_request(ticket)
 
     return admit_and_send()
+
+
+def _compile_query(vector, k, options):
+    radius, clauses = options.get("max_distance", math.inf), options.get("filter", {})
+    is_distinct, after = "distinct" in options, options.get("after")
+    return Query(vector.tobytes(), k, radius, is_distinct, after, compile_filter(clauses))
 
 
 def _classify_result(write, result):

@@ -5,7 +5,9 @@ The rules are those of `topicring.oracle`. Times are logical ticks, and a violat
 
 import bisect
 import enum
+import functools
 import itertools
+import json
 import math
 
 import numpy as np
@@ -13,6 +15,7 @@ import numpy as np
 from tests.batches import get_payload
 from topicring.oracle import reads, registers
 from topicring.oracle.distances import compute_squared_distances, convert_to_distances
+from topicring.oracle.filters import matches_filter
 from topicring.oracle.reads import Query, Row
 from topicring.oracle.registers import Register, Span
 
@@ -98,9 +101,11 @@ class History:
     def check_deletion_result(self, deletion, was_present):
         _raise_first(self._registers[deletion.key].check_deletion_result(deletion, was_present))
 
-    def check_query(self, vector, k, hits, missing, start_tick):
+    def check_query(self, vector, k, hits, missing, start_tick, options=None):
         """Check that `hits` is a possible top `k`, leaving out only keys in `missing` intervals."""
         query, span = Query(vector, k, self._metric), Span(start_tick, self.take_tick())
+        if options:
+            query = _apply_options(query, options)
         rows = [
             Row(self._registers.get(key), key, value, distance) for distance, key, value in hits
         ]
@@ -131,6 +136,24 @@ class History:
         high = bisect.bisect_left(self._sorted_keys, interval.end)
         expected = [self._registers[key] for key in self._sorted_keys[low:high] if is_match(key)]
         _raise_first(reads.check_omissions(rows, expected, span))
+
+
+_decode_payload = functools.lru_cache(maxsize=1 << 14)(json.loads)
+
+
+def _apply_options(query, options):
+    def is_selected(_, payload):
+        return matches_filter(options.get("filter", {}), _decode_payload(payload))
+
+    def get_source(register):
+        return _decode_payload(register.writes[0].payload)["source"]
+
+    return query._replace(
+        is_selected=is_selected,
+        max_distance=options.get("max_distance", math.inf),
+        after=options.get("after"),
+        get_source=get_source if "distinct" in options else None,
+    )
 
 
 def _raise_first(violations):

@@ -7,11 +7,13 @@ import pytest
 
 from tests.simulation import test_clock_stops as clock_stops
 from tests.simulation import test_leaderless_reads as leaderless_reads
+from tests.simulation import test_query_options as query_options
 from tests.simulation import test_quorum_reads as quorum_reads
 from tests.simulation import test_scenarios as scenarios
 from tests.simulation import test_wall_clocks as wall_clocks
 from tests.simulation.scheduler import SimulationError
 from topicring.coordinator.search import SearchPlan
+from topicring.coordinator.selection import _RoundPlan
 from topicring.raft.core import rules
 from topicring.raft.core.progress import LeaseBound
 from topicring.raft.driver.watermark import build_watermark
@@ -30,6 +32,10 @@ def ignore_freeze(state, get_writable_interval=RangeState.writable_interval.fget
 def ignore_answered_interval(plan, interval, reply, accept_reply=SearchPlan.accept_reply):
     reply.interval = interval
     accept_reply(plan, interval, reply)
+
+
+def ignore_selected_interval(plan, interval, reply, accept_reply=_RoundPlan.accept_reply):
+    ignore_answered_interval(plan, interval, reply, accept_reply)
 
 
 def bind_rollback_scenario(has_watermark):
@@ -137,6 +143,24 @@ MUTATIONS = {
         "topicring.coordinator.search.SearchPlan.accept_reply",
         ignore_answered_interval,
         scenarios.test_query_routed_by_an_outdated_map_covers_the_moved_keys,
+        "is missing",
+    ),
+    "batch_coverage": (
+        "topicring.coordinator.selection._RoundPlan.accept_reply",
+        ignore_selected_interval,
+        query_options.test_batch_routed_by_an_outdated_map_covers_the_moved_keys,
+        "is missing",
+    ),
+    "pending_metadata": (
+        "topicring.replica.selection.may_change_hits",
+        lambda *_: False,
+        functools.partial(query_options.test_pending_metadata_change_is_waited_for, 1),
+        "is missing",
+    ),
+    "pending_write_of_view": (
+        "topicring.replica.selection.Write",
+        type(None),
+        functools.partial(query_options.test_pending_metadata_change_is_waited_for, 2),
         "is missing",
     ),
     "watermark": (

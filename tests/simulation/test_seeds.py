@@ -17,7 +17,8 @@ def test_ring_without_faults_splits_and_answers_every_query_in_full():
     scenario = generate_scenario(0, peer_count=12, group_size=5, faults=(), duration=30.0)
     report = run_scenario(scenario)
     assert report.range_count == 2
-    assert report.counters["queries.complete"] > 0
+    assert report.counters["queries.complete"] > 0 and report.counters["selections.complete"] > 0
+    assert report.counters["selections.partial"] == report.counters["selections.unavailable"] == 0
     assert report.counters["queries.partial"] == report.counters["queries.failed"] == 0
 
 

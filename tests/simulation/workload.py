@@ -7,6 +7,7 @@ import itertools
 
 from tests.simulation.client import WRITE_TIMEOUT, CheckedClient
 from tests.simulation.history import ViolationError
+from tests.simulation.options import OptionSource
 from tests.simulation.vectors import VectorSource
 from topicring.curve.interval import KEY_SPACE_START
 from topicring.runtime.tasks import TaskSet
@@ -28,6 +29,7 @@ class Workload:
         self._vectors = VectorSource(
             exchange.manifest, self._rng, exchange.scenario.uniform_fraction
         )
+        self._options = OptionSource(exchange, self.client)
         self._source_numbers = itertools.count()
         self._recent_keys = collections.deque(maxlen=8)
         self._requests = []
@@ -57,6 +59,10 @@ class Workload:
                 raise ViolationError("a write failed after convergence")
             if not await self.client.query(self._vectors.draw_vector(), 20, _FINAL_TIMEOUT):
                 raise ViolationError("a query failed or was partial after convergence")
+            queries = self._options.draw_queries(self._choose_key_at_random)
+            answers = await self.client.query_many(queries, _FINAL_TIMEOUT)
+            if not all(answer and not answer.missing for answer in answers):
+                raise ViolationError("a query with options failed or was partial after convergence")
         start = KEY_SPACE_START
         while start is not None:
             next_start = await self.client.list_page(start, 500, timeout=_FINAL_TIMEOUT)
@@ -66,6 +72,7 @@ class Workload:
 
     async def _generate_operations(self):
         insertions = {self._register_row: 15, self._register_batch: 3, self._register_surge: 0.2}
+        insertions[self._register_same_source] = 4
         weights = {
             **({} if self._exchange.scenario.is_key_set_fixed else insertions),
             self._register_again: 12,
@@ -75,6 +82,7 @@ class Workload:
             self._repeat_old_request: 6,
             self._query_topic: 15,
             self._read_known_key: 30,
+            self._query_with_options: 6,
             self._list_page: 4,
         }
         while True:
@@ -105,6 +113,13 @@ class Workload:
     async def _register_surge(self):
         self._vectors.move_hot_topic()
         await self._send_write(self.create_new_rows(self._rng.randint(100, _MAX_BATCH_ROWS)))
+
+    async def _register_same_source(self):
+        publisher, source = self.client.origins[self._choose_key()]
+        vectors = {tuple(self._vectors.draw_vector()): None for _ in range(4)}
+        publisher = self._rng.choice((publisher, *_PUBLISHERS))
+        request = self.client.create_registration(publisher, list(vectors), [source] * len(vectors))
+        await self._send_write(request)
 
     async def _register_again(self):
         await self._send_write(self.client.create_update(self._choose_key()))
@@ -142,6 +157,9 @@ class Workload:
         k = self._rng.choices((1, 5, 20, 100, 1000), (5, 5, 10, 2, 1))[0]
         await self.client.query(self._vectors.draw_vector(), k)
 
+    async def _query_with_options(self):
+        await self.client.query_many(self._options.draw_queries(self._choose_key))
+
     async def _read_known_key(self):
         await self._read_key(self._choose_key())
 
@@ -170,8 +188,10 @@ class Workload:
         await asyncio.gather(*map(self._read_key, keys))
 
     async def _read_key(self, key):
-        if self._rng.random() < 0.25:
+        if (choice := self._rng.random()) < 0.25:
             await self.client.get_descriptor(key)
+        elif choice < 0.35:
+            await self.client.query_many(self._options.draw_queries(lambda: key))
         else:
             await self.client.query(self._history.get_vector(key), self._rng.choice((1, 3, 20)))
 
@@ -179,6 +199,9 @@ class Workload:
         vectors = [self._vectors.draw_vector() for _ in range(row_count)]
         sources = [f"source-{next(self._source_numbers)}" for _ in range(row_count)]
         return self.client.create_registration(self._rng.choice(_PUBLISHERS), vectors, sources)
+
+    def _choose_key_at_random(self):
+        return self._rng.choice(self._history.keys)
 
     def _choose_key(self):
         is_recent = self._rng.random() < 0.7

@@ -3,7 +3,7 @@
 import itertools
 import math
 from collections import Counter
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Callable, Hashable, Iterable, Iterator, Sequence
 from typing import Any, NamedTuple
 
 import numpy as np
@@ -14,6 +14,7 @@ from topicring.oracle.registers import Register, Span, Violation
 # Whether a descriptor passes a read's filter while it has the given value.
 Selector = Callable[[Register, Any], bool]
 Rank = tuple[float, Any]  # (distance, id)
+Neighbours = Iterable[tuple[float, Register]]  # Each with its distance.
 IdRange = tuple[Any, Any]  # (start, end). The end is exclusive, or None.
 
 
@@ -28,6 +29,9 @@ class Query(NamedTuple):
     k: int
     metric: str
     is_selected: Selector = _select_all
+    max_distance: float = math.inf
+    after: Rank | None = None
+    get_source: Callable[[Register], Hashable] | None = None  # Set if sources must be distinct.
 
 
 class Row(NamedTuple):
@@ -42,7 +46,9 @@ class Row(NamedTuple):
 
 def get_last_rank(query: Query, hits: Sequence[Row]) -> Rank:
     """Return the rank before which the answer claims to be complete."""
-    return max((hit.distance, hit.id) for hit in hits) if len(hits) >= query.k else (math.inf, None)
+    if len(hits) >= query.k:
+        return max((hit.distance, hit.id) for hit in hits)
+    return math.nextafter(query.max_distance, math.inf), None
 
 
 def check_hits(query: Query, hits: Sequence[Row], span: Span) -> Iterator[Violation]:
@@ -51,6 +57,7 @@ def check_hits(query: Query, hits: Sequence[Row], span: Span) -> Iterator[Violat
     yield from check_order([(hit.distance, hit.id) for hit in hits])
     yield from _check_rows(hits, span, query.is_selected)
     if pairs := [(hit, hit.register) for hit in hits if hit.register]:
+        yield from _check_options(query, pairs)
         vectors = np.array([register.vector for _, register in pairs])
         squared = compute_squared_distances(vectors, query.vector)
         distances = convert_to_distances(squared, query.metric).tolist()
@@ -60,10 +67,23 @@ def check_hits(query: Query, hits: Sequence[Row], span: Span) -> Iterator[Violat
                 yield register.build_violation("distance", problem)
 
 
+def _check_options(query: Query, pairs: Sequence[tuple[Row, Register]]) -> Iterator[Violation]:
+    sources = set()
+    for hit, register in pairs:
+        if hit.distance > query.max_distance:
+            yield register.build_violation("unselected", f"is beyond {query.max_distance}")
+        if query.after and (hit.distance, hit.id) <= query.after:
+            yield register.build_violation("unselected", f"does not rank after {query.after}")
+        if query.get_source:
+            if (source := query.get_source(register)) in sources:
+                yield register.build_violation("duplicated", f"repeats the source {source}")
+            sources.add(source)
+
+
 def check_omitted_neighbours(
     query: Query,
     hits: Sequence[Row],
-    neighbours: Iterable[tuple[float, Register]],
+    neighbours: Neighbours,
     span: Span,
     missing_ranges: Sequence[IdRange] = (),
     last_rank: Rank | None = None,
@@ -73,6 +93,10 @@ def check_omitted_neighbours(
     Pass `last_rank` if `hits` is only a part of the answer.
     """
     radius, last_id = last_rank or get_last_rank(query, hits)
+    if query.after:
+        neighbours = _select_later(neighbours, query.after)
+    if query.get_source:
+        neighbours = _select_unrepresented(neighbours, hits, query.get_source)
     required = (
         register
         for distance, register in neighbours
@@ -81,6 +105,26 @@ def check_omitted_neighbours(
         if not any(_contains_id(each, register.id) for each in missing_ranges)
     )
     return check_omissions(hits, required, span, query.is_selected)
+
+
+def _select_later(neighbours: Neighbours, rank: Rank) -> Neighbours:
+    return (each for each in neighbours if _is_before(rank, (each[0], each[1].id)))
+
+
+def _select_unrepresented(
+    neighbours: Neighbours, hits: Sequence[Row], get_source: Callable[[Register], Hashable]
+) -> Neighbours:
+    """A hit excuses the descriptors of its source that rank after it, and no earlier one."""
+    ranks = {get_source(hit.register): (hit.distance, hit.id) for hit in hits if hit.register}
+    for distance, register in neighbours:
+        rank = ranks.get(get_source(register))
+        if rank is None or _is_before((distance, register.id), rank):
+            yield distance, register
+
+
+def _is_before(left: Rank, right: Rank) -> bool:
+    """False in a tie with an unknown id."""
+    return left[0] < right[0] or (None not in (left[1], right[1]) and left < right)
 
 
 def check_listed_rows(

@@ -40,6 +40,7 @@ class ProfileWorkload(Workload):
 
     max_operations_in_flight = 4096
     write_row_counts = (1,) * 49 + (4,)
+    has_shared_sources = False
 
     def __init__(self, recorder, manifest, seed, *, failover_timeout, operations_directory):
         if (manifest["metric"], manifest["bounds"]) != ("l2", [0, 1]):
