@@ -74,6 +74,29 @@ groups, though, and do not grow with the ring.
 We had expected the acceptor's handshake queue to be at fault. It already served the newest dialer
 first and skipped closed connections, and is unchanged.
 
+## Bulk loads on 16 hosts
+
+1,008 peers in 180 groups of 5, on four-core hosts with a round trip of 20 ms; 56 batches of 10,000
+`topics` rows in flight. One run each.
+
+A fitted ring took 17,000 rows a second, with every host 95% busy. Its own reactions caused that. A
+batch has 180 parts of 55 rows, which counted as small writes and were resent after 2.5 s. Each late
+part also pinged, refreshed the map and had two members check their links with new handshakes. And
+every 3% of growth and every change of health was announced to every peer, and woke its dialer. With
+all of these limited, it took 130,000 to 165,000 rows a second. They were changed together, so we do
+not know the share of each. Other changes of the same hour, such as fetching no landmarks during a
+load, are in the second figure too.
+
+With the default grid, one range gets a third of the rows:
+
+| Version | Rows | Largest range over the mean | Cause |
+|---|---|---|---|
+| As above | 1.1M after 65 s | 56 | Joiners filled its group to 39 members. The leader had about 1 GB to send, and membership entries waited 12 to 37 s behind it. |
+| At most 12 members, a send window, growth of 2% a second, slower retries | 1.2M after 115 s | 28 | Splits took 7 to 56 s. Their leaders waited for a core up to 89% of the time, while each host opened 100 links a second for members that kept moving. The loader resent whole batches. |
+
+Since then no links open during such a load, and the loader resends only failed rows. That was not
+measured on these hosts.
+
 ## Not done
 
 A batch waits for its slowest range, so a client with few batches in flight stalls while one range

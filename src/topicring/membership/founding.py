@@ -113,4 +113,8 @@ async def create_group(endpoint: Endpoint, request: FoundRequest) -> None:
                 if not attempts_left:
                     raise
 
-    await gather_results(*(deliver_request(member.peer) for member in request.members))
+    # A learner never campaigns, so a ring that only learners have stored could not form.
+    is_split = request.incoming is not None
+    first = [member for member in request.members if member.is_voter or is_split]
+    for members in (first, [member for member in request.members if member not in first]):
+        await gather_results(*(deliver_request(member.peer) for member in members))

@@ -94,13 +94,17 @@ async def test_write_is_retried_with_the_same_key():
 
 
 async def test_load_retries_a_partly_failed_batch_but_not_a_refused_token():
-    statuses, keys = [207, 429, 401], []
+    statuses, keys, sources = [207, 429, 401], [], []
 
     async def send_next_status(request):
         keys.append(request.headers["Idempotency-Key"])
-        return web.json_response({}, status=statuses.pop(0))
+        sources.append([each["source"] for each in (await request.json())["descriptors"]])
+        failure = {"id": "", "error": {"code": "overloaded", "message": ""}}
+        body = {"results": [{"id": ""}, failure] * 5} if statuses[0] == 207 else {}
+        return web.json_response(body, status=statuses.pop(0))
 
     async with start_servers(send_next_status) as target:
         with pytest.raises(BenchmarkError, match="http_401"):
             await load_share(target, Settings(descriptor_count=10, process_count=1), 0)
     assert keys == [keys[0]] * 3
+    assert sources[1] == sources[2] == sources[0][1::2]

@@ -1,4 +1,5 @@
 import asyncio
+from unittest import mock
 
 import pytest
 
@@ -178,3 +179,14 @@ async def test_write_takes_an_open_link_to_a_follower_rather_than_a_new_one():
     for rows in ([0], range(1, 800)):
         assert await register_rows(exchange, rows) == [APPLIED] * len(rows)
     assert [call.name for call in exchange.endpoint.calls] == ["g0-2"] * 2
+
+
+@run_in_virtual_time
+async def test_batch_that_is_late_everywhere_causes_no_further_message():
+    exchange = FakeExchange(20)
+    exchange.endpoint.delays.default_factory = lambda: 10.0
+    exchange.endpoint.get_link = lambda _: None
+    exchange.endpoint.send = exchange.gossip.refresh_routes = mock.Mock()
+    assert await register_rows(exchange, range(800)) == [APPLIED] * 800
+    assert len(exchange.endpoint.calls) == 20
+    exchange.endpoint.send.assert_not_called()

@@ -10,8 +10,9 @@ from tests.simulation.scheduler import Scheduler
 from tests.unit.builders import build_interval
 from tests.unit.gossip.gossip_ring import RING_ID, GossipRing
 from topicring.curve.interval import Interval
-from topicring.gossip.gossip import MEMBER_ROUND_INTERVAL
+from topicring.gossip.gossip import HEALTH_UPDATE_BURST, MEMBER_ROUND_INTERVAL, PACED_UPDATE_RATE
 from topicring.gossip.store import STATE_NAME
+from topicring.model.impairment import Impairment
 
 RANGE_COUNT = 12
 
@@ -222,3 +223,18 @@ async def test_valid_items_accumulate_and_survive_a_restart(ring):
     await late.start()
     assert late.accepted_values == [b"first", b"second"]
     assert late.endpoint.ring_id == RING_ID
+
+
+@run_in_simulator
+async def test_changes_of_size_and_health_are_paced_but_a_new_leader_is_not(ring):
+    await ring.start()
+    gossip, record = ring.get_leader(0).gossip, ring.records[0]
+    period, versions = RANGE_COUNT / PACED_UPDATE_RATE, set()
+    for step in range(100):
+        impairments = ((record.members[1].id, Impairment.SLOW_APPENDS),) * (step % 2)
+        ring.publish_load(0, descriptor_count=round(1e5 * 1.04**step), impairments=impairments)
+        versions.add(gossip.range_map.get_record(record.group_id).version)
+        await asyncio.sleep(period / 10)
+    assert 10 <= len(versions) <= 2 * 10 + HEALTH_UPDATE_BURST + 1
+    ring.publish_record(0, term=2)
+    assert gossip.range_map.get_record(record.group_id).term == 2

@@ -1,0 +1,22 @@
+from types import SimpleNamespace
+
+import pytest
+
+from tests.unit.builders import build_member
+from topicring.membership.founding import create_group
+from topicring.membership.messages import FoundRequest
+from topicring.model.ring import Member
+from topicring.transport.method import NotSentError
+
+
+async def test_no_learner_stores_a_new_ring_before_the_voters():
+    members = tuple(Member(index, build_member(index).peer, index < 5) for index in range(8))
+    called_peers = set()
+
+    async def refuse_call(peer, *_):
+        called_peers.add(peer)
+        raise NotSentError("connection refused")
+
+    with pytest.raises(NotSentError):
+        await create_group(SimpleNamespace(call=refuse_call), FoundRequest(1, 2, members, None))
+    assert called_peers == {member.peer for member in members[:5]}
