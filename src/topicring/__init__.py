@@ -8,7 +8,12 @@ from typing import TYPE_CHECKING
 
 if TYPE_CHECKING:
     from topicring.client.async_client import AsyncClient
-    from topicring.client.errors import BulkWriteError, PartialResultError, PartialResultWarning
+    from topicring.client.errors import (
+        BulkWriteError,
+        PartialDeletionError,
+        PartialResultError,
+        PartialResultWarning,
+    )
     from topicring.client.sync_client import Client
     from topicring.cluster.local import LocalCluster
     from topicring.model.api import Descriptor, Hit, QueryResponse
@@ -42,6 +47,7 @@ __all__ = [
     "NotFoundError",
     "OutcomeUnknownError",
     "OverloadedError",
+    "PartialDeletionError",
     "PartialResultError",
     "PartialResultWarning",
     "QueryResponse",
@@ -59,6 +65,7 @@ _MODULES = {
     "AsyncClient": "client.async_client",
     "LocalCluster": "cluster.local",
     "BulkWriteError": "client.errors",
+    "PartialDeletionError": "client.errors",
     "PartialResultError": "client.errors",
     "PartialResultWarning": "client.errors",
     "Descriptor": "model.api",

@@ -16,6 +16,7 @@ from topicring.cli.operator_options import (
     ADDRESS,
     DIRECTORY,
     SECONDS,
+    add_cors_origin_option,
     add_exchange_directory_option,
     add_manifest_options,
     select_given_options,
@@ -98,6 +99,7 @@ def manage_cluster() -> None:
 @click.option(
     "--behind-tls-proxy", "is_behind_tls_proxy", is_flag=True, default=None, help="As for `serve`."
 )
+@add_cors_origin_option
 @click.option(
     "--radius-prediction", type=click.Choice(get_args(RadiusPrediction)), help="As for `serve`."
 )

@@ -16,8 +16,10 @@ from topicring.cli.options import (
     read_publisher,
 )
 from topicring.cli.terminal import print_json, print_line
+from topicring.client.errors import PartialDeletionError
 from topicring.client.files.field_removal import FieldRemovals, fetch_metadata
 from topicring.client.sync_client import Client
+from topicring.model import api
 from topicring.model.descriptor import parse_id
 from topicring.model.errors import ForbiddenError
 
@@ -72,6 +74,7 @@ def register_descriptor(
 @click.command("delete")
 @click.argument("ids", metavar="[ID]...", nargs=-1)
 @click.option("--source", metavar="URL", help="Delete the publisher's descriptors of this source.")
+@click.option("--except", "kept_id", metavar="ID", help="With --source: keep this descriptor.")
 @click.option(
     "--publisher",
     metavar="NAME",
@@ -87,6 +90,7 @@ def delete_descriptors(
     as_json: bool,
     ids: tuple[str, ...],
     source: str | None,
+    kept_id: str | None,
     publisher: str | None,
     yes: bool,
 ) -> None:
@@ -100,6 +104,8 @@ def delete_descriptors(
     """
     if bool(ids) == (source is not None or publisher is not None):
         raise click.UsageError("give either ids, or one or both of --source and --publisher")
+    if kept_id is not None and source is None:
+        raise click.UsageError("--except needs --source")
     if publisher is not None and source is None:
         deleted_count = _purge_publisher(client, publisher, is_confirmed=yes)
         if as_json:
@@ -110,18 +116,43 @@ def delete_descriptors(
     if source is not None:
         if publisher is None:
             publisher = read_publisher(click.get_current_context().params["token"])
-        matches = client.list_descriptors(publisher=publisher, source=source)
-        ids = tuple(descriptor.id for descriptor in matches)
+        _delete_source(client, as_json, source, kept_id, publisher)
+        return
     ids = tuple(dict.fromkeys(parse_id(text).hex() for text in ids))
     outcomes = dict(zip(ids, client.delete_many(ids), strict=True))
     if as_json:
         results = [{"id": key, "deleted": is_deleted} for key, is_deleted in outcomes.items()]
         print_json({"results": results})
-    elif not ids:
-        print_line(f"Publisher {publisher} has no descriptor with source {source}")
     else:
         deleted_count = sum(outcomes.values())
         print_line(f"Deleted: {deleted_count}. Already absent: {len(ids) - deleted_count}.")
+
+
+def _delete_source(
+    client: Client, as_json: bool, source: str, kept_id: str | None, publisher: str
+) -> None:
+    failure = None
+    try:
+        ids = client.delete_source(source, keep=kept_id, publisher=publisher)
+    except PartialDeletionError as error:
+        ids, failure = error.deleted, error
+    errors = failure.refused | failure.unknown if failure else {}
+    if as_json:
+        results = [api.BatchResult(key, deleted=True) for key in ids] + [
+            api.BatchResult(key, error=api.ErrorDetail(error.code, str(error)))
+            for key, error in errors.items()
+        ]
+        missing_ranges = failure.missing_ranges if failure else []
+        print_json(api.SourceDeletionResponse(results, failure is not None, missing_ranges))
+    elif ids or failure:
+        print_line(f"Deleted: {len(ids)}.")
+        for key, row_error in errors.items():
+            print_line(f"{key}: {row_error.code}")
+    else:
+        noun = "descriptor" if kept_id is None else "other descriptor"
+        print_line(f"Publisher {publisher} has no {noun} with source {source}")
+    if failure:
+        raise failure
 
 
 def _purge_publisher(client: Client, publisher: str, is_confirmed: bool) -> int:

@@ -8,6 +8,7 @@ from typing import Any, TypeVar
 import click
 
 from topicring.model.errors import InvalidRequestError
+from topicring.server.settings import parse_origin
 from topicring.transport.address import parse_address
 
 F = TypeVar("F", bound=Callable[..., Any])
@@ -31,12 +32,28 @@ def _validate_address(text: str) -> str:
     return text
 
 
+def _parse_origin(text: str) -> str:
+    try:
+        return parse_origin(text)
+    except InvalidRequestError as error:
+        raise click.BadParameter(str(error)) from error
+
+
 ADDRESS = click.types.FuncParamType(_validate_address)
 ADDRESS.name = "HOST:PORT"
 DIRECTORY = click.Path(file_okay=False, path_type=Path)
 EXISTING_FILE = click.Path(exists=True, dir_okay=False, path_type=Path)
 OUTPUT_FILE = click.Path(dir_okay=False, path_type=Path)
 SECONDS = FiniteRange(min=0, max=86_400, min_open=True)
+
+add_cors_origin_option = click.option(
+    "--cors-origin",
+    "cors_origins",
+    type=_parse_origin,
+    metavar="ORIGIN",
+    multiple=True,
+    help="Let pages of this origin, such as https://portal.example or *, read. Repeat for several.",
+)
 
 add_exchange_directory_option = click.option(
     "--exchange-dir",

@@ -9,7 +9,13 @@ from typing import Any, get_args
 
 import click
 
-from topicring.cli.operator_options import ADDRESS, DIRECTORY, EXISTING_FILE, OUTPUT_FILE
+from topicring.cli.operator_options import (
+    ADDRESS,
+    DIRECTORY,
+    EXISTING_FILE,
+    OUTPUT_FILE,
+    add_cors_origin_option,
+)
 from topicring.model.read_policy import DEFAULT_READ_POLICY, RadiusPrediction, ReadPolicy
 from topicring.server.pid_file import hold_pid_file
 from topicring.server.settings import ProcessSettings
@@ -85,6 +91,7 @@ def _parse_size(text: str) -> int:
     multiple=True,
     help="Tell this proxy's clients apart by X-Forwarded-For under overload. Repeat for several.",
 )
+@add_cors_origin_option
 @click.option(
     "--radius-prediction",
     type=click.Choice(get_args(RadiusPrediction)),

@@ -5,7 +5,7 @@ from collections.abc import AsyncIterator, Iterable
 from ssl import SSLContext
 from typing import Self, TypeVar, cast
 
-from topicring.client import bulk, procedures, queries, settlement
+from topicring.client import bulk, procedures, queries, settlement, source_deletion
 from topicring.client.async_transport import AsyncTransport
 from topicring.client.effects import HttpRequest, Procedure, Reply
 from topicring.client.encoding import Metadata, Vector
@@ -139,6 +139,22 @@ class AsyncClient:
         """Delete descriptors. Return whether each was present, or raise BulkWriteError."""
         write = bulk.plan_deletion(self._session, ids, batch_size, timeout)
         return [bool(result.deleted) for result in await self._run_batches(write, concurrency)]
+
+    async def delete_source(
+        self,
+        source: str,
+        *,
+        keep: str | None = None,
+        publisher: str | None = None,
+        timeout: float | None = None,
+    ) -> list[str]:
+        """Delete the descriptors of `source`, but not the one with id `keep`.
+
+        Return the deleted ids, or raise PartialDeletionError. `publisher` defaults to the token's.
+        """
+        return await self._run_procedure(
+            source_deletion.delete_source(self._session, source, keep, publisher, timeout)
+        )
 
     async def settle_writes(self, *, timeout: float | None = None) -> None:
         """Cancel this client's writes with an unknown outcome, or raise OutcomeUnknownError.

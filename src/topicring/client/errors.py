@@ -1,6 +1,6 @@
 """The exceptions and the warning that only a client produces."""
 
-from topicring.model.api import QueryResponse
+from topicring.model.api import KeyRange, QueryResponse
 from topicring.model.errors import TopicringError
 
 
@@ -21,6 +21,36 @@ class PartialResultError(TopicringError):
         return (
             f"the answer is partial: {len(self.answer.missing_ranges)} missing "
             "range(s) could hold nearer descriptors"
+        )
+
+
+class PartialDeletionError(TopicringError):
+    """A deletion by source may have left descriptors. Calling it again continues it.
+
+    `deleted` holds the ids that it deleted. An id in `refused` was kept, and one in `unknown` may
+    or may not be deleted. `missing_ranges` were not listed, and may hold more.
+    """
+
+    code = "partial_deletion"
+
+    def __init__(
+        self,
+        deleted: list[str],
+        refused: dict[str, TopicringError],
+        unknown: dict[str, TopicringError],
+        missing_ranges: list[KeyRange],
+    ) -> None:
+        super().__init__(deleted, refused, unknown, missing_ranges)
+        self.deleted = deleted
+        self.refused = refused
+        self.unknown = unknown
+        self.missing_ranges = missing_ranges
+
+    def __str__(self) -> str:
+        return (
+            f"the deletion is partial: {len(self.deleted)} deleted, {len(self.refused)} refused, "
+            f"{len(self.unknown)} unknown, and {len(self.missing_ranges)} missing range(s) may "
+            "hold more; repeat it to finish"
         )
 
 

@@ -64,6 +64,8 @@ class UnknownWrite(msgspec.Struct):
     recorded_at: float
     rows: list[RegisterRequest]  # Those whose ids are not known yet.
     ids: set[str]
+    registered_sources: frozenset[str] = frozenset()
+    deleted_source: str | None = None  # Of a deletion by source, which may affect any of its ids.
 
 
 class Session:

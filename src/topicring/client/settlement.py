@@ -7,8 +7,9 @@ other descriptors never depend on the range of the unknown one.
 """
 
 import contextlib
-from collections.abc import Callable, Iterable, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, TypeVar
+from urllib.parse import urlencode
 
 from topicring.client.effects import Procedure
 from topicring.client.encoding import encode_body
@@ -43,10 +44,28 @@ def settle_items(session: Session, call: Call, items: Iterable[Item]) -> Procedu
     if not (writes := _get_retained_writes(session)):
         return
     later = _describe_write(session, items)
-    try:
+    with _refuse_on_failure():
         yield from _compute_ids(session, call, [*writes.values(), later])
         for key, write in writes.items():
-            yield from _cancel_write(session, call, key, write, write.ids & later.ids)
+            is_related = write.deleted_source in later.registered_sources
+            ids = later.ids if is_related else write.ids & later.ids
+            yield from _cancel_write(session, call, key, write, ids)
+
+
+def settle_source(session: Session, call: Call, source: str) -> Procedure[None]:
+    """Cancel the unknown registrations of `source`, and the unknown deletions by it."""
+    with _refuse_on_failure():
+        for key, write in _get_retained_writes(session).items():
+            # The guard key of an earlier deletion keeps it from deleting what this one keeps.
+            if source in write.registered_sources or source == write.deleted_source:
+                yield from _compute_ids(session, call, [write])
+                yield from _cancel_write(session, call, key, write, write.ids.copy())
+
+
+@contextlib.contextmanager
+def _refuse_on_failure() -> Iterator[None]:
+    try:
+        yield
     except TopicringError as error:
         error_type = UnavailableError if isinstance(error, OutcomeUnknownError) else type(error)
         raise error_type(
@@ -63,6 +82,11 @@ def settle_writes(session: Session, timeout: float | None) -> Procedure[None]:
         yield from _compute_ids(session, call, list(writes.values()))
         for key, write in writes.items():
             yield from _cancel_write(session, call, key, write, write.ids.copy())
+            if write.deleted_source is not None:
+                # Its guard key is taken now, so it can delete only what it has listed already.
+                write.ids.update((yield from _list_ids(session, call, write.deleted_source)))
+                write.deleted_source = None
+                yield from _cancel_write(session, call, key, write, write.ids.copy())
     except TopicringError as error:
         raise OutcomeUnknownError(
             f"{len(session.unknown_writes)} request(s) could not be cancelled, and may still take "
@@ -78,7 +102,22 @@ def _describe_write(session: Session, items: Iterable[Item]) -> UnknownWrite:
         else:
             with contextlib.suppress(InvalidRequestError):  # No peer accepts such a deletion.
                 write.ids.add(parse_id(item).hex())
+    write.registered_sources = frozenset(row.source for row in write.rows)
     return write
+
+
+def _list_ids(session: Session, parent: Call, source: str) -> Procedure[list[str]]:
+    ids: list[str] = []
+    cursor: str | None = ""
+    while cursor is not None:
+        call = Call(session, parent.get_remaining_time(), is_bulk=True)
+        target = f"/v1/descriptors?{urlencode({'source': source, 'cursor': cursor})}"
+        page: api.DescriptorPage = yield from call.send_request(
+            "GET", target, None, api.DescriptorPage
+        )
+        ids += [descriptor.id for descriptor in page.descriptors]
+        cursor = page.next_cursor
+    return ids
 
 
 def _get_retained_writes(session: Session) -> dict[str, UnknownWrite]:
@@ -131,7 +170,7 @@ def _cancel_write(
                 raise error
 
     yield from _post_in_parts(post_ids, sorted(ids))
-    if not write.ids:
+    if not write.ids and write.deleted_source is None:
         session.unknown_writes.pop(key, None)
 
 

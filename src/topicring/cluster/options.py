@@ -18,7 +18,7 @@ from topicring.cluster.state import ClusterDirectory, ClusterSettings, ClusterSt
 from topicring.model.errors import InvalidRequestError
 from topicring.model.manifest import Manifest
 from topicring.model.ring import COPY_COUNT
-from topicring.server.settings import is_wildcard_host
+from topicring.server.settings import is_wildcard_host, parse_origin
 from topicring.trust.authority import Authority
 from topicring.trust.names import validate_name
 
@@ -95,6 +95,8 @@ def _validate_settings(settings: ClusterSettings, peer_count: int) -> None:
     validate_name(build_peer_name(settings, peer_count), "peer")
     if settings.institution is not None:
         validate_name(settings.institution, "institution")
+    for origin in settings.cors_origins:
+        parse_origin(origin)
     advertised_host = settings.advertise_host or settings.listen_host
     if is_wildcard_host(advertised_host):
         raise InvalidRequestError(

@@ -104,6 +104,8 @@ def _build_command(
         command.append("--behind-tls-proxy")
     if settings.uses_quorum_reads:
         command.append("--quorum-reads")
+    for origin in settings.cors_origins:
+        command += ["--cors-origin", origin]
     for seed in seeds:
         command += ["--join", seed]
     return command

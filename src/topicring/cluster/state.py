@@ -28,6 +28,7 @@ class ClusterSettings(msgspec.Struct, frozen=True, kw_only=True):
     institution: str | None = None
     name_prefix: str = "peer"
     is_behind_tls_proxy: bool = False
+    cors_origins: tuple[str, ...] = ()
     radius_prediction: RadiusPrediction | None = None
     uses_quorum_reads: bool = False
     seeds: tuple[str, ...] = ()  # If any, the peers join that ring instead of founding one.

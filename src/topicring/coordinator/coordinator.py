@@ -14,6 +14,7 @@ from topicring.coordinator.quotas import QuotaEnforcer
 from topicring.coordinator.scan import run_scan
 from topicring.coordinator.search import QueryAnswer, run_search
 from topicring.coordinator.selection import BatchSearch
+from topicring.coordinator.source_deletion import SourceSelector, delete_source
 from topicring.coordinator.writes import (
     AbandonmentCheck,
     RowResult,
@@ -96,6 +97,16 @@ class Coordinator:
     ) -> list[RowResult]:
         """Return the result of each key, in request order. `publisher` None may delete any."""
         return await delete_keys(self._context, keys, publisher, request_id, timeout, is_abandoned)
+
+    async def delete_source(
+        self,
+        selector: SourceSelector,
+        request_id: bytes,
+        timeout: float,
+        is_abandoned: AbandonmentCheck = None,
+    ) -> tuple[dict[bytes, RowResult], list[Interval]]:
+        """Return the result of each key that was found, and the intervals that may hold more."""
+        return await delete_source(self._context, selector, request_id, timeout, is_abandoned)
 
     async def cancel_request(
         self, keys: Sequence[bytes], request_id: bytes, timeout: float

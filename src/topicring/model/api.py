@@ -181,6 +181,14 @@ class BatchResponse(Struct, frozen=True):
     results: list[BatchResult]
 
 
+class SourceDeletionResponse(Struct, frozen=True):
+    """If `partial`, a result has an error, or `missing_ranges` may hold more of the source."""
+
+    results: list[BatchResult]
+    partial: bool
+    missing_ranges: list[KeyRange]
+
+
 class Descriptor(Struct, frozen=True):
     id: str
     source: str

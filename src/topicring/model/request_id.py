@@ -1,17 +1,16 @@
 """Request ids: UUIDv7 values (RFC 9562), whose first 48 bits are the issue time."""
 
+import hashlib
 import random
 import re
 
+from topicring.curve.interval import CURVE_BYTES, KEY_BYTES
 from topicring.model.errors import InvalidRequestError
 
 REQUEST_ID_BYTES = 16
 ISSUE_TIME_BYTES = 6
 
-_UUID7_PATTERN = re.compile(
-    r"[0-9a-f]{8}-?[0-9a-f]{4}-?7[0-9a-f]{3}-?[89ab][0-9a-f]{3}-?[0-9a-f]{12}",
-    re.IGNORECASE | re.ASCII,
-)
+UUID7_PATTERN = re.compile("X{8}-?X{4}-?7X{3}-?[89abAB]X{3}-?X{12}".replace("X", "[0-9a-fA-F]"))
 _JAVASCRIPT_EXPRESSION = (
     "Date.now().toString(16).padStart(12, '0') + '7' + crypto.randomUUID().slice(15)"
 )
@@ -25,7 +24,7 @@ def generate_request_id(wall_time: float, rng: random.Random) -> bytes:
 
 
 def parse_request_id(text: str) -> bytes:
-    if not _UUID7_PATTERN.fullmatch(text):
+    if not UUID7_PATTERN.fullmatch(text):
         raise InvalidRequestError(
             f"Idempotency-Key must be a UUIDv7, got {text[:80]!r}. Peers use its timestamp to "
             "refuse a retry that is older than their deduplication records, and a UUIDv4, as from "
@@ -37,6 +36,15 @@ def parse_request_id(text: str) -> bytes:
 def format_request_id(request_id: bytes) -> str:
     digits = request_id.hex()
     return f"{digits[:8]}-{digits[8:12]}-{digits[12:16]}-{digits[16:20]}-{digits[20:]}"
+
+
+def compute_guard_key(request_id: bytes, kept_key: bytes | None) -> bytes:
+    """Return the key under which a deletion by source records its listing. No descriptor has it.
+
+    It is beside `kept_key`, whose range the request needs anyway.
+    """
+    prefix = (kept_key or b"")[:CURVE_BYTES]
+    return prefix + hashlib.shake_128(request_id).digest(KEY_BYTES - len(prefix))
 
 
 def get_issue_time_ms(request_id: bytes) -> int:

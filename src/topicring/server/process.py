@@ -138,6 +138,7 @@ class _PeerProcess:
             self._https_context.listener_context if self._https_context else None,
             settings.is_behind_tls_proxy,
             settings.trusted_proxies,
+            settings.cors_origins,
         )
         await _start_listener(http_server.start, f"the HTTP API on {settings.http_listen_address}")
         cleanup.push_async_callback(http_server.close)

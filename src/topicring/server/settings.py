@@ -1,12 +1,18 @@
 """The settings of one peer process."""
 
 import ipaddress
+import re
 from dataclasses import dataclass
 from pathlib import Path
 
 from topicring.model.errors import InvalidRequestError
 from topicring.model.read_policy import ReadPolicy
 from topicring.transport.address import parse_address
+
+ANY_ORIGIN = "*"
+
+_ORIGIN_PATTERN = re.compile(r"(https?)://([a-z0-9._-]+|\[[0-9a-f:]+\])(?::(\d{1,5}))?/?", re.ASCII)
+_DEFAULT_PORTS = {"http": 80, "https": 443}
 
 
 @dataclass(frozen=True, kw_only=True)
@@ -22,6 +28,7 @@ class ProcessSettings:
     http_key_path: Path | None
     is_behind_tls_proxy: bool
     trusted_proxies: tuple[ipaddress.IPv4Network | ipaddress.IPv6Network, ...] = ()
+    cors_origins: tuple[str, ...] = ()
     host: str
     region: str
     log_level: str
@@ -38,6 +45,20 @@ class ProcessSettings:
             )
         if (self.http_certificate_path is None) != (self.http_key_path is None):
             raise InvalidRequestError("--http-cert and --http-key must be given together")
+
+
+def parse_origin(text: str) -> str:
+    """Return the origin as a browser writes it in the Origin header."""
+    if text == ANY_ORIGIN:
+        return text
+    if (match := _ORIGIN_PATTERN.fullmatch(text.lower())) is None:
+        raise InvalidRequestError(
+            "a CORS origin must be * or http[s]://HOST[:PORT], in ASCII and without a path or "
+            f"wildcard, got {text!r}"
+        )
+    scheme, host, port = match.groups()
+    is_default_port = port is None or int(port) == _DEFAULT_PORTS[scheme]
+    return f"{scheme}://{host}" if is_default_port else f"{scheme}://{host}:{int(port)}"
 
 
 def is_wildcard_host(host: str) -> bool:

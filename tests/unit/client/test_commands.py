@@ -151,3 +151,14 @@ def test_rebooted_voter_does_not_count_for_safe_to_stop_until_its_new_id_votes(r
     server.peer.set_records([replace(record, members=(*record.members, new_member))])
     result = run_command("status", "--safe-to-stop")
     assert result.exit_code == 1 and "would have 2 healthy voters" in result.stdout
+
+
+def test_delete_by_source_keeps_one_and_reports_a_missing_range(run_command, server):
+    old, new = (server.register_descriptor([axis, 0, 0], "s") for axis in range(2))
+    assert run_command("delete", old, "--except", new).exit_code == 2
+    server.coordinator.missing = create_intervals(2)[1:]
+    result = run_command("delete", "--source", "s", "--except", new, "--json")
+    output = json.loads(result.stdout)
+    assert output["results"] == [{"id": old, "deleted": True}]
+    assert result.exit_code == 1 and output["partial"] and len(output["missing_ranges"]) == 1
+    assert [key.hex() for key in server.coordinator.rows] == [new]

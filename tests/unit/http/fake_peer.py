@@ -17,6 +17,7 @@ from topicring.coordinator.search import QueryAnswer
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE, KEY_SPACE_END, Interval
 from topicring.gossip.range_map import RangeMap
 from topicring.model.batch import DescriptorBatch, build_batch
+from topicring.model.keys import split_keys
 from topicring.model.ring import Member, PeerInfo, RangeLoad, RangeRecord
 from topicring.model.status import PeerStatus
 from topicring.replica.messages import RowOutcome
@@ -70,6 +71,14 @@ class FakeCoordinator:
     async def delete(self, keys, publisher, request_id, timeout, is_abandoned):
         self._record_call(timeout, request_id)
         return [self._take_row_error() or self._delete_row(key, publisher) for key in keys]
+
+    async def delete_source(self, selector, request_id, timeout, is_abandoned):
+        rows, _ = await self.list_descriptors(
+            b"", len(self.rows), selector.publisher, selector.source, timeout
+        )
+        keys = [key for key in split_keys(rows.key_data) if key != selector.kept_key]
+        results = await self.delete(keys, selector.publisher, request_id, timeout, is_abandoned)
+        return dict(zip(keys, results, strict=True)), self.missing
 
     async def cancel_request(self, keys, request_id, timeout):
         self._record_call(timeout)
@@ -176,10 +185,12 @@ def create_record(index, interval, member_count=6, **load):
 
 
 @contextlib.contextmanager
-def serve_peer(peer, verifier, ssl_context=None, is_behind_tls_proxy=False):
+def serve_peer(peer, verifier, ssl_context=None, is_behind_tls_proxy=False, cors_origins=()):
     """Yield the loopback port on which `peer` is served."""
     loop = uvloop.new_event_loop()
-    server = HttpServer(peer, verifier, "127.0.0.1:0", ssl_context, is_behind_tls_proxy)
+    server = HttpServer(
+        peer, verifier, "127.0.0.1:0", ssl_context, is_behind_tls_proxy, cors_origins=cors_origins
+    )
     thread = threading.Thread(target=loop.run_forever)
     thread.start()
     try:

@@ -13,7 +13,8 @@ MAX_HEAD_BYTES = 4096
 _CACHED_HEAD_COUNT = 256
 
 _HEAD = re.compile(r"([A-Z]+) (/[\w/.]*)(?:\?[!-~]*)? HTTP/1\.1((?:\r\n[\w-]+:[ -~]*)+)", re.ASCII)
-_UNUSUAL_HEADERS = frozenset(("transfer-encoding", "expect", "upgrade"))
+# A page on another origin can read a refusal only if it has CORS headers.
+_UNUSUAL_HEADERS = frozenset(("transfer-encoding", "expect", "upgrade", "origin"))
 
 
 class RequestHead(msgspec.Struct, frozen=True, gc=False):

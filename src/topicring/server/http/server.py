@@ -27,6 +27,7 @@ from topicring.server.http.bodies import (
 )
 from topicring.server.http.clients import ClientResolver, IpNetwork
 from topicring.server.http.connections import Connection, ConnectionManager, TransferBudget
+from topicring.server.http.cors import CorsPolicy
 from topicring.server.http.gate import Gate
 from topicring.server.http.inspection import InspectionHandlers, list_asset_operations
 from topicring.server.http.listener import Listener
@@ -35,7 +36,7 @@ from topicring.server.http.parameters import get_bearer_token, parse_integer, pa
 from topicring.server.http.reads import ReadHandlers
 from topicring.server.http.responses import Response, build_error_response, encode_json
 from topicring.server.http.routing import Call, Operation, Router
-from topicring.server.http.sending import build_refusal, convert_response
+from topicring.server.http.sending import build_refusal, build_web_response, convert_response
 from topicring.server.http.tcp_state import measure_receive_age
 from topicring.server.http.writes import WriteHandlers
 from topicring.server.metrics import Metrics
@@ -57,11 +58,13 @@ class HttpServer:
         ssl_context: SSLContext | None,
         is_behind_tls_proxy: bool,
         trusted_proxies: Sequence[IpNetwork] = (),
+        cors_origins: Sequence[str] = (),
     ) -> None:
         self._runtime = peer.runtime
         self._admission = peer.coordinator.admission
         self._verifier = verifier
-        self._topic_space = peer.manifest.topic_space
+        self._manifest = peer.manifest
+        self._cors = CorsPolicy(cors_origins) if cors_origins else None
         self._host, self.port = parse_address(listen_address)
         self._ssl_context = ssl_context
         self._is_encrypted = ssl_context is not None or is_behind_tls_proxy
@@ -99,6 +102,8 @@ class HttpServer:
         operations = self._router.find_operations(request.path)
         operation = operations.get(request.method)
         if operation is None:
+            if self._cors and (preflight := self._cors.answer_preflight(request, operations)):
+                return build_web_response(preflight)
             return build_refusal(request, self._refuse_route(request, ", ".join(operations)))
         try:
             response = await self._run_operation(operation, request, connection)
@@ -116,6 +121,8 @@ class HttpServer:
         traffic.received_bytes += request.content.total_bytes
         if isinstance(response, Response):
             traffic.sent_bytes += len(response.body)
+            if self._cors:
+                response = self._cors.add_headers(response, request, operation)
             if response.status >= 400 and not request.content.is_eof():
                 return build_refusal(request, response)
             return convert_response(request, response, self._runtime.get_wall_time())
@@ -172,6 +179,8 @@ class HttpServer:
         connection.release_ticket()  # The client sets the pace of a large response.
         del call, body  # A client that reads slowly must not keep its request in memory.
         if len(response.body) > SMALL_BODY_BYTES:
+            if self._cors:
+                response = self._cors.add_headers(response, request, operation)
             # 429 promises that nothing was written, so the response to a write is always sent.
             return await send_large_response(
                 request, response, self._budget, can_refuse=not is_write
@@ -207,9 +216,9 @@ class HttpServer:
         return claims, parse_request_id(idempotency_key)
 
     def _check_topic_space(self, declared: str) -> None:
-        if declared != self._topic_space:
+        if declared != self._manifest.topic_space:
             raise InvalidRequestError(
-                f"topic_space must be the exchange's, {self._topic_space!r}, got "
+                f"topic_space must be the exchange's, {self._manifest.topic_space!r}, got "
                 f"{declared[:80]!r}; vectors of different models are not comparable"
             )
 
@@ -227,4 +236,4 @@ class HttpServer:
 
     async def _get_openapi(self, call: Call) -> Response:
         """Return this description."""
-        return Response(encode_json(build_openapi(self._operations)))
+        return Response(encode_json(build_openapi(self._operations, self._manifest)))

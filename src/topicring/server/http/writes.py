@@ -9,18 +9,20 @@ import msgspec
 from topicring.coordinator.admission import Demand, estimate_write
 from topicring.coordinator.coordinator import Coordinator
 from topicring.coordinator.quotas import Charge
+from topicring.coordinator.source_deletion import SourceSelector
 from topicring.coordinator.writes import RowResult
 from topicring.curve.interval import KEY_BYTES
 from topicring.model import api
 from topicring.model.batch import DescriptorBatch, build_batch, build_row
-from topicring.model.descriptor import parse_id
-from topicring.model.errors import ForbiddenError, TopicringError
+from topicring.model.descriptor import parse_id, validate_publisher, validate_source
+from topicring.model.errors import ForbiddenError, InvalidRequestError, TopicringError
 from topicring.model.manifest import Manifest
 from topicring.replica.messages import RowOutcome
 from topicring.server.http.decoding import SLICE_ITEM_COUNT, BatchDecoder, decode_body
 from topicring.server.http.responses import Response, describe_error, encode_json
 from topicring.server.http.routing import Call, Operation
 from topicring.server.metrics import Metrics
+from topicring.server.views import describe_interval
 from topicring.trust.tokens import Claims
 
 _REGISTER_DECODER = msgspec.json.Decoder(api.RegisterRequest)
@@ -43,7 +45,7 @@ def _resolve_publisher(claims: Claims, publisher: str | None) -> str:
     if not claims.is_administrator:
         raise ForbiddenError(
             f"publisher must be the token's, {claims.publisher!r}, got {reprlib.repr(publisher)}; "
-            "only an administrator can register for another publisher"
+            "only an administrator can write for another publisher"
         )
     return publisher
 
@@ -97,6 +99,17 @@ class WriteHandlers:
                 api.BatchDeleteRequest,
                 max_body_bytes=api.MAX_BODY_BYTES,
                 estimate_demand=_estimate_batch,
+            ),
+            Operation(
+                "delete_source",
+                "DELETE",
+                "/v1/descriptors",
+                self._delete_source,
+                "write",
+                api.SourceDeletionResponse,
+                parameters=("source", "except", "publisher", "timeout_ms", "topic_space"),
+                # It calls every range, as a large batch does.
+                estimate_demand=lambda *_: _estimate_batch(api.MAX_ITEM_BYTES),
             ),
             Operation(
                 "compute_ids",
@@ -155,6 +168,27 @@ class WriteHandlers:
         keys = await self._decode_keys(call)
         outcomes = await self._delete_keys(call, keys) if keys else []
         return await self._report_outcomes(b"".join(keys), outcomes, is_deletion=True)
+
+    async def _delete_source(self, call: Call) -> Response:
+        """Delete a publisher's descriptors of one source. Not atomic."""
+        source, kept_id, publisher = map(call.parameters.get, ("source", "except", "publisher"))
+        if source is None:
+            raise InvalidRequestError("query parameter source is required")
+        validate_source(source)
+        if publisher is not None:
+            validate_publisher(publisher)
+        kept_key = None if kept_id is None else parse_id(kept_id, "except")
+        selector = SourceSelector(
+            _resolve_publisher(call.get_claims(), publisher), source, kept_key
+        )
+        outcomes, missing = await self._coordinator.delete_source(
+            selector, call.request_id, call.get_timeout(), call.is_abandoned
+        )
+        batch = await self._report_outcomes(b"".join(outcomes), [*outcomes.values()], True)
+        is_partial = bool(missing) or batch.status == 207
+        fields = {"partial": is_partial, "missing_ranges": list(map(describe_interval, missing))}
+        body = b"%b,%b" % (batch.body[:-1], encode_json(fields)[1:])
+        return Response(body, 207 if is_partial else 200)
 
     async def _compute_ids(self, call: Call) -> Response:
         """Return the ids that a registration would give these descriptors. Write nothing."""

@@ -1,0 +1,83 @@
+"""Deletion by source, as a procedure that both clients run."""
+
+from urllib.parse import urlencode
+
+from topicring.client.effects import Procedure
+from topicring.client.errors import PartialDeletionError
+from topicring.client.retry import Call, Session, UnknownWrite
+from topicring.client.settlement import record_unknown_write, settle_source
+from topicring.model import api
+from topicring.model.descriptor import parse_id, validate_publisher, validate_source
+from topicring.model.errors import (
+    InvalidRequestError,
+    OutcomeUnknownError,
+    TopicringError,
+    build_error,
+)
+from topicring.model.request_id import compute_guard_key, parse_request_id
+
+
+def delete_source(
+    session: Session, source: str, keep: str | None, publisher: str | None, timeout: float | None
+) -> Procedure[list[str]]:
+    validate_source(source)
+    parameters, kept_key = {"source": source}, None
+    if keep is not None:
+        kept_key = parse_id(keep, "keep")
+        parameters["except"] = keep
+    if publisher is not None:
+        validate_publisher(publisher)
+        parameters["publisher"] = publisher
+    target = f"/v1/descriptors?{urlencode(parameters)}"
+    call = Call(session, timeout, is_write=True)
+    yield from settle_source(session, call, source)
+    deleted: list[str] = []
+    partial_error: PartialDeletionError | None = None
+    while True:
+        try:
+            response = yield from _send_deletion(session, call, target, source, kept_key)
+        except TopicringError as error:
+            if partial_error is None:
+                raise
+            if isinstance(error, OutcomeUnknownError):
+                raise OutcomeUnknownError(f"{len(deleted)} deleted, and then {error}") from error
+            raise partial_error from error
+        deleted += [result.id for result in response.results if result.deleted]
+        if not response.partial:
+            return deleted
+        errors = {
+            result.id: build_error(result.error.code, result.error.message)
+            for result in response.results
+            if result.error
+        }
+        unknown = {
+            key: error
+            for key, error in errors.items()
+            if call.unknown_outcome or isinstance(error, OutcomeUnknownError)
+        }
+        record_unknown_write(session, call, unknown)
+        refused = {key: error for key, error in errors.items() if key not in unknown}
+        if partial_error is not None:
+            earlier = partial_error.unknown
+            unknown |= {key: earlier[key] for key in earlier if key not in deleted}
+            refused = {key: error for key, error in refused.items() if key not in unknown}
+        partial_error = PartialDeletionError(deleted, refused, unknown, response.missing_ranges)
+        # One request deletes from one listing of limited length, so the rest needs a new key.
+        has_progress = any(result.deleted for result in response.results)
+        is_repeat = any(isinstance(error, InvalidRequestError) for error in errors.values())
+        if not ((has_progress or is_repeat) and (yield from call.wait_for_retry())):
+            raise partial_error
+        call = Call(session, call.get_remaining_time(), is_write=True)
+
+
+def _send_deletion(
+    session: Session, call: Call, target: str, source: str, kept_key: bytes | None
+) -> Procedure[api.SourceDeletionResponse]:
+    try:
+        return (yield from call.send_request("DELETE", target, None, api.SourceDeletionResponse))
+    except (OutcomeUnknownError, GeneratorExit, KeyboardInterrupt):
+        guard_key = compute_guard_key(parse_request_id(call.idempotency_key), kept_key)
+        session.unknown_writes[call.idempotency_key] = UnknownWrite(
+            session.clock(), [], {guard_key.hex()}, deleted_source=source
+        )
+        raise

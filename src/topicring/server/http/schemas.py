@@ -1,0 +1,84 @@
+"""The JSON Schemas of the bodies: msgspec's, with the rules that handlers check after decoding."""
+
+from collections.abc import Iterable
+from typing import Any
+
+import msgspec
+
+from topicring.curve.interval import KEY_BYTES
+from topicring.model import api
+from topicring.model.descriptor import MAX_METADATA_BYTES, MAX_PUBLISHER_BYTES, MAX_SOURCE_BYTES
+from topicring.model.manifest import Manifest
+from topicring.model.vectors import MAX_MAGNITUDE
+
+Schema = dict[str, Any]
+
+REFERENCE_TEMPLATE = "#/components/schemas/{name}"
+
+ID_SCHEMA = {"type": "string", "pattern": f"^[0-9a-fA-F]{{{2 * KEY_BYTES}}}$"}
+PUBLISHER_SCHEMA = {
+    "type": "string",
+    "pattern": f"^[A-Za-z0-9][A-Za-z0-9._@-]{{0,{MAX_PUBLISHER_BYTES - 1}}}$",
+}
+SOURCE_SCHEMA = {
+    "type": "string",
+    "description": f"At most {MAX_SOURCE_BYTES} bytes of UTF-8.",
+    "minLength": 1,
+    "maxLength": MAX_SOURCE_BYTES,
+    "pattern": r"^[^\x00-\x1f\x7f-\x9f]+$",
+}
+
+_MAX_FLOAT32_ZERO = 2.0**-150  # The largest magnitude that rounds to 0.
+
+
+def build_schemas(body_types: Iterable[type], manifest: Manifest) -> dict[str, Schema]:
+    _, schemas = msgspec.json.schema_components(body_types, ref_template=REFERENCE_TEMPLATE)
+    vector = _describe_vector(manifest)
+    rules: dict[str, dict[str, Schema]] = {
+        "QueryRequest": {"vector": vector, "like": ID_SCHEMA},
+        "Position": {"id": ID_SCHEMA},
+        "BatchQueryRequest": {"queries": {"maxItems": api.MAX_BATCH_QUERIES}},
+        "RegisterRequest": {
+            "vector": vector,
+            "source": SOURCE_SCHEMA,
+            "publisher": PUBLISHER_SCHEMA,
+            "metadata": {"description": f"At most {MAX_METADATA_BYTES} bytes of JSON."},
+        },
+        "BatchDeleteRequest": {"ids": {"items": ID_SCHEMA}},
+    }
+    for name, schema in schemas.items():
+        for field, field_schema in schema["properties"].items():
+            _refine_field(field_schema, rules.get(name, {}).get(field, {}))
+    schemas["QueryRequest"] |= {
+        "oneOf": [_require_fields(vector="array"), _require_fields(like="string")],
+        "not": _require_fields(after="object", distinct="string"),
+    }
+    return schemas
+
+
+def _refine_field(schema: Schema, rules: Schema) -> None:
+    value_schema = next(each for each in schema.get("anyOf", [schema]) if each != {"type": "null"})
+    value_schema.update(rules)
+    # Client generators read a bare object as one without keys, and a default as "required".
+    if value_schema.get("type") == "object":
+        value_schema.setdefault("additionalProperties", True)
+    if default := schema.pop("default", None):
+        schema["description"] = f"Default: {msgspec.json.encode(default).decode()}."
+
+
+def _describe_vector(manifest: Manifest) -> Schema:
+    schema = {
+        "items": {"type": "number", "minimum": -MAX_MAGNITUDE, "maximum": MAX_MAGNITUDE},
+        "minItems": manifest.dimensions,
+        "maxItems": manifest.dimensions,
+    }
+    if manifest.metric == "cosine":
+        zero = {"minimum": -_MAX_FLOAT32_ZERO, "maximum": _MAX_FLOAT32_ZERO}
+        return {**schema, "not": {"items": zero}}
+    return schema
+
+
+def _require_fields(**types: str) -> Schema:
+    """A field that is null counts as absent."""
+    properties = {name: {"type": value_type} for name, value_type in types.items()}
+    return {"type": "object", "properties": properties, "required": list(types)}

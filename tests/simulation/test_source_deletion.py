@@ -1,0 +1,104 @@
+import pytest
+
+from tests.simulation.script import define_script_test
+from topicring.coordinator import source_deletion
+from topicring.coordinator.source_deletion import SourceSelector
+from topicring.model.errors import InvalidRequestError, NotFoundError, UnavailableError
+from topicring.model.request_id import compute_guard_key, generate_request_id
+from topicring.replica.messages import RowOutcome
+
+
+class Portal:
+    """Writes one source through a peer of the first group, and records that for the checker."""
+
+    def __init__(self, controller):
+        self.controller = controller
+        self.group_ids = controller.get_group_ids()
+        self.node = controller.get_voters(self.group_ids[0])[0]
+        self.keys = []
+
+    def generate_request_id(self):
+        runtime = self.node.peer.runtime
+        return generate_request_id(runtime.get_wall_time(), runtime.rng)
+
+    async def register_source(self, group_index):
+        controller, client = self.controller, self.controller.client
+        neighbour = controller.get_key(controller.get_interval(self.group_ids[group_index]))
+        vector = client.history.get_vector(neighbour)
+        await controller.send_write(client.create_registration("lab", [vector], ["s"]), self.node)
+        self.keys.append(next(reversed(client.origins)))
+        return self.keys[-1]
+
+    async def delete_source(self, request_id, kept_key=None, publisher="lab"):
+        history = self.controller.client.history
+        selector = SourceSelector(publisher, "s", kept_key)
+        # The checker must allow for a deletion of each; the tests assert which took effect.
+        history.begin_attempt([history.add_write(key, None) for key in self.keys])
+        deletion = self.node.peer.coordinator.delete_source(selector, request_id, 6.0)
+        return await self.node.process.run(deletion)
+
+    async def has_key(self, key):
+        lookup = self.node.peer.coordinator.get_descriptor(key, 5.0)
+        return bool(len(await self.node.process.run(lookup)))
+
+
+@define_script_test(5, 5)
+async def test_delayed_repeat_deletes_nothing_newer(controller):
+    portal = Portal(controller)
+    empty_id, request_id = portal.generate_request_id(), portal.generate_request_id()
+    assert await portal.delete_source(empty_id) == ({}, [])
+    first = await portal.register_source(0)
+    assert await portal.delete_source(portal.generate_request_id(), publisher="other") == ({}, [])
+    assert await portal.delete_source(request_id) == ({first: RowOutcome.APPLIED}, [])
+    assert await portal.delete_source(request_id) == ({}, [])
+
+    assert await portal.register_source(0) == first
+    await portal.delete_source(request_id)  # The same listing.
+    second = await portal.register_source(1)
+    for repeated_id in (empty_id, request_id):
+        results, _ = await portal.delete_source(repeated_id)
+        assert [type(result) for result in results.values()] == [InvalidRequestError] * 2
+    assert await portal.has_key(first) and await portal.has_key(second)
+
+
+@define_script_test(5, 5)
+async def test_update_keeps_one_and_an_outdated_update_is_refused(controller):
+    portal = Portal(controller)
+    old, new = await portal.register_source(0), await portal.register_source(1)
+    results, missing = await portal.delete_source(portal.generate_request_id(), new)
+    assert (results, missing) == ({old: RowOutcome.APPLIED}, [])
+    with pytest.raises(NotFoundError, match="nothing was deleted"):
+        await portal.delete_source(portal.generate_request_id(), old)
+    assert await portal.has_key(new) and not await portal.has_key(old)
+
+
+@define_script_test(5, 5)
+async def test_unreachable_range_is_reported(controller):
+    portal = Portal(controller)
+    reachable, unreachable = await portal.register_source(0), await portal.register_source(1)
+    lost_interval = controller.get_interval(portal.group_ids[1])
+    request_ids = {}
+    while len(request_ids) < 2:
+        request_id = portal.generate_request_id()
+        request_ids[compute_guard_key(request_id, None) in lost_interval] = request_id
+    for node in (lost_nodes := controller.get_voters(portal.group_ids[1])):
+        node.kill()
+    with pytest.raises(UnavailableError):
+        await portal.delete_source(request_ids[True])
+    assert await portal.has_key(reachable)
+    expected = {reachable: RowOutcome.APPLIED}, [lost_interval]
+    assert await portal.delete_source(request_ids[False]) == expected
+    assert unreachable in lost_interval
+    for node in lost_nodes:
+        node.start()
+
+
+@define_script_test(5, 5)
+async def test_listing_past_the_limit_is_reported_as_missing(controller):
+    portal = Portal(controller)
+    keys = {await portal.register_source(0), await portal.register_source(1)}
+    with pytest.MonkeyPatch.context() as patch:
+        patch.setattr(source_deletion, "MAX_BATCH_SIZE", 1)
+        results, [interval] = await portal.delete_source(portal.generate_request_id())
+    [remaining] = keys - results.keys()
+    assert remaining in interval and await portal.has_key(remaining)
