@@ -22,6 +22,10 @@ Keeping a count for each publisher in the table would add to every write and mer
 250,000 rows of 4,000 publishers (3 runs, shared machine). A replica reuses the result for a second per 50,000 rows, so counting
 takes about 1% of a core however often clients ask.
 
+At first the quota used those counts too. In a ring of 125,000 rows, a publisher with a quota of 2,500 then stored 4,000: the
+recount was 2 s old, and erased the rows that had just been charged. One publisher is now counted afresh, by a kernel that skips
+other rows by their stored hash. That takes 6 ms for the same table, or 14 ms if every row is the publisher's.
+
 ## Defaults
 
 These are judgements, not measurements of publishers. The quota, 2,000,000, is 4% of an exchange of 50M, and leaves a catalog of

@@ -73,12 +73,10 @@ def revoke_access(
     if not force:
         _check_issued("--token-id", token_ids, set(publisher_by_id))
         _check_issued("--peer", peer_names, {entry.name for entry in issuances if entry.is_peer})
-        admitted_names = {entry.name for entry in issuances if entry.institution_digest}
-        _check_issued("--institution", institutions, admitted_names)
         if institutions:
             if address is None:
                 raise click.UsageError("--institution needs --via, to check the ranges, or --force")
-            asyncio.run(_check_survivors(authority, address, institutions))
+            asyncio.run(_check_institutions(authority, address, institutions))
     revoked_ids = [
         *token_ids,
         *(authority.decode_token(token).token_id for token in tokens),
@@ -114,9 +112,14 @@ def _check_issued(option: str, values: Sequence[str], issued_values: set[str]) -
             )
 
 
-async def _check_survivors(authority: Authority, address: str, institutions: Sequence[str]) -> None:
+async def _check_institutions(
+    authority: Authority, address: str, institutions: Sequence[str]
+) -> None:
     async with open_session(authority, [address]) as session:
         records = await session.fetch_records()
+    known_names = {entry.name for entry in authority.read_issuances() if entry.institution_digest}
+    known_names |= {member.peer.institution for record in records for member in record.members}
+    _check_issued("--institution", institutions, known_names)
     stopped_count = 0
     for record in records:
         voters = [member for member in record.members if member.is_voter]

@@ -1,6 +1,7 @@
 """What `revoke`, `renew` and `replace-root` do over the peer protocol."""
 
 import asyncio
+import ssl
 from collections.abc import AsyncIterator, Iterable
 from contextlib import asynccontextmanager
 from dataclasses import dataclass, field
@@ -116,7 +117,15 @@ async def open_session(
                 hello = await endpoint.identify(address, _CALL_TIMEOUT)
                 break
             except TopicringError as error:
+                if endpoint.is_revoked:
+                    message = f"institution {authority.institution} is revoked"
+                    raise InvalidRequestError(message) from error
                 failures.append(str(error))
+                if isinstance(error.__cause__, ssl.SSLCertVerificationError):
+                    failures.append(
+                        "the peer is of another exchange, or its root has been replaced; an "
+                        "institution then needs a new admission file for its first request"
+                    )
         else:
             raise UnavailableError("; ".join(failures))
         peer = msgspec.structs.replace(hello.peer, address=address)

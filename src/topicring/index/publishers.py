@@ -9,9 +9,9 @@ from numpy.typing import NDArray
 from topicring.curve.jit import compile_kernel
 from topicring.index.columns import DELETED, Columns, Rows
 from topicring.index.keys import HASH_MULTIPLIER
-from topicring.index.records import hash_publisher
+from topicring.index.records import has_bytes_at, hash_field, hash_publisher
 from topicring.index.segment import Segment
-from topicring.model.descriptor import read_publisher
+from topicring.model.descriptor import encode_payload_prefix, read_publisher
 
 
 def count_publishers(spans: Iterable[tuple[Segment, slice]]) -> dict[str, int]:
@@ -25,6 +25,22 @@ def count_publishers(spans: Iterable[tuple[Segment, slice]]) -> dict[str, int]:
         for offset, size in zip(batch.offsets[:-1].tolist(), sizes.tolist(), strict=True):
             counts[read_publisher(batch.payloads, offset)] += size
     return dict(counts)
+
+
+def count_publisher(spans: Iterable[tuple[Segment, slice]], publisher: str) -> int:
+    """Much faster than `count_publishers`, because it skips other rows by a stored hash."""
+    prefix = encode_payload_prefix(publisher)
+    return sum(_count_matches(each.columns, span.start, span.stop, prefix) for each, span in spans)
+
+
+@compile_kernel(nogil=True)
+def _count_matches(columns: Columns, start: int, stop: int, prefix: bytes) -> int:
+    prefix_hash = hash_field(np.frombuffer(prefix, np.uint8), 0, len(prefix))[0]
+    states, hashes, row_count = columns.states, columns.publisher_hashes, 0
+    for row in range(start, stop):
+        if hashes[row] == prefix_hash and states[row] != DELETED:
+            row_count += has_bytes_at(columns, row, 0, prefix)
+    return row_count
 
 
 @compile_kernel(nogil=True)

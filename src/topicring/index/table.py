@@ -24,7 +24,7 @@ from topicring.index.compaction import (
 from topicring.index.distance import is_any_within
 from topicring.index.field_index import warm_up_field_index
 from topicring.index.keys import ABSENT_ROW, find_rows
-from topicring.index.publishers import count_publishers
+from topicring.index.publishers import count_publisher, count_publishers
 from topicring.index.rows import (
     OUTCOME_DELETED,
     OUTCOME_FORBIDDEN,
@@ -419,3 +419,4 @@ def warm_up_kernels(manifest: Manifest) -> None:
     table.scan(KEY_SPACE, 1)
     table.compute_checksum(KEY_SPACE)
     count_publishers(table.capture_spans(KEY_SPACE))
+    count_publisher(table.capture_spans(KEY_SPACE), "publisher")

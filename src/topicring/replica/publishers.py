@@ -1,16 +1,17 @@
-"""A replica's counts of descriptors by publisher. They need not be fresh."""
+"""A replica's counts of descriptors by publisher."""
 
 import asyncio
 import math
 
 from topicring.curve.interval import Interval
-from topicring.index.publishers import count_publishers
+from topicring.index.publishers import count_publisher, count_publishers
 from topicring.model.errors import UnavailableError
 from topicring.replica.messages import CountReply, CountRequest
 from topicring.replica.replica import Replica
 from topicring.runtime.environment import Runtime
 
-# Counts are reused for a second for each this many rows, which bounds their share of a core.
+# The counts of all publishers are reused for a second for each this many rows, which bounds their
+# share of a core. The count of one is never reused, because its quota depends on it.
 ROWS_PER_SECOND = 50_000
 
 
@@ -31,11 +32,13 @@ class PublisherCounter:
             interval = state.interval and state.interval.intersect(request.interval)
             if interval is None or interval.start != request.interval.start:
                 raise UnavailableError(f"the replica does not hold {request.interval}")
+            if (publisher := request.publisher) is not None:
+                spans = state.table.capture_spans(interval)
+                count = await self._runtime.run_in_worker(lambda: count_publisher(spans, publisher))
+                return CountReply({publisher: count}, interval.end)
             if interval != self._interval or self._runtime.get_time() >= self._expiry:
                 spans = state.table.capture_spans(interval)
                 counts = await self._runtime.run_in_worker(lambda: count_publishers(spans))
                 self._interval, self._counts = interval, counts
                 self._expiry = self._runtime.get_time() + sum(counts.values()) / ROWS_PER_SECOND
-            if (publisher := request.publisher) is None:
-                return CountReply(self._counts, interval.end)
-            return CountReply({publisher: self._counts.get(publisher, 0)}, interval.end)
+            return CountReply(self._counts, interval.end)

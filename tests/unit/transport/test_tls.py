@@ -147,6 +147,14 @@ async def test_link_closes_when_the_certificate_expires(authority, a, b):
 
 
 @use_real_endpoints
+async def test_links_close_within_the_period_after_a_retirement(authority, a, b):
+    await a.call(b.local, ECHO, b"", 10)
+    b._network.close_connections(0.05)
+    with pytest.raises(CallError, match="closed"):
+        await a.call(b.local, SLEEP, 60.0, 10)
+
+
+@use_real_endpoints
 async def test_invalid_streams_are_disconnected(authority, a, b):
     without_certificate = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
     without_certificate.check_hostname, without_certificate.verify_mode = False, ssl.CERT_NONE

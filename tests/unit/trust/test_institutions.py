@@ -227,3 +227,18 @@ def test_retired_root_keeps_only_revocations_and_institutions_tokens(authority, 
         RootUpdate(3, old_copy.roots.current.roots), "root-update"
     )
     assert current.add_root_updates([reinstatement]) == current
+
+
+def test_directory_of_an_institution_refuses_what_it_may_not_issue(polar):
+    for issue in (
+        lambda: polar.issue_peer("oslo", institution="ocean"),
+        lambda: polar.issue_peer("oslo@ocean"),
+        lambda: polar.issue_token("ocean"),
+        lambda: polar.issue_token("polar", is_administrator=True),
+        lambda: polar.revoke(peer_names=["oslo"]),
+        lambda: polar.revoke(institutions=["ocean"]),
+        lambda: replacement.introduce_root(polar),
+    ):
+        with pytest.raises(InvalidRequestError):
+            issue()
+    assert polar.read_issuances() == []
