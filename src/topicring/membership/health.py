@@ -19,7 +19,8 @@ logger = logging.getLogger(__name__)
 
 DIAL_TIMEOUT = 3.0
 DIAL_BACK_TIMEOUT = 3.5
-WITNESS_COUNT = 3
+# Two must answer, and behind an MTU black hole each attempt of a large write blocks one link.
+WITNESS_COUNT = 4
 FIRST_WITNESS_TIMEOUT = 0.25  # After a symptom, the other witnesses are asked this much later.
 FIRST_LINK_CHECK_DELAY = 1.0
 MIN_LINK_CHECK_PERIOD = 5.0
