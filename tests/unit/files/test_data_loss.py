@@ -62,10 +62,14 @@ def test_dry_run_names_every_source(run_command):
     assert report["sources"] == {"added": ["n"], "changed": ["s0", "s1"], "withdrawn": ["s9"]}
 
 
-@pytest.mark.parametrize("command", ["sync", "import", "import by queries"])
+@pytest.mark.parametrize("command", ["sync", "import", "import by queries", "large catalog"])
 def test_field_is_removed_only_on_request(run_command, monkeypatch, command):
     if command == "import by queries":
         monkeypatch.setattr(importing._Comparison, "_are_queries_cheaper", lambda *_: True)
+        command = "import"
+    elif command == "large catalog":
+        monkeypatch.setattr(importing._Comparison, "_are_queries_cheaper", lambda *_: False)
+        monkeypatch.setattr(importing.BackgroundListing, "exceeds_row_count", lambda *_: True)
         command = "import"
     run_command("import", "--metadata-column", "licence", content=LICENSED)
     for options in ([], ["--remove-field", "title"]):

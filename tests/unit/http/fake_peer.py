@@ -61,6 +61,9 @@ class FakeCoordinator:
             searched=self.searched,
         )
 
+    async def query_many(self, queries, timeout):
+        return [await self.query(query.vector, query.k, timeout) for query in queries]
+
     async def register(self, batch, request_id, timeout, is_abandoned):
         self._record_call(timeout, request_id)
         return [

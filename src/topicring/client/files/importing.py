@@ -1,15 +1,16 @@
 """`import`: validate a whole file, then register its rows."""
 
 import contextlib
+import threading
 from collections.abc import Collection
 
 import msgspec
 
-from topicring.client.files.field_removal import FieldRemovals, fetch_metadata
+from topicring.client.files.field_removal import FieldRemovals, fetch_many_metadata
 from topicring.client.files.formats import ProgressCallback, ignore_progress
 from topicring.client.files.published import BackgroundListing
 from topicring.client.files.reader import DescriptorReader
-from topicring.client.files.rows import NO_MATCH, Indices, Row, RowTable, unpack_vector
+from topicring.client.files.rows import NO_MATCH, Indices, Row, RowTable
 from topicring.client.files.writing import register_rows
 from topicring.client.sync_client import Client
 from topicring.client.threads import run_concurrently
@@ -19,7 +20,10 @@ FIELD_REMEDY = "add their values to the file, and name their columns with --meta
 # The published metadata is read with one query for each row, or with a listing of every range.
 _MAX_QUERY_COUNT = 1_000
 _LISTED_ROWS_PER_QUERY = 300  # The two take about the same time.
-_QUERY_CONCURRENCY = 8
+# A catalog's size is unknown until it is listed. Past this multiple of the file, queries take over.
+_MAX_LISTED_ROWS_PER_ROW = 20
+_QUERY_BATCH_ROWS = 200
+_QUERY_CONCURRENCY = 4
 _DURABLE_VOTER_COUNT = 5
 
 
@@ -79,6 +83,10 @@ class _Comparison:
             self._compare_by_queries(indices)
             return indices
         listing = self._start_listing()
+        if listing.exceeds_row_count(_MAX_LISTED_ROWS_PER_ROW * len(indices), on_progress):
+            listing.close()
+            self._compare_by_queries(indices)
+            return indices
         published = listing.wait_for_table(on_progress)
         matches = published.find_identical_rows(self._rows, indices)
         is_new = matches == NO_MATCH
@@ -111,16 +119,17 @@ class _Comparison:
         return row_count <= len(ranges) + descriptor_count // _LISTED_ROWS_PER_QUERY
 
     def _compare_by_queries(self, indices: Indices) -> None:
-        replacements = []
+        lock = threading.Lock()
 
-        def fetch_replacement(row: Row, cancellation: object) -> None:
-            vector = unpack_vector(row.vector)
-            old = fetch_metadata(self._client, row.publisher, row.source, vector)
-            replacements.append((row, old))
+        def compare_batch(batch_indices: Indices, cancellation: object) -> None:
+            rows = list(self._rows.read_rows(batch_indices))
+            for row, old in zip(rows, fetch_many_metadata(self._client, rows), strict=True):
+                with lock:
+                    self._add_replacement(row, old)
 
-        run_concurrently(fetch_replacement, self._rows.read_rows(indices), _QUERY_CONCURRENCY)
-        for row, old in replacements:
-            self._add_replacement(row, old)
+        starts = range(0, len(indices), _QUERY_BATCH_ROWS)
+        batches = (indices[start : start + _QUERY_BATCH_ROWS] for start in starts)
+        run_concurrently(compare_batch, batches, _QUERY_CONCURRENCY)
 
     def _add_replacement(self, row: Row, old: dict[str, object]) -> None:
         self._removals.add_replacement(row.source, old, msgspec.json.decode(row.metadata))

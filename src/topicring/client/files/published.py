@@ -2,6 +2,7 @@
 
 import itertools
 import struct
+import sys
 import threading
 from concurrent.futures import Future, wait
 from typing import Self
@@ -42,10 +43,17 @@ class BackgroundListing:
             self._table.close()
 
     def wait_for_table(self, on_progress: ProgressCallback) -> RowTable:
-        while not wait([self._completion], _PROGRESS_INTERVAL).done:
-            on_progress("Listing", len(self._table), None)
+        self.exceeds_row_count(sys.maxsize, on_progress)
         self._completion.result()
         return self._table
+
+    def exceeds_row_count(self, max_row_count: int, on_progress: ProgressCallback) -> bool:
+        """Wait until the listing ends, or until it has more rows than `max_row_count`."""
+        while not wait([self._completion], _PROGRESS_INTERVAL).done:
+            if len(self._table) > max_row_count:
+                return True
+            on_progress("Listing", len(self._table), None)
+        return False
 
     def _fill_table(self, client: Client) -> None:
         try:
