@@ -100,3 +100,13 @@ The shortest decimal of a float32 does not always survive parsing through float6
 formatted, parsed, compared and formatted again. Running that comparison over all 1.48 billion
 float32 magnitudes up to 1e15 found one failure, 7.038531e-26. The writer now formats once, and uses
 float64 digits for a batch that holds this value.
+
+## The cost of the comparison
+
+`import` reads the published metadata before it writes. For over 1,000 rows it always listed the publisher's catalog, so
+10,000 rows took 9.9 s beside 1M published ones, against 0.8 s in 0.3.0. A client cannot know a catalog's size, and choosing by
+the exchange's size would send a small publisher's large file through queries. So the listing starts as before, and gives way to batches
+of queries once it has 20 times the file's rows. With 600,000 published rows, the import then took 3.1 to 4.0 s.
+
+An import that changes all of 200,000 rows took 10.8 s, with 6.4 s of CPU, on a busy machine. It now skips the old row wherever
+the new one has every published field, which was not measured by itself. The listing remains; `--remove-field '*'` avoids it.
