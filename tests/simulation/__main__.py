@@ -44,6 +44,7 @@ def run_seed(overrides, is_logging, seed):
 @click.option("--rows", "initial_row_count", type=click.IntRange(0), help="Initial descriptors.")
 @click.option("--duration", type=click.FloatRange(1), help="Virtual seconds of load and faults.")
 @click.option("--rate", "request_rate", type=click.FloatRange(0.001), help="Requests a second.")
+@click.option("--fault-gap", "mean_fault_gap", type=click.FloatRange(0.01), help="Mean seconds.")
 @click.option("--faults", callback=parse_faults, help="Comma-separated fault names, or 'none'.")
 @click.option("--extra-faults", callback=parse_faults, help="Faults to add to the seed's own.")
 @click.option("--isolated-faults", callback=parse_faults, help="One runs alone, at the end.")

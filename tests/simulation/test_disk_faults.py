@@ -260,6 +260,53 @@ def test_disks_of_two_voters_and_of_every_learner_fail_together(is_loss, is_powe
     run_script(damage_disks, [8])
 
 
+@pytest.mark.parametrize("has_watermark", [False, True])
+def test_backups_from_before_a_split_answer_no_stale_read(has_watermark):
+    async def restore_backups(controller):
+        exchange, [source_id] = controller.exchange, controller.get_group_ids()
+        images = {node: node.drive.image for node in exchange.nodes.values()}
+        handoff = await controller.complete_handoff("split", source_id)
+        await exchange.wait_until_converged()
+        *restored, intact, first, second = controller.get_voters(handoff.target.group_id)
+        key = controller.get_key(handoff.interval)
+        for node in (first, second):
+            node.kill()
+        await controller.update_key(key, intact)
+        for node in (*restored, intact):
+            node.kill()
+        for node in restored:
+            node.drive.restore(images[node])
+            if not has_watermark:
+                node.drive.watermarks.clear()
+        start_nodes([*restored, first, second])
+        for _ in range(10):
+            await asyncio.sleep(2)
+            for node in (*restored, first, second):
+                assert not await controller.read_replica(key, node, node, timeout=0.2)
+        intact.start()
+
+    run_script(restore_backups, [10])
+
+
+@define_script_test(5)
+async def test_empty_clone_cannot_vote_away_the_last_copy_of_a_write(controller):
+    leader, wiped, intact, *lagging = voters = get_voters(controller)
+    for node in lagging:
+        node.kill()
+    key = await update_first_key(controller, leader)
+    cut_power(voters)
+    clone = controller.exchange.add_clone(leader)
+    for node in (clone, wiped):
+        node.drive.wipe()
+    start_nodes([*lagging, clone, wiped])
+    await asyncio.sleep(20)
+    assert not await controller.read_replica(key, lagging[0], lagging[0])
+    intact.start()
+    await controller.exchange.wait_until(lambda: intact.is_ready)
+    assert await controller.read_replica(key, intact, intact, timeout=5.0)
+    controller.exchange.replace_with_clone(clone)
+
+
 @define_script_test(6, 5)
 async def test_offer_for_a_split_does_not_end_a_membership_that_an_invitation_began(controller):
     own_id, other_id = controller.get_group_ids()

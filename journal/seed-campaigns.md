@@ -1,0 +1,37 @@
+# What the first campaigns with the new faults found
+
+The first 900 seeds after the disk and clock rules gave one wrong value and five runs that did not converge.
+Each failure was reduced by printing every peer's log position, configurations and votes at the violation.
+
+Default seeds cost about 5 CPU-seconds, mostly for queries. Most failures needed several disk faults in one small
+group, so a second campaign used 3 to 12 peers, 30 rows, 2 requests a second and a fault every 0.7 to 3 s.
+
+## Faults of the product
+
+| Symptom | Cause | Change |
+|---|---|---|
+| No leader, in all five runs | A voter lost its disk and was told to `leave`. It held no replica, so it left at once. After a power cut, its group waited for its vote forever. | It rejoins first, and stays while a record or a candidate names it. |
+| No leader | After a restart, the locator looked for the voters of the applied configuration, which can be the founders'. | It uses the latest one. |
+| Found by reading | A member could install a snapshot from a term that it had not entered. A stale leader would then count it as matching. | It waits for that term. |
+| Found by reading | An offer for a split survived an invitation, and the split then ended the new membership. | The invitation withdraws it. |
+| Scripted | A fork of a group that had merged away had nobody to lose to. | Its leader sweeps the ring, as a leaderless member does. |
+| A flaky test, 4 of 5 runs | A peer left a range that had outgrown its disk, rejoined it by a 2 s old record, and waited there. | A member whose first snapshot does not fit leaves. |
+| A script, under 5 of 20 other seeds | Retries of one large write blocked the links to 2 of a leader's 3 witnesses. | 4 witnesses: 1 of 40. |
+
+For `leave`, a new call that releases a slot by name was rejected: rejoining reuses admission and removal, and
+also covers a group that has no replacement. A peer that is cut off from its old group, and is not in that group's
+record, can still leave too early. Asking every group would let any unavailable range block every `leave`.
+
+## Faults of the simulator
+
+- **The wrong value was not one.** 2 of 3 voters applied unacknowledged entries and lost their disks. The monitor kept
+  the dead leader's memory as the most advanced state, and audited it. It now follows such a recovery, and reports one
+  in a larger group. The run did show that a read can return a write that later disappears, which promises.md now states.
+- A timer that was set under a slow clock fired 10 times too late after the rate was restored.
+- The fault model admitted four kinds of run outside the table. It took an empty disk that an election had given a slot
+  for repaired. It missed a reboot between a vote and the admission. It ended a clone by destroying the process that had
+  become a voter. It forgot a destroyed voter before the isolated fault.
+- The model counted a damaged learner as a voter for as long as it was listed, so a promised case never ran. It now
+  counts only while its promotion can be pending.
+- Once calls took relays, the scripts' `open_link` opened none. A read that a script expected to fail could then fail
+  for lack of a path. Running each script under other seeds showed this, because the mutations stopped being detected.
