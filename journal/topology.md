@@ -97,6 +97,15 @@ With the default grid, one range gets a third of the rows:
 Since then no links open during such a load, and the loader resends only failed rows. That was not
 measured on these hosts.
 
+Pacing the sizes had a side effect: each leader compared its own fresh size with stale ones, and so
+took itself for oversized. In the balancer's model (1,000 peers, 4M rows in 100 s, sizes delayed by
+10 s), that raised the splits from 50 to 57 and the shifts from 120 to 187. A leader now plans with its
+gossiped size, and in a large ring the trigger rises with the recent growth: 34 splits and 37 shifts,
+and the ring settles 18 s after the load instead of at once.
+
+The growth limit was also set only between handoffs. In a run with 280 peers, the hottest range grew
+unchecked for its first 12 s, probably as the target of a merge.
+
 ## Not done
 
 A batch waits for its slowest range, so a client with few batches in flight stalls while one range

@@ -26,7 +26,12 @@ from topicring.balancing.members import (
 from topicring.balancing.placement import find_spreading_replacement
 from topicring.balancing.ranges import RangeLimits, is_oversized, is_write_hot, plan_ranges
 from topicring.balancing.regions import plan_region_moves
-from topicring.balancing.view import RingView, compute_range_count, get_current_records
+from topicring.balancing.view import (
+    MIN_EXCESS_ROWS,
+    RingView,
+    compute_range_count,
+    get_current_records,
+)
 from topicring.gossip.range_map import RangeMap
 from topicring.model.manifest import Manifest
 from topicring.model.ring import VOTER_COUNT, GroupId, PeerInfo, RangeRecord, get_live_members
@@ -142,10 +147,16 @@ def choose_group(
     return view.records[choose_range(view, plan, peer, rng, avoided_ids)]
 
 
+def is_growth_limited(own: RangeRecord, range_map: RangeMap) -> bool:
+    """Return whether the range of `own` is above LIMITED_SIZE_RATIO, in a handoff or not."""
+    sizes = [route.record.load.byte_count for route in range_map.routes]
+    is_large = own.load.byte_count * len(sizes) > LIMITED_SIZE_RATIO * sum(sizes) > 0
+    return is_large and own.load.descriptor_count > MIN_EXCESS_ROWS
+
+
 class Balancer:
     def __init__(self, manifest: Manifest, rng: random.Random) -> None:
         self.is_assigned = False  # Whether the last plan had a part for this group.
-        self.is_limited = False  # Whether the range was above LIMITED_SIZE_RATIO.
         self._manifest = manifest
         self._rng = rng
         self._map_revision: int | None = None
@@ -173,8 +184,13 @@ class Balancer:
             return None
         self._map_revision, self._planned_at = revision, now
         if gossiped := range_map.get_record(own.group_id):
-            # A fresher rate differs only by noise, and would give a plan that no other leader has.
-            own = replace(own, load=replace(own.load, query_rate=gossiped.load.query_rate))
+            # Fresher figures would give a plan that no other leader has. During a load, each
+            # leader would take its own range for the largest.
+            load = replace(own.load, query_rate=gossiped.load.query_rate)
+            if gossiped.generation == own.generation:
+                row_count, byte_count = gossiped.load.descriptor_count, gossiped.load.byte_count
+                load = replace(load, descriptor_count=row_count, byte_count=byte_count)
+            own = replace(own, load=load)
         view = RingView(self._manifest, get_current_records(range_map) | {own.group_id: own})
         previous, self._proposed_since = self._proposed_since, {}
         for action, delay in self._propose_actions(view, own, now, leaving_count):
@@ -206,7 +222,6 @@ class Balancer:
         donations = plan_donations(view, plan, quotas, stalled_ids)
         self._history.track_assignments(view, plan, {donor for donor, _ in donations}, now)
         self.is_assigned = plan.piece_counts[index] > 1
-        self.is_limited = is_oversized(view, view.sizes[index], LIMITED_SIZE_RATIO)
 
         yield from _propose_repair_merge(view, index, donations, leaving_count)
         for (donor, recipient), count in donations.items():

@@ -19,6 +19,9 @@ LOADING_GROWTH = 1.02
 # A value of 2 avoids about half of a bulk load's shifts, but a large ring settles 20-50 s later.
 # Raise it if the write freezes of handoffs limit the load rate. See journal/balancing-policy.md.
 LOADING_TRIGGER_RATIO = TRIGGER_RATIO
+# From this many ranges on, gossip delays a size by 5 s or more, but by no more than a doubling.
+MIN_STALE_RANGE_COUNT = 100
+MAX_STALE_GROWTH = 2.0
 # A group that has not done its part for this long is left out of the plan for STALL_DURATION.
 STALL_TIMEOUT = 15.0
 STALL_DURATION = 45.0
@@ -59,9 +62,12 @@ class RingHistory:
         max_count = compute_range_count(view.manifest, int(SHRINK_MARGIN * peak_count))
         is_loading = view.row_count > LOADING_GROWTH * recent[0].row_count
         trigger_ratio = LOADING_TRIGGER_RATIO if is_loading else TRIGGER_RATIO
-        if is_loading and view.has_aligned_count:
-            # The tiles predict equal sizes, and records of different ages differ by up to this.
-            trigger_ratio *= view.row_count / max(1, recent[0].row_count)
+        # Records of different ages differ by up to this factor.
+        growth = view.row_count / max(1, recent[0].row_count)
+        if is_loading and view.has_aligned_count:  # The tiles predict equal sizes.
+            trigger_ratio *= growth
+        elif is_loading and view.range_count >= MIN_STALE_RANGE_COUNT:
+            trigger_ratio *= min(growth, MAX_STALE_GROWTH)
         return RangeLimits(min_count, max_count, trigger_ratio, is_loading)
 
     def is_peer_count_rising(self, now: float) -> bool:

@@ -3,7 +3,15 @@
 import asyncio
 import logging
 
-from topicring.balancing.balancer import Balancer, Cut, Donate, Merge, Shift, Split
+from topicring.balancing.balancer import (
+    Balancer,
+    Cut,
+    Donate,
+    Merge,
+    Shift,
+    Split,
+    is_growth_limited,
+)
 from topicring.balancing.cuts import find_edge
 from topicring.balancing.placement import choose_donated_members, choose_split_members
 from topicring.curve.interval import Interval
@@ -67,14 +75,16 @@ class Rebalancer:
         while True:
             generation = self._replica.state.generation
             await asyncio.sleep(period * self._runtime.rng.uniform(0.5, 1.5))
-            state = self._replica.state
+            state, own = self._replica.state, self._publisher.record
+            is_limited = own is not None and is_growth_limited(own, self._range_map)
+            self._replica.growth_limiter.is_enabled = is_limited
             try:
                 if state.outgoing:
                     await self._resolve_handoff(state.outgoing)
                 elif state.incoming:
                     await self._driver.poll_source(state.incoming)
-                elif self._publisher.record:
-                    await self._balance_group(self._publisher.record)
+                elif own:
+                    await self._balance_group(own)
             except TopicringError as error:
                 logger.info("rebalancing step failed: %s", error)
             period = min(2 * period, self._get_max_period(generation))
@@ -91,7 +101,6 @@ class Rebalancer:
         leaving_count = sum(state.is_leaving and state.member.is_voter for state in states)
         now = self._runtime.get_time()
         action = self._balancer.plan_action(own, self._range_map, now, leaving_count)
-        self._replica.growth_limiter.is_enabled = self._balancer.is_limited
         match action:
             case Shift(target=target, cut=cut):
                 if edge := self._find_edge(own, cut):
