@@ -10,7 +10,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from topicring.curve.interval import KEY_BYTES
-from topicring.curve.jit import compile_kernel
+from topicring.curve.jit import bind_on_first_call, compile_kernel
 from topicring.index.columns import Bytes, Columns, Rows
 from topicring.index.keys import HASH_MULTIPLIER
 from topicring.index.records import copy_bytes, copy_payload
@@ -31,6 +31,8 @@ from topicring.model.filters import Filter, compile_filter
 # Of all indexes of a segment. A field with few values takes 4. The least recently used go first.
 MAX_BYTES_PER_ROW = 32
 MAX_INDEX_COUNT = 16
+# Testing this many keys takes about 0.1 ms.
+MAX_QUICK_KEY_COUNT = 4096
 _HASH_BITS = 17
 
 
@@ -52,10 +54,24 @@ def select_rows(segment: Segment, clauses: Filter) -> NDArray[np.bool_]:
         if index is None:
             index = FieldIndex(*_build_index(segment.columns, data, offsets, first))
         _retain_index(segment, clause.field, index)
-        marks = np.zeros(len(mask), np.bool_)
-        _mark_rows(*index, data, offsets, first, last, marks)
+        marks, rows = np.zeros(len(mask), np.bool_), np.empty(len(index.rows), np.int64)
+        marks[rows[: _list_rows(*index, data, offsets, first, last, rows)]] = True
         mask &= ~marks if clause.is_negated else marks
     return mask
+
+
+def find_candidates(segment: Segment, clauses: Filter, max_count: int) -> Rows | None:
+    """Return at most `max_count` rows that include every match, if an index shows them quickly."""
+    data, offsets, table = build_program(clauses)
+    for clause, (first, last, _) in zip(clauses, table.tolist(), strict=True):
+        index: FieldIndex | None = segment.field_indexes.get(clause.field)
+        if index is None or clause.is_negated or len(index.key_offsets) > MAX_QUICK_KEY_COUNT:
+            continue
+        rows = np.empty(max_count, np.int64)
+        if (count := _list_rows(*index, data, offsets, first, last, rows)) <= max_count:
+            _retain_index(segment, clause.field, index)
+            return np.unique(rows[:count])  # Several elements of one list may match.
+    return None
 
 
 def warm_up_field_index() -> None:
@@ -69,6 +85,8 @@ def warm_up_field_index() -> None:
 
 def _retain_index(segment: Segment, field: object, index: FieldIndex) -> None:
     """Replace the dictionary rather than change it, so that no other thread needs a lock."""
+    if next(iter(segment.field_indexes), None) == field:
+        return
     retained: dict[object, Any] = {}
     free_bytes = MAX_BYTES_PER_ROW * len(segment.states)
     for name, each in {field: index, **segment.field_indexes}.items():
@@ -146,8 +164,9 @@ def _group_postings(
     return offsets, rows
 
 
+@bind_on_first_call
 @compile_kernel(nogil=True)
-def _mark_rows(
+def _list_rows(
     keys: Bytes,
     key_offsets: Rows,
     row_offsets: NDArray[np.uint32],
@@ -156,10 +175,16 @@ def _mark_rows(
     offsets: Rows,
     first: int,
     last: int,
-    marks: NDArray[np.bool_],
-) -> None:
+    output: Rows,
+) -> int:
+    """Return the number of rows, or any number above the length of `output` if they exceed it."""
+    count = 0
     for number in range(len(key_offsets) - 1):
         start, stop = key_offsets[number], key_offsets[number + 1]
         if is_in_intervals(keys, start, stop, data, offsets, first, last):
+            if count + row_offsets[number + 1] - row_offsets[number] > len(output):
+                return len(output) + 1
             for index in range(row_offsets[number], row_offsets[number + 1]):
-                marks[rows[index]] = True
+                output[count] = rows[index]
+                count += 1
+    return count

@@ -15,6 +15,7 @@ from numba.typed import List
 from numpy.typing import NDArray
 
 from topicring.curve.jit import compile_kernel
+from topicring.index.block import BLOCK_ROWS
 from topicring.index.columns import (
     COLUMNS_TYPE,
     DELETED,
@@ -30,8 +31,6 @@ from topicring.index.records import copy_payload, find_publisher_end, has_bytes_
 from topicring.index.search import SEARCHER_FIELDS, Searcher, allocate_scratch, search_segment
 from topicring.index.values import BUFFER_BYTES, find_delimiter, matches_filter
 
-# If a mask selects under this share of a segment, reading those rows is faster than the tree.
-MAX_SPARSE_SHARE = 1 / 32
 _SEGMENT_WORK = 100
 _PAYLOAD_WORK = 8
 _BYTES_PER_WORK = 16
@@ -43,7 +42,8 @@ class Selector(Searcher):
 
     states: list[Bytes]  # Of each segment: its own, or a copy.
     masks: list[NDArray[np.bool_]]  # The rows that match the filter; empty if that is unknown.
-    masked_rows: list[Rows]
+    listed_rows: list[Rows]  # If `is_listed`, no other row matches, and the tree is not used.
+    is_listed: NDArray[np.bool_]
     segment: int
     hits: Hits  # Ascending up to `hit_count`.
     source_hashes: Bytes
@@ -71,7 +71,8 @@ _SELECTOR_TYPE = _SelectorType(
         *SEARCHER_FIELDS,
         ("states", types.ListType(_BYTES)),
         ("masks", types.ListType(_MASK)),
-        ("masked_rows", types.ListType(_ROWS)),
+        ("listed_rows", types.ListType(_ROWS)),
+        ("is_listed", _MASK),
         ("segment", types.int64),
         ("hits", from_dtype(HIT_DTYPE)[::1]),
         ("source_hashes", _BYTES),
@@ -95,8 +96,6 @@ def create_selector(segments: list[Columns], is_cosine: bool, copies_states: boo
     allocate_scratch(selector, is_cosine)
     selector.segments = List.empty_list(COLUMNS_TYPE)
     selector.states = List.empty_list(_BYTES)
-    selector.masks = List.empty_list(_MASK)
-    selector.masked_rows = List.empty_list(_ROWS)
     for columns in segments:
         selector.segments.append(columns)
         selector.states.append(columns.states.copy() if copies_states else columns.states)
@@ -108,17 +107,24 @@ def create_selector(segments: list[Columns], is_cosine: bool, copies_states: boo
 @compile_kernel()
 def set_filter(selector: Selector, data: Bytes, offsets: Rows, clauses: NDArray[np.int64]) -> None:
     selector.data, selector.offsets, selector.clauses = data, offsets, clauses
-    selector.masks, selector.masked_rows = List.empty_list(_MASK), List.empty_list(_ROWS)
+    selector.masks, selector.listed_rows = List.empty_list(_MASK), List.empty_list(_ROWS)
+    selector.is_listed = np.zeros(len(selector.segments), np.bool_)
     no_mask, no_rows = np.empty(0, np.bool_), np.empty(0, np.int64)
     for _ in range(len(selector.segments)):
         selector.masks.append(no_mask)
-        selector.masked_rows.append(no_rows)
+        selector.listed_rows.append(no_rows)
 
 
 @compile_kernel()
-def set_mask(selector: Selector, segment: int, mask: NDArray[np.bool_], rows: Rows) -> None:
-    """Use `mask`, whose true elements are `rows`, in place of the filter until `set_filter`."""
-    selector.masks[segment], selector.masked_rows[segment] = mask, rows
+def set_mask(selector: Selector, segment: int, mask: NDArray[np.bool_]) -> None:
+    """Use `mask` in place of the filter, until the next `set_filter`."""
+    selector.masks[segment] = mask
+
+
+@compile_kernel()
+def set_rows(selector: Selector, segment: int, rows: Rows) -> None:
+    """Search only the distinct `rows`, until the next `set_filter`."""
+    selector.listed_rows[segment], selector.is_listed[segment] = rows, True
 
 
 @compile_kernel(nogil=True)
@@ -145,8 +151,8 @@ def select_hits(
         selector.segment = segment
         selector.remaining_work -= _SEGMENT_WORK
         span = find_boundary_row(columns, start), find_boundary_row(columns, end)
-        rows = selector.masked_rows[segment]
-        if len(rows) < MAX_SPARSE_SHARE * len(selector.masks[segment]):
+        if selector.is_listed[segment]:
+            rows = selector.listed_rows[segment]
             _check_rows(selector, columns, span, rows, len(rows))
         else:
             search_segment(selector, columns, span)
@@ -175,7 +181,7 @@ def _check_rows(
     states, mask = selector.states[selector.segment], selector.masks[selector.segment]
     query, heap, vectors, scores = selector.query, selector.heap, columns.vectors, selector.scores
     selector.remaining_work -= 2 * row_count
-    if not len(mask):
+    if not len(mask) and row_count <= 2 * BLOCK_ROWS:
         for index in range(row_count):
             scores[0] += vectors[rows[index], 0]  # A prefetch.
     for index in range(row_count):

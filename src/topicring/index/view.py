@@ -10,7 +10,7 @@ from topicring.curve.interval import KEY_BYTES, KEY_SPACE, Interval
 from topicring.curve.jit import bind_on_first_call
 from topicring.index import selection
 from topicring.index.columns import Columns
-from topicring.index.field_index import select_rows
+from topicring.index.field_index import find_candidates, select_rows
 from topicring.index.segment import Segment, list_columns
 from topicring.index.values import build_program
 from topicring.model.api import MAX_K
@@ -19,10 +19,17 @@ from topicring.model.query import Query
 
 # Reading every payload of a smaller segment takes about as long as a search.
 MIN_INDEXED_ROWS = 512
+# Reading one row in this many is about as fast as searching the tree for them.
+SPARSE_DIVISOR = 64
+MAX_CANDIDATE_COUNT = 4096  # Sorting them takes about 0.1 ms.
+# After this much work with one filter, masks cost less than testing more payloads.
+MAX_UNMASKED_WORK = 200_000
+_LOOKUP_WORK = 2_000
 _BEFORE_ALL = -math.inf, bytes(KEY_BYTES)
 
 _create_selector = bind_on_first_call(selection.create_selector)
 _set_filter = bind_on_first_call(selection.set_filter)
+_set_rows = bind_on_first_call(selection.set_rows)
 _select_hits = bind_on_first_call(selection.select_hits)
 
 
@@ -49,15 +56,19 @@ class TableView:
         self._selector = _create_selector(columns, is_cosine, is_frozen)
         self._filter: Filter | None = None
         self._has_masks = False
+        self._filter_start_work = 0
 
     def try_search(self, query: Query, interval: Interval, max_work: int) -> Selection | None:
-        """Return None if the search takes more than `max_work`."""
+        """Return None if this exceeds `max_work`, or if `search` is due to make masks."""
         if len(query.vector) != self._vector_bytes or not 1 <= query.k <= MAX_K:
             raise ValueError(
                 f"a query must have a vector of {self._vector_bytes} bytes and k in 1..{MAX_K}, "
                 f"got {len(query.vector)} bytes and k={query.k}"
             )
         self._use_filter(query.filter)
+        filter_work = self.work - self._filter_start_work
+        if query.filter and not self._has_masks and filter_work > MAX_UNMASKED_WORK:
+            return None
         encoded_hits, radius, work = _select_hits(
             self._selector,
             query.vector,
@@ -79,7 +90,9 @@ class TableView:
             for index, segment in enumerate(self._segments):
                 if len(segment.states) >= MIN_INDEXED_ROWS:
                     mask = select_rows(segment, query.filter)
-                    selection.set_mask(self._selector, index, mask, np.flatnonzero(mask))
+                    selection.set_mask(self._selector, index, mask)
+                    if np.count_nonzero(mask) <= len(mask) // SPARSE_DIVISOR:
+                        _set_rows(self._selector, index, np.flatnonzero(mask))
             self._has_masks = True
         result = self.try_search(query, interval, sys.maxsize)
         if result is None:
@@ -90,6 +103,13 @@ class TableView:
         if clauses is not self._filter and clauses != self._filter:
             _set_filter(self._selector, *build_program(clauses))
             self._filter, self._has_masks = clauses, False
+            self._filter_start_work = self.work
+            for index, segment in enumerate(self._segments if clauses else ()):
+                if segment.field_indexes:
+                    self.work += _LOOKUP_WORK * len(clauses)
+                    max_count = min(len(segment.states) // SPARSE_DIVISOR, MAX_CANDIDATE_COUNT)
+                    if (rows := find_candidates(segment, clauses, max_count)) is not None:
+                        _set_rows(self._selector, index, rows)
 
 
 def warm_up_view() -> None:
@@ -97,4 +117,5 @@ def warm_up_view() -> None:
     segment = Segment(1, 1, 0)  # Its only row counts as deleted.
     view = TableView([segment], list_columns([segment]), 1, False, is_frozen=True)
     view.search(Query(bytes(4), 1), KEY_SPACE)
-    selection.set_mask(view._selector, 0, np.zeros(1, np.bool_), np.zeros(0, np.int64))
+    selection.set_mask(view._selector, 0, np.zeros(1, np.bool_))
+    _set_rows(view._selector, 0, np.zeros(0, np.int64))

@@ -121,8 +121,17 @@ def test_an_index_bounds_the_work_of_a_selective_filter():
     view = table.freeze_view()
     assert len(decode_hits(view.search(query, KEY_SPACE))) == 20
     assert view.work < 1000
+    assert len(decode_hits(table.try_search(query, KEY_SPACE, 1000))) == 20
     query = Query(bytes(8), 100, filter=compile_filter({"metadata.list": {"lt": -19_990}}))
     assert len(decode_hits(view.search(query, KEY_SPACE))) == 9
+
+
+def test_a_row_with_several_matching_elements_is_listed_once():
+    table = build_table([{"list": [row % 500, row % 500, 0.5 + row % 500]} for row in range(2000)])
+    query = Query(bytes(8), 100, filter=compile_filter({"metadata.list": {"lt": 1}}))
+    hits = decode_hits(table.freeze_view().search(query, KEY_SPACE))
+    assert len(hits) == 4
+    assert decode_hits(table.try_search(query, KEY_SPACE, 1000)) == hits
 
 
 def test_the_indexes_of_a_segment_are_bounded():
