@@ -15,6 +15,9 @@ A group's version is the lowest in its configuration, which already recorded eac
 rises. That would refuse a rollback even where no new feature was used. Here a rolled-back peer runs until it meets an unknown
 command, and then exits with its data intact. To its group, that is one failed member.
 
+A run with two groups showed the consequence: one group was complete long before the ring, so its peers could no longer roll back.
+The balancer could likewise have moved an old peer into it. A leader now refuses a joiner below its group's version.
+
 ## Lease durations
 
 | Option (only the last was built) | Assessment |

@@ -4,6 +4,7 @@ import asyncio
 import itertools
 from unittest import mock
 
+import msgspec
 import pytest
 
 from tests.simulation.network import SimulatedNetwork
@@ -11,6 +12,9 @@ from tests.simulation.run import run_scenario
 from tests.simulation.scenario import build_plain_scenario
 from tests.simulation.script import define_script_test, run_script
 from topicring.balancing.balancer import Cut, Split
+from topicring.membership.messages import JoinRequest
+from topicring.model.errors import UnavailableError
+from topicring.model.ring import Member
 from topicring.raft.driver.machine import StateSize
 from topicring.replica.machine import RangeMachine
 from topicring.transport.method import NotSentError
@@ -106,3 +110,13 @@ async def test_newcomer_leaves_a_range_that_has_outgrown_its_record(controller):
         async with asyncio.timeout(10):
             await exchange.wait_until(lambda: node.replica is None, poll_interval=0.01)
         assert node not in exchange.get_group_nodes(group_id)
+
+
+@define_script_test(5)
+async def test_upgraded_group_admits_no_peer_of_an_earlier_version(controller):
+    [group_id] = controller.get_group_ids()
+    leader = controller.get_voters(group_id)[0]
+    peer = msgspec.structs.replace(leader.info, name="old", version=leader.info.version - 1)
+    request = JoinRequest(group_id, Member(1, peer, is_voter=False), verify_address=False)
+    with pytest.raises(UnavailableError, match="upgrade topicring"):
+        await leader.peer.membership.current.leader.reconfigurator.admit_member(request)

@@ -113,6 +113,7 @@ class Reconfigurator:
     async def admit_member(self, request: JoinRequest) -> Configuration:
         member = request.member
         if self._log.configuration.get_member(member.id) is None:
+            self._check_version(member)
             if request.verify_address:
                 self._check_capacity()
                 self._begin_admission(member.id)
@@ -270,6 +271,16 @@ class Reconfigurator:
     def _is_only_group(self) -> bool:
         state = self._replica.state
         return state.interval == KEY_SPACE and state.handoff is None
+
+    def _check_version(self, member: Member) -> None:
+        """The log may need the group's version. A peer that is listed already keeps its slot."""
+        configuration, peer = self._log.configuration, member.peer
+        is_listed = any(each.peer.name == peer.name for each in configuration.members)
+        if peer.version < configuration.version and not is_listed:
+            raise UnavailableError(
+                f"all members have protocol version {configuration.version}, and {peer.name} has "
+                f"{peer.version}: upgrade topicring"
+            )
 
     def _check_capacity(self) -> None:
         """Refuse more members than a leader can replicate to; the group splits, and they retry."""
