@@ -246,6 +246,7 @@ class RingRange(Struct, frozen=True):
     impairments: dict[str, str] = {}  # The cause, for each of `lagging`.
     # By "host", "institution" or "region": one whose failure would stop the range's writes.
     critical_domains: dict[str, str] = {}
+    institutions: list[str] = []  # Those that the members' certificates name.
 
 
 class Ring(Struct, frozen=True):

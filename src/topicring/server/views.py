@@ -124,6 +124,7 @@ def _describe_range(interval: Interval, record: RangeRecord, is_leaderless: bool
         under_replicated=len(healthy_voters) < VOTER_COUNT,
         handoff=handoff,
         leaderless=is_leaderless,
+        institutions=sorted({member.peer.institution for member in members} - {""}),
         critical_domains=find_critical_domains(voters),
     )
 

@@ -44,6 +44,7 @@ class FakeCoordinator:
         self.charges = []
         self.charge_error = None
         self.timeouts = []
+        self.filters = []
 
     async def query(self, vector, k, timeout):
         self._record_call(timeout)
@@ -62,7 +63,16 @@ class FakeCoordinator:
         )
 
     async def query_many(self, queries, timeout):
-        return [await self.query(query.vector, query.k, timeout) for query in queries]
+        """Record the filters, which are tested on real peers, and apply only `is_distinct`."""
+        answers = []
+        for query in queries:
+            self.filters.append(query.filter)
+            answers.append(answer := await self.query(query.vector, len(self.rows), timeout))
+            hits = {}
+            for hit in answer.hits:
+                hits.setdefault(json.loads(hit[2])["source"] if query.is_distinct else hit[1], hit)
+            answer.hits[:] = list(hits.values())[: query.k]
+        return answers
 
     async def register(self, batch, request_id, timeout, is_abandoned):
         self._record_call(timeout, request_id)

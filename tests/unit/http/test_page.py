@@ -1,11 +1,19 @@
 """The web page in a real browser."""
 
+import csv
+import io
+import json
+import re
 import shutil
 
 import pytest
+from msgspec.structs import replace
 from playwright.sync_api import expect, sync_playwright
 
-from tests.unit.http.fake_peer import create_intervals, create_record
+from tests.unit.http.conftest import ServerHarness
+from tests.unit.http.fake_peer import FakePeer, create_intervals, create_record, serve_peer
+from topicring.model.errors import UnavailableError
+from topicring.model.filters import compile_filter
 from topicring.model.ring import HandoffSummary
 
 BROWSER_PATH = next(
@@ -47,24 +55,51 @@ def search_vector(page, text):
     page.get_by_role("button", name="Search").click()
 
 
-def test_slider_and_more_like_this(page, server):
-    server.register_descriptor([0, 1, 0], title="Tide gauges")
-    server.register_descriptor([0.9, 0, 0], title="Ice cores")
+def register_titles(server, **vectors):
+    for title, vector in vectors.items():
+        server.register_descriptor(vector, f"https://data.test/{title}", title=title)
+
+
+def expect_titles(page, *titles):
+    expect(page.locator("#results .title")).to_have_text(list(titles))
+
+
+def download_file(page, name):
+    with page.expect_download() as event:
+        page.get_by_role("button", name=name).click()
+    return event.value.suggested_filename, event.value.path().read_bytes().decode("utf-8-sig")
+
+
+def test_searches_have_urls_and_more_like_this_keeps_the_topic(page, server):
+    register_titles(server, Tides=[0, 1, 0], Ice=[0.9, 0, 0])
     page.get_by_role("slider", name="sea level").fill("1")
-    expect(page.locator(".title")).to_have_text(["Tide gauges", "Ice cores"])
+    expect_titles(page, "Tides", "Ice")
     expect(page.locator("#partial")).to_be_hidden()
     page.get_by_role("button", name="More like this").last.click()
-    expect(page.locator(".title")).to_have_text(["Ice cores", "Tide gauges"])
-    expect(page.locator("#vector")).to_have_value("0.9, 0, 0")
+    for _ in range(2):
+        expect_titles(page, "Ice", "Tides")
+        expect(page.locator("#origin")).to_contain_text("https://data.test/Ice")
+        expect(page.locator("#vector")).to_have_value("0, 1, 0")
+        expect(page.locator("#outdated")).to_be_hidden()
+        page.reload()
+    page.go_back()
+    expect_titles(page, "Tides", "Ice")
+    page.go_back()
+    expect_titles(page)
+    expect(page.locator("#vector")).to_have_value("0, 0, 0")
+    page.go_forward()
+    page.go_forward()
+    page.get_by_role("button", name="Back to my topic").click()
+    expect_titles(page, "Tides", "Ice")
+    expect(page.locator("#origin")).to_be_hidden()
 
 
 def test_more_like_this_scrolls_to_the_nearest_result(page, server):
-    for index in range(20):
-        server.register_descriptor([index, 1, 0], title=f"Set {index}")
+    register_titles(server, **{f"Set{index}": [index, 1, 0] for index in range(20)})
     page.get_by_role("slider", name="sea level").fill("1")
     page.get_by_role("button", name="More like this").nth(19).click()
-    expect(page.locator(".title").first).to_have_text("Set 19")
-    expect(page.locator(".title").first).to_be_in_viewport()
+    expect(page.locator("#results .title").first).to_have_text("Set19")
+    expect(page.locator("#results .title").first).to_be_in_viewport()
 
 
 def test_publisher_text_stays_text(page, server):
@@ -72,18 +107,151 @@ def test_publisher_text_stays_text(page, server):
     server.register_descriptor([0, 0, 0], "javascript:void(0)", title=markup, note=markup)
     server.register_descriptor([1, 0, 0], "https://data.test/a", title={"en": "Ice"})
     search_vector(page, "[0, 0, 0]")
-    expect(page.locator(".title")).to_have_text([markup, '{"en":"Ice"}'])
-    expect(page.locator("#results a")).to_have_text(["https://data.test/a"])
-    expect(page.locator("#results img, #results b")).to_have_count(0)
+    page.get_by_role("button", name="More like this").first.click()
+    expect(page.locator(".title")).to_have_text([markup, markup, '{"en":"Ice"}'])
+    expect(page.locator("#answer a")).to_have_text(["https://data.test/a"])
+    expect(page.locator("#answer img, #answer b")).to_have_count(0)
 
 
-def test_error_replaces_the_previous_results(page, server):
-    server.register_descriptor([0, 0, 0])
+def test_exports_keep_text_and_large_integers(page, server):
+    metadata = {"title": 'a,"b"\né', "n": 2**53 + 1, "low": -2, "=x": "=1+1", "constructor": " @a"}
+    server.register_descriptor([0, 0, 0], "+s", **metadata)
+    server.register_descriptor([1, 0, 0], "t")
+    server.coordinator.missing = create_intervals(2)[1:]
+    search_vector(page, "0 0 0")
+    expect(page.locator("#results")).to_contain_text("n: 9007199254740993")
+    answer = json.loads(download_file(page, "JSON")[1])
+    assert answer["partial"] and answer["results"][0]["metadata"] == metadata
+    name, text = download_file(page, "CSV")
+    header, first, second = rows = list(csv.reader(io.StringIO(text)))
+    assert name == "sources-partial.csv"
+    assert header[4:] == ["partial", *(f"metadata.{field}" for field in metadata)]
+    assert first[4:] == ["true", metadata["title"], "9007199254740993", "-2", "'=1+1", "' @a"]
+    assert first[1] == "'+s" and second[5:] == [""] * 5
+    page.context.grant_permissions(["clipboard-read"])
+    page.get_by_role("button", name="Copy").click()
+    copied = page.evaluate("navigator.clipboard.readText()")
+    assert list(csv.reader(io.StringIO(copied), delimiter="\t")) == rows
+
+
+def test_filters_and_each_source_once_survive_a_reload(page, server):
+    for index in range(2):
+        server.register_descriptor([index, 0, 0], title="Ice")
+    search_vector(page, "0 0 0")
+    expect_titles(page, "Ice")
+    page.get_by_label("Each source once").uncheck()
+    page.get_by_text("Filters").click()
+    page.get_by_label("Publisher").fill("alice ")
+    page.get_by_label("Source starts with").fill("https://a/?b=c&d#e")
+    conditions = [("year", "≥", "2015"), ("n", "is", str(2**53 + 1)), ("n", "is", "CC0")]
+    for field, operator, value in conditions:
+        page.get_by_role("button", name="Add a metadata condition").click()
+        page.get_by_label("Metadata field").last.fill(field)
+        page.get_by_label("Operator").last.select_option(label=operator)
+        page.get_by_label("Value").last.fill(value)
+    page.get_by_role("button", name="Search").click()
+    expect_titles(page, "Ice", "Ice")
+    page.reload()
+    expect_titles(page, "Ice", "Ice")
+    expected = {
+        "publisher": "alice",
+        "source": {"prefix": "https://a/?b=c&d#e"},
+        "metadata.year": {"gte": 2015},
+        "metadata.n": {"in": [2**53 + 1, str(2**53 + 1), "CC0"]},
+    }
+    assert server.coordinator.filters == [(), *[compile_filter(expected)] * 2]
+    expect(page.locator("#outdated")).to_be_hidden()
+    page.get_by_label("Remove condition").first.click()
+    expect(page.locator("#outdated")).to_be_visible()
+
+
+def test_failure_keeps_the_list_under_a_sentence(page, server):
+    register_titles(server, Ice=[0, 0, 0])
     page.get_by_role("button", name="Random").click()
-    expect(page.locator("#results li")).to_have_count(1)
-    search_vector(page, "1 2")
-    expect(page.locator("#error")).to_contain_text("length 3, got 2")
-    expect(page.locator("#results li")).to_have_count(0)
+    expect_titles(page, "Ice")
+
+    def expect_failure(text, message):
+        search_vector(page, text)
+        expect(page.locator("#error")).to_contain_text(message, use_inner_text=True)
+        expect(page.locator("#error")).not_to_contain_text("f" * 96, use_inner_text=True)
+        expect(page.locator("#outdated")).to_be_visible()
+        expect_titles(page, "Ice")
+
+    expect_failure("1 2", "needs 3 numbers, but has 2")
+    expect_failure("0,9 0", "decimals with a point")
+    expect_failure("1,,2", "number is missing")
+    expect_failure("1 0x2 3", "“0x2” in the topic is not a number")
+    expect_failure("snow=1", "No axis is named “snow”")
+    server.coordinator.error = UnavailableError("f" * 96)
+    expect_failure("1 2 3", "The peers that hold this topic do not answer")
+    routes = []
+    page.route("**/v1/query", lambda route: routes.append(route))
+    with page.expect_request("**/v1/query"):
+        search_vector(page, "1 2 4")
+    expect(page.get_by_text("Searching…")).to_be_visible()
+    routes[0].abort()
+    expect(page.locator("#error")).to_contain_text("This peer does not answer")
+    expect(page.get_by_text("Searching…")).to_be_hidden()
+    page.get_by_label("Top").fill("0")
+    expect_failure("1 2 3", "Top must be a whole number from 1 to 1,000")
+
+
+def test_pasted_vectors(page):
+    for text in (
+        "0.9, -0.7, 0,",
+        "(0.9,-0.7,0)",
+        "array([ 0.9, -0.7,\n  0. ], dtype=float32)",
+        "[np.float32(0.9), np.float32(-0.7), np.float32(0.0)]",
+        "tensor([[9e-1, -.7, 0]])",
+        "0.9\t\u22120.7\t0\n",
+        "ice=0.9, Sea Level = -0.7,",
+        "v1=-0.7,v0=0.9",
+    ):
+        with page.expect_request("**/v1/query") as request:
+            search_vector(page, text)
+        assert request.value.post_data_json["vector"] == [0.9, -0.7, 0], text
+
+
+def test_phone_shows_results_and_errors(page, server):
+    page.set_viewport_size({"width": 360, "height": 420})
+    server.register_descriptor([0, 0, 0], "s" * 500, title="t" * 500)
+    search_vector(page, "1")
+    expect(page.locator("#error")).to_be_in_viewport(ratio=1)
+    search_vector(page, "0 0 0")
+    expect(page.locator("#results li")).to_be_in_viewport()
+    assert page.evaluate("document.documentElement.scrollWidth") == 360
+
+
+def test_empty_cosine_exchange(page, authority, verifier):
+    peer = FakePeer(replace(authority.manifest, metric="cosine", axis_labels=None))
+    with serve_peer(peer, verifier) as port, page.context.browser.new_page() as cosine_page:
+        cosine_page.goto(f"http://127.0.0.1:{port}")
+        cosine_page.get_by_role("button", name="Search").click()
+        expect(cosine_page.locator("#error")).to_contain_text("Set at least one axis")
+        cosine_page.get_by_role("button", name="Random").click()
+        expect(cosine_page.get_by_text("This exchange has no sources yet")).to_be_visible()
+        expect(cosine_page.locator("#error:visible, #exports:visible")).to_have_count(0)
+        register_titles(ServerHarness(peer, port, authority.issue_token("a")), Ice=[5, 0, 0])
+        search_vector(cosine_page, "v0=2")
+        expect(cosine_page.locator("#results li")).to_contain_text("distance 0.00")
+
+
+def test_only_an_allowed_origin_reads_and_none_writes(browser, server, authority, verifier):
+    script = """([url, body, headers]) => fetch(url, {method: "POST", body, headers})
+        .then((response) => response.status, () => "blocked")"""
+    headers = {"Content-Type": "application/json"}
+    query = json.dumps({"vector": [0, 0, 0]})
+    row = json.dumps({"vector": [0, 0, 0], "source": "s"})
+    peer = FakePeer(authority.manifest)
+    with serve_peer(peer, verifier, cors_origins=[server.url]) as port, browser.new_page() as page:
+        url = f"http://127.0.0.1:{port}"
+        page.goto(f"{server.url}/livez")
+        assert page.evaluate(script, [f"{url}/v1/query", query, headers]) == 200
+        write_headers = {**headers, "Authorization": f"Bearer {server.token}"}
+        assert page.evaluate(script, [f"{url}/v1/descriptors", row, write_headers]) == "blocked"
+        assert not peer.coordinator.rows
+        page.goto(f"{url}/livez")
+        assert page.evaluate(script, [f"{server.url}/v1/query", query, headers]) == "blocked"
 
 
 def test_ring_follows_the_map_and_marks_a_partial_answer(page, server):
@@ -93,20 +261,36 @@ def test_ring_follows_the_map_and_marks_a_partial_answer(page, server):
     records[9] = create_record(
         9, intervals[9], 4, handoff=HandoffSummary("source", 11, intervals[9])
     )
+    last = create_record(199, intervals[199], descriptor_count=12_345)
+    members = [replace(each, peer=replace(each.peer, institution="oslo")) for each in last.members]
+    records[199] = replace(last, members=tuple(members))
     server.peer.set_records(records)
     server.coordinator.searched, server.coordinator.missing = intervals[3:6], intervals[-1:]
     expect(page.locator(".range")).to_have_count(200)
     expect(page.locator("#handoffs path, .range .degraded")).to_have_count(2)
     search_vector(page, "0,0,0")
     expect(page.get_by_text("Partial answer")).to_be_in_viewport()
+    expect(page.locator("#missing")).to_contain_text(re.compile("12,345 sources.*oslo.*peer-7960"))
+    expect(page.locator("#empty")).to_be_hidden()
     expect(page.locator(".range.searched")).to_have_count(3)
     expect(page.locator(".range.missing")).to_have_count(1)
     page.locator("#ring").press("ArrowRight")
     expect(page.locator("#range-details")).to_contain_text("peer-0, peer-1")
+    page.locator(".range .target").nth(50).click()
+    page.locator(".range .target").nth(100).hover()
+    with page.expect_response("**/v1/query"):
+        search_vector(page, "0,0,1")
+    expect(page.get_by_text("Searching…")).to_be_hidden()
+    expect(page.locator("#range-details")).to_contain_text("peer-2000, peer-2001")
 
 
-def test_leaderless_range_raises_an_alert(page, server):
+def test_leaderless_range_raises_an_alert_and_is_not_counted(page, server):
+    intervals = enumerate(create_intervals(2))
+    server.peer.set_records([create_record(*each, descriptor_count=70) for each in intervals])
     server.peer.leaderless_ids = {1}
     expect(page.locator("#ring-error")).to_contain_text("No live leader in 1 range")
     expect(page.locator("#range-details")).to_contain_text("no live leader")
     expect(page.locator("#ranges .degraded")).to_have_count(1)
+    expect(page.locator(".range.down .size")).to_have_css("fill", "rgb(192, 38, 45)")
+    expected = ["70", "descriptors", "1 of 2 ranges up", "6 of 12 peers up"]
+    expect(page.locator("#ring text")).to_have_text(expected)

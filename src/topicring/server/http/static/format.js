@@ -20,3 +20,13 @@ export function formatRange({ start, end }) {
   const shortenBoundary = (boundary) => boundary.replace(/0+$/, "") || "0";
   return `[${shortenBoundary(start)}, ${end === null ? "end" : shortenBoundary(end)})`;
 }
+
+export function formatValue(value) {
+  return typeof value === "string" ? value : JSON.stringify(value);
+}
+
+export function formatNames(names, maxCount = 8) {
+  const unique = [...new Set(names)];
+  const remainder = unique.length > maxCount ? [`${unique.length - maxCount} more`] : [];
+  return new Intl.ListFormat("en").format([...unique.slice(0, maxCount), ...remainder]);
+}

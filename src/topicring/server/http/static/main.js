@@ -1,79 +1,164 @@
-// Connects the views to the peer that served the page. Paths are relative, for proxies.
+// Connects the views. A search is the form's fields, kept as parameters in the URL's fragment.
 
+import { fetchJson } from "./api.js";
+import { copyTable, downloadCsv, downloadJson } from "./export.js";
+import { addCondition, buildFilter, showFilters, suggestFields } from "./filters.js";
 import { formatCount, getElement, showAlert } from "./format.js";
-import { showAnswer, showFailure } from "./results.js";
+import { clearAnswer, scrollToAnswer, showAnswer, showFailure, showMissingRanges } from "./results.js";
 import { RingView } from "./ring.js";
 import { TopicEditor } from "./topic.js";
 
 const POLL_INTERVAL_MS = 2000;
-const REQUEST_TIMEOUT_MS = 10000;
+const DEFAULT_K = "20";
+const MAX_K = 1000;
+const OPTIONAL_PARAMETERS = ["publisher", "prefix"];
 
 const ringView = new RingView();
 let editor;
-let latestQueryNumber = 0;
+let latestSearchNumber = 0;
+let displayed = null; // The answer in the list, and the search that it answers.
 
-async function fetchJson(path, body) {
-  const headers = { "Content-Type": "application/json" };
-  const options = body ? { method: "POST", headers, body: JSON.stringify(body) } : {};
-  const signal = AbortSignal.timeout(REQUEST_TIMEOUT_MS);
-  const response = await fetch(path, { ...options, signal });
-  if (response.ok) return response.json();
-  const failure = await response.json().catch(() => null);
-  throw new Error(failure?.error?.message ?? `HTTP ${response.status}`);
+// `like` is the id of a descriptor that stands in for the topic, which the form keeps.
+function readForm(like) {
+  const parameters = new URLSearchParams(new FormData(getElement("topic")));
+  for (const name of OPTIONAL_PARAMETERS) if (!parameters.get(name)) parameters.delete(name);
+  if (!getElement("distinct").checked) parameters.set("distinct", "false");
+  if (like) parameters.set("like", like);
+  return parameters;
 }
 
-// Queries the vector that `getVector` resolves to. An outdated answer is dropped.
-async function runQuery(getVector) {
-  const queryNumber = ++latestQueryNumber;
-  getElement("answer").ariaBusy = "true";
-  try {
-    const vector = await getVector();
-    const k = getElement("k").valueAsNumber;
-    if (queryNumber !== latestQueryNumber) return;
-    if (getVector !== readVector) editor.setVector(vector);
-    const startTime = performance.now();
-    const answer = await fetchJson("v1/query", { vector, k, explain: true });
-    if (queryNumber !== latestQueryNumber) return;
-    showAnswer(answer, Math.round(performance.now() - startTime), queryLike);
-    ringView.setAnswer(answer);
-  } catch (error) {
-    if (queryNumber !== latestQueryNumber) return;
-    showFailure(error.message);
-    ringView.setAnswer(null);
+function readUrl() {
+  return new URLSearchParams(location.hash.slice(1));
+}
+
+function restoreSearch() {
+  const parameters = readUrl();
+  editor.setText(parameters.get("vector"));
+  getElement("k").value = parameters.get("k") ?? DEFAULT_K;
+  getElement("distinct").checked = parameters.get("distinct") !== "false";
+  showFilters(parameters);
+  if (parameters.has("vector") || parameters.has("like")) {
+    runSearch(() => readForm(parameters.get("like")));
+    return;
   }
-  getElement("answer").ariaBusy = "false";
+  ++latestSearchNumber;
+  displayed = null;
+  clearAnswer();
+  ringView.setAnswer(null);
+  showFailure(null);
+  showProgress(false);
 }
 
-function queryLike(id) {
-  // The clicked result may be far down the list, and the new nearest ones are at its top.
-  getElement("answer").firstElementChild.scrollIntoView({ block: "nearest" });
-  runQuery(() => fetchVector(id));
+// A run of slider movements makes one history entry.
+function saveSearch(parameters, isSlider = false) {
+  const hash = `#${parameters}`;
+  const shouldReplace = hash === location.hash || (isSlider && history.state?.isSlider);
+  history[shouldReplace ? "replaceState" : "pushState"]({ isSlider }, "", hash);
+  return parameters;
 }
 
-function readVector() {
-  return editor.getVector();
+function buildQuery(parameters) {
+  const k = Number(parameters.get("k"));
+  if (!Number.isInteger(k) || k < 1 || k > MAX_K) {
+    throw new Error(`Top must be a whole number from 1 to ${MAX_K.toLocaleString("en")}.`);
+  }
+  const like = parameters.get("like");
+  const topic = like ? { like } : { vector: editor.getVector() };
+  const distinct = parameters.has("distinct") ? null : "source";
+  return { ...topic, k, distinct, filter: buildFilter(parameters), explain: true };
 }
 
-async function fetchVector(id) {
-  return (await fetchJson(`v1/descriptors/${id}`)).vector;
+// `getParameters` may be asynchronous; it gets a function that tells whether this is still the
+// latest search. A failure keeps the previous list.
+async function runSearch(getParameters, shouldScroll = true) {
+  const searchNumber = ++latestSearchNumber;
+  const isLatest = () => searchNumber === latestSearchNumber;
+  showFailure(null);
+  showProgress(true);
+  if (shouldScroll) scrollToAnswer();
+  try {
+    const parameters = await getParameters(isLatest);
+    if (!isLatest()) return;
+    const query = buildQuery(parameters);
+    const startTime = performance.now();
+    const [answer, origin] = await Promise.all([
+      fetchJson("v1/query", query),
+      query.like && fetchDescriptor(query.like),
+    ]);
+    if (!isLatest()) return;
+    displayed = { answer, search: String(parameters) };
+    showAnswer(answer, {
+      milliseconds: Math.round(performance.now() - startTime),
+      hasFilter: Object.keys(query.filter).length > 0,
+      origin,
+      onLike: (id) => runSearch(() => saveSearch(readForm(id))),
+    });
+    suggestFields(answer.results);
+    ringView.setAnswer(answer);
+    showMissingRanges(ringView.getMissingRanges());
+  } catch (error) {
+    if (!isLatest()) return;
+    showFailure(error);
+  }
+  showProgress(false);
+  if (shouldScroll) scrollToAnswer();
+}
+
+function showProgress(isRunning) {
+  getElement("answer").ariaBusy = String(isRunning);
+  getElement("progress").hidden = !isRunning;
+  getElement("copy").textContent = "Copy";
+  markOutdatedList();
+}
+
+function markOutdatedList() {
+  const isRunning = getElement("answer").ariaBusy === "true";
+  const isCurrent = !displayed || displayed.search === String(readForm(readUrl().get("like")));
+  getElement("outdated").hidden = isRunning || isCurrent;
+}
+
+function fetchDescriptor(id) {
+  return fetchJson(`v1/descriptors/${encodeURIComponent(id)}`);
 }
 
 // Returns the vector of the descriptor nearest to a random point.
 async function fetchRandomVector({ dimensions, bounds: [low, high] }) {
   const vector = Array.from({ length: dimensions }, () => low + (high - low) * Math.random());
   const { results } = await fetchJson("v1/query", { vector, k: 1 });
-  return results.length ? fetchVector(results[0].id) : vector;
+  return results.length ? (await fetchDescriptor(results[0].id)).vector : vector;
 }
 
-function createEditor(exchange) {
+function connectForm(exchange) {
   getElement("exchange").textContent =
     `${exchange.topic_space} · ${exchange.dimensions} axes · ${exchange.metric} distance`;
-  getElement("random").addEventListener("click", () => runQuery(() => fetchRandomVector(exchange)));
+  editor = new TopicEditor(exchange, () => runSearch(() => saveSearch(readForm(), true), false));
+  const searchTopic = () => runSearch(() => saveSearch(readForm()));
+  const clickHandlers = {
+    random: () => runSearch(async (isLatest) => {
+      const vector = await fetchRandomVector(exchange);
+      if (!isLatest()) return null;
+      editor.setVector(vector);
+      return saveSearch(readForm());
+    }),
+    "search-topic": searchTopic,
+    "add-condition": () => addCondition().focus(),
+    copy: () => {
+      getElement("copy").textContent = copyTable(displayed.answer) ? "Copied" : "Not copied";
+    },
+    csv: () => downloadCsv(displayed.answer),
+    json: () => downloadJson(displayed.answer),
+  };
+  for (const [id, handler] of Object.entries(clickHandlers)) {
+    getElement(id).addEventListener("click", handler);
+  }
+  getElement("topic").addEventListener("input", markOutdatedList);
   getElement("topic").addEventListener("submit", (event) => {
     event.preventDefault();
-    runQuery(readVector);
+    searchTopic();
   });
-  return new TopicEditor(exchange, () => runQuery(readVector));
+  addEventListener("popstate", restoreSearch);
+  getElement("fields").disabled = false;
+  restoreSearch();
 }
 
 function describeRingProblem(ranges, isComplete) {
@@ -84,16 +169,18 @@ function describeRingProblem(ranges, isComplete) {
 
 async function pollPeer() {
   try {
-    editor ??= createEditor(await fetchJson("v1/exchange"));
+    if (!editor) connectForm(await fetchJson("v1/exchange"));
     if (!document.hidden) {
       const { ranges, complete } = await fetchJson("v1/ring");
       ringView.setRanges(ranges);
+      showMissingRanges(ringView.getMissingRanges());
       showAlert("ring-error", describeRingProblem(ranges, complete));
     }
-  } catch (error) {
-    showAlert("ring-error", `This peer does not answer, so the ring is outdated: ${error.message}`);
+  } catch {
+    showAlert("ring-error", "This peer does not answer, so the ring is outdated.");
   }
   setTimeout(pollPeer, POLL_INTERVAL_MS);
 }
 
+history.scrollRestoration = "manual"; // A restored search scrolls to its answer.
 pollPeer();

@@ -1,33 +1,56 @@
-// The list of results, its statistics, and the notice of a partial answer.
+// The list of results, its statistics, and the notices above it.
 
-import { createElement, formatCount, formatRange, getElement, showAlert } from "./format.js";
+import { createElement, formatCount, formatNames, formatValue, getElement, showAlert } from "./format.js";
 
-export function showAnswer({ results, partial, missing_ranges, stats }, milliseconds, onLike) {
-  showAlert("error", "");
+export function showAnswer({ results, partial, stats }, { milliseconds, hasFilter, origin, onLike }) {
   getElement("partial").hidden = !partial;
-  getElement("missing").textContent =
-    `Missing ranges: ${missing_ranges.map(formatRange).join(", ")}`;
   getElement("stats").textContent = [
     `${formatCount(results.length, partial ? "result" : "exact result")} in ${milliseconds} ms`,
     `${formatCount(stats.ranges_searched, "range")} searched`,
     `${formatCount(stats.peers_contacted, "peer")} contacted`,
   ].join(" · ");
+  const emptyReason = hasFilter ? "No source matches the filters." : "This exchange has no sources yet.";
+  showAlert("empty", results.length || partial ? "" : emptyReason);
+  getElement("origin").hidden = !origin;
+  getElement("origin-name").replaceChildren(...(origin ? createName(origin) : []));
+  getElement("exports").hidden = !results.length;
   getElement("results").replaceChildren(...results.map((hit) => createResult(hit, onLike)));
 }
 
-export function showFailure(message) {
-  showAlert("error", message);
-  getElement("partial").hidden = true;
-  getElement("stats").replaceChildren();
+export function clearAnswer() {
+  for (const id of ["partial", "empty", "origin", "exports"]) getElement(id).hidden = true;
+  getElement("stats").textContent = "Set a topic by its axes, or paste a vector.";
   getElement("results").replaceChildren();
 }
 
+export function showFailure(error) {
+  getElement("error").hidden = !error;
+  getElement("error-message").textContent = error?.message ?? "";
+  Object.assign(getElement("error-details"), { hidden: !error?.cause, open: false });
+  getElement("error-cause").textContent = error?.cause ?? "";
+}
+
+export function showMissingRanges(ranges) {
+  const count = ranges.reduce((sum, range) => sum + range.descriptor_count, 0);
+  const institutions = formatNames(ranges.flatMap((range) => range.institutions));
+  const peers = formatNames(ranges.flatMap((range) => [...range.voters, ...range.learners]));
+  getElement("missing").textContent = ranges.length
+    ? `About ${formatCount(count, "source")} could not be searched. `
+      + `The peers that hold them${institutions && `, run by ${institutions},`} did not answer: ${peers}.`
+    : "This peer does not know yet which peers hold them.";
+}
+
+// On a narrow screen the answer is below the form, and after "More like this" it starts far above.
+export function scrollToAnswer() {
+  const { top } = getElement("answer").getBoundingClientRect();
+  if (top < 0 || top > innerHeight / 3) getElement("answer").scrollIntoView();
+}
+
 function createResult(hit, onLike) {
-  const { title, ...fields } = hit.metadata;
-  const details = Object.entries(fields).map(([name, value]) => `${name}: ${formatValue(value)}`);
+  const details = Object.entries(hit.metadata).filter(([name]) => name !== "title")
+    .map(([name, value]) => `${name}: ${formatValue(value)}`);
   const description = createElement("div", { className: "description" },
-    createElement("span", { className: "title" }, formatValue(title ?? "")),
-    createSource(hit.source),
+    ...createName(hit),
     createElement("span", { className: "muted" }, [hit.publisher, ...details].join(" · ")));
   const ranking = createElement("div", { className: "ranking" },
     createElement("span", { className: "muted" }, `distance ${hit.distance.toPrecision(3)}`),
@@ -35,12 +58,11 @@ function createResult(hit, onLike) {
   return createElement("li", {}, description, ranking);
 }
 
-function createSource(source) {
+function createName({ source, metadata }) {
   const isLink = /^https?:\/\//i.test(source);
   const link = isLink ? { href: source, target: "_blank", rel: "noopener noreferrer" } : {};
-  return createElement(isLink ? "a" : "span", { className: "source", ...link }, source);
-}
-
-function formatValue(value) {
-  return typeof value === "string" ? value : JSON.stringify(value);
+  return [
+    createElement("span", { className: "title" }, formatValue(metadata.title ?? "")),
+    createElement(isLink ? "a" : "span", { className: "source", ...link }, source),
+  ];
 }

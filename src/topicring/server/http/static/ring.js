@@ -10,7 +10,10 @@ const INNER_RADIUS = BASE_RADIUS - MAX_MEMBERS_LENGTH - 5;
 const OUTER_RADIUS = 199;
 const KEY_STEPS = { ArrowRight: 1, ArrowDown: 1, ArrowLeft: -1, ArrowUp: -1 };
 
-const countMembers = (range) => range.voters.length + range.learners.length;
+const listMembers = (range) => [...range.voters, ...range.learners];
+const countMembers = (range) => listMembers(range).length;
+const formatShare = (liveCount, count, noun) =>
+  liveCount < count ? `${liveCount.toLocaleString("en")} of ${formatCount(count, noun)} up` : formatCount(count, noun);
 const isBelow = (start, end) => end === null || start < end;
 const hasOverlap = (range, others) =>
   others.some((other) => isBelow(range.start, other.end) && isBelow(other.start, range.end));
@@ -20,6 +23,7 @@ export class RingView {
   #searched = [];
   #missing = [];
   #selectedId = ""; // An id rather than an index, so that the selection survives a split.
+  #hasUserSelection = false; // Until then, the selection follows the answer.
 
   constructor() {
     getElement("ring").addEventListener("keydown", (event) => {
@@ -27,26 +31,36 @@ export class RingView {
       if (!(event.key in KEY_STEPS) || count === 0) return;
       event.preventDefault();
       const index = (this.#getSelectedIndex() + KEY_STEPS[event.key] + count) % count;
+      this.#hasUserSelection = true;
       this.#selectRange(this.#ranges[index].start);
     });
   }
 
   setRanges(ranges) {
     this.#ranges = ranges;
-    const total = ranges.reduce((sum, range) => sum + range.descriptor_count, 0);
-    const peers = new Set(ranges.flatMap((range) => [...range.voters, ...range.learners]));
+    const live = ranges.filter((range) => !range.leaderless);
+    const total = live.reduce((sum, range) => sum + range.descriptor_count, 0);
+    const livePeers = new Set(live.flatMap((range) =>
+      listMembers(range).filter((name) => !range.unreachable.includes(name))));
     getElement("ring-total").textContent =
       total.toLocaleString("en", { notation: "compact", maximumSignificantDigits: 3 });
-    getElement("ring-size").textContent =
-      `${formatCount(ranges.length, "range")} · ${formatCount(peers.size, "peer")}`;
+    getElement("ring-ranges").textContent = formatShare(live.length, ranges.length, "range");
+    getElement("ring-peers").textContent =
+      formatShare(livePeers.size, new Set(ranges.flatMap(listMembers)).size, "peer");
     this.#drawRing();
   }
 
   setAnswer(answer) {
     this.#searched = answer?.stats.searched_ranges ?? [];
     this.#missing = answer?.missing_ranges ?? [];
-    this.#selectedId = this.#missing[0]?.start ?? answer?.results[0]?.id ?? this.#selectedId;
+    if (!this.#hasUserSelection) {
+      this.#selectedId = this.#missing[0]?.start ?? answer?.results[0]?.id ?? this.#selectedId;
+    }
     this.#drawRing();
+  }
+
+  getMissingRanges() {
+    return this.#ranges.filter((range) => hasOverlap(range, this.#missing));
   }
 
   #drawRing() {
@@ -60,7 +74,12 @@ export class RingView {
       const shape = createRangeShape(range, index, ranges.length, maxima);
       shape.classList.toggle("searched", hasOverlap(range, this.#searched));
       shape.classList.toggle("missing", hasOverlap(range, this.#missing));
-      shape.addEventListener("pointerenter", () => this.#selectRange(range.start));
+      shape.classList.toggle("down", range.leaderless);
+      // Not "click": a refresh between the press and the release replaces the shape.
+      shape.addEventListener("pointerdown", () => {
+        this.#hasUserSelection = true;
+        this.#selectRange(range.start);
+      });
       return shape;
     }));
     getElement("handoffs").replaceChildren(...ranges.flatMap((range, index) =>
@@ -122,6 +141,7 @@ function createDetails(range) {
     Descriptors: range.descriptor_count.toLocaleString("en"),
     Load: `${range.query_rate.toFixed(1)} searches/s, ${range.write_rate.toFixed(1)} writes/s`,
     Leader: range.leader ?? (range.leaderless ? "no live leader; these figures are outdated" : "none"),
+    Institutions: range.institutions.join(", "),
     Voters: range.voters.join(", "),
     Learners: range.learners.join(", "),
     Unreachable: range.unreachable.join(", "),

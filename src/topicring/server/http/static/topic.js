@@ -1,29 +1,30 @@
 // The topic editor. The text area holds the exact vector; the sliders display and edit it.
 
 import { createElement, getElement } from "./format.js";
+import { parseVector } from "./vector.js";
 
 export class TopicEditor {
   #text = getElement("vector");
+  #labels;
+  #isCosine;
+  #initialVector;
   #axes;
   #vector;
 
-  constructor({ dimensions, bounds, axis_labels: labels }, onChange) {
-    this.#axes = Array.from({ length: dimensions }, (_, axis) =>
-      this.#createAxis(axis, labels?.[axis] ?? `v${axis}`, bounds, onChange));
-    this.#text.addEventListener("input", () => {
-      const vector = this.#splitText().map(Number);
-      if (vector.length === dimensions && vector.every(Number.isFinite)) this.#moveSliders(vector);
-    });
-    this.setVector(Array(dimensions).fill(Math.min(Math.max(0, bounds[0]), bounds[1])));
+  constructor({ dimensions, bounds, metric, axis_labels: labels }, onChange) {
+    this.#labels = labels ?? Array.from({ length: dimensions }, (_, axis) => `v${axis}`);
+    this.#isCosine = metric === "cosine";
+    this.#initialVector = Array(dimensions).fill(Math.min(Math.max(0, bounds[0]), bounds[1]));
+    this.#axes = this.#labels.map((label, axis) => this.#createAxis(axis, label, bounds, onChange));
+    this.#text.addEventListener("input", () => this.#followText());
   }
 
   getVector() {
-    return this.#splitText().map((field, axis) => {
-      if (field === "" || !Number.isFinite(Number(field))) {
-        throw new Error(`vector[${axis}] must be a finite number, got "${field}"`);
-      }
-      return Number(field);
-    });
+    const vector = parseVector(this.#text.value, this.#labels);
+    if (this.#isCosine && !vector.some(Math.fround)) {
+      throw new Error("Set at least one axis: this exchange compares directions, and zero has none.");
+    }
+    return vector;
   }
 
   setVector(vector) {
@@ -31,8 +32,20 @@ export class TopicEditor {
     this.#moveSliders(vector);
   }
 
-  #splitText() {
-    return this.#text.value.replace(/^\s*\[|\]\s*$/g, "").trim().split(/\s*,\s*|\s+/);
+  // Null restores the initial topic.
+  setText(text) {
+    this.setVector(this.#initialVector);
+    if (text === null) return;
+    this.#text.value = text;
+    this.#followText();
+  }
+
+  #followText() {
+    try {
+      this.#moveSliders(parseVector(this.#text.value, this.#labels));
+    } catch {
+      // The text is unfinished. A search reports the reason.
+    }
   }
 
   #moveSliders(vector) {

@@ -1,0 +1,47 @@
+// Reads a vector as people paste it: from Python, NumPy, R, a spreadsheet or the command line.
+
+const NUMBER = /^[+-]?(\d+\.?\d*|\.\d+)(e[+-]?\d+)?$/i;
+const MAX_MAGNITUDE = 1e15;
+
+// Throws an Error whose message is a sentence for the user.
+export function parseVector(text, labels) {
+  const content = text
+    .replace(/,\s*dtype=[\w.']+/, "")
+    .replace(/\b(np|numpy|torch)\.\w+(?=\()|\b(array|tensor|c)(?=\()/g, "")
+    .replaceAll("−", "-");
+  if (content.includes("=")) return parsePairs(text, labels);
+  const list = content.replace(/[[\](){}]/g, " ").trim().replace(/\s*,$/, "");
+  if (/\d,\d+[ \t;]+[-\d]/.test(list)) throw new Error("Write decimals with a point, as in 0.9.");
+  const vector = list ? list.split(/\s*,\s*|\s+/).map(parseCoordinate) : [];
+  if (vector.length !== labels.length) {
+    throw new Error(`The topic needs ${labels.length} numbers, but has ${vector.length}.`);
+  }
+  return vector;
+}
+
+function parsePairs(text, labels) {
+  const names = labels.map((label) => label.toLowerCase());
+  const vector = labels.map(() => null);
+  for (const pair of text.split(/[,\n]/).filter((part) => part.trim())) {
+    const separator = pair.lastIndexOf("=");
+    if (separator < 0) throw new Error(`Write ${quoteText(pair.trim())} as axis=number.`);
+    const name = pair.slice(0, separator).trim().toLowerCase();
+    const axis = names.includes(name)
+      ? names.indexOf(name) : names.findIndex((_, index) => name === `v${index}`);
+    if (axis < 0) throw new Error(`No axis is named ${quoteText(name)}.`);
+    if (vector[axis] !== null) throw new Error(`The axis ${quoteText(name)} is set twice.`);
+    vector[axis] = parseCoordinate(pair.slice(separator + 1).trim());
+  }
+  return vector.map((value) => value ?? 0);
+}
+
+function parseCoordinate(text) {
+  if (!text) throw new Error("A number is missing in the topic.");
+  if (!NUMBER.test(text)) throw new Error(`${quoteText(text)} in the topic is not a number.`);
+  if (Math.abs(text) > MAX_MAGNITUDE) throw new Error(`${quoteText(text)} in the topic is too large.`);
+  return Number(text);
+}
+
+function quoteText(text) {
+  return `“${text.length > 30 ? `${text.slice(0, 30)}…` : text}”`;
+}
