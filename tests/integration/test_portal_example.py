@@ -1,0 +1,66 @@
+"""The JavaScript example, with a client that is generated from a peer's /openapi.json."""
+
+import os
+import shutil
+import subprocess
+from pathlib import Path
+from unittest.mock import AsyncMock
+
+import pytest
+
+from tests.unit.http.fake_peer import FakePeer, create_intervals, serve_peer
+from topicring import Client, LocalCluster, OutcomeUnknownError
+from topicring.model.manifest import Manifest
+from topicring.trust.authority import Authority
+
+EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples" / "portal"
+MODULES_DIRECTORY = EXAMPLE_DIRECTORY / "node_modules"
+
+pytestmark = pytest.mark.skipif(
+    not (shutil.which("npm") and MODULES_DIRECTORY.exists()),
+    reason="needs Node.js, and `npm install` in examples/portal",
+)
+
+
+def run_script(name, directory, url, token):
+    environment = {**os.environ, "TOPICRING_URL": url, "TOPICRING_TOKEN": token}
+    command = ["npm", "run", "--silent", "--no-update-notifier", name]
+    result = subprocess.run(
+        command, cwd=directory, env=environment, capture_output=True, text=True, timeout=300
+    )
+    assert result.returncode == 0, result.stdout + result.stderr
+    return result.stdout.splitlines()
+
+
+def test_example_compiles_and_runs_on_a_cluster(tmp_path):
+    ignore = shutil.ignore_patterns("node_modules", "schema.d.ts")
+    shutil.copytree(EXAMPLE_DIRECTORY, tmp_path, ignore=ignore, dirs_exist_ok=True)
+    shutil.copy(Path(__file__).with_name("portal_requests.ts"), tmp_path)
+    (tmp_path / "node_modules").symlink_to(MODULES_DIRECTORY)
+    with LocalCluster(peers=3) as cluster, Client(cluster.urls) as client:
+        for name in ("generate", "check", "start"):
+            lines = run_script(name, tmp_path, cluster.urls[0], cluster.token)
+        titles = sorted(each.metadata["title"] for each in client.list_descriptors())
+    assert titles == ["Glacier lakes", "Sea ice"]
+    assert lines == [
+        "Related: Glaciers, Tides",
+        "Related: Tides, Glacier lakes",
+        "Related: Glacier lakes",
+    ]
+
+
+def test_example_retries_with_one_key_and_marks_a_partial_answer(tmp_path):
+    authority = Authority.create(tmp_path, Manifest(exchange_id="test"))
+    peer = FakePeer(authority.manifest)
+    coordinator = peer.coordinator
+    coordinator.missing = create_intervals(2)[1:]
+    coordinator.delete_source = AsyncMock(side_effect=[({}, coordinator.missing), *[({}, [])] * 5])
+    coordinator.row_errors = [OutcomeUnknownError("lost")]
+    with serve_peer(peer, authority.issue_peer("peer-0").create_token_verifier()) as port:
+        url, token = f"http://127.0.0.1:{port}", authority.issue_token("alice")
+        lines = run_script("start", EXAMPLE_DIRECTORY, url, token)
+    assert [line.endswith("(some may be missing)") for line in lines] == [True] * 3
+    first, retry, following, *_ = coordinator.request_ids
+    assert first == retry != following
+    partial, repeat, *_ = (call.args for call in coordinator.delete_source.call_args_list)
+    assert partial[0] == repeat[0] and partial[1] != repeat[1]  # The selector and the request id.
