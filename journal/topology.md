@@ -104,7 +104,9 @@ gossiped size, and in a large ring the trigger rises with the recent growth: 34 
 and the ring settles 18 s after the load instead of at once.
 
 The growth limit was also set only between handoffs. In a run with 280 peers, the hottest range grew
-unchecked for its first 12 s, probably as the target of a merge.
+unchecked for its first 12 s, probably as the target of a merge. With the limit set at every check and
+the plan on gossiped sizes, that run had 5.4M rows after 53 s instead of 2.2M, and took 190,000 a
+second at its end (default grid, one shared 32-core machine, one run each).
 
 ## Not done
 

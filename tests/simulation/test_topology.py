@@ -1,6 +1,7 @@
 """The links of a settled ring of 4 groups in 2 regions."""
 
 import asyncio
+from unittest import mock
 
 from tests.simulation.load.ring import Layout, restore_balanced_ring
 from tests.simulation.load.traffic import Traffic
@@ -19,7 +20,9 @@ def run_on_settled_ring(test):
         await test(exchange)
 
     def run_test():
-        run_scenario(LAYOUT.build_scenario(0), None, run_script)
+        # Otherwise a leader sometimes has a link to a seed as well.
+        with mock.patch("topicring.gossip.gossip.SEED_PROBABILITY", 0.0):
+            run_scenario(LAYOUT.build_scenario(0), None, run_script)
 
     return run_test
 
@@ -66,10 +69,7 @@ async def test_requests_and_an_election_open_no_link(exchange):
     await asyncio.sleep(2)
     assert not leader.is_leader
     assert traffic.writes and not any(each.miss for each in traffic.queries + traffic.writes)
-    # A leader may also compare its map with a seed's.
-    seed_names = {node.name for node in exchange.nodes.values() if node.is_leader} | {leader.name}
-    assert all(seed_names.intersection(link) for link in list_links(exchange) - links)
-    assert len(list_links(exchange) - links) <= 2
+    assert list_links(exchange) <= links
 
 
 @run_on_settled_ring
