@@ -19,8 +19,8 @@ logger = logging.getLogger(__name__)
 
 DIAL_TIMEOUT = 3.0
 DIAL_BACK_TIMEOUT = 3.5
-# Two must answer, and behind an MTU black hole each attempt of a large write blocks one link.
-WITNESS_COUNT = 4
+SMALL_DIAL_TIMEOUT = 1.0
+WITNESS_COUNT = 3
 FIRST_WITNESS_TIMEOUT = 0.25  # After a symptom, the other witnesses are asked this much later.
 FIRST_LINK_CHECK_DELAY = 1.0
 MIN_LINK_CHECK_PERIOD = 5.0
@@ -157,13 +157,19 @@ class HealthMonitor:
         return True
 
     async def _ask_witness(self, peer: PeerInfo) -> tuple[bool, bool] | None:
-        """Return whether new connections from and to `peer` work; None if the open one fails."""
-        try:
-            dial_back = self._endpoint.call(peer, DIAL_BACK, None, DIAL_BACK_TIMEOUT)
-            has_outbound = await probe_peer(self._endpoint, peer)
-            return await dial_back, has_outbound
-        except TopicringError:
-            return None
+        """Return whether new connections from and to `peer` work; None if it may be down."""
+        endpoint = self._endpoint
+        with contextlib.suppress(TopicringError):
+            dial_back = endpoint.call(peer, DIAL_BACK, None, DIAL_BACK_TIMEOUT)
+            has_outbound = await probe_peer(endpoint, peer)
+            try:
+                return await dial_back, has_outbound
+            except CallError:
+                if not has_outbound:
+                    # A lost large frame blocks the open link. Then only small frames pass.
+                    await endpoint.identify(peer.address, SMALL_DIAL_TIMEOUT)
+                    return False, False
+        return None
 
     def _update_report(self) -> None:
         if self._runtime.get_time() > self._leader_impairment_expiry:
