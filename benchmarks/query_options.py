@@ -44,6 +44,10 @@ CASES = {
         lambda n: {"filter": {"metadata.bucket": n % 1000}},
         lambda n, rows: rows % 1000 == n % 1000,
     ),
+    "one source": (
+        lambda n: {"filter": {"source": f"https://data.example/{n}"}},
+        lambda n, rows: rows // ROWS_PER_SOURCE == n,
+    ),
     "filter 0%": (lambda n: {"filter": {"metadata.bucket": -1 - n}}, lambda n, rows: rows < 0),
 }
 
@@ -75,7 +79,7 @@ class Benchmark:
         await self._measure_idle_rate()
         if not self._unchecked:
             await self._report_queries("filter 0.1%", LOW_RATE, " without indexes")
-        for case in ("plain", "filter 10%", "distinct", "filter 0.1%", "filter 0%"):
+        for case in CASES:
             await self._report_queries(case, rate if case == "plain" else rate / 2)
         await self._report_queries("filter 0.1%", LOW_RATE)
         for case in ("plain", "filter 10%"):

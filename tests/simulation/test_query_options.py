@@ -125,13 +125,21 @@ def test_work_beyond_a_limit_is_deferred_and_stays_exact(monkeypatch, max_reply_
     run_script(query_during_writes, [5], initial_row_count=1000)
 
 
-def test_replica_at_its_limit_refuses_and_opens_no_breaker(monkeypatch):
-    monkeypatch.setattr(selection, "MAX_VIEW_COUNT", 0)
+@pytest.mark.parametrize(
+    ("attribute", "value"),
+    [
+        ("topicring.replica.selection.MAX_VIEW_COUNT", 0),
+        ("topicring.runtime.overload.OverloadMonitor.is_lagging", lambda _: True),
+    ],
+    ids=["views", "lag"],
+)
+def test_replica_at_its_limit_refuses_and_opens_no_breaker(monkeypatch, attribute, value):
 
     async def send_batches(controller):
         client, [group_id] = controller.client, controller.get_group_ids()
         node = controller.get_voters(group_id)[0]
         vector = client.history.get_vector(controller.get_key(KEY_SPACE))
+        monkeypatch.setattr(attribute, value)
         for _ in range(10):
             assert await client.query_many([(vector, 1, {})] * 2, node=node) == [None, None]
         assert controller.exchange.counters["selections.overloaded"] == 20

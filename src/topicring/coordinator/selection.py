@@ -46,6 +46,7 @@ class _Search:
         self.pending: list[Interval] = []  # Disjoint from each other and from the answers.
         self.request_count = self.round_count = 0
         self.error: TopicringError | None = None
+        self.is_exact = False
         self._batch_size = 1
 
     def select_batch(self, context: CoordinatorContext) -> list[Interval] | None:
@@ -190,7 +191,7 @@ class BatchSearch:
         plan, unfinished = _RoundPlan(self._context, self._finished_targets, self._changed), []
         for search in self._unfinished:
             if (batch := search.select_batch(self._context)) is None:
-                search.error = None  # The range that failed is no longer needed.
+                search.is_exact = True
             elif search.error is None:
                 unfinished.append(search)
                 plan.add_search(search, batch)
@@ -243,10 +244,10 @@ class BatchSearch:
             )
 
     async def _build_answer(self, search: _Search) -> QueryAnswer | TopicringError:
-        if search.error is not None:
+        if search.error is not None and not search.is_exact:
             return search.error
         missing, searched = [], search.coverage.answers
-        if self._unfinished:
+        if not search.is_exact:
             uncovered = search.coverage.find_uncovered(self._context.get_partition(), search.radius)
             missing = list(IntervalSet(uncovered))
             await self._charge_cost(_PLANNING_COST + _INTERVAL_COST * len(uncovered))

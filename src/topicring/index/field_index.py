@@ -3,6 +3,7 @@
 It covers deleted rows too, so it is immutable and lives as long as its segment.
 """
 
+import functools
 from collections import deque
 from typing import Any, NamedTuple
 
@@ -13,7 +14,7 @@ from topicring.curve.interval import KEY_BYTES
 from topicring.curve.jit import bind_on_first_call, compile_kernel
 from topicring.index.columns import Bytes, Columns, Rows
 from topicring.index.keys import HASH_MULTIPLIER
-from topicring.index.records import copy_bytes, copy_payload
+from topicring.index.records import copy_bytes, copy_payload, hash_field
 from topicring.index.segment import BatchColumns, Segment
 from topicring.index.values import (
     BUFFER_BYTES,
@@ -25,7 +26,7 @@ from topicring.index.values import (
     read_element,
 )
 from topicring.model.batch import DescriptorBatch
-from topicring.model.descriptor import encode_payload
+from topicring.model.descriptor import encode_payload, encode_source_field
 from topicring.model.filters import Filter, compile_filter
 
 # Of all indexes of a segment. A field with few values takes 4. The least recently used go first.
@@ -33,6 +34,8 @@ MAX_BYTES_PER_ROW = 32
 MAX_INDEX_COUNT = 16
 # Testing this many keys takes about 0.1 ms.
 MAX_QUICK_KEY_COUNT = 4096
+# Each selects one row in 256 by the segment's own hashes. An index of sources would rarely fit.
+MAX_HASHED_SOURCES = 3
 _HASH_BITS = 17
 
 
@@ -64,6 +67,10 @@ def find_candidates(segment: Segment, clauses: Filter, max_count: int) -> Rows |
     """Return at most `max_count` rows that include every match, if an index shows them quickly."""
     data, offsets, table = build_program(clauses)
     for clause, (first, last, _) in zip(clauses, table.tolist(), strict=True):
+        if len(clause.boundaries) <= 2 * MAX_HASHED_SOURCES and (sources := clause.list_sources()):
+            rows = _find_source_rows(segment, sources)
+            if len(rows) <= max_count:
+                return rows
         index: FieldIndex | None = segment.field_indexes.get(clause.field)
         if index is None or clause.is_negated or len(index.key_offsets) > MAX_QUICK_KEY_COUNT:
             continue
@@ -74,6 +81,21 @@ def find_candidates(segment: Segment, clauses: Filter, max_count: int) -> Rows |
     return None
 
 
+def _find_source_rows(segment: Segment, sources: list[str]) -> Rows:
+    pairs = [_hash_source(segment.columns, encode_source_field(source)) for source in sources]
+    return np.flatnonzero(
+        functools.reduce(np.logical_or, (hashes == each for hashes, each in pairs))
+    )
+
+
+@bind_on_first_call
+@compile_kernel()
+def _hash_source(columns: Columns, source_field: bytes) -> tuple[Bytes, int]:
+    """Return the hashes of all rows' sources, and that of `source_field`."""
+    text = np.frombuffer(source_field, np.uint8)
+    return columns.source_hashes[: len(columns.keys)], hash_field(text, 1, len(text))[0]
+
+
 def warm_up_field_index() -> None:
     """Compile or load the kernels that build a segment and its field indexes."""
     payload = encode_payload("publisher", "source")
@@ -81,6 +103,7 @@ def warm_up_field_index() -> None:
     batch = DescriptorBatch(1, bytes(KEY_BYTES), bytes(4), offsets, payload)
     segment = Segment.from_parts(deque([BatchColumns.view_batch(batch)]), (0.0, 1.0))
     select_rows(segment, compile_filter({"source": ""}))
+    _find_source_rows(segment, [""])
 
 
 def _retain_index(segment: Segment, field: object, index: FieldIndex) -> None:

@@ -57,6 +57,7 @@ class TableView:
         self._filter: Filter | None = None
         self._has_masks = False
         self._filter_start_work = 0
+        self._listed_segments: set[int] = set()  # Their few candidates need no mask.
 
     def try_search(self, query: Query, interval: Interval, max_work: int) -> Selection | None:
         """Return None if this exceeds `max_work`, or if `search` is due to make masks."""
@@ -88,7 +89,7 @@ class TableView:
         self._use_filter(query.filter)
         if query.filter and not self._has_masks:
             for index, segment in enumerate(self._segments):
-                if len(segment.states) >= MIN_INDEXED_ROWS:
+                if len(segment.states) >= MIN_INDEXED_ROWS and index not in self._listed_segments:
                     mask = select_rows(segment, query.filter)
                     selection.set_mask(self._selector, index, mask)
                     if np.count_nonzero(mask) <= len(mask) // SPARSE_DIVISOR:
@@ -103,13 +104,14 @@ class TableView:
         if clauses is not self._filter and clauses != self._filter:
             _set_filter(self._selector, *build_program(clauses))
             self._filter, self._has_masks = clauses, False
-            self._filter_start_work = self.work
+            self._filter_start_work, self._listed_segments = self.work, set()
             for index, segment in enumerate(self._segments if clauses else ()):
-                if segment.field_indexes:
-                    self.work += _LOOKUP_WORK * len(clauses)
+                if len(segment.states) >= MIN_INDEXED_ROWS:
+                    self.work += _LOOKUP_WORK * min(len(clauses), 1 + len(segment.field_indexes))
                     max_count = min(len(segment.states) // SPARSE_DIVISOR, MAX_CANDIDATE_COUNT)
                     if (rows := find_candidates(segment, clauses, max_count)) is not None:
                         _set_rows(self._selector, index, rows)
+                        self._listed_segments.add(index)
 
 
 def warm_up_view() -> None:

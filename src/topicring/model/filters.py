@@ -36,6 +36,15 @@ class Clause(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields
     boundaries: tuple[bytes, ...]  # Ascending: the start and the exclusive end of each interval.
     is_negated: bool
 
+    def list_sources(self) -> list[str] | None:
+        """Return the sources of which a match must have one, if the clause lists them."""
+        starts, ends = self.boundaries[::2], self.boundaries[1::2]
+        if self.field[0] != b'"source":' or self.is_negated:
+            return None
+        if any(end != start + b"\0" for start, end in zip(starts, ends, strict=True)):
+            return None
+        return [key[1:].decode() for key in starts if key[0] == STRING_TAG]
+
 
 Filter = tuple[Clause, ...]  # All must hold.
 

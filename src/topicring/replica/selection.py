@@ -31,6 +31,7 @@ MAX_VIEW_COUNT = 32
 MAX_REPLY_BYTES = 4 << 20
 # A refusal must precede the call's expiry, which would count against this peer and its range.
 TIMEOUT_SHARE = 0.75
+LAG_POLL_INTERVAL = 0.05
 
 
 @dataclass(slots=True)
@@ -48,6 +49,7 @@ class SelectionService:
     def __init__(self, context: ReplicaContext) -> None:
         self._runtime = context.runtime
         self._range_map = context.directory.range_map
+        self._overload = context.endpoint.overload
         self._view_count = 0
         self._slice_lock = asyncio.Lock()  # One slice for each iteration of the event loop.
         self._worker_lock = asyncio.Lock()  # Leaves a thread for compactions and snapshots.
@@ -120,6 +122,7 @@ class SelectionService:
                     view.search, _restore_query(request, len(hits)), interval
                 )
                 async with self._worker_lock:
+                    await self._wait_for_spare_cpu()
                     hits.append((await self._runtime.run_in_worker(search)).encoded_hits)
             byte_count += sum(map(len, hits[first:]))
 
@@ -128,6 +131,7 @@ class SelectionService:
         view, hits = deferred.view, deferred.reply.hits
         async with self._slice_lock:
             await asyncio.sleep(0)
+            await self._wait_for_spare_cpu()
             final_work = view.work + SLICE_WORK
             while len(hits) < len(request.queries) and view.work < final_work:
                 query = _restore_query(request, len(hits))
@@ -135,6 +139,11 @@ class SelectionService:
                     return False
                 hits.append(selection.encoded_hits)
         return True
+
+    async def _wait_for_spare_cpu(self) -> None:
+        """Plain queries come first. A thread competes with them too, if the host lacks cores."""
+        while self._overload.is_lagging():
+            await asyncio.sleep(LAG_POLL_INTERVAL)
 
 
 def _restore_query(request: SelectRequest, index: int) -> Query:

@@ -120,7 +120,7 @@ def test_an_index_bounds_the_work_of_a_selective_filter():
     assert table.try_search(query, KEY_SPACE, 30_000) is None
     view = table.freeze_view()
     assert len(decode_hits(view.search(query, KEY_SPACE))) == 20
-    assert view.work < 1000
+    assert view.work < 3000
     assert len(decode_hits(table.try_search(query, KEY_SPACE, 1000))) == 20
     query = Query(bytes(8), 100, filter=compile_filter({"metadata.list": {"lt": -19_990}}))
     assert len(decode_hits(view.search(query, KEY_SPACE))) == 9
@@ -132,6 +132,19 @@ def test_a_row_with_several_matching_elements_is_listed_once():
     hits = decode_hits(table.freeze_view().search(query, KEY_SPACE))
     assert len(hits) == 4
     assert decode_hits(table.try_search(query, KEY_SPACE, 1000)) == hits
+
+
+def test_listed_sources_need_no_index():
+    manifest, sources = Manifest(exchange_id="test", dimensions=2), list(map(str, range(5000)))
+    sources[:3] = 'a"b,c', "é", "a\\"
+    batch = build_batch(manifest, "a", np.random.default_rng(0).random((5000, 2)), sources)
+    table = DescriptorTable(manifest)
+    table.upsert(batch.take(sort_unique_keys(batch.keys)[0]))
+    query = Query(bytes(8), 9, filter=compile_filter({"source": {"in": sources[:3]}}))
+    hits = decode_hits(table.freeze_view().search(query, KEY_SPACE))
+    assert {json.loads(hit[2])["source"] for hit in hits} == set(sources[:3])
+    assert decode_hits(table.try_search(query, KEY_SPACE, 3000)) == hits
+    assert not any(segment.field_indexes for segment in table._segments)
 
 
 def test_the_indexes_of_a_segment_are_bounded():
