@@ -3,6 +3,7 @@
 import os
 import shutil
 import subprocess
+import urllib.request
 from pathlib import Path
 from unittest.mock import AsyncMock
 
@@ -37,7 +38,9 @@ def test_example_compiles_and_runs_on_a_cluster(tmp_path):
     shutil.copytree(EXAMPLE_DIRECTORY, tmp_path, ignore=ignore, dirs_exist_ok=True)
     shutil.copy(Path(__file__).with_name("portal_requests.ts"), tmp_path)
     (tmp_path / "node_modules").symlink_to(MODULES_DIRECTORY)
-    with LocalCluster(peers=3) as cluster, Client(cluster.urls) as client:
+    with LocalCluster(peers=3, cors_origins=["*"]) as cluster, Client(cluster.urls) as client:
+        with urllib.request.urlopen(f"{cluster.urls[0]}/v1/exchange") as response:
+            assert response.headers["Access-Control-Allow-Origin"] == "*"
         for name in ("generate", "check", "start"):
             lines = run_script(name, tmp_path, cluster.urls[0], cluster.token)
         titles = sorted(each.metadata["title"] for each in client.list_descriptors())

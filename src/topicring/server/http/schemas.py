@@ -59,6 +59,8 @@ def build_schemas(body_types: Iterable[type], manifest: Manifest) -> dict[str, S
 def _refine_field(schema: Schema, rules: Schema) -> None:
     value_schema = next(each for each in schema.get("anyOf", [schema]) if each != {"type": "null"})
     value_schema.update(rules)
+    if "prefixItems" in value_schema:  # The only tuple has items of one type.
+        value_schema["items"] = value_schema.pop("prefixItems")[0]
     # Client generators read a bare object as one without keys, and a default as "required".
     if value_schema.get("type") == "object":
         value_schema.setdefault("additionalProperties", True)

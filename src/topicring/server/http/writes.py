@@ -195,7 +195,9 @@ class WriteHandlers:
         keys, own_name = [], call.get_claims().publisher
         for _, request in _BATCH_REGISTER_DECODER.decode_slices(call.body):
             if items := request.descriptors:
-                publishers = [item.publisher or own_name for item in items]
+                publishers = [
+                    own_name if item.publisher is None else item.publisher for item in items
+                ]
                 vectors, sources = [item.vector for item in items], [item.source for item in items]
                 keys.append(build_batch(self._manifest, publishers, vectors, sources).key_data)
             await self._yield_to_loop()
