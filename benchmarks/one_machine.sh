@@ -1,25 +1,44 @@
 #!/bin/bash
-# Start an exchange, load it, run three checked stages, print a summary and delete the exchange.
+# Start an exchange, load it, run the named steps, print one line per stage and delete the exchange.
 #
-#     make install && PEERS=1000 DESCRIPTORS=12500000 benchmarks/one_machine.sh
+#     make install && SAMPLE_SIZE=100000 benchmarks/one_machine.sh peak queries hot 6000,9000 restart
 #
+# Steps (default: peak queries hot). A stage is 15 s after 5 s of warm-up.
+#     peak       Three stages of 3,000 queries and 500 writes a second.
+#     queries    Two stages of 3,000 queries a second, without writes.
+#     hot        One stage of peak load, from 10 s after 30% of the queries move to one topic.
+#     RATE,...   One stage for each query rate, with 500 writes a second.
+#     restart    Stop and start all peers, then query at once.
+#
+# PROFILE selects the data, and SAMPLE_SIZE fits the grid to that many other vectors of it.
 # It measures the .venv of the working directory, so run one copy in two checkouts alternately to
 # compare them. It needs jq. The defaults need 32 cores, 90 GiB of memory and 60 GB in TMPDIR.
 # A run takes 7 to 10 minutes. TIME_LIMIT is the timeout, in seconds, of all steps but the cleanup.
 set -u
-: "${PEERS:=1000}" "${DESCRIPTORS:=12500000}" "${TIME_LIMIT:=720}"
+: "${PEERS:=1000}" "${DESCRIPTORS:=12500000}" "${PROFILE:=topics}" "${SAMPLE_SIZE:=0}"
+: "${TIME_LIMIT:=780}"
+(($#)) || set -- peak queries hot
 topicring=.venv/bin/topicring
 dir=$(mktemp -d -p "${TMPDIR:-/var/tmp}") || exit
 exit_code=0
 
 delete_cluster() {
-  timeout -k 5 90 $topicring cluster down --data-dir "$dir" --delete >/dev/null ||
-    jq '.peers[].pid' "$dir/cluster.json" | xargs -r kill -9 2>/dev/null
+  timeout -k 5 90 $topicring cluster down --data-dir "$dir/ring" --delete >/dev/null ||
+    jq '.peers[].pid' "$dir/ring/cluster.json" | xargs -r kill -9 2>/dev/null
   rm -rf "$dir"
 }
 
-# Usage: run_step TIMEOUT ARGUMENTS...
-run_step() {
+# Its seed is that of `topicring bench --sample-size`.
+write_sample() {
+  .venv/bin/python -c 'import json, sys
+from topicring.bench.workload import format_source, generate_vectors
+for index, vector in enumerate(generate_vectors(sys.argv[1], int(sys.argv[2]), 1 << 32).tolist()):
+    print(json.dumps({"source": format_source(index), "vector": vector}))' \
+    "$PROFILE" "$SAMPLE_SIZE" >"$dir/sample.jsonl"
+}
+
+# Usage: run_command TIMEOUT ARGUMENTS...
+run_command() {
   local left=$((TIME_LIMIT - SECONDS))
   ((left > 0)) && timeout -k 5 $(($1 < left ? $1 : left)) $topicring "${@:2}" &>"$dir/log" && return
   echo "FAILED with $? at $SECONDS s: $(tail -c 200 "$dir/log")"
@@ -29,38 +48,64 @@ run_step() {
 
 # Usage: run_bench NAME TIMEOUT OPTIONS... A failed check still writes its report.
 run_bench() {
-  run_step "$2" bench --url-file "$dir/cluster.json" --descriptors "$DESCRIPTORS" --processes 4 \
-    --output "$dir/$1.json" "${@:3}"
+  run_command "$2" bench --url-file "$dir/ring/cluster.json" --profile "$PROFILE" \
+    --descriptors "$DESCRIPTORS" --processes 4 --output "$dir/$1.json" "${@:3}"
 }
 
-# Usage: print_report NAME JQ_STRING_CONTENT
+# Usage: print_report NAME JQ_FILTER JQ_STRING_CONTENT
 print_report() {
-  jq -r --slurpfile load "$dir/load.json" \
-    "def r: if . then . * 100 | round / 100 else . end; .summary + .stages[0] | \"$1 t=$SECONDS $2\"" \
-    "$dir/$1.json" | xargs
+  jq -r --slurpfile load "$dir/load.json" "def r: if . then . * 100 | round / 100 else . end;
+    .measurements.settings.duration as \$duration | $2 | \"$1 $3\" | gsub(\"\\\\s+\"; \" \")" \
+    "$dir/$1.json"
 }
 
-# Usage: run_stage NAME OPTIONS... CPU per query is above the idle CPU after the load.
-run_stage() {
-  run_bench "$1" 90 --load never --settle-time 0 --settle-timeout 5 --idle-duration 0 \
-    --warmup 5 --duration 15 --check 500 --query-rate 3000 "${@:2}"
-  print_report "$1" 'p50=\(.query_p50_ms|r) p99=\(.query_p99_ms|r) miss%=\(.query_miss_percent|r)
-    write_p99=\(.write_p99_ms|r) write_misses=\(.write_misses|add // 0) cores=\(.cpu_cores|r)
-    cpu_ms=\((.cpu_cores - $load[0].summary.idle_cpu_cores) * 15000
-      / (.query_count - (.query_misses|add // 0))|r)
-    busiest=\(.busiest_peer_cpu_over_mean|r) contacted=\(.peers_contacted_mean|r)/\(.peers_contacted_p99)
-    checked=\(.checked_answers) wrong=\(.wrong_results + .stale_results + .lost_results + .duplicated_results)'
+# Usage: run_stages NAME QUERY_RATES OPTIONS... cpu_ms is per query, above the idle CPU after the load.
+run_stages() {
+  run_bench "$1" 180 --load never --settle-time 0 --settle-timeout 5 --idle-duration 0 \
+    --warmup 5 --duration 15 --check 500 --write-rate 500 --query-rate "${@:2}"
+  print_report "$1" '.stages[]' '\(.query_rate)/s p50/p99=\(.query_p50_ms|r)/\(.query_p99_ms|r)
+    miss%=\(.query_miss_percent|r) write=\(.write_p99_ms|r)/\(.write_misses|add // 0)
+    cores=\(.cpu_cores|r) cpu_ms=\((.cpu_cores - $load[0].summary.idle_cpu_cores) * 1000 * $duration
+      / ([.query_count - (.query_misses|add // 0), 1]|max)|r)
+    busiest=\(.busiest_peer_cpu_over_mean|r) peers=\(.peers_contacted_mean|r)/\(.peers_contacted_p99)
+    lag=\(.generator_lag_p99_ms|r)'
+  print_report "$1" .summary "t=$SECONDS"' up=\(.peer_count) pss=\(.pss_mean_mib|r) checked=\(.checked_answers)
+    wrong=\(.wrong_results + .stale_results + .lost_results + .duplicated_results)'
+}
+
+# Usage: start_cluster NAME OPTIONS...
+start_cluster() {
+  local started_at=$SECONDS
+  run_command 200 cluster up --data-dir "$dir/ring" "${@:2}" || exit
+  echo "$1 seconds=$((SECONDS - started_at))"
 }
 
 trap delete_cluster EXIT
-run_step 100 cluster up --peers "$PEERS" --bounds 0 1 --data-dir "$dir" || exit
-echo "up t=$SECONDS"
-run_bench load 340 --batch-size 10000 --settle-time 30 --settle-timeout 150 --duration 0 || exit
-print_report load 'rate=\(.load_rate|r) with_rebalancing=\(.load_rate_with_rebalancing|r)
-  ranges=\(.range_count) largest=\(.largest_range_over_mean|r)
-  pss=\(.pss_mean_mib|r)/\(.pss_max_mib|r) idle_cores=\(.idle_cpu_cores|r)'
-run_stage peak --write-rate 500
-run_stage queries --write-rate 0
-run_stage hot --write-rate 500 --hot-share 0.3
-print_report hot 'peers=\(.peer_count) pss=\(.pss_mean_mib|r)/\(.pss_max_mib|r)'
+case $PROFILE in
+  sphere | embedding) manifest_options=(--metric cosine --bounds -1 2) ;;
+  *) manifest_options=(--bounds 0 1) ;;
+esac
+if ((SAMPLE_SIZE)); then
+  write_sample || exit
+  manifest_options+=(--sample "$dir/sample.jsonl")
+fi
+start_cluster start --peers "$PEERS" "${manifest_options[@]}"
+run_bench load 400 --batch-size 10000 --settle-time 30 --settle-timeout 150 --duration 0 || exit
+print_report load .summary "t=$SECONDS"' rate=\(.load_rate // 0|round)
+  with_rebalancing=\(.load_rate_with_rebalancing // 0|round) ranges=\(.range_count)
+  largest=\(.largest_range_over_mean|r) pss=\(.pss_mean_mib|r)/\(.pss_max_mib|r) idle_cores=\(.idle_cpu_cores|r)'
+for step; do
+  ((SECONDS < TIME_LIMIT)) || exit 1
+  case $step in
+    peak) run_stages peak 3000,3000,3000 ;;
+    queries) run_stages queries 3000,3000 --write-rate 0 ;;
+    hot) run_stages hot 3000 --hot-share 0.3 --warmup 10 ;;
+    restart)
+      run_command 90 cluster down --data-dir "$dir/ring" || exit
+      start_cluster restart
+      run_stages restarted 300 --write-rate 0 --warmup 0 --duration 5
+      ;;
+    *) run_stages rate "$step" ;;
+  esac
+done
 exit $exit_code
