@@ -31,6 +31,10 @@ links at each. So the capacity is fixed, and the peers beyond it use a relay. Tw
 Pairing 200 groups takes 14 to 19 ms. It was repeated after every change in the own group; a change
 in another region now costs 0.1 ms.
 
+The capacity first followed the exact group count, and changed between 201 and 202 groups. Each such
+change re-pairs every group at every peer. The count is now rounded up to a multiple of 16, which also
+lowers the capacity at 200 groups from 2.25 to 2.125. The table below has the former.
+
 The capacity alone is not enough. In the balancer's model, with 1,000 peers in 4 regions after a
 load, at the capacity of a 200-group ring:
 

@@ -7,6 +7,7 @@ few pairs, and no member exceeds the capacity. See journal/topology.md.
 """
 
 import itertools
+import math
 from collections import defaultdict
 from collections.abc import Sequence
 
@@ -16,8 +17,10 @@ from topicring.model.slots import assign_slots
 PARTNER_COUNT = 2
 # Links to other groups that one peer accepts, unless PARTNER_COUNT for each group exceeds this.
 LINK_BUDGET = 450
-# Capacities are multiples of 1 / CAPACITY_STEPS, so that few splits and merges change them.
+# Capacities are multiples of 1 / CAPACITY_STEPS.
 CAPACITY_STEPS = 16
+# The group count is rounded up to this, because a new capacity makes every peer pair all groups.
+GROUP_COUNT_STEP = 16
 
 Pairs = dict[str, list[PeerInfo]]  # The partners of each member of both groups, by name.
 
@@ -64,7 +67,8 @@ def _separate_hosts(peers: dict[int, PeerInfo]) -> None:
 
 def compute_capacity(group_count: int) -> int:
     """Return the mean number of partners that a member accepts per group, in CAPACITY_STEPS."""
-    capacity = CAPACITY_STEPS * LINK_BUDGET // max(1, group_count - 1)
+    rounded_count = GROUP_COUNT_STEP * max(1, math.ceil(group_count / GROUP_COUNT_STEP))
+    capacity = CAPACITY_STEPS * LINK_BUDGET // rounded_count
     # Above 4 partners, the capacity doubles at a time.
     if capacity > 4 * CAPACITY_STEPS:
         capacity = 1 << capacity.bit_length() - 1

@@ -40,6 +40,10 @@ def list_links(own, other):
     }
 
 
+def test_few_splits_and_merges_keep_the_capacity():
+    assert {compute_capacity(count) for count in range(193, 209)} == {CAPACITY}
+
+
 def test_both_groups_compute_the_same_links():
     rng = random.Random(0)
     for _ in range(300):
