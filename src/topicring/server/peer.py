@@ -117,6 +117,10 @@ class Peer:
         local_reports = current.liveness.leaderless_groups if current else ()
         return find_leaderless_ids(self.gossip.range_map, local_reports)
 
+    def get_group_id(self) -> GroupId | None:
+        replica = self.membership.replica
+        return None if replica is None else replica.identity.group_id
+
     def get_status(self) -> PeerStatus:
         counters, replica = self._context.counters, self.membership.replica
         warnings = self._find_warnings()
