@@ -14,6 +14,8 @@ def find_unconverged_reason(peers):
         reason = "not running" if peer is None else peer.get_status().unready_reason
         if reason is not None:
             return f"peer {name} is not ready: {reason}"
+        if peer.endpoint.overload.shed_level:
+            return f"peer {name} still sheds load"
         replica = peer.membership.replica
         groups[replica.log.identity.group_id].append(replica)
     for group_id, replicas in groups.items():

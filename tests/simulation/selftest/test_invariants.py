@@ -77,7 +77,9 @@ def peers():
     peers = {
         f"p{index}": SimpleNamespace(
             get_status=lambda: SimpleNamespace(unready_reason=None),
-            endpoint=SimpleNamespace(local=build_members(3)[index].peer),
+            endpoint=SimpleNamespace(
+                local=build_members(3)[index].peer, overload=SimpleNamespace(shed_level=0)
+            ),
             gossip=SimpleNamespace(range_map=SimpleNamespace(get_records=list)),
             membership=SimpleNamespace(replica=build_replica(1, 5, KEY_SPACE, index)),
         )
