@@ -34,10 +34,12 @@ export function showMissingRanges(ranges) {
   const count = ranges.reduce((sum, range) => sum + range.descriptor_count, 0);
   const institutions = formatNames(ranges.flatMap((range) => range.institutions));
   const peers = formatNames(ranges.flatMap((range) => [...range.voters, ...range.learners]));
-  getElement("missing").textContent = ranges.length
+  const text = ranges.length
     ? `About ${formatCount(count, "source")} could not be searched. `
       + `The peers that hold them${institutions && `, run by ${institutions},`} did not answer: ${peers}.`
     : "This peer does not know yet which peers hold them.";
+  // A screen reader announces every change of an alert, and each refresh of the ring calls this.
+  if (getElement("missing").textContent !== text) getElement("missing").textContent = text;
 }
 
 // On a narrow screen the answer is below the form, and after "More like this" it starts far above.
