@@ -1,12 +1,10 @@
 """A registration replaces all metadata, so the commands first check what it would remove."""
 
-import contextlib
 from collections import Counter
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Sequence
 from typing import Any
 
 from topicring.client.errors import PartialResultError
-from topicring.client.files.rows import Row, unpack_vector
 from topicring.client.sync_client import Client
 from topicring.model import api
 from topicring.model.errors import InvalidRequestError, UnavailableError
@@ -50,22 +48,6 @@ class FieldRemovals:
             f"this would remove metadata fields from published descriptors: {removals}; nothing "
             f"was written. To keep them, {remedy}. To remove them, pass {options}"
         )
-
-
-def fetch_many_metadata(client: Client, rows: Sequence[Row]) -> Iterator[dict[str, Any]]:
-    """Like `fetch_metadata` for each row. One batch of queries settles all but the unusual rows."""
-    vectors = [unpack_vector(row.vector) for row in rows]
-    answers: Sequence[api.QueryResponse | None] = [None] * len(rows)
-    with contextlib.suppress(PartialResultError):
-        answers = client.query_many(vectors, 2, allow_partial=False)
-    for row, vector, answer in zip(rows, vectors, answers, strict=True):
-        ties = [hit for hit in answer.results if hit.distance == 0] if answer else []
-        if answer is None or len(ties) == 2:
-            yield fetch_metadata(client, row.publisher, row.source, vector)
-        elif ties and (ties[0].publisher, ties[0].source) == (row.publisher, row.source):
-            yield ties[0].metadata
-        else:
-            yield {}
 
 
 def fetch_metadata(

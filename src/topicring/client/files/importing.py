@@ -2,18 +2,21 @@
 
 import contextlib
 import threading
-from collections.abc import Collection
+from collections.abc import Collection, Iterator, Sequence
+from typing import Any
 
 import msgspec
 
-from topicring.client.files.field_removal import FieldRemovals, fetch_many_metadata
+from topicring.client.errors import PartialResultError
+from topicring.client.files.field_removal import FieldRemovals, fetch_metadata
 from topicring.client.files.formats import ProgressCallback, ignore_progress
 from topicring.client.files.published import BackgroundListing
 from topicring.client.files.reader import DescriptorReader
-from topicring.client.files.rows import NO_MATCH, Indices, Row, RowTable
+from topicring.client.files.rows import NO_MATCH, Indices, Row, RowTable, unpack_vector
 from topicring.client.files.writing import register_rows
 from topicring.client.sync_client import Client
 from topicring.client.threads import run_concurrently
+from topicring.model import api
 
 FIELD_REMEDY = "add their values to the file, and name their columns with --metadata-column"
 
@@ -123,7 +126,7 @@ class _Comparison:
 
         def compare_batch(batch_indices: Indices, cancellation: object) -> None:
             rows = list(self._rows.read_rows(batch_indices))
-            for row, old in zip(rows, fetch_many_metadata(self._client, rows), strict=True):
+            for row, old in zip(rows, _fetch_many_metadata(self._client, rows), strict=True):
                 with lock:
                     self._add_replacement(row, old)
 
@@ -133,3 +136,19 @@ class _Comparison:
 
     def _add_replacement(self, row: Row, old: dict[str, object]) -> None:
         self._removals.add_replacement(row.source, old, msgspec.json.decode(row.metadata))
+
+
+def _fetch_many_metadata(client: Client, rows: Sequence[Row]) -> Iterator[dict[str, Any]]:
+    """Like `fetch_metadata` for each row. One batch of queries settles all but the unusual rows."""
+    vectors = [unpack_vector(row.vector) for row in rows]
+    answers: Sequence[api.QueryResponse | None] = [None] * len(rows)
+    with contextlib.suppress(PartialResultError):
+        answers = client.query_many(vectors, 2, allow_partial=False)
+    for row, vector, answer in zip(rows, vectors, answers, strict=True):
+        ties = [hit for hit in answer.results if hit.distance == 0] if answer else []
+        if answer is None or len(ties) == 2:
+            yield fetch_metadata(client, row.publisher, row.source, vector)
+        elif ties and (ties[0].publisher, ties[0].source) == (row.publisher, row.source):
+            yield ties[0].metadata
+        else:
+            yield {}
