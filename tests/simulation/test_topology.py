@@ -57,6 +57,10 @@ def check_links(exchange):
 @run_on_settled_ring
 async def test_requests_and_an_election_open_no_link(exchange):
     check_links(exchange)
+    for node in exchange.nodes.values():
+        names = {peer.name for partners in get_partners(node).values() for peer in partners}
+        names.update(member.peer.name for member in node.peer.gossip.local_members)
+        assert names.issuperset(peer.name for peer in node.peer.endpoint.get_connected_peers())
     links, traffic = list_links(exchange), Traffic(exchange)
     traffic.start()
     await asyncio.sleep(5)

@@ -9,13 +9,13 @@ from topicring.model.manifest import Manifest
 from topicring.model.ring import PeerInfo, RingId
 from topicring.runtime.environment import Runtime
 from topicring.transport.calls import Call, refuse_request, resolve_future
-from topicring.transport.forwarding import Forwarder, Router
+from topicring.transport.forwarding import Forwarder
 from topicring.transport.frames import MAX_BODY_BYTES, RING
 from topicring.transport.hello import DuplicateNameError, Hello
 from topicring.transport.link import Link
 from topicring.transport.method import Method, Reply, Request, Sender
 from topicring.transport.network import Network
-from topicring.transport.pool import LinkPool
+from topicring.transport.pool import LinkPool, Router
 
 Argument = TypeVar("Argument")
 
@@ -149,7 +149,7 @@ class Endpoint:
         return self._pool.negotiator.refusals.get_reasons()
 
     def set_router(self, find_relay: Router) -> None:
-        self._forwarder.find_relay = find_relay
+        self._pool.find_relay = find_relay
 
     def pin_links(self, names: set[str]) -> None:
         """Keep the links to exactly these peers open while they are idle. Dials nothing."""

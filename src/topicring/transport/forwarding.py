@@ -5,7 +5,6 @@ so a forwarded call also runs its handler at most once.
 """
 
 import asyncio
-from collections.abc import Callable
 from typing import Any
 
 import msgspec
@@ -29,9 +28,6 @@ MAX_RELAY_COUNT = 2
 # A relay gives up first, so that the sender does not suspect it for the silence of the target.
 RELAYED_TIMEOUT_FRACTION = 0.9
 
-# Returns the next hop toward a peer, or None to dial it. The flag is set at a relay.
-Router = Callable[[PeerInfo, bool], PeerInfo | None]
-
 
 class Forward(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=True):
     target: PeerInfo
@@ -46,7 +42,6 @@ FORWARD: Method[Forward, Any] = Method(0, Forward, Any)
 
 class Forwarder:
     def __init__(self, pool: LinkPool) -> None:
-        self.find_relay: Router = lambda *_: None
         self.forwarded_count = 0
         self._pool = pool
         self._raw_methods: dict[int, Method[Any, Any]] = {}
@@ -61,7 +56,11 @@ class Forwarder:
         relay_count: int = 0,
     ) -> bool:
         """Return False, and do nothing, if `target` must be dialed."""
-        relay = self.find_relay(target, relay_count > 0) if relay_count < MAX_RELAY_COUNT else None
+        relay = (
+            self._pool.find_relay(target, relay_count > 0)
+            if relay_count < MAX_RELAY_COUNT
+            else None
+        )
         if relay is None:
             return False
         pool, timeout = self._pool, None

@@ -87,7 +87,7 @@ class Link:
         self._last_call_id = owner.call_table.reserve_call_ids()
         self._highest_request_id = 0
         self._missing_requests = 0  # Bit i: request `_highest_request_id - i` has not arrived.
-        self.used_at = self._get_time()
+        self.used_at = self.unpinned_at = self._get_time()
         self._has_remote_finished = False
         self._unanswered_count = 0  # Frames that expect traffic, since the last received frame.
         self._unanswered_since = 0.0

@@ -25,7 +25,7 @@ logger = logging.getLogger(__name__)
 
 CONNECT_TIMEOUT = 5.0
 SWEEP_INTERVAL = 20.0
-# A link that is not pinned closes after this long without a request.
+# A link that is not pinned closes after this long without a request, or with a relay to its peer.
 IDLE_TIMEOUT = 60.0
 # Above this many links, or this many more than are pinned, it closes as soon as another opens.
 MAX_LINK_COUNT = 490
@@ -35,6 +35,9 @@ MIN_IDLE_TIMEOUT = 1.0
 BULK_LINK_TIMEOUT = 1.0
 # A process that answers no ping for this long loses its name to a new one.
 DUPLICATE_PING_TIMEOUT = 1.0
+
+# Returns the next hop toward a peer, or None to dial it. The flag is set at a relay.
+Router = Callable[[PeerInfo, bool], PeerInfo | None]
 
 
 class Remote:
@@ -94,6 +97,7 @@ class LinkPool:
         )
         self.remotes: dict[str, Remote] = {}
         self.pinned_names: set[str] = set()
+        self.find_relay: Router = lambda *_: None
         self.link_count = 0
         self.on_link_lost: Callable[[], None] = lambda: None  # For pinned links.
         self.tasks = TaskSet()
@@ -118,7 +122,8 @@ class LinkPool:
         now = self.runtime.get_time()
         for name in self.pinned_names - names:
             if link := self.get_link(name):
-                link.used_at = now  # The other side may not have seen the change yet.
+                # The other side may not have seen the change yet.
+                link.used_at = link.unpinned_at = now
         self.pinned_names = names
 
     def send_request(
@@ -287,9 +292,14 @@ class LinkPool:
             for name, remote in self.remotes.items()
             for link in remote.get_links()
             if not (name in self.pinned_names and link is remote.channels[False].link)
-            and link.used_at < cutoff
             and not link.pending_count
+            and (link.used_at < cutoff or (link.unpinned_at < cutoff and self._has_relay(link)))
         ]
+
+    def _has_relay(self, link: Link) -> bool:
+        """Periodic calls prefer an open link, and would otherwise keep any link open."""
+        relay = None if link.is_bulk else self.find_relay(link.peer, False)
+        return relay is not None and relay.name in self.pinned_names
 
     async def _sweep_remotes(self) -> None:
         """Retire idle links, and forget the peers about which nothing is worth keeping."""
