@@ -3,7 +3,6 @@
 It covers deleted rows too, so it is immutable and lives as long as its segment.
 """
 
-import functools
 from collections import deque
 from typing import Any, NamedTuple
 
@@ -14,7 +13,13 @@ from topicring.curve.interval import KEY_BYTES
 from topicring.curve.jit import bind_on_first_call, compile_kernel
 from topicring.index.columns import Bytes, Columns, Rows
 from topicring.index.keys import HASH_MULTIPLIER
-from topicring.index.records import copy_bytes, copy_payload, hash_field
+from topicring.index.records import (
+    copy_bytes,
+    copy_payload,
+    find_publisher_end,
+    has_bytes_at,
+    hash_field,
+)
 from topicring.index.segment import BatchColumns, Segment
 from topicring.index.values import (
     BUFFER_BYTES,
@@ -68,8 +73,8 @@ def find_candidates(segment: Segment, clauses: Filter, max_count: int) -> Rows |
     data, offsets, table = build_program(clauses)
     for clause, (first, last, _) in zip(clauses, table.tolist(), strict=True):
         if len(clause.boundaries) <= 2 * MAX_HASHED_SOURCES and (sources := clause.list_sources()):
-            rows = _find_source_rows(segment, sources)
-            if len(rows) <= max_count:
+            rows = _find_source_rows(segment, sources, max_count)
+            if rows is not None and len(rows) <= max_count:
                 return rows
         index: FieldIndex | None = segment.field_indexes.get(clause.field)
         if index is None or clause.is_negated or len(index.key_offsets) > MAX_QUICK_KEY_COUNT:
@@ -81,11 +86,15 @@ def find_candidates(segment: Segment, clauses: Filter, max_count: int) -> Rows |
     return None
 
 
-def _find_source_rows(segment: Segment, sources: list[str]) -> Rows:
-    pairs = [_hash_source(segment.columns, encode_source_field(source)) for source in sources]
-    return np.flatnonzero(
-        functools.reduce(np.logical_or, (hashes == each for hashes, each in pairs))
-    )
+def _find_source_rows(segment: Segment, sources: list[str], max_count: int) -> Rows | None:
+    parts = []
+    for field in map(encode_source_field, sources):
+        hashes, source_hash = _hash_source(segment.columns, field)
+        rows = np.flatnonzero(hashes == source_hash)
+        if len(rows) > max_count:
+            return None
+        parts.append(rows[: _keep_source_rows(segment.columns, field, rows)])
+    return np.concatenate(parts)
 
 
 @bind_on_first_call
@@ -96,6 +105,20 @@ def _hash_source(columns: Columns, source_field: bytes) -> tuple[Bytes, int]:
     return columns.source_hashes[: len(columns.keys)], hash_field(text, 1, len(text))[0]
 
 
+@bind_on_first_call
+@compile_kernel()
+def _keep_source_rows(columns: Columns, source_field: bytes, rows: Rows) -> int:
+    """Move the rows that have the source to the front, and return their count."""
+    records, offsets, prefetched = columns.records, columns.record_offsets, np.empty_like(rows)
+    for index, row in enumerate(rows):  # These cache misses overlap.
+        prefetched[index] = records[offsets[row]]
+    count = 0
+    for row in rows:
+        rows[count] = row
+        count += has_bytes_at(columns, row, find_publisher_end(columns, row), source_field)
+    return count
+
+
 def warm_up_field_index() -> None:
     """Compile or load the kernels that build a segment and its field indexes."""
     payload = encode_payload("publisher", "source")
@@ -103,7 +126,7 @@ def warm_up_field_index() -> None:
     batch = DescriptorBatch(1, bytes(KEY_BYTES), bytes(4), offsets, payload)
     segment = Segment.from_parts(deque([BatchColumns.view_batch(batch)]), (0.0, 1.0))
     select_rows(segment, compile_filter({"source": ""}))
-    _find_source_rows(segment, [""])
+    _find_source_rows(segment, [""], 1)
 
 
 def _retain_index(segment: Segment, field: object, index: FieldIndex) -> None:
