@@ -190,3 +190,39 @@ answers to 64 clients. Limiting each client is left to a proxy.
 
 A hot group whose members had about 1% of a core each, at an estimated 15 or more times its capacity,
 lost its leases with every controller tried, and once its leader: even refusing the backlog took too long.
+
+## Admission by cost
+
+The controller above protects a saturated host, but not a peer that its own clients saturate: refusals kept its lag
+high, and shedding ignored cost and writes. Now each class runs a window of 8 ms of estimated cost, its clients take turns,
+and the shed level is divided by max-min fairness. A window needs no estimate of the machine's speed. A rate for each class
+would, and was only reasoned about.
+
+`benchmarks/overload.py` on a quiet 32-core machine, alternating with 0.3.0; ranges of 3 runs (2 for the first version). Each
+version is offered multiples of the rate that it sustained in that run.
+
+| | 0.3.0 | First version | Final |
+|---|---|---|---|
+| One entry peer: sustained | 2,012 to 3,061/s | Under 2,000 to 2,645/s | 1,750 to 2,314/s |
+| Timely answers at 2 times | 163 to 1,042/s | 1,466 to 1,943/s | 1,932 to 2,748/s |
+| At 5 times | 266 to 328/s | 43 to 70/s | 1,386 to 1,626/s |
+| Ten entry peers: sustained | 14,603 to 19,312/s | | 14,603/s |
+| At 2 times | 5,902 to 11,046/s | | 14,817 to 17,876/s |
+| At 5 times | 762 to 1,371/s | | 8,049 to 11,004/s |
+| Top-20 p99 beside top-1,000 queries | 103 to 140 ms | 11 to 33 ms | 11 to 12 ms |
+| Beside 256 single writes | 72 to 96 ms | | 24 to 28 ms |
+| Beside 2,000 single writes; missed | 433 to 1,055 ms; 93 to 99% | 244 to 283 ms; 5 to 21% | 39 to 48 ms; 0 |
+| Beside batches | 20 to 25 ms | 18 to 29 ms | 12 to 16 ms |
+| The rate of those 256 writers | 2,799 to 3,370/s | | 1,774 to 1,881/s |
+| Of those batches | 62 to 74/s | 66 to 67/s | 46 to 53/s |
+
+- **The first version's short path for refusals almost never ran.** It required aiohttp's task to be waiting for the next
+  request. Under overload the client's next request arrives before that task has resumed, so every refusal took the long
+  path, which kept the iterations long. Counting parsed against started requests has no such race.
+- **Cheap refusals are not enough against a closed loop.** 2,000 connections that resend at once make one iteration out of
+  2,000 refusals, and a query needs about 8 iterations. Hence the 64 for each iteration. These two changes were measured only together.
+- A hold of 1.25 times the window let a full window of batches expire before it had run, in the unit test. It is 1.5.
+
+The costs: one client's single writes through one peer are 40% slower, probably because a window of 26 leaves less to commit
+together. Batches are 30% slower here, in part from the leader's pacing of bulk entries, which came at the same time. And the sustained rate is
+lower although the capacity is not, probably because a queue of 56 ms now refuses where one of 300 ms did not. Neither cause was isolated.
