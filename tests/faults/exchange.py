@@ -191,9 +191,9 @@ class Exchange:
         self.running_names += names
         return names
 
-    async def remove_peer(self, name):
-        data_directory = self.get_data_directory(name)
-        await run_command("leave", "--data-dir", data_directory, "--timeout", CONDITION_TIMEOUT)
+    async def remove_peer(self, name, program=TOPICRING):
+        options = "--data-dir", self.get_data_directory(name), "--timeout", CONDITION_TIMEOUT
+        await run_command("leave", *options, program=program)
         self.running_names.remove(name)
 
     # Load
@@ -218,11 +218,11 @@ class Exchange:
             write = await self.write_rows(rows)
             self.loaded_rows += write.rows
 
-    async def start_load(self, row_count=1000):
+    async def start_load(self, row_count=1000, query_rate=20, write_rate=15, drift_row_count=0):
         await self.load_vectors([self.workload.create_vector() for _ in range(row_count)])
         # The other loaded rows stay unchanged, for tests to refer to.
         self.workload.idle_rows += [self.loaded_rows.pop() for _ in range(50)]
-        load = self.workload.generate_load(query_rate=20, write_rate=15)
+        load = self.workload.generate_load(query_rate, write_rate, drift_row_count)
         self._load_task = asyncio.create_task(load)
         await self.wait_for_progress(5)
 
