@@ -45,6 +45,7 @@ class Drive:
         self.image = DiskImage()
         self.mean_latency = mean_latency
         self.is_failing = False  # Writes raise DiskFailedError, and may still take effect.
+        self.has_lost_data = False  # It was ever wiped, restored or corrupted.
         self.capacity_bytes = math.inf  # A write that would grow the image beyond this fails.
         self.stalled_completions = None  # While writes hang: the callbacks that complete them.
         self.sync_records = []  # (virtual time, bytes) of each durable command and request record.
@@ -62,15 +63,15 @@ class Drive:
             complete_operation()
 
     def wipe(self):
-        self.image = DiskImage()
+        self.restore(DiskImage())
 
     def restore(self, image):
         """Roll back to an earlier value of `image`."""
-        self.image = image
+        self.image, self.has_lost_data = image, True
 
     def corrupt(self):
         """Make the stored replica fail its checksums at the next `load`."""
-        self.update_image(is_corrupt=self.image.replica is not None)
+        self.restore(replace(self.image, is_corrupt=self.image.replica is not None))
 
     def update_image(self, **changes):
         self.image = replace(self.image, **changes)

@@ -33,7 +33,7 @@ class OwnershipMonitor:
         self.groups = {}
         self.handoff_listeners = []  # Called with the group id at each step of a handoff.
         self.configuration_listeners = []  # Called with the group id and each new configuration.
-        self.rollback_listeners = []  # Called when a recovery has dropped applied entries.
+        self.rollback_listeners = []  # Called with the configuration whose entries were dropped.
 
     def observe_replica(self, replica):
         log, state = replica.log, replica.state
@@ -42,9 +42,9 @@ class OwnershipMonitor:
         if previous is not None and (fork_index := _find_fork_index(previous, log)) is not None:
             if not _replaces_fork(log, previous, fork_index):
                 return
-            previous = None
             for listener in self.rollback_listeners:
-                listener()
+                listener(previous.configuration)
+            previous = None
         if previous is not None and log.applied_index < previous.applied_index:
             return
         ownership = (state.interval, state.writable_interval, state.generation)
@@ -114,6 +114,16 @@ def _replaces_fork(log, view, fork_index):
             f"committed, up to index {view.applied_index}"
         )
     return True
+
+
+def check_rollback(configuration, nodes):
+    """Entries that were applied in `configuration` may vanish only with 2 disks of its voters."""
+    names = {member.peer.name for member in configuration.get_slots()}
+    damaged_names = [name for name in names if name not in nodes or nodes[name].drive.has_lost_data]
+    if len(damaged_names) < 2:
+        raise ViolationError(
+            f"a recovery dropped applied entries, although only {damaged_names} lost data"
+        )
 
 
 def check_stored_rows(history, state):

@@ -12,7 +12,7 @@ from tests.simulation.bootstrap import found_ring_with_crashes
 from tests.simulation.cpu import charge_table_operations
 from tests.simulation.exchange import Exchange
 from tests.simulation.injector import FaultInjector
-from tests.simulation.invariants import check_stored_rows
+from tests.simulation.invariants import check_rollback, check_stored_rows
 from tests.simulation.logs import capture_logs
 from tests.simulation.random_balancer import patch_balancer
 from tests.simulation.scheduler import Scheduler
@@ -87,7 +87,12 @@ async def apply_load(exchange):
     """Run the workload and the scenario's faults during the block, then check the final state."""
     workload, injector = Workload(exchange), FaultInjector(exchange)
     history = workload.client.history
-    exchange.monitor.rollback_listeners.append(history.forget_unacknowledged_reads)
+
+    def handle_rollback(configuration):
+        check_rollback(configuration, exchange.nodes)
+        history.forget_unacknowledged_reads()
+
+    exchange.monitor.rollback_listeners.append(handle_rollback)
     exchange.scheduler.driver.spawn(_audit_groups(exchange.monitor, history))
     workload.start()
     injector.start()

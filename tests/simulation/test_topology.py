@@ -41,6 +41,7 @@ def list_links(exchange):
     return {
         (name, peer.name)
         for name, node in exchange.nodes.items()
+        if node.peer
         for peer in node.peer.endpoint.get_connected_peers()
     }
 
@@ -74,6 +75,21 @@ async def test_requests_and_an_election_open_no_link(exchange):
     assert not leader.is_leader
     assert traffic.writes and not any(each.miss for each in traffic.queries + traffic.writes)
     assert list_links(exchange) <= links
+
+
+@run_on_settled_ring
+async def test_requests_to_a_range_without_a_quorum_open_few_links(exchange):
+    links, traffic = list_links(exchange), Traffic(exchange)
+    record = next(iter(get_partners(next(iter(exchange.nodes.values())))))
+    voters = [exchange.nodes[member.peer.name] for member in record.members if member.is_voter]
+    for node in voters[:3]:
+        node.kill()
+    traffic.start()
+    await asyncio.sleep(10)
+    traffic.stop()
+    assert any(each.miss for each in traffic.queries) and any(each.miss for each in traffic.writes)
+    # Each link is listed twice. Dialing the group's other members would take 5 for each peer.
+    assert len(list_links(exchange) - links) // 2 <= 2 * len(exchange.nodes)
 
 
 @run_on_settled_ring

@@ -227,7 +227,7 @@ async def test_duplicates_are_bounded_when_every_replica_is_slow(delay):
         await asyncio.sleep(0.005)
     await asyncio.gather(*queries)
     constant = hedging.MAX_TOKENS + hedging.TOKENS_PER_SECOND * get_elapsed_time()
-    assert len(exchange.endpoint.calls) <= (1 + hedging.TOKENS_PER_REPLY) * len(queries) + constant
+    assert len(exchange.endpoint.calls) <= 1.2 * len(queries) + constant
 
 
 @run_in_virtual_time

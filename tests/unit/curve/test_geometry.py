@@ -24,7 +24,7 @@ from topicring.model.batch import build_batch
 from topicring.model.grid import build_grid
 from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
-from topicring.model.vectors import canonicalize_vectors
+from topicring.model.vectors import UNIT_NORM_TOLERANCE, canonicalize_vectors
 
 BOUNDS = [(-1.0, 2.0), (0.0, 1.0), (-1.0, 1.0), (0.1, 0.7), (1e6, 1e6 + 1), (-1e-30, 1e-30)]
 
@@ -56,6 +56,9 @@ def test_bound_never_exceeds_the_index_distance(has_tree, dimensions, bounds, is
     if has_tree and is_cosine:  # The bounds of a tree rely on unit length.
         vectors[~vectors.any(axis=1), 0] = 1
         vectors = canonicalize_vectors(vectors, dimensions, "cosine")
+        # A norm within the tolerance is stored as it is.
+        vectors = vectors * (1 + 0.8 * UNIT_NORM_TOLERANCE * rng.integers(-1, 2, (40, 1)))
+        vectors = vectors.astype(np.float32)
     if has_tree:
         options["planes"] = generate_planes(rng, vectors).tobytes()
         grid = build_grid(Manifest(**options))
