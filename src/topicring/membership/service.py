@@ -1,5 +1,7 @@
 """Routes membership calls to the lifecycle, to the current membership or to its leader."""
 
+import itertools
+
 from topicring.membership import messages
 from topicring.membership.health import measure_cpu, probe_peer
 from topicring.membership.leadership.tasks import LeaderTasks
@@ -81,12 +83,19 @@ class MembershipService:
         if self._membership.current:
             self._membership.current.handle_removal_notice(notice)
 
-    def _handle_link_check(self, peer: PeerInfo, _: Sender) -> None:
-        endpoint = self._endpoint
+    def _handle_link_check(self, peer: PeerInfo, sender: Sender) -> None:
+        endpoint, replica = self._endpoint, self._replicas.replica
         if peer.name == endpoint.local.name:
             endpoint.has_diverted.set()
-        elif endpoint.is_connected(peer):
-            endpoint.send(peer, messages.CHECK_LINKS, peer)
+            return
+        receivers = [peer]
+        members = [member.peer for member in replica.log.configuration.members] if replica else []
+        if all(each.name != sender.peer.name for each in members):
+            # The write that this member relayed for the sender may have blocked its own link.
+            others = (each for each in members if each.name not in (peer.name, endpoint.local.name))
+            receivers += itertools.islice(filter(endpoint.is_connected, others), 1)
+        for receiver in filter(endpoint.is_connected, receivers):
+            endpoint.send(receiver, messages.CHECK_LINKS, peer)
 
     def _handle_liveness_probe(self, group_id: GroupId, _: Sender) -> bool:
         replica = self._replicas.get_replica(group_id)
