@@ -8,6 +8,7 @@ It needs `ip` and `nft`. After each fault, all peers must serve in fully replica
 import argparse
 import asyncio
 import collections
+import functools
 import itertools
 import json
 import random
@@ -22,6 +23,7 @@ from tests.faults.namespaces import FOUNDER_COUNT, NamespaceExchange
 
 LOADED_ROW_COUNT = 20_000
 DRIFT_ROW_COUNT = 6000
+OVERLAP_DURATION = 60
 # Shorter than most faults, so that clients get partial answers and unknown outcomes.
 REQUEST_TIMEOUT_MS = 1500
 
@@ -47,13 +49,22 @@ class Faults:
         self._exchange.send_signal(signal.SIGCONT, *names)
 
     async def partition_two_hosts(self, key_range):
-        await self._partition_hosts(self._choose_voters(key_range, 2), is_one_way=False)
+        await self._partition_hosts(self._choose_voters(key_range, 2))
 
     async def partition_three_hosts(self, key_range):
-        await self._partition_hosts(self._choose_voters(key_range, 3), is_one_way=False)
+        await self._partition_hosts(self._choose_voters(key_range, 3))
 
     async def partition_one_way(self, key_range):
         await self._partition_hosts(self._choose_voters(key_range, 1), is_one_way=True)
+
+    async def partition_leader_from_followers(self, key_range):
+        """The followers still reach the institutions whose clocks confirm their leases."""
+        leader_host, *hosts = map(self._exchange.get_host, self._choose_voters(key_range, 3))
+        leader_host.drop_packets_from(hosts)
+        for host in hosts:
+            host.drop_packets_from([leader_host])
+        await self._sleep(5, 8)
+        self._exchange.heal_partitions()
 
     async def reboot_two_hosts(self, key_range):
         hosts = map(self._exchange.get_host, self._choose_voters(key_range, 2))
@@ -137,6 +148,52 @@ class Faults:
         for name in [name for name in candidates if name not in seeds][:2]:
             await self._exchange.remove_peer(name)
 
+    async def overlap_faults(self, key_range):
+        """Faults of any peers overlap. Only two peers have disk faults, as the model allows."""
+        exchange = self._exchange
+        names, end = list(exchange.running_names), time.monotonic() + OVERLAP_DURATION
+        copies = {name: self._create_path() for name in self._choose_voters(key_range, 2)}
+        for name, path in copies.items():
+            await exchange.copy_disk(name, path)
+        other_names = [name for name in names if name not in copies]
+
+        async def repeat_fault(inject_fault, candidates, max_count):
+            while time.monotonic() < end:
+                count = self._random.randint(1, max_count)
+                await inject_fault(self._random.sample(candidates, count))
+                await self._sleep(2, 7)
+
+        await asyncio.gather(
+            repeat_fault(functools.partial(self._damage_disks, copies), list(copies), 2),
+            repeat_fault(self._interrupt_peers, other_names[::2], 3),
+            repeat_fault(self._interrupt_peers, other_names[1::2], 3),
+            repeat_fault(self._partition_hosts, names, 2),
+            repeat_fault(self._skew_wall_clocks, names, len(names)),
+        )
+
+    async def _damage_disks(self, copies, names):
+        await self._random.choice([self._exchange.kill_peers, self._exchange.cut_power])(*names)
+        for name in names:
+            self._exchange.restore_disk(name, self._random.choice([copies[name], None]))
+        await self._exchange.start_peers(*names)
+
+    async def _interrupt_peers(self, names):
+        exchange = self._exchange
+        stop_peers = self._random.choice([exchange.kill_peers, exchange.cut_power, None])
+        exchange.send_signal(signal.SIGSTOP, *names)
+        await self._sleep(0.2, 6)
+        if stop_peers is None:
+            exchange.send_signal(signal.SIGCONT, *names)
+        else:
+            await stop_peers(*names)
+            await exchange.start_peers(*names)
+
+    async def _skew_wall_clocks(self, names):
+        for offset in (self._random.choice([-30, -5, -1, 1, 5, 30]), 0):
+            for name in names:
+                self._exchange.set_clock_offset(name, offset)
+            await self._sleep(1, 4)
+
     def _choose_voters(self, key_range, count):
         followers = get_followers(key_range)
         return [key_range["leader"], *self._random.sample(followers, count - 1)]
@@ -144,7 +201,7 @@ class Faults:
     def _create_path(self):
         return self._exchange.cluster.directory / f"copy-{next(self._sequence)}"
 
-    async def _partition_hosts(self, names, *, is_one_way):
+    async def _partition_hosts(self, names, *, is_one_way=False):
         hosts = list(map(self._exchange.get_host, names))
         self._exchange.partition_hosts(hosts, is_one_way=is_one_way)
         await self._sleep(6, 12)

@@ -211,15 +211,17 @@ class NamespaceExchange(Exchange):
         self.send_signal(signal.SIGSTOP, name)
         try:
             await asyncio.sleep(0.05)
-            ignore = shutil.ignore_patterns("*.sock")
             source = self.get_data_directory(name)
-            await asyncio.to_thread(shutil.copytree, source, destination, ignore=ignore)
+            await asyncio.to_thread(shutil.copytree, source, destination)
         finally:
             self.send_signal(signal.SIGCONT, name)
 
     def restore_disk(self, name, source):
-        self.wipe_disks(name)
-        shutil.copytree(source, self.get_data_directory(name))
+        """Without a `source`, the peer has no data directory afterwards."""
+        if self.get_data_directory(name).exists():
+            self.wipe_disks(name)
+        if source is not None:
+            shutil.copytree(source, self.get_data_directory(name))
 
     def partition_hosts(self, hosts, *, is_one_way=False):
         others = [host for host in self.cluster.hosts if host not in hosts]
