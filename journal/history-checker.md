@@ -21,7 +21,7 @@ sent, which the old recorder would have excused. The unmodified peers had passed
 
 ## Findings
 
-[docs/promises.md](../docs/promises.md) has the run at 1,000 peers. No promise was violated.
+[fault-runs-0.3.md](fault-runs-0.3.md) has the run at 1,000 peers. No promise was violated.
 
 - **A cancelled dial raised in the event loop**, once among 200 peers. uvloop closes the transport of a
   cancelled `create_connection` without notifying the protocol, and the queued handshake step then wrote
@@ -95,4 +95,4 @@ the lease check is removed.
 **A mistake in the method.** The restart after the first full power loss omitted peers that churn had
 killed, but two of them had since rejoined as voters. Their ranges waited for them, `cluster up` timed out
 on 15 hosts, and it killed every peer that it had started. The recording continued, so
-[docs/promises.md](../docs/promises.md) lists both as faults.
+[fault-runs-0.3.md](fault-runs-0.3.md) lists both as faults.

@@ -113,7 +113,7 @@ to one change. The hypervisor took 0.6 to 2.1 of the 4 cores of one machine in r
   of its refusals; regions C and D had a p99 of 230 and 193 ms. We could try 10,000/s only after all faults,
   on 954 peers and 31 machines, without checking answers. It refused 1.2%, and 79% of those were in the region
   that had lost a machine.
-- **The fault rows had a harder load than before.** They come from the [recorded audit](../docs/promises.md),
+- **The fault rows had a harder load than before.** They come from the [recorded audit](fault-runs-0.3.md),
   which adds 500 lookups and 1,500 new rows a second, and handoffs. A sixth of its queries directly follow a
   write. The machines used 65 cores instead of the 49 at peak load, and the 10 s p99 was already 155 to 203 ms
   before the power loss. During it, the regions had 330, 169, 117 and 348 ms; the last one lost the machine.
