@@ -16,11 +16,16 @@ group, so a second campaign used 3 to 12 peers, 30 rows, 2 requests a second and
 | Found by reading | An offer for a split survived an invitation, and the split then ended the new membership. | The invitation withdraws it. |
 | Scripted | A fork of a group that had merged away had nobody to lose to. | Its leader sweeps the ring, as a leaderless member does. |
 | A flaky test, 4 of 5 runs | A peer left a range that had outgrown its disk, rejoined it by a 2 s old record, and waited there. | A member whose first snapshot does not fit leaves. |
-| A script, under 5 of 20 other seeds | Retries of one large write blocked the links to 2 of a leader's 3 witnesses. | 4 witnesses: 1 of 40. |
+| A script, under 5 of 20 other seeds | Retries of one large write blocked the links to 2 of a leader's 3 witnesses. | A fourth witness gave 1 of 40. A small hello that tests a blocked witness gave 2 of 60, and replaced it. |
+| A write stalled for 10 s beside an MTU black hole | The request for a link check took the link that the write had blocked. | It also goes through a second member. |
 
 For `leave`, a new call that releases a slot by name was rejected: rejoining reuses admission and removal, and
 also covers a group that has no replacement. A peer that is cut off from its old group, and is not in that group's
 record, can still leave too early. Asking every group would let any unavailable range block every `leave`.
+
+A leader behind an MTU black hole can still stall a write of 1,000 rows for just over 10 s: 1 of 160 runs of that fault
+alone, on 20 peers. It took 6.2 s to hand over, and its successor's first commit then waited over 3 s. Revoking the old
+leader's lease at the handover changed nothing in that run, and was dropped.
 
 ## Faults of the simulator
 
@@ -33,5 +38,6 @@ record, can still leave too early. Asking every group would let any unavailable 
   become a voter. It forgot a destroyed voter before the isolated fault.
 - The model counted a damaged learner as a voter for as long as it was listed, so a promised case never ran. It now
   counts only while its promotion can be pending.
+- A ring counted as converged while a peer still shed load after a slow period.
 - Once calls took relays, the scripts' `open_link` opened none. A read that a script expected to fail could then fail
   for lack of a path. Running each script under other seeds showed this, because the mutations stopped being detected.
