@@ -1,0 +1,69 @@
+# Query options and batches
+
+**Problem.** On a real catalog, filtering a top-1,000 answer by publisher left 32 of 40 queries without a hit, and one
+source could fill a whole list. A filter has to act inside the search. It then widens the radius, up to every row of every
+range, and plain queries must not pay for that.
+
+All figures are from a 32-core AMD EPYC VM with a load average of 25 to 60 from other work. Kernel times are CPU times on
+one segment of 250,000 rows, and vary by a factor of 1.7 between runs. The cluster figures are in
+[docs/queries.md](../docs/queries.md#options-and-batches).
+
+## A call of their own
+
+Options could have been fields of `SearchRequest`. Each would then need a rule in the predictor, the hedge delay and the
+speculative plan, and batches would still need a second path. Instead one call, `SELECT`, carries any number of queries
+with any options. The price: such a query is never predicted, so it takes two round trips where a plain one takes one.
+
+Rejected without a trial: one `Fanout` for each query of a batch, with calls coalesced below it. It keeps most of the
+coordinator's cost per query, and does not guarantee one message per range.
+
+The kernel shares the tree traversal through `overload_method`, which numba resolves when it compiles. A plain search took
+39 to 51 µs before and 36 to 43 µs after (3 alternating runs, warm). The cost is compile time: the traversal compiles twice.
+
+## Evaluating a filter
+
+| Home range, k = 20 | Testing payloads | With a field index |
+|---|---|---|
+| No filter | 62 µs plain; 69 µs in this kernel | |
+| `distinct` | 104 µs | |
+| Keeps 10% | 430 µs | 82 µs once the mask exists |
+| Keeps 0.1% | 15 ms | 101 µs |
+| Keeps nothing | 115 ms | Not timed alone |
+| Building the index | | 71 ms |
+
+So neither wins alone. A search first tests payloads for one slice, which needs no state and suffices for 10%. Only one that
+exceeds the slice builds an index. The index is a hash dictionary with postings. Sorting the values would make range
+conditions logarithmic, but takes an estimated three times as long to build, and every member builds its own.
+
+Numbers become order-preserving keys from their decimal text. That avoids writing a correctly rounded float parser in numba,
+and keeps integers above 2^53 exact.
+
+| Change, by itself | Before | After |
+|---|---|---|
+| Use an existing index in the handler. At first only the worker thread did, after a wasted slice. 0.1% on 6 ranges; the second run had twice the rows, and the first an inflated idle rate that hid some CPU. | 9.3 ms a query | 6.0 ms |
+| A batch takes masks after about 5 ms with one filter. 10%, in the same two runs. | 0.70 ms a query | 0.42 ms |
+| Compare a listed source in the kernel that finds its hash. 18 ranges. | 62 to 85 ms a query | 20 to 22 ms |
+
+## Wrong guesses
+
+- Reference counting seemed to explain the 400 ns for each payload. Moving the JSON walk into kernels without it, and
+  prefetching records, changed nothing measurable: 120 against 115 ms for a scan, 73 against 71 ms for a build. Reverted.
+- The one-byte source hash was assumed to select 1 row in 256. For numbered URLs it selects 1 in 170 at the median and
+  1 in 130 at worst, which put most such queries near the end of their slice or past it.
+- The first benchmark measured the idle CPU while compactions still ran, and reported negative costs. It now waits until the
+  idle rate stops falling.
+
+## Freshness
+
+A change of metadata is a registration at the row's own vector, so the existing rule covers it: wait for any pending
+registration within the radius, and any deletion of a hit. A frozen view does not know its radii yet. Checking afterwards
+and restarting would need a second code path, so it waits for every pending write. While a range has no leader and a write
+in doubt, a batch therefore waits where single queries would not.
+
+## Left open
+
+- The first selective queries on a field wait for its index, in up to two sequential rounds: p99 284 and 399 ms in two runs
+  at 5 a second. Answering by a bounded scan, and building afterwards, would cut that to about 15 ms a round.
+- A metadata field with a long, unique value in each row exceeds the memory bound of indexes, and is read again by each
+  selective query. A column of hashes would serve equality in 4 bytes a row.
+- Admission charges an estimate. It does not learn which filters are selective.
