@@ -78,6 +78,10 @@ class Topology:
             names = [peer.name for peer in self._pair_with(record).get(target.name, ())]
             if relays := [peer for peer in siblings if peer.name in names]:
                 return choose(relays)
+        if record.load.impairments:  # Such a member answers pings, but may drop large frames.
+            healthy = [each for each in paths.linked if record.load.is_healthy(each.id)]
+            if relays := self._filter_usable(healthy):
+                return choose(relays)
         if relays := self._filter_usable(paths.linked) or self._filter_usable(paths.relayed):
             return choose(relays)
         if is_relayed and paths.linked and target.name not in paths.partner_names:
