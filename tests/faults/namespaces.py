@@ -27,7 +27,7 @@ def run_script(script, prefix=()):
 
 class Host:
     def __init__(self, index, institution, runtime_root):
-        self.name, self.address = f"host-{index}", f"10.77.0.{index + 1}"
+        self.name, self.address = f"host-{index}", f"198.18.0.{index + 1}"
         self.institution = institution
         self.runtime_directory = runtime_root / self.name
         # The namespace lasts until this process's standard input closes.
@@ -77,6 +77,8 @@ class Peer:
 class NamespaceCluster:
     def __init__(self, directory, institutions):
         """There is one host for each item of `institutions`."""
+        if "UP" in subprocess.check_output(["ip", "-brief", "link"], text=True):
+            raise RuntimeError("this network namespace is in use; run under `unshare -Urn`")
         self.directory = directory
         self.exchange_dir = directory / "exchange"
         self.token = None
@@ -85,7 +87,7 @@ class NamespaceCluster:
         self._runtime_root = Path(tempfile.mkdtemp(dir="/dev/shm"))
         run_script(
             "ip link set lo up; ip link add bridge0 type bridge;"
-            "ip address add 10.77.0.254/24 dev bridge0; ip link set bridge0 up"
+            "ip address add 198.18.0.254/24 dev bridge0; ip link set bridge0 up"
         )
         self.hosts = [Host(*item, self._runtime_root) for item in enumerate(institutions)]
 
