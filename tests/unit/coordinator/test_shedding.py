@@ -14,7 +14,7 @@ from tests.unit.coordinator.fakes import (
 )
 from tests.unit.coordinator.test_admission import hold_request, run_reads
 from topicring.curve.interval import KEY_SPACE
-from topicring.model.errors import OverloadedError
+from topicring.model.errors import OverloadedError, UnavailableError
 from topicring.runtime.overload import LEVEL_COUNT, REPORT_DOUBLING_TIME, OverloadMonitor
 
 QUERY_COUNT = 200
@@ -106,6 +106,16 @@ async def test_overloaded_range_gets_no_hedges_or_retries(fault):
     expected_share = 0 if fault else pytest.approx(0.5, abs=0.1)
     assert await measure_answered_share(exchange, 3) == expected_share
     assert min(call.request.timeout for call in exchange.endpoint.calls) == pytest.approx(2.0)
+
+
+@run_in_virtual_time
+async def test_overloaded_range_without_leases_gets_few_retries():
+    exchange = FakeExchange()
+    exchange.endpoint.delays.default_factory = lambda: 0.22
+    exchange.fail_group(3, UnavailableError("no lease"))
+    await report_level(exchange, names := exchange.get_names(3), 128)
+    admitted_count = QUERY_COUNT * await measure_answered_share(exchange, 3)  # All are partial.
+    assert sum(call.name in names for call in exchange.endpoint.calls) <= 1.2 * admitted_count
 
 
 @run_in_virtual_time
