@@ -41,6 +41,9 @@ class ReplayEndpoint:
         self._replies = {}
         self._link = SimpleNamespace(pending_count=0, health=PeerHealth())
 
+    def register(self, method, handler):
+        pass
+
     def start_call(self, peer, method, request, timeout, callback, argument):
         vector, interval = key = request.vector, request.interval
         if (reply := self._replies.get(key)) is None:

@@ -42,9 +42,6 @@ class GroupLayout:
         for peers in self.regions.values():
             _separate_hosts(peers)
 
-    def list_peers(self) -> list[PeerInfo]:
-        return [peer for slots in self.regions.values() for peer in slots.values()]
-
 
 def _separate_hosts(peers: dict[int, PeerInfo]) -> None:
     """Swap peers until few adjacent slots, the last and first included, share a host."""
