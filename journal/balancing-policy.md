@@ -84,4 +84,27 @@ With 30% of queries on one topic at 1,000 peers, the busiest peer serves 6.6 tim
 of searches. Doubling the hot groups gives 3.2. Tripling them (`MAX_MEMBER_RATIO = 3`) gives 2.1, for
 0.06 instead of 0.03 bytes moved per byte stored, and more write messages in those groups. CPU is
 more even than searches, since every peer also coordinates.
-[docs/balancing.md](../docs/balancing.md#real-processes) has the figures on processes.
+[The next section](#real-processes-with-version-010) has the figures on processes.
+
+## Real processes, with version 0.1.0
+
+Uneven traffic on 200 peers with 2.5M descriptors, at 600 queries and 100 writes a second, on an
+8-core virtual machine. Each phase lasts two minutes, in six windows.
+
+```
+python -m benchmarks.traffic_skew --phases steady flash-crowd write-surge
+```
+
+| | Default | `--load-order topic --hot-topic 5` |
+|---|---|---|
+| Settling after the load; largest range / mean | 0 s; 1.18 | 26 s; 1.20 |
+| Steady traffic: rows handed over | 0 | 0 |
+| 30% of queries on one topic: busiest peer's CPU / mean, first and last window | 2.8, 1.9 | 2.3, 2.2 |
+| 500 writes/s into an empty corner: writes/s of the busiest range, first and last window | 296, 125 | 369, 137 |
+| Query p99: steady, and at the end of that surge | 17-44 ms, 138 ms | 7-9 ms, 70 ms |
+
+In one window of the first run's surge, 1.3% of the queries were missed.
+
+Copies raise query latency a little. When 10 peers joined 50 and 100,000 rows moved, the p99 of that
+window was 12 ms, against 5 to 7 ms before and after
+(`--peers 50 --group-size 10 --query-rate 300 --phases steady growth`, one run).

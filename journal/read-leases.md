@@ -1,5 +1,7 @@
 # Read leases: failover time, and leases under bulk load
 
+[three-clocks.md](three-clocks.md) and [health.md](health.md) have since replaced the clock checks and the lag monitor.
+
 Virtual-time figures come from the harness in `tests/unit/consensus/`: 5 voters, 2 learners, a
 165 ms round trip, 500 seeds, and the leader of an idle group crashed at a random time.
 

@@ -1,5 +1,7 @@
 # Recovering from a disk that may be an old copy
 
+This was the design of 0.3.0. [member-ids.md](member-ids.md) has replaced its recovering members.
+
 Raft assumes that a disk keeps what was synced. A restored backup breaks that, and the member cannot
 tell. The starting design had a tmpfs watermark, recovering members and an election by all voters.
 These are the holes found in it. All were found by reasoning, except where stated.
