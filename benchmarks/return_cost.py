@@ -124,6 +124,8 @@ def main():
     parser.add_argument("--query-rate", type=float, default=300, help="per second")
     parser.add_argument("--data-dir", help="keeps the loaded exchange for later runs")
     options = parser.parse_args()
+    if options.absence + options.duration <= WARMUP:
+        parser.error(f"--absence plus --duration must exceed the warm-up of {WARMUP:g} s")
     with LocalCluster(
         options.peers, options.data_dir, bounds=(0.0, 1.0), group_size=options.group_size
     ) as cluster:
