@@ -23,9 +23,18 @@ For `leave`, a new call that releases a slot by name was rejected: rejoining reu
 also covers a group that has no replacement. A peer that is cut off from its old group, and is not in that group's
 record, can still leave too early. Asking every group would let any unavailable range block every `leave`.
 
-A leader behind an MTU black hole can still stall a write of 1,000 rows for just over 10 s: 1 of 160 runs of that fault
-alone, on 20 peers. It took 6.2 s to hand over, and its successor's first commit then waited over 3 s. Revoking the old
-leader's lease at the handover changed nothing in that run, and was dropped.
+A write of 1,000 rows beside an MTU black hole stalled for over 10 s in about 1 of 120 runs of that fault alone. Finding
+the fault and handing over takes 5 to 6 s, and traces showed three further delays:
+
+- The write blocked the old leader's link before its verdict arrived, so the successor waited 3 s for its lease. It now
+  releases the lease at the successor's first message, and a report of broken links gets its verdict at once. Of 700 to 800
+  runs, those over 8 s fell from 69 to 2. Revoking had changed nothing, because it does not end the leader's wait.
+- Retries used up the healthy members during the election, and then took a peer of the faulty host. They now wait up to 1 s.
+- A write stayed on a faulty relay's blocked link. It now leaves once the record lists that relay as impaired. A timeout for
+  a queue without progress was dropped: the socket buffer hides progress, and the thin uplink's script failed 10 of 24 seeds.
+
+With `--peers 15 --duration 3 --rate 1 --rows 300`, 1 of the seeds 300 to 999 still fails. In seed 582, the relay has just
+left the group, so the record says nothing of its health.
 
 ## Faults of the simulator
 

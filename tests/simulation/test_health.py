@@ -230,6 +230,21 @@ def test_leader_behind_an_mtu_black_hole_hands_over(row_count):
 
 
 @define_script_test(5)
+async def test_resigned_leader_releases_its_lease_before_a_write_blocks_its_link(controller):
+    async def request_link_check():
+        leader.peer.endpoint.has_diverted.set()
+
+    leader, writer, *_ = get_voters(controller)
+    await asyncio.sleep(10)
+    with controller.degrade_interface(leader.host, max_frame_bytes=9000):
+        await leader.process.run(request_link_check())
+        async with asyncio.timeout(MAX_STALL):
+            while leader.is_leader:
+                await asyncio.sleep(0.01)
+        assert await register_batch(controller, writer, row_count=20, timeout=2.0)
+
+
+@define_script_test(5)
 async def test_leader_whose_host_is_delayed_hands_over(controller):
     leader, writer, *_ = get_voters(controller)
     await asyncio.sleep(5)

@@ -9,6 +9,8 @@ from topicring.transport.method import NoReplyError, NotSentError
 
 # Followers name a dead leader until they elect another, and each attempt at it costs a timeout.
 SILENT_LEADER_DELAY = 1.0
+# Members that know no leader are asked again for this long, before a probably faulty one is tried.
+ELECTION_DELAY = 1.0
 
 
 class LeaderLocator:
@@ -19,7 +21,9 @@ class LeaderLocator:
         self._unconnectable: set[PeerInfo] = set()
         self._silent_until: dict[str, float] = {}
         self._leader: PeerInfo | None = None
-        self._failed_host: str | None = None  # Of a leader. Its other peers may share the fault.
+        self._failed_host: str | None = None  # Its other peers may share the fault.
+        self._leaderless_names: set[str] = set()
+        self._election_deadline = math.inf
 
     def choose_peer(self, record: RangeRecord) -> PeerInfo | None:
         """Return the leader if it has a link, or else the nearest member; None to back off."""
@@ -49,7 +53,17 @@ class LeaderLocator:
             return endpoint.is_suspected(member.peer), is_impaired, member.peer.host == host
 
         if members:
-            return min(members, key=rank_member).peer
+            member = min(members, key=rank_member)
+            # A forwarded call may also pass the faulty leader.
+            is_fit = endpoint.is_connected(member.peer) and not any(rank_member(member))
+            if is_fit or not self._leaderless_names:
+                return member.peer
+            self._election_deadline = min(self._election_deadline, now + ELECTION_DELAY)
+            if now >= self._election_deadline:
+                return member.peer
+            self._tried_names -= self._leaderless_names
+            self._leaderless_names.clear()
+            return None
         self._tried_names = {name for name, until in self._silent_until.items() if now < until}
         return None
 
@@ -58,6 +72,8 @@ class LeaderLocator:
         is_new = leader is not None and (leader == peer or leader.name not in self._tried_names)
         self._hint = leader if is_new else None
         self._tried_names.add(peer.name)
+        if leader is None:
+            self._leaderless_names.add(peer.name)
         self._unconnectable.clear()
 
     def record_failure(self, peer: PeerInfo, error: TopicringError) -> None:
@@ -66,8 +82,10 @@ class LeaderLocator:
             self._unconnectable.add(peer)
             return
         self._unconnectable.clear()
-        if self._leader and not isinstance(error, OverloadedError):
-            self._failed_host = self._failed_host or self._leader.host
+        # A relay that replies reports the failure of its leader.
+        suspect = peer if isinstance(error, NoReplyError) else self._leader
+        if suspect and not isinstance(error, OverloadedError):
+            self._failed_host = self._failed_host or suspect.host
         if isinstance(error, NoReplyError):
             self._silent_until[peer.name] = self._context.runtime.get_time() + SILENT_LEADER_DELAY
         elif isinstance(error, OverloadedError):

@@ -292,15 +292,21 @@ class _SpanWrite:
         return False
 
     async def _wait_while_leading(self, peer: PeerInfo, call: asyncio.Future[WriteResult]) -> None:
-        """A transfer may take any time. Give it up only for a new leader, or with its link."""
+        """A transfer may take any time. It ends for a new leader, an impaired relay or its link.
+
+        The link's probe accepts any received frame, so it can miss a blocked outbound stream.
+        """
         initial_leader, runtime = self._find_leader(), self._context.runtime
         probe_interval = self._attempt_timeout
         probe_time = runtime.get_time() + probe_interval
         pong: asyncio.Future[bool] | None = None  # It follows the request on its link.
         is_in_transit = peer != initial_leader  # To a relay, which may know the new leader.
+        was_impaired = self._is_impaired(peer)
         while not (await asyncio.wait([call], timeout=LEADER_CHECK_INTERVAL))[0]:
             if not is_in_transit and self._find_leader() not in (None, peer, initial_leader):
                 raise NoReplyError("the range has another leader now")
+            if is_in_transit and not was_impaired and self._is_impaired(peer):
+                raise NoReplyError("the write has not arrived, and this relay is impaired now")
             is_due = runtime.get_time() >= probe_time
             if not is_due and self._write.attempt_count > MAX_CHECKED_ATTEMPTS:
                 continue
@@ -312,8 +318,9 @@ class _SpanWrite:
             if is_due:
                 probe_interval *= ATTEMPT_TIMEOUT_GROWTH
                 probe_time = runtime.get_time() + probe_interval
-                if self._write.attempt_count <= MAX_CHECKED_ATTEMPTS:
-                    self._context.request_refresh(self._get_range())
+            is_stalled = is_in_transit and probe_interval > self._attempt_timeout
+            if (is_due or is_stalled) and self._write.attempt_count <= MAX_CHECKED_ATTEMPTS:
+                self._context.request_refresh(self._get_range())
 
     def _request_checks(self, peer: PeerInfo) -> None:
         """Only a sender can tell that its frames do not arrive. Its own link may be blocked."""
@@ -330,6 +337,13 @@ class _SpanWrite:
     def _find_leader(self) -> PeerInfo | None:
         route = self._find_route()
         return route.record.get_leader() if route else None
+
+    def _is_impaired(self, peer: PeerInfo) -> bool:
+        route = self._find_route()
+        return route is not None and any(
+            member.peer == peer and not route.record.load.is_healthy(member.id)
+            for member in route.record.members
+        )
 
     def _record_failure(self, peer: PeerInfo, error: TopicringError) -> None:
         self._locator.record_failure(peer, error)

@@ -164,7 +164,12 @@ class Leader:
         if status.incarnation != follower.incarnation:
             self._adopt_incarnation(follower, status, now)
         has_synced = status.synced_index > follower.synced_index
+        report, previous_report = status.reported_impairment, follower.monitor.reported_impairment
         follower.record_status(status, now)
+        if report is not previous_report and report and not report.affects_only_leaders:
+            # Before it gets another lease, and before a large entry blocks its link.
+            self.health.update_verdicts(now)
+            self.schedule_heartbeat(member_id)
         self.clocks.record_status(follower, status, now)
         self.grants.add_request(follower, status.request, self._sender.round + 1, now)
         self._sender.handle_status(follower, status)
