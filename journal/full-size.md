@@ -1,0 +1,103 @@
+# 4,032 peers on 64 machines
+
+Version 0.3.0 gave right answers at this size, with a p99 of 371 ms in its worst region, 30 idle cores, and a founding
+that livelocked. Those figures are from other machines of the same kind; 0.3.0 was not run beside these runs.
+[docs/performance.md](../docs/performance.md) has the layout and the results of the second run.
+
+## Rehearsal: one region, 1,008 peers in groups of 5
+
+Founding took 60 to 90 s. Loads ran at 22,000 rows a second on the default grid, and at 17,000 on a fitted one. We
+had blamed skew, and the fitted ring showed that it was not the only cause: see [topology](topology.md). The same run had 199
+handovers for lack of CPU while every host was full, which led to the rule that a successor's host must be half idle.
+
+## First run (aee81bd): a failure
+
+Peers were ready after 165 to 181 s. The load started at once, while the links were still opening.
+
+- After 30 s, leaders compared their own fresh size with stale ones, and began about 70 handoffs every 10 s. About 2,300
+  peers changed groups in a minute, at 400 handshakes each. The load took 80 s for its first 2.6M rows, and about 345 s in all.
+- Those handoffs moved the boundaries off the tiles, so a query contacted 6 to 7 peers instead of 4.4.
+- After the load, 12 to 17 handoffs ran at all times, probably to align the ring again. Each makes 40 members index,
+  checkpoint and rebuild landmarks, and every peer plan its links. Without traffic the peers used 135 cores.
+- At peak load, 3 to 6% of the queries were refused.
+
+Our mistake was to start four minutes of faults without reading the idle figure first. Those fault figures say nothing.
+The lesson stands, although the second run avoided the trigger: **nothing limits the handoffs of the whole ring**, and
+alignment, which is never urgent, can take the CPU that queries need. A sorted load or drifting topics would start it again.
+
+## Second run (d6dd980)
+
+Leaders planned with gossiped sizes, the pairing no longer changed near 200 ranges, and the load started 70 s after
+the ring was healthy. These changed together. Almost no peer moved during the load.
+
+| Observation | Likely cause | Not tried |
+|---|---|---|
+| Founding took 345 s. After 2 minutes there were 37 ranges, with the seed host at 98% and five others at about 50%. | The first groups' leaders all start on the seed host. Machines were also added to the emulated network meanwhile. | Moving leadership off the seed host first |
+| The load's end was followed by 30 s at 0.7 to 2.4 cores a host. | Compaction, and 800,000 fetches of landmarks | One fetch for each group, passed on to its members |
+| Idle: 12.2 cores. Peak load: 49.2. | A short idle profile had 70% outside Python frames, and 11% in the balancer's plan. | Planning only after a change of the map |
+| A region's return: 0.9 to 3.6% refused elsewhere, for 15 s | Every group lost a quarter of its members. Their links open, their logs replay and votes move at once. | One budget for that work across a host |
+| The cut-off region answered `overloaded` 28,834 times and `unavailable` 9,201 times. | Reads that wait for their timeout probably use up the admission budget. | Refusing at once while most breakers are open |
+| 16,000 queries a second: 1.0% refused, with a median of 57 to 68 ms | The slowest hosts saturate first. The floor with 4.4 groups took 10,000 a region at 100 ms. | Hedging only with spare capacity |
+
+The delayed host was measured twice: its region's worst 5 s had a p99 of 105 ms in the first trial, and its worst 10 s
+113 ms in the second, which began with the fault. The silent host also ran without churn, at a worst 5 s of 100 ms. That
+was unintended: `python -m tests.faults churn` rounds 0.44 events on a host down to none. In the repeat, 26 peers were
+killed and 26 joined within 45 s.
+
+## Version 0.3.0 at 1,000 peers
+
+The manual's former sections, for comparison.
+
+### Full size: 1,000 processes in four regions, 50M descriptors
+
+Thirty-two 4-core machines, and one client machine per region. Emulated round trips are 20 ms inside a
+region and 80 to 160 ms between regions, with 5 ms of jitter; the client's 20 ms counts. The emulation
+shares the cores: at saturation, the peers got 73 of 128. This is one run of commit `66b2b24`, in which the
+hypervisor took up to half of one machine's CPU. The fault rows are from the [recorded audit](fault-runs-0.3.md),
+which adds 500 lookups and 1,500 new rows a second to peak load.
+
+| | Required | Goal | Measured | Level |
+|---|---|---|---|---|
+| Query p99 at peak load | 200 ms | 80 ms | 97, 116, 92 ms. The best region had 84, 79, 80 ms. | Required |
+| Worst 10 s p99, with 50% churn an hour and a machine losing power | 300 ms | 150 ms | 313 ms. The machine had 31 peers, and clients failed over after 250 ms. | **Missed** |
+| Misses in that run | 0.1% | 0 | 0.008% | Required |
+| A region cut off: misses in the other three, after 10 s | 0.1% | 0 | 0; but 2.1% refused in the 30 s after it returned | Goal |
+| Write p99 | 1 s | 400 ms | 399, 406, 395 ms | Required |
+| Longest write stall after a crash | 10 s | 4 s | 6.6 s; but 10.8 s when a region was cut off | Required |
+| Back to 5 voters after 2 die | 60 s | 15 s | 7.0 to 9.7 s | Goal |
+| Highest query rate with p99 under 300 ms | 10,000/s | 30,000/s | Of 12,000/s with 500 writes/s, 11,700 were answered in time and 1.3% were refused. 10,000/s ran only after the faults, on 954 peers, and 1.2% were refused. | **Missed** |
+| CPU per query against presorted `cKDTree` | 1x | 0.5x | 4.7, 4.6, 4.6 ms without writes, against 4.9 to 7.1 on the client machines: 0.65x to 0.95x | Required |
+| At 3x that rate: share of it answered in time | 70% | 90% | 13,400/s of 42,000/s, which is 111% of 12,000/s | Goal |
+
+The slowest region limits the rate: reads stay in their region, and 79% of the refusals were in the one with a
+slow or lost machine. The 313 ms are about the clients' failover timeout plus one query. On other machines
+and with a lighter fault load, version 0.2.0 had a worst window of 98 ms and sustained 12,000/s.
+[The two runs](wide-area.md) neither show nor exclude a regression.
+
+The load ran at 125,000 descriptors a second, rebalancing included, but its first 3M rows took 140 s. Each peer
+held 1M descriptors, in about 200 MiB of memory and up to 150 MiB of disk. A query contacts 4.6 peers on average,
+and [predicts its radius](../docs/queries.md#the-predicted-radius), so that only 0.7 to 4.5% took a second round.
+
+```sh
+# On each peer host:
+topicring cluster up --peers 32 --data-dir DIR --exchange-dir EXCHANGE --join SEED --listen-host 0.0.0.0 \
+    --advertise-host HOST --host HOST --region REGION --behind-tls-proxy
+# Once:
+topicring bench --url-file all.txt --descriptors 50000000 --duration 0 --processes 7 \
+    --load-concurrency 8 --batch-size 10000
+# In each region, followed by one `topicring bench --merge`:
+topicring bench --url-file region.txt --descriptors 50000000 --load never --start-at TIME --check 600 \
+    --query-rate 750,750,750,750 --write-rate 125 --warmup 8 --duration 30 --output REGION.json
+```
+
+The first stage is a warm-up. `python -m tests.faults churn` and `benchmarks/repair_time.py` drive the faults.
+
+### 4,000 peers, simulated
+
+Measured with version 0.1.0, which had the same keys, search plan and range count at this size.
+
+| | Required | Goal | Measured | Level |
+|---|---|---|---|---|
+| Churn with every promise kept | 5% and 50% an hour | 300% | [All three](../docs/simulator.md), for 60 to 120 virtual seconds | Goal |
+| Peers contacted at 50M, mean / p99 | 9 / 40 | 6 / 24 | 7.5 / 37 without radius prediction; 4.3 / 19 fitted | Required |
+| Background traffic per peer | 5 KB/s | 2 KB/s | [1.5 KB/s](../docs/simulator.md) idle, without TLS and TCP, links partly warm | Goal, on those terms |
