@@ -17,8 +17,9 @@ Peers were ready after 165 to 181 s. The load started at once, while the links w
 - After 30 s, leaders compared their own fresh size with stale ones, and began about 70 handoffs every 10 s. About 2,300
   peers changed groups in a minute, at 400 handshakes each. The load took 80 s for its first 2.6M rows, and about 345 s in all.
 - Those handoffs moved the boundaries off the tiles, so a query contacted 6 to 7 peers instead of 4.4.
-- After the load, 12 to 17 handoffs ran at all times, probably to align the ring again. Each makes 40 members index,
-  checkpoint and rebuild landmarks, and every peer plan its links. Without traffic the peers used 135 cores.
+- Five minutes after the load, 12 to 17 handoffs were running at each reading, probably to align the ring again. Each makes
+  40 members index, checkpoint and rebuild landmarks, and every peer plan its links. Without traffic, the peers used about
+  135 cores shortly after the load, and two sampled hosts still used 1.4 and 1.6 cores after the faults.
 - At peak load, 3 to 6% of the queries were refused.
 
 Our mistake was to start four minutes of faults without reading the idle figure first. Those fault figures say nothing.

@@ -36,6 +36,15 @@ the fault and handing over takes 5 to 6 s, and traces showed three further delay
 With `--peers 15 --duration 3 --rate 1 --rows 300`, 1 of the seeds 300 to 999 still fails. In seed 582, the relay has just
 left the group, so the record says nothing of its health.
 
+## Ten thousand seeds
+
+| Commit | Seeds | Wrong answers or losses | A write stalled for over 10 s beside one faulty machine | No convergence |
+|---|---|---|---|---|
+| d6dd980 | 1 to 10,010 | 0 | 8: six MTU black holes, a pause, a CPU throttle | 0 |
+| f758ef6 | 1 to 10,000 | 0 | 8: MTU black holes in 632, 2239, 3822, 6222, 6682 and 8207; CPU throttles in 2492 and 4430 | 2502 and 9051 |
+
+So the changes above, which helped runs of that fault alone, did not lower the rate among default seeds.
+
 ## Faults of the simulator
 
 - **The wrong value was not one.** 2 of 3 voters applied unacknowledged entries and lost their disks. The monitor kept
