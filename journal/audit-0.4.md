@@ -96,3 +96,9 @@ lacked `--exchange-dir` and `--overwrite`, which they now have.
 Separate machines, several regions, network delay, more than 23 peers, more than 60,000 descriptors, and corrupt or full
 disks. No unsynced write was lost, since a reboot only deleted the watermark. A stopped clock was an offset of Python's clock
 functions, so the event loop's timers kept running.
+
+## Repeated after the last fix
+
+Both campaigns ran again with the same options on the source of f758ef6, which changed lease release and write retries.
+They had 27,276 and 27,204 complete query answers, 8,528 and 9,051 acknowledged writes, and no violation. The scripted
+runs and the upgrade were not repeated.
