@@ -137,9 +137,9 @@ async def test_fuzzed_frames_never_raise_into_the_loop(fabric, a, b):
 @simulate
 async def test_refused_hello_gets_the_reason_and_no_service(fabric, a, b):
     request = HEADER.pack(frames.REQUEST, ECHO.number, 1) + msgspec.msgpack.encode(b"x")
-    version = frames.PROTOCOL_VERSION
+    lowest, version = frames.MIN_PROTOCOL_VERSION, frames.PROTOCOL_VERSION
     for hello, reason in [
-        (encode_hello(a.peer, version - 1), b"version %d, not %d" % (version - 1, version)),
+        (encode_hello(a.peer, lowest - 1), b"version %d, not %d" % (lowest - 1, lowest)),
         (encode_hello(a.peer, version + 1), b"version %d, not %d" % (version + 1, version)),
         (encode_hello(PeerInfo("other", "a:1", "a", "local")), b"not in its certificate"),
         (

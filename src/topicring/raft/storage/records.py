@@ -11,7 +11,7 @@ from topicring.model.errors import TopicringError
 from topicring.raft.storage.disk import CorruptDataError
 
 # Every earlier version decodes as this one does, with defaults for the fields that it lacks.
-FORMAT_VERSION = 2
+FORMAT_VERSION = 3
 
 _ENVELOPE = struct.Struct("<QH")
 

@@ -133,15 +133,16 @@ async def test_data_directory_is_locked(disk, tmp_path):
 
 
 async def test_newer_format_is_refused_and_not_called_corrupt(tmp_path, monkeypatch):
+    next_version = records.FORMAT_VERSION + 1
     with monkeypatch.context() as patch:
-        patch.setattr(records, "FORMAT_VERSION", 3)
+        patch.setattr(records, "FORMAT_VERSION", next_version)
         async with open_disk(tmp_path) as disk:
             await create_replica(disk)
-    with pytest.raises(UnsupportedFormatError, match="version 3"):
+    with pytest.raises(UnsupportedFormatError, match=f"version {next_version}"):
         SqliteDisk(tmp_path / "data", tmp_path / "watermark")
     (tmp_path / "data/format.value").unlink()
     async with open_disk(tmp_path) as disk:
-        with pytest.raises(UnsupportedFormatError, match="version 3"):
+        with pytest.raises(UnsupportedFormatError, match=f"version {next_version}"):
             await disk.load()
 
 

@@ -1,0 +1,6 @@
+"""The protocol versions on which messages and log commands are gated (transport/README.md)."""
+
+from typing import Final
+
+# Release 0.4.0 has version 4, and must receive nothing that was added in this one.
+PROTOCOL_VERSION_5: Final = 5
