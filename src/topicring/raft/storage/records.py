@@ -20,10 +20,10 @@ class UnsupportedFormatError(TopicringError):
     """The data is intact, but a newer release wrote it. It must not be quarantined."""
 
 
-def encode_record(label: str, payload: bytes) -> bytes:
+def encode_record(label: str, payload: bytes, version: int | None = None) -> bytes:
     """`label` names the record's position. It is checksummed, so a misplaced record is invalid."""
-    checksum = _compute_checksum(label, FORMAT_VERSION, payload)
-    return _ENVELOPE.pack(checksum, FORMAT_VERSION) + payload
+    version = version or FORMAT_VERSION
+    return _ENVELOPE.pack(_compute_checksum(label, version, payload), version) + payload
 
 
 def decode_record(label: str, record: object) -> memoryview:
