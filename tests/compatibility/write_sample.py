@@ -121,7 +121,7 @@ class SampleBuilder:
         self.append_command(steps.Finish(handoff.id))
 
     async def adopt_interval(self, interval, source_state):
-        async def send_stage(stage):
+        async def send_stage(stage, *_):
             self.append_command(stage)
 
         handoff = self.build_handoff(interval, is_outgoing=False)

@@ -58,6 +58,9 @@ class CheckedClient:
         """Return a request whose metadata is unique, so that a read identifies its write."""
         request_id = self._generate_request_id()
         metadata = [{"request": request_id[-4:].hex()}] * len(sources)
+        if byte_count := self._exchange.scenario.metadata_bytes:
+            padding = (self._rng.randbytes(byte_count // 2).hex() for _ in sources)
+            metadata = [{**metadata[0], "padding": text} for text in padding]
         batch = build_batch(self._exchange.manifest, publisher, vectors, sources, metadata)
         writes = []
         for index, source in enumerate(sources):

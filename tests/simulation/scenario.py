@@ -27,6 +27,7 @@ class Scenario:
     is_restored: bool = False  # Start from the disks of a ring that has already split.
     is_key_set_fixed: bool = False  # Only the initial rows are updated, deleted and restored.
     uniform_fraction: float = 0.0  # Of the vectors. The others are skewed.
+    metadata_bytes: int = 0  # Added to each row.
     convergence_timeout: float = 600.0
     institution_count: int = 0  # Hosts belong to them in turn. 0 gives each host its own.
     isolated_faults: tuple = ()  # One of them runs alone, after the ring has converged.

@@ -51,7 +51,7 @@ async def copy_and_seal(source, target, concurrent_writes=()):
     """Deliver every stage twice, and apply one concurrent write after each."""
     writes = list(concurrent_writes)
 
-    async def send_stage(stage):
+    async def send_stage(stage, *_):
         assert target.apply_command(stage)
         assert target.apply_command(stage)
         if writes:
@@ -106,7 +106,7 @@ async def test_copier_repeats_stages_that_overtook_a_delayed_one(source, target,
     refused_sequences = []
     window_filled = asyncio.Event()
 
-    async def send_stage(stage):
+    async def send_stage(stage, *_):
         if stage.sequence == 0:
             await window_filled.wait()
         if stage.sequence == copier.MAX_STAGES_IN_FLIGHT - 1:
@@ -123,7 +123,7 @@ async def test_copier_repeats_stages_that_overtook_a_delayed_one(source, target,
 
 
 async def test_copier_fails_if_the_target_keeps_refusing(source):
-    async def refuse_stage(stage):
+    async def refuse_stage(stage, *_):
         raise HandoffRefusedError("cancelled")
 
     with pytest.raises(HandoffRefusedError):

@@ -26,6 +26,8 @@ from topicring.model.impairment import Impairment
 from topicring.model.ring import COPY_COUNT, VOTER_COUNT, MemberId
 from topicring.raft.core.health import MIN_BYTES_PER_SECOND
 from topicring.replica.context import ReplicaContext
+from topicring.replica.handoff.steps import TargetPhase
+from topicring.replica.messages import MAX_WRITE_BYTES
 from topicring.replica.replica import Replica
 
 logger = logging.getLogger(__name__)
@@ -36,6 +38,9 @@ CHECK_PERIOD = 0.5
 STALL_DURATION = 2.0
 # A leader whose round trips have all gained this much delays each write by twice as much.
 MAX_OWN_DELAY = 0.1
+# A handoff's copy fills the queue of any leader's link, and a change of the source's leader aborts
+# it. So round trips do not count during a copy, or for this long after it.
+COPY_SETTLING_DURATION = 3.0
 # From this mean lateness of timers, a leader is so short of CPU that it batches writes.
 STARVED_LAG = 0.005
 STARVED_MEASUREMENT_COUNT = 6
@@ -71,6 +76,8 @@ class Resigner:
     ) -> None:
         self._runtime = context.runtime
         self._endpoint = context.endpoint
+        self._replica = replica
+        self._copied_at = -math.inf
         self._log = replica.log
         self._own_id = replica.identity.member_id
         self._reconfigurator = reconfigurator
@@ -153,16 +160,27 @@ class Resigner:
             lag = max(get_time() - due_time, self._endpoint.overload.loop_lag)
             if lag > STARVED_LAG and await self._is_starved():
                 return Impairment.CPU_STARVED
-            if log.get_own_delay() > MAX_OWN_DELAY:
+            if self._is_copying():
+                self._copied_at = due_time
+            is_settled = due_time > self._copied_at + COPY_SETTLING_DURATION
+            if is_settled and log.get_own_delay() > MAX_OWN_DELAY:
                 return Impairment.SLOW_UPLINK
             if remaining_bytes := log.count_unreplicated_bytes(index):
                 age = get_time() - started_at
-                is_slow = initial_bytes - remaining_bytes < age * MIN_BYTES_PER_SECOND
+                sent_bytes = initial_bytes - remaining_bytes
+                if not is_settled:  # Count each member, and the stage that is partly sent.
+                    sent_bytes = (sent_bytes + MAX_WRITE_BYTES) * len(log.configuration.members)
+                is_slow = sent_bytes < age * MIN_BYTES_PER_SECOND
                 if is_slow and age >= STALL_DURATION:
                     return Impairment.SLOW_UPLINK
                 continue
             index, started_at = log.last_index, due_time
             initial_bytes = log.count_unreplicated_bytes(index)
+
+    def _is_copying(self) -> bool:
+        incoming = self._replica.state.incoming
+        is_receiving = incoming is not None and incoming.phase is TargetPhase.RESERVED
+        return is_receiving or self._replica.machine.captured_writes is not None
 
     async def _is_starved(self) -> bool:
         runtime = self._runtime

@@ -12,8 +12,10 @@ from topicring.model.batch import DescriptorBatch
 from topicring.model.errors import TopicringError
 from topicring.model.keys import Keys, decode_keys, search_keys, sort_unique_keys, view_key_strings
 from topicring.replica.commands import Write
-from topicring.replica.handoff.messages import HandoffRefusedError
+from topicring.replica.group_caller import ATTEMPT_TIMEOUT
+from topicring.replica.handoff.messages import SMALL_STEP_TIMEOUT, STEP_TIMEOUT, HandoffRefusedError
 from topicring.replica.handoff.steps import Handoff, Seal, Stage
+from topicring.replica.handoff.window import CopyWindow
 from topicring.replica.history import filter_records, group_records
 from topicring.replica.messages import MAX_WRITE_BYTES
 from topicring.replica.state import RangeState
@@ -25,6 +27,7 @@ ROW_BYTES_PER_STAGE = MAX_WRITE_BYTES - (8 << 10)  # A scan may exceed it by one
 RECORD_BYTES_PER_STAGE = 64 << 10
 # With one, a copy competes on equal terms with each of a bulk load's concurrent batches, and loses.
 MAX_STAGES_IN_FLIGHT = 16
+_QUEUE_TIMEOUT = MAX_STAGES_IN_FLIGHT * ATTEMPT_TIMEOUT  # A stage waits behind the earlier ones.
 MAX_BYTES_PER_SECOND = 48 << 20
 # While the group answers queries. Twice the rate of paced bulk writes, which a copy must outrun.
 PACED_BYTES_PER_SECOND = 16 << 20
@@ -36,9 +39,10 @@ class Copier:
         runtime: Runtime,
         state: RangeState,
         handoff: Handoff,
-        send_stage: Callable[[Stage], Awaitable[object]],
+        send_stage: Callable[[Stage, float, float], Awaitable[object]],
         is_paced: Callable[[], bool] = lambda: False,
     ) -> None:
+        """`send_stage` also takes the timeouts of `GroupCaller.call`."""
         # The caller appends every write that is applied from now on.
         self.captured_writes: list[Write] = []
         self._runtime = runtime
@@ -48,6 +52,8 @@ class Copier:
         self._is_paced = is_paced
         self._stage_count = 0
         self._in_flight: deque[tuple[Stage, asyncio.Task[TopicringError | None]]] = deque()
+        self._in_flight_bytes = 0
+        self._window = CopyWindow()
         self._tasks = TaskSet()
 
     async def close(self) -> None:
@@ -102,6 +108,9 @@ class Copier:
     def _scan_rows(self, interval: Interval) -> DescriptorBatch:
         return self._state.table.scan(interval, ROWS_PER_STAGE, max_bytes=ROW_BYTES_PER_STAGE)
 
+    def _get_max_stage_bytes(self) -> int:
+        return min(MAX_WRITE_BYTES, self._window.max_bytes // 2)
+
     async def _export_records(self, records: dict[bytes, bytes]) -> list[dict[bytes, bytes]]:
         parts = filter_records(records, self._handoff.interval)
         return await self._runtime.run_in_worker(
@@ -115,7 +124,8 @@ class Copier:
         record_groups: Iterable[dict[bytes, bytes]],
     ) -> None:
         """Pack the three kinds of content side by side, since each stage costs a commit."""
-        row_parts = (part.encode() for part in rows.split(MAX_WRITE_BYTES)) if rows else ()
+        max_bytes = self._get_max_stage_bytes()
+        row_parts = (part.encode() for part in rows.split(max_bytes)) if rows else ()
         key_parts = [deleted_keys] if deleted_keys else []
         for row_part, key_part, records in itertools.zip_longest(
             row_parts, key_parts, record_groups
@@ -125,28 +135,56 @@ class Copier:
             )
             rate = PACED_BYTES_PER_SECOND if self._is_paced() else MAX_BYTES_PER_SECOND
             resume_time = self._runtime.get_time() + len(stage.rows) / rate
-            self._in_flight.append((stage, self._tasks.spawn(self._attempt_stage(stage))))
+            self._in_flight_bytes += _count_bytes(stage)
+            attempt = self._tasks.spawn(self._attempt_stage(stage, self._in_flight_bytes))
+            self._in_flight.append((stage, attempt))
             self._stage_count += 1
             await self._wait_for_stages(MAX_STAGES_IN_FLIGHT - 1)
             await asyncio.sleep(resume_time - self._runtime.get_time())
 
-    async def _attempt_stage(self, stage: Stage) -> TopicringError | None:
+    async def _attempt_stage(self, stage: Stage, in_flight_bytes: int) -> TopicringError | None:
+        sent_at = self._runtime.get_time()
         try:
-            await self._send_stage(stage)
+            await self._send_stage(stage, _QUEUE_TIMEOUT, _QUEUE_TIMEOUT)
         except TopicringError as error:
             return error
+        latency = self._runtime.get_time() - sent_at
+        self._window.record_commit(_count_bytes(stage), in_flight_bytes, latency)
         return None
 
     async def _wait_for_stages(self, max_remaining_count: int) -> None:
-        while len(self._in_flight) > max_remaining_count:
-            stage, attempt = self._in_flight.popleft()
-            error = await attempt
-            if isinstance(error, HandoffRefusedError):
-                # It may have overtaken an earlier stage that was redirected or retried.
-                await self._send_stage(stage)
-                max_remaining_count = 0  # Its successors were refused too, as a new one would be.
-            elif error:
+        """Only the oldest stage is timed, so a copy fails for a lack of progress alone."""
+        while (
+            len(self._in_flight) > max_remaining_count
+            or self._in_flight_bytes >= self._window.max_bytes
+        ):
+            stage, attempt = self._in_flight[0]
+            deadline = self._runtime.get_time() + STEP_TIMEOUT
+            if not attempt.done():
+                await asyncio.wait([attempt], timeout=ATTEMPT_TIMEOUT)
+            if not attempt.done() or isinstance(error := attempt.result(), HandoffRefusedError):
+                # Its member hangs, or it overtook an earlier stage that was redirected or retried.
+                await self._repeat_stages(deadline - self._runtime.get_time())
+                return
+            if error:
                 raise error
+            self._in_flight.popleft()
+            self._in_flight_bytes -= _count_bytes(stage)
+
+    async def _repeat_stages(self, first_timeout: float) -> None:
+        """Send all stages in flight again, one at a time."""
+        for _, attempt in self._in_flight:
+            attempt.cancel()
+        for index, (stage, _) in enumerate(self._in_flight):
+            timeout = STEP_TIMEOUT if index else first_timeout
+            await self._send_stage(stage, timeout, SMALL_STEP_TIMEOUT)
+        self._in_flight.clear()
+        self._in_flight_bytes = 0
+
+
+def _count_bytes(stage: Stage) -> int:
+    record_bytes = sum(len(key) + len(record) for key, record in stage.requests.items())
+    return len(stage.rows) + len(stage.deleted_keys) + record_bytes
 
 
 def _collect_keys(writes: list[Write], interval: Interval) -> Keys:

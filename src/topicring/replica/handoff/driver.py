@@ -9,12 +9,13 @@ import logging
 
 from topicring.model.ring import RangeRecord
 from topicring.replica.context import ReplicaContext
-from topicring.replica.group_caller import ATTEMPT_TIMEOUT, GroupCaller
+from topicring.replica.group_caller import GroupCaller
 from topicring.replica.handoff import steps
 from topicring.replica.handoff.copier import ROWS_PER_STAGE, Copier
 from topicring.replica.handoff.messages import (
     GET_PHASE,
     PROPOSE_STEP,
+    SMALL_STEP_TIMEOUT,
     STEP_TIMEOUT,
     HandoffRefusedError,
     PhaseRequest,
@@ -27,10 +28,10 @@ logger = logging.getLogger(__name__)
 
 # Writes may outpace the copy, so the freeze comes after this many passes at the latest.
 MAX_CATCH_UP_PASSES = 2
+# A longer pass leaves changes that would prolong the freeze.
+MAX_LAST_PASS_DURATION = 2.0
 # The target also polls for an abort, so telling it is worth only a short wait.
 CANCEL_TIMEOUT = 1.0
-# Writes may be frozen, so a step without rows is soon repeated through another member.
-SMALL_STEP_TIMEOUT = 2.0
 
 
 class HandoffDriver:
@@ -65,7 +66,9 @@ class HandoffDriver:
         try:
             await copier.copy_interval()
             for _ in range(MAX_CATCH_UP_PASSES):
-                if await copier.copy_changes() <= ROWS_PER_STAGE:
+                deadline = self._context.runtime.get_time() + MAX_LAST_PASS_DURATION
+                row_count = await copier.copy_changes()
+                if row_count <= ROWS_PER_STAGE and self._context.runtime.get_time() < deadline:
                     break
             await self._propose_step(steps.Freeze(handoff.id))
             await copier.copy_changes()
@@ -144,10 +147,13 @@ class HandoffDriver:
             raise HandoffRefusedError(f"{type(step).__name__} is out of sequence in this group")
 
     async def _send_step(
-        self, target: GroupCaller, step: steps.TargetStep, timeout: float = STEP_TIMEOUT
+        self,
+        target: GroupCaller,
+        step: steps.TargetStep,
+        timeout: float = STEP_TIMEOUT,
+        first_timeout: float = SMALL_STEP_TIMEOUT,
     ) -> RangeRecord | None:
         request = StepRequest(target.group_id, step)
-        first_timeout = ATTEMPT_TIMEOUT if isinstance(step, steps.Stage) else SMALL_STEP_TIMEOUT
         reply = await target.call(PROPOSE_STEP, request, timeout, first_timeout)
         if reply.record is not None:
             self._context.directory.merge_records([reply.record])

@@ -10,6 +10,8 @@ from topicring.transport.method import Method
 
 # For one step: covers an election, and a commit that waits out the lease of a dead member.
 STEP_TIMEOUT = 12.0
+# Writes may be frozen, so a step without rows is soon repeated through another member.
+SMALL_STEP_TIMEOUT = 2.0
 
 
 class HandoffRefusedError(TopicringError):
