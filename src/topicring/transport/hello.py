@@ -24,7 +24,7 @@ from topicring.transport.calls import fail_future
 from topicring.transport.dispatch import Body
 from topicring.transport.frames import ProtocolError
 from topicring.transport.method import NotSentError
-from topicring.transport.network import CertificateDateError, Connection, Network, Receiver
+from topicring.transport.network import Connection, InvalidCertificateError, Network, Receiver
 from topicring.transport.refusals import RefusalTable
 
 logger = logging.getLogger(__name__)
@@ -158,7 +158,7 @@ class Negotiator:
             async with asyncio.timeout(timeout):
                 await self._network.connect(address, create_receiver)
                 return await answer
-        except CertificateDateError as error:
+        except InvalidCertificateError as error:
             raise IncompatiblePeerError(f"{name or 'the peer'} at {address}: {error}") from error
         except OSError as error:
             reason = str(error) or f"no answer within {timeout:g} s"

@@ -9,8 +9,8 @@ from typing import Protocol
 KEEPALIVE_IDLE = 30
 
 
-class CertificateDateError(OSError):
-    """The other side's certificate is from this exchange, but expired or not yet valid."""
+class InvalidCertificateError(OSError):
+    """The other side's certificate is expired, not yet valid, or not under a trusted root."""
 
 
 class Connection(Protocol):

@@ -21,7 +21,7 @@ from topicring.transport.address import parse_address
 from topicring.transport.frames import LENGTH, LENGTH_BYTES, FrameReader, ProtocolError
 from topicring.transport.network import (
     KEEPALIVE_IDLE,
-    CertificateDateError,
+    InvalidCertificateError,
     Receiver,
     ReceiverFactory,
     Traffic,
@@ -361,13 +361,7 @@ class _TlsConnection(asyncio.Protocol):
             return
         except ssl.SSLError as error:
             logger.info("TLS handshake failed: %s", error)
-            if (
-                isinstance(error, ssl.SSLCertVerificationError)
-                and error.verify_code in _DATE_ERROR_CODES
-            ):
-                self._end_handshake(CertificateDateError(error.verify_message))
-            else:
-                self._end_handshake(error)
+            self._end_handshake(_convert_handshake_error(error))
             self.close()
             return
         self._end_handshake(None)
@@ -386,6 +380,17 @@ class _TlsConnection(asyncio.Protocol):
         self._pacer.remove_accepted(self)
         if self._outcome is not None and not self._outcome.done():
             self._outcome.set_result(failure)
+
+
+def _convert_handshake_error(error: ssl.SSLError) -> OSError:
+    if not isinstance(error, ssl.SSLCertVerificationError):
+        return error
+    if error.verify_code in _DATE_ERROR_CODES:
+        return InvalidCertificateError(error.verify_message)
+    return InvalidCertificateError(
+        f"its certificate is not under a root that this peer trusts ({error.verify_message}); one "
+        "of the two has missed a replacement of the root, or belongs to another exchange"
+    )
 
 
 def _split_into_records(data: bytes | memoryview) -> list[memoryview]:

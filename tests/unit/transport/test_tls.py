@@ -133,6 +133,8 @@ async def test_certificate_of_another_authority_is_refused(authority, a, b):
         for caller, callee in [(a, foreign), (foreign, a)]:
             with pytest.raises(NotSentError, match="certificate"):
                 await caller.call(callee.local, ECHO, b"", 30)
+            # It may have missed a replacement of the root, so `recover` must not take it for lost.
+            assert "root" in caller.get_refusals()[callee.local.address]
 
 
 @use_real_endpoints
