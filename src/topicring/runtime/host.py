@@ -1,15 +1,20 @@
 """Facts about the host, from Linux's /proc."""
 
 import contextlib
+import errno
 import functools
 import os
 import resource
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
+from typing import ParamSpec, TypeVar
 
 import psutil
+
+P = ParamSpec("P")
+T = TypeVar("T")
 
 _MEMORY_FILE_SYSTEMS = ("tmpfs", "ramfs")
 # By controller, which is "" in cgroup v2: the file with the limit, and the key of the usage.
@@ -32,10 +37,29 @@ def is_on_tmpfs(path: Path) -> bool:
     return False
 
 
+def _reuse_last_result(default: T) -> Callable[[Callable[P, T]], Callable[P, T]]:
+    """A measurement needs a free file descriptor, and a file that some sandboxes lack."""
+
+    def decorate(measure: Callable[P, T]) -> Callable[P, T]:
+        last_result = default
+
+        @functools.wraps(measure)
+        def measure_or_reuse(*args: P.args, **kwargs: P.kwargs) -> T:
+            nonlocal last_result
+            with contextlib.suppress(OSError):
+                last_result = measure(*args, **kwargs)
+            return last_result
+
+        return measure_or_reuse
+
+    return decorate
+
+
+@_reuse_last_result(sys.maxsize)
 def measure_available_memory(max_resident_bytes: int | None = None) -> int:
     """Return the bytes that this process can still allocate, within every limit that it knows."""
     amounts = [sys.maxsize]
-    with contextlib.suppress(OSError):  # An unknown limit must not stop the caller.
+    try:
         amounts.append(psutil.virtual_memory().available)
         usage = psutil.Process().memory_info()
         if max_resident_bytes is not None:
@@ -44,9 +68,13 @@ def measure_available_memory(max_resident_bytes: int | None = None) -> int:
             if (limit := resource.getrlimit(name)[0]) != resource.RLIM_INFINITY:
                 amounts.append(limit - used)
         amounts += _list_cgroup_headroom(Path("/proc/self/cgroup"), Path("/sys/fs/cgroup"))
+    except OSError as error:  # A limit that cannot be read on this host does not count.
+        if error.errno in (errno.EMFILE, errno.ENFILE):
+            raise
     return max(0, min(amounts))
 
 
+@_reuse_last_result(0.0)
 def measure_spare_cpu_time() -> float:
     """Derived from the busy time, so that a sandbox that reports none has a fully idle host."""
     times, core_count = psutil.cpu_times(), os.cpu_count() or 1
@@ -54,12 +82,10 @@ def measure_spare_cpu_time() -> float:
     return float(core_count * time.monotonic() - busy_time) / min(core_count, 4)
 
 
+@_reuse_last_result(0.0)
 def measure_cpu_wait_time() -> float:
     """Return the main thread's time on a run queue, which includes a cgroup's throttling."""
-    try:
-        return int(Path("/proc/self/schedstat").read_bytes().split()[1]) / 1e9
-    except OSError:  # Some sandboxes lack the file.
-        return 0.0
+    return int(Path("/proc/self/schedstat").read_bytes().split()[1]) / 1e9
 
 
 def _list_cgroup_headroom(membership_path: Path, root: Path) -> Iterator[int]:

@@ -45,9 +45,12 @@ class Resolver:
             with contextlib.suppress(RuntimeError):  # The loop has closed.
                 loop.call_soon_threadsafe(self._finish_lookup, name, result)
 
-        # A daemon, so that a lookup that hangs does not delay the exit of the process.
-        threading.Thread(target=run_lookup, name="resolver", daemon=True).start()
         lookup = self._lookups[name] = loop.create_future()
+        try:
+            # A daemon, so that a lookup that hangs does not delay the exit of the process.
+            threading.Thread(target=run_lookup, name="resolver", daemon=True).start()
+        except RuntimeError as error:
+            self._finish_lookup(name, OSError(f"cannot resolve {name[0]}: {error}"))
         return lookup
 
     def _finish_lookup(self, name: _Name, result: _Result) -> None:

@@ -1,3 +1,8 @@
+import errno
+from unittest import mock
+
+import pytest
+
 from topicring.runtime import host
 
 
@@ -13,3 +18,14 @@ def test_every_enclosing_cgroup_limits_the_memory(tmp_path):
         (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
         (tmp_path / name).write_text(content)
     assert list(host._list_cgroup_headroom(tmp_path / "membership", tmp_path)) == [800, 500]
+
+
+@pytest.mark.parametrize(
+    "measure",
+    [host.measure_available_memory, host.measure_spare_cpu_time, host.measure_cpu_wait_time],
+)
+def test_measurement_keeps_its_value_without_a_free_file_descriptor(measure):
+    expected, error = measure(), OSError(errno.EMFILE, "Too many open files")
+    with mock.patch("builtins.open", side_effect=error), mock.patch("io.open", side_effect=error):
+        actual = measure()
+    assert actual == expected

@@ -4,6 +4,7 @@ import asyncio
 import collections
 import socket
 import threading
+from unittest import mock
 
 import pytest
 
@@ -57,3 +58,12 @@ async def test_last_addresses_are_used_while_the_lookup_fails_or_hangs(dns):
     assert await resolver.resolve_host("peer", 1) == [("127.0.0.2", 1)]
     dns.hanging_names.add("peer")
     assert await resolver.resolve_host("peer", 1) == [("127.0.0.2", 1)]
+
+
+async def test_failed_thread_start_is_a_failed_lookup(dns):
+    resolver, dns.addresses["known"] = Resolver(), "127.0.0.1"
+    addresses = await resolver.resolve_host("known", 1)
+    with mock.patch("threading.Thread.start", side_effect=RuntimeError("can't start new thread")):
+        assert await resolver.resolve_host("known", 1) == addresses
+        with pytest.raises(OSError, match="new thread"):
+            await resolver.resolve_host("other", 1)

@@ -34,9 +34,6 @@ from topicring.runtime.environment import Runtime
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.method import CallError
 
-# Part of the protocol, unlike the version of stored records: a receiver exits on a later one.
-_ENVELOPE_VERSION = 2
-
 MAX_TRANSFERS = 8
 MIN_CHUNK_BYTES = 32 << 10
 MAX_CHUNK_BYTES = 4 << 20
@@ -77,9 +74,7 @@ class _Transfer:
         self.expiry = math.inf
         self._point = snapshot.point
         self._records = encode_segments(
-            format_transfer_label(transfer_id),
-            self._count_segments(snapshot.segments),
-            _ENVELOPE_VERSION,
+            format_transfer_label(transfer_id), self._count_segments(snapshot.segments)
         )
         self._segment_bytes = 0
         self._is_exhausted = False

@@ -12,6 +12,9 @@ from topicring.raft.storage.disk import CorruptDataError
 
 # Every earlier version decodes as this one does, with defaults for the fields that it lacks.
 FORMAT_VERSION = 3
+# Only the directory's `format` value has a later one, so that 0.4.0 reads the snapshot transfers of
+# this release, and the directory of a peer whose group has not upgraded.
+RECORD_VERSION = 2
 
 _ENVELOPE = struct.Struct("<QH")
 
@@ -22,7 +25,7 @@ class UnsupportedFormatError(TopicringError):
 
 def encode_record(label: str, payload: bytes, version: int | None = None) -> bytes:
     """`label` names the record's position. It is checksummed, so a misplaced record is invalid."""
-    version = version or FORMAT_VERSION
+    version = version or RECORD_VERSION
     return _ENVELOPE.pack(_compute_checksum(label, version, payload), version) + payload
 
 

@@ -35,13 +35,11 @@ class SnapshotFile(msgspec.Struct, frozen=True, array_like=True):
     byte_count: int
 
 
-def encode_segments(
-    label: str, segments: Iterable[bytes], version: int | None = None
-) -> Iterator[bytes]:
+def encode_segments(label: str, segments: Iterable[bytes]) -> Iterator[bytes]:
     """Yield one length-prefixed record for each segment."""
     compressor = zstandard.ZstdCompressor(COMPRESSION_LEVEL)
     for number, segment in enumerate(segments):
-        record = encode_record(f"{label} segment {number}", compressor.compress(segment), version)
+        record = encode_record(f"{label} segment {number}", compressor.compress(segment))
         yield _LENGTH.pack(len(record)) + record
 
 

@@ -18,7 +18,9 @@ from typing import IO, Any, TypeVar
 from urllib.parse import quote
 
 from topicring.model.errors import TopicringError
-from topicring.raft.core.state import Entry, HardState
+from topicring.model.ring import Member
+from topicring.model.versions import PROTOCOL_VERSION_5
+from topicring.raft.core.state import Configuration, Entry, HardState
 from topicring.raft.storage.descriptors import retry_without_descriptors
 from topicring.raft.storage.disk import (
     CorruptDataError,
@@ -29,7 +31,12 @@ from topicring.raft.storage.disk import (
     Spool,
     StoredReplica,
 )
-from topicring.raft.storage.records import FORMAT_VERSION, decode_record, encode_record
+from topicring.raft.storage.records import (
+    FORMAT_VERSION,
+    RECORD_VERSION,
+    decode_record,
+    encode_record,
+)
 from topicring.raft.storage.replica_store import ReplicaStore
 from topicring.raft.storage.watermark import WatermarkFile, read_legacy_watermark
 from topicring.runtime import files
@@ -55,16 +62,16 @@ class SqliteDisk:
         self.watermark_path: str | None = str(watermark_path)
         self._legacy_watermark_path = legacy_watermark_path
         self._directory = data_directory.absolute()
+        self._format_lock = threading.Lock()
         try:
             with ExitStack() as resources:
                 self._lock_directory(resources)
                 # Reading this record refuses a newer layout before anything in it is changed.
                 # Writing it makes older releases refuse this one.
-                stored_format, current_format = self._read_value("format"), b"%d" % FORMAT_VERSION
+                self._format_version = int(self._read_value("format") or 0)
                 self._watermark = WatermarkFile(watermark_path)
                 resources.callback(self._watermark.close)
-                if stored_format != current_format:
-                    self._write_value("format", current_format)
+                self._raise_format_version(RECORD_VERSION)
                 self._resources = resources.pop_all()
         except OSError as error:
             raise self._build_failure(error) from error
@@ -78,24 +85,36 @@ class SqliteDisk:
         return await self._submit_exclusive(self._store.load)
 
     async def create(self, identity: Identity, hard_state: HardState, snapshot: Snapshot) -> None:
-        await self._submit_exclusive(lambda: self._store.create(identity, hard_state, snapshot))
+        def create_replica() -> None:
+            self._upgrade_format(snapshot.point.configuration.members)
+            self._store.create(identity, hard_state, snapshot)
+
+        await self._submit_exclusive(create_replica)
 
     def append(self, hard_state: HardState, entries: Sequence[Entry]) -> asyncio.Future[None]:
-        return self._submit_job(partial(self._store.append, hard_state, tuple(entries)))
+        return self._submit_job(partial(self._append_entries, hard_state, tuple(entries)))
 
     async def save_snapshot(self, snapshot: Snapshot, *, keep_later_entries: bool) -> None:
         future = self._create_future()
 
+        def store_snapshot() -> None:
+            self._upgrade_format(snapshot.point.configuration.members)
+            self._store.save_snapshot(snapshot, keep_later_entries)
+
         def save_after(previous: threading.Thread | None) -> None:
             if previous is not None:
                 previous.join()
-            self._run_job(lambda: self._store.save_snapshot(snapshot, keep_later_entries), future)
+            self._run_job(store_snapshot, future)
 
         def start_thread() -> None:
-            self._snapshot_thread = threading.Thread(
-                target=save_after, args=[self._snapshot_thread], name="snapshot", daemon=True
-            )
-            self._snapshot_thread.start()
+            save = partial(save_after, self._snapshot_thread)
+            try:
+                thread = threading.Thread(target=save, name="snapshot", daemon=True)
+                thread.start()
+            except (RuntimeError, MemoryError):  # At the thread limit, appends wait for the save.
+                save()
+            else:
+                self._snapshot_thread = thread
 
         self._jobs.put(start_thread)
         await future
@@ -189,6 +208,24 @@ class SqliteDisk:
                 "restore its volume, and restart the peer"
             )
 
+    def _append_entries(self, hard_state: HardState, entries: Sequence[Entry]) -> None:
+        for entry in entries:
+            if entry.members:
+                self._upgrade_format(entry.members)
+        self._store.append(hard_state, entries)
+
+    def _upgrade_format(self, members: tuple[Member, ...]) -> None:
+        """Call before storing `members`: once all have upgraded, 0.4.0 would misread the state."""
+        if Configuration(0, members).version >= PROTOCOL_VERSION_5:
+            self._raise_format_version(FORMAT_VERSION)
+
+    def _raise_format_version(self, version: int) -> None:
+        with self._format_lock:
+            if version > self._format_version:
+                self._check_directory()
+                self._write_value("format", b"%d" % version, version)
+                self._format_version = version
+
     def _get_value_path(self, name: str) -> Path:
         return self._directory / f"{quote(name, safe='')}.value"
 
@@ -199,8 +236,8 @@ class SqliteDisk:
         except (FileNotFoundError, CorruptDataError):
             return None
 
-    def _write_value(self, name: str, value: bytes) -> None:
-        record = encode_record(f"value {name}", value)
+    def _write_value(self, name: str, value: bytes, version: int | None = None) -> None:
+        record = encode_record(f"value {name}", value, version)
         retry_without_descriptors(lambda: files.write_file(self._get_value_path(name), [record]))
 
     def _create_future(self) -> asyncio.Future[Any]:

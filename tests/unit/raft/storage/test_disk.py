@@ -1,6 +1,7 @@
 import asyncio
 import random
 import threading
+from unittest import mock
 
 import pytest
 
@@ -135,6 +136,8 @@ async def test_data_directory_is_locked(disk, tmp_path):
 async def test_newer_format_is_refused_and_not_called_corrupt(tmp_path, monkeypatch):
     next_version = records.FORMAT_VERSION + 1
     with monkeypatch.context() as patch:
+        patch.setattr(records, "RECORD_VERSION", next_version)
+        patch.setattr("topicring.raft.storage.sqlite_disk.RECORD_VERSION", next_version)
         patch.setattr(records, "FORMAT_VERSION", next_version)
         async with open_disk(tmp_path) as disk:
             await create_replica(disk)
@@ -152,3 +155,13 @@ async def test_large_entries_are_stored_compressed(disk, tmp_path):
     await disk.append(hard_state, entries)
     assert await read_state(disk) == (hard_state, snapshot, log + entries)
     assert sum(path.stat().st_size for path in tmp_path.rglob("log.sqlite*")) < 300_000
+
+
+async def test_snapshot_is_saved_while_no_thread_can_start(tmp_path):
+    disk = SqliteDisk(tmp_path / "data", tmp_path / "watermark")
+    hard_state, _, entries = await create_replica(disk)
+    with mock.patch("threading.Thread.start", side_effect=RuntimeError("can't start new thread")):
+        async with asyncio.timeout(30):
+            await disk.save_snapshot(build_snapshot(5), keep_later_entries=True)
+    assert await read_state(disk) == (hard_state, build_snapshot(5), entries[4:])
+    await disk.close()
