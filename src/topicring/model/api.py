@@ -23,6 +23,11 @@ MAX_BODY_BYTES = 32 << 20
 # For the JSON text of one query, descriptor or batch item: over 10 times the largest valid one.
 MAX_ITEM_BYTES = 256 << 10
 
+# Every HTTP proxy rewrites `Connection`. A write that arrives with this value has passed none, so
+# it has no other copy. The peer confirms that with the header.
+DIRECT_CONNECTION = "keep-alive, topicring-direct"
+DIRECT_HEADER = "Topicring-Direct"
+
 DEFAULT_READ_TIMEOUT = 2.0
 DEFAULT_WRITE_TIMEOUT = 15.0
 MAX_TIMEOUT = 300.0
@@ -168,11 +173,15 @@ class DeleteResponse(Struct, frozen=True):
 
 
 class BatchResult(Struct, frozen=True, omit_defaults=True, gc=False):
-    """Has `error` if the item failed; otherwise, for a deletion, `deleted`."""
+    """Has `error` if the item failed; otherwise, for a deletion, `deleted`.
+
+    For a cancellation, `prevented` is true if the write is known to have had no effect.
+    """
 
     id: str
     deleted: bool | None = None
     error: ErrorDetail | None = None
+    prevented: bool | None = None
 
 
 class BatchResponse(Struct, frozen=True):

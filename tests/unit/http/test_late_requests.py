@@ -1,5 +1,6 @@
 """Writes that wait in the socket while the event loop does not run, as in a paused process."""
 
+import asyncio
 import socket
 import threading
 import time
@@ -7,9 +8,18 @@ import time
 import pytest
 
 
-@pytest.mark.parametrize("is_closed", [False, True])
+@pytest.mark.parametrize(
+    ("is_closed", "later_input"),
+    [
+        (False, b""),
+        (True, b""),
+        (False, b"GET /livez HTTP/1.1\r\nHost: test\r\n\r\n"),
+        (False, b"G"),
+        (False, b"\r\n"),
+    ],
+)
 def test_coordinator_learns_of_a_passed_deadline_and_a_closed_connection(
-    server, monkeypatch, is_closed
+    server, monkeypatch, is_closed, later_input
 ):
     is_paused, may_resume, is_reported = (threading.Event() for _ in range(3))
     reports = []
@@ -40,6 +50,38 @@ def test_coordinator_learns_of_a_passed_deadline_and_a_closed_connection(
         if is_closed:
             writer.close()
         time.sleep(0.1)
+        if later_input:
+            time.sleep(0.3)
+            writer.sendall(later_input)
         may_resume.set()
         assert is_reported.wait(60)
     assert reports == [(not is_closed, is_closed)]
+
+
+def test_deadline_of_a_pipelined_write_counts_from_its_arrival(server, monkeypatch):
+    is_started, may_finish, timeouts = threading.Event(), threading.Event(), []
+
+    async def delete_slowly(keys, publisher, request_id, timeout, *arguments):
+        timeouts.append(timeout)
+        is_started.set()
+        await asyncio.to_thread(may_finish.wait, 60)
+        return [0]
+
+    def receive_responses(count):
+        data = b""
+        while data.count(b'"deleted"') < count:
+            data += writer.recv(1000)
+
+    monkeypatch.setattr(server.coordinator, "delete", delete_slowly)
+    request = (
+        f"DELETE /v1/descriptors/{'0' * 96}?timeout_ms=100 HTTP/1.1\r\n"
+        f"Host: test\r\nAuthorization: Bearer {server.token}\r\n\r\n"
+    ).encode()
+    with socket.create_connection(("127.0.0.1", server.port)) as writer:
+        writer.sendall(2 * request)
+        assert is_started.wait(60)
+        time.sleep(0.15)
+        writer.sendall(request)
+        may_finish.set()
+        receive_responses(3)
+    assert timeouts[1] < 0

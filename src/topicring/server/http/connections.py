@@ -14,6 +14,7 @@ from topicring.model.errors import InvalidRequestError
 from topicring.runtime.tasks import Signal
 from topicring.server.http.parsing import Request, RequestParser
 from topicring.server.http.responses import Response, build_error_response, format_head
+from topicring.server.http.tcp_state import StallClock, has_unread_input, measure_receive_age
 from topicring.transport.sockets import count_unacknowledged_bytes, limit_connection_count
 
 MAX_CONNECTIONS = 4096
@@ -47,6 +48,8 @@ class Connection(asyncio.Protocol):
         self._loop = manager.loop
         self._parser = RequestParser()
         self._unparsed = b""
+        self._last_bytes = b""  # The end of the input so far.
+        self._has_backlog = False  # Input has waited since reading paused for an earlier request.
         self._request: Request | None = None  # Started, and not yet answered.
         self._idle_since = self._loop.time()
         self._is_closing = False  # No further request starts.
@@ -90,6 +93,15 @@ class Connection(asyncio.Protocol):
         chunk, request.body = request.body, bytearray()
         return chunk
 
+    def measure_request_age(self, request: Request) -> float:
+        """Return an upper bound on the seconds since the last byte of `request` reached this host.
+
+        The kernel knows the age only of the connection's last byte.
+        """
+        age = measure_receive_age(self.transport)
+        bound = self._loop.time() - request.input_time
+        return bound if bound > age and self._may_have_later_input(request) else age
+
     def is_waiting_for_client(self) -> bool:
         """Return whether the client, rather than this peer, has to act next."""
         request = self._request
@@ -122,6 +134,11 @@ class Connection(asyncio.Protocol):
 
     def data_received(self, data: bytes) -> None:
         if not self._is_closing:
+            if self._has_backlog:
+                self._has_backlog = has_unread_input(self.transport)
+            else:
+                self._parser.input_time = self._manager.stall_clock.get_input_time()
+            self._last_bytes = data[-5:]
             self._unparsed += data
             self._advance_requests()
 
@@ -165,8 +182,23 @@ class Connection(asyncio.Protocol):
 
     def _set_reading_paused(self, is_paused: bool) -> None:
         self._is_reading_paused = is_paused
+        if is_paused:
+            # A pause for the current request's own body delays nothing but that request.
+            self._has_backlog |= self._parser.receiver is None or len(self._parser.requests) > 0
+        elif self._has_backlog:
+            self._has_backlog = has_unread_input(self.transport)
         if not self.transport.is_closing():
             (self.transport.pause_reading if is_paused else self.transport.resume_reading)()
+
+    def _may_have_later_input(self, request: Request) -> bool:
+        parser = self._parser
+        if parser.requests or parser.is_in_message or parser.failure or self._unparsed:
+            return True
+        # The parser skips empty lines between requests.
+        line_end_bytes = len(self._last_bytes) - len(self._last_bytes.rstrip(b"\r\n"))
+        has_sized_body = bool(request.get_header(b"content-length").lstrip("0"))
+        is_own_end = line_end_bytes == (0 if has_sized_body else 4) < len(self._last_bytes)
+        return not is_own_end or has_unread_input(self.transport)
 
     def _has_input_ended(self) -> bool:
         return self._is_closing or bool(self._parser.failure)
@@ -242,6 +274,7 @@ class ConnectionManager:
     def __init__(self, handle_request: Callable[[Connection, Request], None]) -> None:
         self.loop = asyncio.get_running_loop()
         self.connections: OrderedDict[Connection, None] = OrderedDict()  # By last use.
+        self.stall_clock = StallClock(self.loop)
         self._handle_request = handle_request
         self._refusals: deque[tuple[float, Connection, Request, Response]] = deque()
         self._connection_removed = Signal()
@@ -275,6 +308,7 @@ class ConnectionManager:
 
     async def shutdown(self, timeout: float) -> None:
         """Give the requests in progress `timeout` to finish, then abort their connections."""
+        self.stall_clock.close()
         for connection in list(self.connections):
             connection.close_after_response()
         await self._connection_removed.wait_for(lambda: not self.connections, timeout)

@@ -1,6 +1,7 @@
 """What a request carries outside its body: query parameters and the bearer token."""
 
 import ipaddress
+import re
 from collections.abc import Mapping
 
 from topicring.model.api import MAX_PAGE_SIZE, MAX_TIMEOUT
@@ -23,6 +24,9 @@ def parse_parameters(request: Request, names: tuple[str, ...]) -> dict[str, str]
             )
         if name in parameters:
             raise InvalidRequestError(f"query parameter {name} is repeated")
+        if not value.isascii() and re.search(r"[\ud800-\udfff]", value):
+            raw_value = value[:200].encode(errors="surrogateescape")
+            raise InvalidRequestError(f"query parameter {name} must be UTF-8, got {raw_value!r}")
         if value:
             parameters[name] = value
         elif name not in _MAY_BE_EMPTY:

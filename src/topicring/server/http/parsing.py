@@ -25,6 +25,7 @@ class Request(msgspec.Struct, gc=False):
     headers: dict[bytes, bytes]  # By lowercase name. Commas join the values of a repeated header.
     body: bytearray  # Received, and not yet taken by `Connection.read_body`.
     is_complete: bool = False
+    input_time: float = 0.0  # By the loop's clock, its last byte arrived no earlier.
 
     def get_header(self, lowercase_name: bytes) -> str:
         return self.headers.get(lowercase_name, b"").decode(errors="replace").strip()
@@ -40,6 +41,8 @@ class RequestParser:
         self.requests: deque[Request] = deque()
         self.failure = ""  # Why the bytes after `requests` are no valid HTTP.
         self.receiver: Request | None = None  # Of the body in progress. None discards it.
+        self.is_in_message = False
+        self.input_time = 0.0  # The bytes being parsed arrived no earlier.
         self._parser = httptools.HttpRequestParser(self)
         self._target = b""
         self._headers: dict[bytes, bytes] = {}
@@ -65,6 +68,9 @@ class RequestParser:
 
     def close(self) -> None:
         del self._parser  # Breaks the reference cycle.
+
+    def on_message_begin(self) -> None:
+        self.is_in_message = True
 
     def on_url(self, part: bytes) -> None:
         self._target += part
@@ -105,7 +111,8 @@ class RequestParser:
 
     def on_message_complete(self) -> None:
         if self.receiver is not None:
-            self.receiver.is_complete = True
+            self.receiver.is_complete, self.receiver.input_time = True, self.input_time
+        self.is_in_message = False
         self.receiver, self._target, self._headers = None, b"", {}
         self._is_in_body, self._header_count, self._head_bytes = False, 0, 0
 
@@ -123,6 +130,7 @@ class RequestParser:
 
 @functools.lru_cache(_CACHED_TARGET_COUNT)
 def _split_target(target: bytes) -> tuple[str, QueryString]:
-    text = target.decode(errors="replace")
+    text = target.decode(errors="surrogateescape")  # `parse_parameters` refuses invalid bytes.
     parts = urlsplit(f"//host{text}" if text.startswith("/") else text)
-    return unquote(parts.path), tuple(parse_qsl(parts.query, keep_blank_values=True))
+    query = parse_qsl(parts.query, keep_blank_values=True, errors="surrogateescape")
+    return unquote(parts.path), tuple(query)

@@ -5,7 +5,12 @@ import logging
 from collections.abc import Sequence
 from ssl import SSLContext
 
-from topicring.model.api import DEFAULT_READ_TIMEOUT, DEFAULT_WRITE_TIMEOUT
+from topicring.model.api import (
+    DEFAULT_READ_TIMEOUT,
+    DEFAULT_WRITE_TIMEOUT,
+    DIRECT_CONNECTION,
+    DIRECT_HEADER,
+)
 from topicring.model.errors import (
     InvalidRequestError,
     NotFoundError,
@@ -45,6 +50,7 @@ from topicring.trust.tokens import TokenVerifier
 logger = logging.getLogger(__name__)
 
 SHUTDOWN_TIMEOUT = 2.0
+_EMPTY_BODIES = (b"", b"{}", b"null")  # Some libraries send one with every request.
 
 
 class HttpServer:
@@ -105,10 +111,9 @@ class HttpServer:
         call = Call(operation, connection, request, self._runtime, self._runtime.get_time())
         try:
             self._read_head(call)
-            if request.is_complete or not operation.request_type:
-                if operation.request_type:
-                    call.body, request.body = request.body, bytearray()
-                    check_body_size(len(call.body), operation.max_body_bytes)
+            if request.is_complete:
+                call.body, request.body = request.body, bytearray()
+                check_body_size(len(call.body), operation.max_body_bytes)
                 self._admit_call(call, call.start_time)
                 is_queued = call.ticket is not None and call.ticket.is_queued
                 start = None if is_queued else operation.try_start
@@ -139,8 +144,19 @@ class HttpServer:
 
     def _admit_call(self, call: Call, now: float) -> None:
         operation = call.operation
+        if (
+            call.body
+            and not operation.request_type
+            and bytes(call.body).strip() not in _EMPTY_BODIES
+        ):
+            raise InvalidRequestError(
+                f"{operation.method} {operation.path} takes no body, got {len(call.body)} bytes; "
+                "send its parameters in the query string"
+            )
         # It may have waited in the socket while this process was paused or saturated.
-        if call.request_id or self._admission.monitor.is_lagging():
+        if call.request_id:
+            call.timeout -= call.connection.measure_request_age(call.request)
+        elif self._admission.monitor.is_lagging():
             call.timeout -= measure_receive_age(call.connection.transport)
         call.deadline = now + call.timeout
         if operation.estimate_demand:
@@ -195,6 +211,9 @@ class HttpServer:
             logger.error("operation %s failed", call.operation.name, exc_info=outcome)
             error_type = OutcomeUnknownError if call.operation.kind == "write" else TopicringError
             response = self._report_error(error_type("internal error; see the peer's log"))
+        if call.request_id and call.request.get_header(b"connection") == DIRECT_CONNECTION:
+            headers = *response.headers, (DIRECT_HEADER, "true")
+            response = Response(response.body, response.status, headers)
         if self._cors:
             return self._cors.add_headers(response, call.request, call.operation)
         return response

@@ -5,12 +5,52 @@ loop delivers the request first, and as if it had only just arrived.
 """
 
 import asyncio
+import fcntl
 import socket
 import struct
+import termios
+from collections import deque
 
 _TCP_ESTABLISHED = 1
 # Linux's `struct tcp_info` up to `tcpi_last_data_recv`, which is in milliseconds.
 _TCP_INFO = struct.Struct("B51xI")
+
+
+class StallClock:
+    """Bounds how long input can have waited for the event loop, to within one tick."""
+
+    TICK_PERIOD = 0.25
+    TICK_COUNT = 3  # After a stall, accepting a connection takes several iterations.
+    MAX_TOTAL_LAG = 0.05
+
+    def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
+        self._loop = loop
+        self._tick_times: deque[float] = deque(maxlen=self.TICK_COUNT)
+        self._record_tick()
+
+    def close(self) -> None:
+        self._timer.cancel()
+
+    def get_input_time(self) -> float:
+        """Return a time before the recent stall, or the current time if there was none."""
+        now, first_time = self._loop.time(), self._tick_times[0]
+        lag = now - first_time - self.TICK_PERIOD * len(self._tick_times)
+        return first_time if lag > self.MAX_TOTAL_LAG else now
+
+    def _record_tick(self) -> None:
+        self._tick_times.append(self._loop.time())
+        self._timer: asyncio.TimerHandle = self._loop.call_later(
+            self.TICK_PERIOD, self._record_tick
+        )
+
+
+def has_unread_input(transport: asyncio.Transport) -> bool:
+    """Return whether the kernel or the TLS layer holds bytes from the client."""
+    if transport.is_closing():
+        return False
+    if hasattr(transport, "get_read_buffer_size") and transport.get_read_buffer_size():
+        return True
+    return any(fcntl.ioctl(transport.get_extra_info("socket").fileno(), termios.FIONREAD, bytes(4)))
 
 
 def has_client_closed(transport: asyncio.Transport) -> bool:
