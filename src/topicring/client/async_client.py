@@ -14,6 +14,9 @@ from topicring.model import api
 
 T = TypeVar("T")
 
+# A cancellation takes one iteration of the event loop for each nested task.
+_CANCELLATION_ITERATIONS = 4
+
 
 class AsyncClient:
     """`Client` for asyncio, with the same arguments and methods. Use it on one event loop."""
@@ -216,6 +219,9 @@ class AsyncClient:
     async def _run_procedure(self, procedure: Procedure[T]) -> T:
         reply: Reply | None = None
         try:
+            # A write whose task was just cancelled must record its unknown outcome first.
+            for _ in range(_CANCELLATION_ITERATIONS if self._session.running_writes else 0):
+                await asyncio.sleep(0)
             while True:
                 try:
                     effect = procedure.send(reply)

@@ -13,7 +13,9 @@ from topicring.client.effects import (
     HttpResponse,
     Reply,
     TransportFailure,
+    check_picklable,
 )
+from topicring.model.api import DIRECT_HEADER
 from topicring.model.errors import InvalidRequestError
 
 # Further requests wait for a connection. For each peer, so that a silent one cannot block failover.
@@ -26,6 +28,10 @@ class AsyncTransport:
         # Created on first use, because it needs the running event loop.
         self._session: aiohttp.ClientSession | None = None
         self._loop: asyncio.AbstractEventLoop | None = None
+
+    def __reduce__(self) -> tuple[object, ...]:
+        check_picklable(self._ssl_context)
+        return AsyncTransport, (None,)
 
     async def send_request(self, request: HttpRequest) -> Reply:
         loop = asyncio.get_running_loop()
@@ -66,7 +72,8 @@ class AsyncTransport:
                 ) as response,
             ):
                 retry_after = response.headers.get("Retry-After", "")
-                return HttpResponse(response.status, await response.read(), retry_after)
+                is_direct = DIRECT_HEADER in response.headers
+                return HttpResponse(response.status, await response.read(), retry_after, is_direct)
         except (aiohttp.ClientError, OSError) as error:
             return TransportFailure(error, may_have_arrived=attempt.is_sent)
 

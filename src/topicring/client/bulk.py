@@ -9,10 +9,18 @@ from topicring.client.effects import Procedure
 from topicring.client.encoding import convert_descriptor, encode_body
 from topicring.client.errors import BulkWriteError
 from topicring.client.ordering import BatchIdentity
-from topicring.client.retry import Call, Session, is_retryable, merge_errors
-from topicring.client.settlement import Item, record_unknown_write, settle_items
+from topicring.client.retry import Call, RunningWrite, Session, is_retryable, merge_errors
+from topicring.client.settlement import (
+    Item,
+    confirm_refusal,
+    describe_unproven_refusal,
+    record_unknown_write,
+    settle_items,
+    track_write,
+)
 from topicring.model import api
 from topicring.model.errors import (
+    ForbiddenError,
     InvalidRequestError,
     OutcomeUnknownError,
     TooLargeError,
@@ -40,16 +48,14 @@ class _Batch:
         self.first_row = first_row
         self.row_count = row_count
         self.items: list[Item] = []
-        self.call: Call | None = None  # Set while a write may be in flight.
+        self.call: Call | None = None  # Set before its first request is sent.
         self.first_sent_index = 0  # Of that call.
         self.pending = list(range(row_count))
         self.results: dict[int, api.BatchResult] = {}
         self._errors: dict[int, TopicringError] = {}
 
-    def record_response(
-        self, response: api.BatchResponse, unknown_outcome: OutcomeUnknownError | None
-    ) -> None:
-        """A pending row was in every earlier attempt, so `unknown_outcome` applies to it."""
+    def record_response(self, response: api.BatchResponse, call: Call) -> None:
+        """A pending row was in every earlier attempt, so `call.unknown_outcome` applies to it."""
         sent = self.pending
         if len(response.results) != len(sent):
             raise OutcomeUnknownError(f"got {len(response.results)} results for {len(sent)} rows")
@@ -59,7 +65,9 @@ class _Batch:
                 self.results[index] = result
                 continue
             error = build_error(result.error.code, result.error.message)
-            self._errors[index] = merge_errors(unknown_outcome or self._errors.get(index), error)
+            call.record_refusal(error)
+            earlier = call.unknown_outcome or self._errors.get(index)
+            self._errors[index] = merge_errors(earlier, error)
             if is_retryable(error):
                 self.pending.append(index)
 
@@ -77,6 +85,16 @@ class _Batch:
         for index in self.pending:
             self._errors[index] = merge_errors(self._errors.get(index), error)
 
+    def find_refused_indices(self, indices: Iterable[int]) -> list[int]:
+        """Without the rows that a range has forbidden, which it records for every copy."""
+        other_types = api.BatchResult, OutcomeUnknownError, ForbiddenError
+        return [index for index in indices if not isinstance(self.get_outcome(index), other_types)]
+
+    def record_unproven_refusals(self, indices: Iterable[int]) -> None:
+        for index in indices:
+            refusal = self._errors.get(index, "the request body is too large")
+            self._errors[index] = describe_unproven_refusal(refusal)
+
     def get_outcome(self, index: int) -> Outcome:
         return self.results.get(index) or self._errors.get(index, _NOT_SENT)
 
@@ -89,7 +107,7 @@ class BulkWrite:
         session: Session,
         path: str,
         columns: dict[str, Iterable[Any]],
-        convert_rows: Callable[[list[Row]], list[Any]],
+        convert_row: Callable[[int, Row], Item],
         request_type: Callable[[list[Any]], object],
         batch_size: int,
         timeout: float | None,
@@ -103,7 +121,7 @@ class BulkWrite:
         self._path = path
         self._columns = columns
         self._row_count = _count_rows(columns)
-        self._convert_rows = convert_rows
+        self._convert_row = convert_row
         self._request_type = request_type
         self._batch_size = batch_size
         self._timeout = timeout
@@ -111,23 +129,14 @@ class BulkWrite:
         self._running: dict[_Batch, BatchIdentity] = {}
         self._outcomes: dict[int, list[Outcome]] = {}  # By the batch's first row.
         self._has_failed = False
+        self._is_abandoned = False
 
     def plan_batches(self) -> Iterator[Procedure[None]]:
         """Read the input one batch at a time. Stop once a batch has failed."""
         rows = itertools.zip_longest(*self._columns.values(), fillvalue=_MISSING)
         first_row = 0
-        while not self._has_failed and (
-            batch_rows := list(itertools.islice(rows, self._batch_size))
-        ):
-            batch = _Batch(first_row, len(batch_rows))
-            first_row += len(batch_rows)
-            try:
-                self._check_lengths(batch_rows[-1])
-                batch.items = self._convert_rows(batch_rows)
-            except TopicringError as error:
-                batch.record_error(error)
-                self._finish_batch(batch)
-                return
+        while not self._has_failed and (batch := self._read_batch(rows, first_row)):
+            first_row += batch.row_count
             identity = BatchIdentity(batch.items)
             running = self._running.copy().items()
             earlier = [other for other, each in running if each.may_share_descriptor(identity)]
@@ -136,9 +145,10 @@ class BulkWrite:
 
     def abandon_batches(self) -> None:
         """Record that the batches in flight, which the shell no longer runs, may be written."""
+        self._is_abandoned = True
         for batch in self._running.copy():
             if call := batch.call:
-                record_unknown_write(self._session, call, batch.get_items(batch.pending))
+                record_unknown_write(self._session, call.idempotency_key)
 
     def collect_results(self) -> list[api.BatchResult]:
         """Return the results in input order once every batch has ended, or raise."""
@@ -156,11 +166,28 @@ class BulkWrite:
                 error.refused[row] = outcome
         raise error
 
+    def _read_batch(self, rows: Iterator[Row], first_row: int) -> _Batch | None:
+        """Copy each row before the next is read, since an iterator may reuse its buffers."""
+        items: list[Item] = []
+        batch_rows = itertools.islice(rows, self._batch_size)
+        for index, row in enumerate(batch_rows):
+            try:
+                self._check_lengths(row)
+                items.append(self._convert_row(index, row))
+            except TopicringError as error:
+                batch = _Batch(first_row, index + 1 + sum(1 for _ in batch_rows))
+                batch.record_error(error)
+                self._finish_batch(batch)
+                return None
+        batch = _Batch(first_row, len(items))
+        batch.items = items
+        return batch if items else None
+
     def _write_batch(self, batch: _Batch, earlier: list[_Batch]) -> Procedure[None]:
         while any(other in self._running for other in earlier):
             yield ORDER_POLL_INTERVAL
         try:
-            if not (earlier and self._has_failed):
+            if not self._has_failed:
                 yield from self._write_rows(batch, batch.pending)
         finally:
             self._finish_batch(batch)
@@ -170,17 +197,28 @@ class BulkWrite:
         call = Call(self._session, self._timeout, is_write=True, is_bulk=True)
         batch.pending, batch.first_sent_index = indices, indices[0]
         is_too_large = False
+        write = RunningWrite(batch.get_items(indices))
         try:
-            yield from settle_items(self._session, call, batch.get_items(indices))
-            batch.call = call
-            yield from self._send_pending_rows(batch, call)
+            yield from settle_items(self._session, call, write.items)
         except TopicringError as error:
-            is_too_large = _is_too_large(error) and len(batch.pending) > 1
-            if not is_too_large or isinstance(error, OutcomeUnknownError):
-                batch.record_error(error)
-        if batch.call and len(batch.results) < batch.row_count:
-            record_unknown_write(self._session, call, batch.get_unknown_items(indices))
-        batch.call = None
+            batch.record_error(error)
+            return
+        with track_write(self._session, call, write):
+            batch.call = call
+            if self._is_abandoned:  # Otherwise `abandon_batches` will find `batch.call`.
+                write.items = []
+                return
+            try:
+                yield from self._send_pending_rows(batch, call)
+            except TopicringError as error:
+                is_too_large = _is_too_large(error) and len(batch.pending) > 1
+                if not is_too_large or isinstance(error, OutcomeUnknownError):
+                    batch.record_error(error)
+            failed = [index for index in indices if index not in batch.results]
+            refused = batch.find_refused_indices(failed)
+            if not (yield from confirm_refusal(self._session, call, batch.get_items(refused))):
+                batch.record_unproven_refusals(refused)
+            write.items = batch.get_unknown_items(failed)
         if is_too_large:
             middle = len(batch.pending) // 2
             first_half, second_half = batch.pending[:middle], batch.pending[middle:]
@@ -199,21 +237,23 @@ class BulkWrite:
                 if _is_too_large(error):  # Later batches of about this size are split unsent.
                     self._max_body_bytes = min(self._max_body_bytes, len(body) * 3 // 4)
                 raise
-            batch.record_response(response, call.unknown_outcome)
-            if not batch.pending or not (yield from call.wait_for_retry()):
+            batch.record_response(response, call)
+            if not batch.pending:
+                return
+            call.avoid_peer()  # It may be this peer that is partitioned, rather than the ranges.
+            if not (yield from call.wait_for_retry()):
                 return
 
     def _finish_batch(self, batch: _Batch) -> None:
         self._outcomes[batch.first_row] = list(map(batch.get_outcome, range(batch.row_count)))
         if len(batch.results) < batch.row_count:
             self._has_failed = True
-        if batch.call:  # It was interrupted.
-            record_unknown_write(self._session, batch.call, batch.get_items(batch.pending))
         self._running.pop(batch, None)
 
-    def _check_lengths(self, last_row: Row) -> None:
-        for name, value in zip(self._columns, last_row, strict=True):
+    def _check_lengths(self, row: Row) -> None:
+        for index, value in enumerate(row):
             if value is _MISSING:
+                name = list(self._columns)[index]
                 raise InvalidRequestError(f"{name} has fewer rows than the other arguments")
 
 
@@ -240,12 +280,12 @@ def plan_registration(
     if publishers is not None:
         columns["publishers"] = publishers
     has_metadata = metadata is not None
-    convert_rows = functools.partial(_convert_descriptors, has_metadata=has_metadata)
+    convert_row = functools.partial(_convert_descriptor_row, has_metadata=has_metadata)
     return BulkWrite(
         session,
         "/v1/descriptors/batch",
         columns,
-        convert_rows,
+        convert_row,
         api.BatchRegisterRequest,
         batch_size,
         timeout,
@@ -259,7 +299,7 @@ def plan_deletion(
         session,
         "/v1/descriptors/delete",
         {"ids": ids},
-        _convert_ids,
+        lambda _, row: row[0],
         api.BatchDeleteRequest,
         batch_size,
         timeout,
@@ -271,20 +311,13 @@ def check_concurrency(concurrency: int) -> None:
         raise InvalidRequestError(f"concurrency must be at least 1, got {concurrency}")
 
 
-def _convert_descriptors(rows: list[Row], has_metadata: bool) -> list[api.RegisterRequest]:
+def _convert_descriptor_row(index: int, row: Row, has_metadata: bool) -> api.RegisterRequest:
     if not has_metadata:
-        rows = [(*row[:2], None, *row[2:]) for row in rows]
-    items: list[api.RegisterRequest] = []
+        row = (*row[:2], None, *row[2:])
     try:
-        for row in rows:
-            items.append(convert_descriptor(*row))
+        return convert_descriptor(*row)
     except InvalidRequestError as error:
-        raise InvalidRequestError(f"descriptors[{len(items)}].{error}") from None
-    return items
-
-
-def _convert_ids(rows: list[Row]) -> list[str]:
-    return [descriptor_id for (descriptor_id,) in rows]
+        raise InvalidRequestError(f"descriptors[{index}].{error}") from None
 
 
 def _is_data_frame(value: object) -> bool:

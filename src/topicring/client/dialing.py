@@ -1,11 +1,15 @@
 """Blocking connections to a name with several addresses, some of which may drop packets."""
 
 import contextlib
+import ipaddress
 import os
 import selectors
 import socket
 import struct
+import threading
 import time
+from concurrent.futures import Future
+from typing import Any
 
 # Between the starts of the attempts at consecutive addresses (RFC 8305).
 CONNECTION_ATTEMPT_DELAY = 0.25
@@ -13,13 +17,46 @@ CONNECTION_ATTEMPT_DELAY = 0.25
 # Neither allocates a file descriptor. Windows has no poll, and select fails above descriptor 1023.
 Selector = getattr(selectors, "PollSelector", selectors.SelectSelector)
 
+AddressInfo = tuple[Any, ...]  # An item of `socket.getaddrinfo`.
+
 _NO_LINGER = struct.pack("HH" if os.name == "nt" else "ii", 1, 0)
 
 
-def connect_socket(host: bytes, port: int, timeout: float) -> socket.socket:
+class Resolver:
+    """Gives `getaddrinfo` a deadline. The next attempt takes over a lookup that has timed out."""
+
+    def __init__(self) -> None:
+        self._lookups: dict[tuple[bytes, int], Future[list[AddressInfo]]] = {}
+
+    def resolve_name(self, host: bytes, port: int, deadline: float) -> list[AddressInfo]:
+        with contextlib.suppress(ValueError):
+            ipaddress.ip_address(host.decode())
+            return [*socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)]
+        lookup = self._lookups.get((host, port))
+        if lookup is None or (lookup.done() and lookup.exception()):
+            lookup = Future()
+            try:
+                threading.Thread(target=_run_lookup, args=(host, port, lookup), daemon=True).start()
+            except RuntimeError:  # At the thread limit, or during the interpreter's shutdown.
+                _run_lookup(host, port, lookup)
+            self._lookups[host, port] = lookup
+        try:
+            addresses = lookup.result(deadline - time.monotonic())
+        except TimeoutError:
+            raise TimeoutError("name resolution timed out") from None
+        self._lookups.pop((host, port), None)
+        return addresses.copy()
+
+
+def _run_lookup(host: bytes, port: int, lookup: Future[list[AddressInfo]]) -> None:
+    try:
+        lookup.set_result([*socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)])
+    except Exception as error:
+        lookup.set_exception(error)
+
+
+def connect_socket(addresses: list[AddressInfo], deadline: float) -> socket.socket:
     """Return the first connection that succeeds. Earlier attempts go on while later ones start."""
-    deadline = time.monotonic() + timeout
-    addresses = socket.getaddrinfo(host, port, type=socket.SOCK_STREAM)
     attempts: dict[int, socket.socket] = {}
     failure = OSError("the name has no address")
     try:

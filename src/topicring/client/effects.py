@@ -32,6 +32,7 @@ class HttpResponse(Struct, frozen=True):
     status: int
     body: bytes
     retry_after: str = ""
+    is_direct: bool = True  # The peer confirmed that no HTTP proxy forwarded the request.
 
 
 class TransportFailure(Struct, frozen=True):
@@ -41,3 +42,10 @@ class TransportFailure(Struct, frozen=True):
 
 Reply = HttpResponse | TransportFailure
 Procedure = Generator[HttpRequest | float, Reply | None, T]
+
+
+def check_picklable(ssl_context: object) -> None:
+    if ssl_context is not None:
+        raise TypeError(
+            "a client with an ssl_context cannot be pickled; create a client in each process"
+        )

@@ -43,6 +43,7 @@ def convert_vector(vector: Any) -> list[float]:
 def convert_descriptor(
     vector: Vector, source: str, metadata: Any = None, publisher: str | None = None
 ) -> RegisterRequest:
+    """Return a copy that shares no mutable value with the arguments."""
     values = convert_vector(vector)
     if type(source) is not str:  # The encoder would turn bytes into base64, which a peer accepts.
         validate_source(source)
@@ -50,7 +51,15 @@ def convert_descriptor(
         metadata = metadata.to_dict()
     if publisher is not None and type(publisher) is not str:
         validate_publisher(publisher)
-    return RegisterRequest(values, source, metadata, publisher)
+    try:
+        return RegisterRequest(values, source, copy_as_json(metadata), publisher)
+    except InvalidRequestError as error:
+        raise InvalidRequestError(f"metadata is invalid: {error}") from None
+
+
+def copy_as_json(value: object) -> Any:
+    """Return a value that `encode_body` encodes as it would encode `value` now."""
+    return None if value is None else msgspec.Raw(encode_body(value))
 
 
 def encode_body(request: object) -> bytes:

@@ -13,11 +13,11 @@ from topicring.client.encoding import (
     convert_descriptor,
     encode_body,
 )
-from topicring.client.retry import Call, Session
-from topicring.client.settlement import Item, record_unknown_write, settle_items
+from topicring.client.retry import Call, RunningWrite, Session
+from topicring.client.settlement import Item, send_attempts, settle_items, track_write
 from topicring.model import api
 from topicring.model.descriptor import parse_id, validate_publisher, validate_source
-from topicring.model.errors import OutcomeUnknownError, TopicringError
+from topicring.model.errors import TopicringError
 
 T = TypeVar("T")
 
@@ -61,11 +61,10 @@ def delete_descriptor(
 def _write_item(session: Session, call: Call, item: Item, attempts: Procedure[T]) -> Procedure[T]:
     if session.unknown_writes:
         yield from settle_items(session, call, [item])
-    try:
-        return (yield from attempts)
-    except (OutcomeUnknownError, GeneratorExit, KeyboardInterrupt):
-        record_unknown_write(session, call, [item])
-        raise
+    with track_write(session, call, RunningWrite([item])) as write:
+        result = yield from send_attempts(session, call, write, attempts)
+        write.items = []
+        return result
 
 
 def get_descriptor(

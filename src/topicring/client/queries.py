@@ -13,7 +13,7 @@ import msgspec
 from msgspec.structs import replace
 
 from topicring.client.effects import Procedure
-from topicring.client.encoding import Vector, convert_vector, encode_body
+from topicring.client.encoding import Vector, convert_vector, copy_as_json, encode_body
 from topicring.client.errors import PartialResultError, PartialResultWarning
 from topicring.client.retry import Call, Session, is_retryable
 from topicring.model import api
@@ -99,9 +99,13 @@ def query_many(
         vectors = vectors.to_numpy()
     if not isinstance(vectors, Iterable):
         raise InvalidRequestError(f"vectors must be a matrix, got {reprlib.repr(vectors)}")
-    rows, answers = enumerate(vectors), list[api.QueryResponse]()
-    while batch := list(itertools.islice(rows, batch_size)):
-        requests = {row: replace(template, vector=_convert_row(row, each)) for row, each in batch}
+    template = replace(template, filter=copy_as_json(template.filter))
+    # Each row is converted before the next is read, since an iterator may reuse its buffer.
+    rows = (
+        (row, replace(template, vector=_convert_row(row, each))) for row, each in enumerate(vectors)
+    )
+    answers: list[api.QueryResponse] = []
+    while requests := dict(itertools.islice(rows, batch_size)):
         answers += yield from _send_batch(session, requests, timeout)
     return answers
 

@@ -14,16 +14,20 @@ from topicring.client.peers import PeerSelector, is_confidential, normalize_url
 from topicring.model.api import (
     DEFAULT_READ_TIMEOUT,
     DEFAULT_WRITE_TIMEOUT,
+    DIRECT_CONNECTION,
     MAX_TIMEOUT,
     ErrorResponse,
     RegisterRequest,
 )
 from topicring.model.errors import (
+    ERROR_CODES,
     ForbiddenError,
     InsufficientStorageError,
     InvalidRequestError,
     OutcomeUnknownError,
     OverloadedError,
+    QuotaExceededError,
+    RequestExpiredError,
     TooLargeError,
     TopicringError,
     UnauthenticatedError,
@@ -45,6 +49,15 @@ MAX_BACKOFF = 2.0
 # By default, a client that has never reached a peer gives up after this many tries of each URL.
 FIRST_CONTACT_TRIES = 2
 
+# These depend on the time or on the peer, so another copy of the request may have been applied.
+_STATE_DEPENDENT_REFUSALS = (
+    InsufficientStorageError,
+    OverloadedError,
+    QuotaExceededError,
+    RequestExpiredError,
+    UnavailableError,
+)
+
 
 def is_retryable(error: TopicringError) -> bool:
     return isinstance(error, OverloadedError | UnavailableError | OutcomeUnknownError)
@@ -56,6 +69,13 @@ def merge_errors(earlier: TopicringError | None, latest: TopicringError) -> Topi
         earlier.__cause__ = latest
         return earlier
     return latest
+
+
+class RunningWrite(msgspec.Struct):
+    """What a call in progress may write. The call removes an item once it knows the outcome."""
+
+    items: list[RegisterRequest | str]
+    deleted_source: str | None = None
 
 
 class UnknownWrite(msgspec.Struct):
@@ -95,9 +115,17 @@ class Session:
         self.rng = random.SystemRandom()
         self.has_reached_peer = False
         self.unknown_writes: dict[str, UnknownWrite] = {}  # By idempotency key.
+        self.running_writes: dict[str, RunningWrite] = {}
+        self.next_cleanup_time = -math.inf
         if not isinstance(token, str | None):
             raise InvalidRequestError(f"token must be a string, got {type(token).__name__}")
         self._token = (token or "").strip()
+
+    def __reduce__(self) -> tuple[object, ...]:
+        """A copy in another process has only the settings."""
+        may_use_all_urls = self.write_urls == self.urls
+        settings = self._token, self.timeout, may_use_all_urls, self.clock, self.topic_space
+        return Session, (self.urls, *settings)
 
     def check_write_access(self) -> None:
         if not self._token:
@@ -114,7 +142,11 @@ class Session:
         self.check_write_access()
         if idempotency_key is None:
             idempotency_key = format_request_id(generate_request_id(time.time(), self.rng))
-        return {"Authorization": f"Bearer {self._token}", "Idempotency-Key": idempotency_key}
+        return {
+            "Authorization": f"Bearer {self._token}",
+            "Idempotency-Key": idempotency_key,
+            "Connection": DIRECT_CONNECTION,
+        }
 
 
 class Call:
@@ -145,6 +177,7 @@ class Call:
             raise InvalidRequestError(
                 f"timeout must be positive and finite seconds, got {timeout!r}"
             )
+        timeout = float(timeout)
         self._peer_timeout = min(max(peer_timeout, timeout / ATTEMPTS_PER_DEADLINE), MAX_TIMEOUT)
         self._attempt_timeout = self._peer_timeout + RESPONSE_MARGIN
         if len(self._urls) > 1:  # A silent peer must leave time to ask another.
@@ -156,10 +189,24 @@ class Call:
         self._retry_after = 0.0
         # Set once a whole attempt may have been written without a reply.
         self.unknown_outcome: OutcomeUnknownError | None = None
+        # Set once a refusal came from a proxy, or through one, which may have sent another copy.
+        self.has_unproven_refusal = False
+        self.is_direct = True  # Of the last response.
+        self._foreign_urls: set[str] = set()  # Those at which another server than a peer answers.
 
     @property
     def idempotency_key(self) -> str:
         return self._headers["Idempotency-Key"]
+
+    def renew_key(self) -> None:
+        """Make the next attempts a new write, with the same deadline and backoff."""
+        self._headers = self._headers | self._session.build_write_headers(None)
+        self.unknown_outcome, self.has_unproven_refusal = None, False
+
+    def record_refusal(self, error: TopicringError) -> None:
+        """Record an error of the last response, or of one of its items."""
+        if not self.is_direct and isinstance(error, _STATE_DEPENDENT_REFUSALS):
+            self.has_unproven_refusal = True
 
     def get_remaining_time(self) -> float:
         return max(self._deadline - self._session.clock(), 0.001)
@@ -183,9 +230,10 @@ class Call:
                 return result
             if isinstance(failure, OutcomeUnknownError):
                 self.unknown_outcome = failure
-            if is_retryable(failure):
+            if is_retryable(failure) or request.url in self._foreign_urls:
                 self.avoid_peer()
-                if (yield from self.wait_for_retry()):
+                has_peer_url = not self._foreign_urls.issuperset(self._urls)
+                if has_peer_url and (yield from self.wait_for_retry()):
                     continue
             raise merge_errors(self.unknown_outcome, failure)
 
@@ -228,6 +276,8 @@ class Call:
         lost_reply_type = OutcomeUnknownError if self._is_write else UnavailableError
         if isinstance(reply, TransportFailure):
             raise lost_reply_type(f"no response from {url}: {_describe_exception(reply.error)}")
+        self.is_direct = reply.is_direct
+        self._foreign_urls.discard(url)
         if reply.retry_after.isdecimal():
             self._retry_after = float(reply.retry_after)
         try:
@@ -235,24 +285,31 @@ class Call:
                 return msgspec.json.decode(reply.body, type=response_type)
             detail = msgspec.json.decode(reply.body, type=ErrorResponse).error
         except (msgspec.DecodeError, UnicodeDecodeError):
-            raise _classify_foreign_response(url, reply, lost_reply_type) from None
+            raise self._classify_foreign_response(url, reply, lost_reply_type) from None
+        if detail.code not in ERROR_CODES:  # API gateways use the same JSON structure.
+            raise self._classify_foreign_response(url, reply, lost_reply_type)
         error = build_error(detail.code, detail.message)
         is_refusal = is_retryable(error) or isinstance(error, InsufficientStorageError)
         if reply.status >= 500 and not is_refusal:
             raise lost_reply_type(f"{url} failed: {error}")
+        self.record_refusal(error)
         raise error
+
+    def _classify_foreign_response(
+        self, url: str, response: HttpResponse, lost_reply_type: type[TopicringError]
+    ) -> TopicringError:
+        """No peer wrote `response`. A proxy may send any status after it has forwarded a write."""
+        message = f"unexpected response from {url}: HTTP {response.status}, {response.body[:200]!r}"
+        for error_type in (OverloadedError, TooLargeError):
+            if response.status == error_type.http_status:
+                self.has_unproven_refusal = True
+                return error_type(message)
+        if 300 <= response.status < 500:
+            self._foreign_urls.add(url)
+            if not self._is_write:
+                return TopicringError(message)
+        return lost_reply_type(message)
 
 
 def _describe_exception(error: Exception) -> str:
     return str(error) or type(error).__name__
-
-
-def _classify_foreign_response(
-    url: str, response: HttpResponse, lost_reply_type: type[TopicringError]
-) -> TopicringError:
-    """Classify a response that no peer wrote. A proxy may send a 5xx after it forwarded a write."""
-    message = f"unexpected response from {url}: HTTP {response.status}, {response.body[:200]!r}"
-    for error_type in (OverloadedError, TooLargeError):
-        if response.status == error_type.http_status:
-            return error_type(message)
-    return TopicringError(message) if 300 <= response.status < 500 else lost_reply_type(message)

@@ -1,5 +1,6 @@
 """Keeps a write with an unknown outcome from undoing a later write of the same client.
 
+A write counts as such from before its first byte is sent until a peer has proved its outcome.
 A copy of such a write may still wait in a proxy or in the network. Before the client writes one of
 its descriptors again, it cancels the earlier idempotency key for that descriptor. Only a peer can
 compute a descriptor's id, so registrations are compared by the ids that a peer returns. Writes to
@@ -7,13 +8,14 @@ other descriptors never depend on the range of the unknown one.
 """
 
 import contextlib
+import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, TypeVar
 from urllib.parse import urlencode
 
 from topicring.client.effects import Procedure
 from topicring.client.encoding import encode_body
-from topicring.client.retry import Call, Session, UnknownWrite, is_retryable
+from topicring.client.retry import Call, RunningWrite, Session, UnknownWrite, is_retryable
 from topicring.model import api
 from topicring.model.descriptor import parse_id
 from topicring.model.errors import (
@@ -28,20 +30,78 @@ from topicring.model.errors import (
 T = TypeVar("T")
 Item = api.RegisterRequest | str  # A row to register, or an id to delete.
 
-# Bounds the memory and the extra requests. Linux retransmits a segment for about this long.
+# An older write is cancelled whole, which ends its cost in memory and in extra requests.
 RETENTION = 900.0
+CLEANUP_TIMEOUT = 1.0
+CLEANUP_RETRY_INTERVAL = 60.0
+# How long `settle_writes` lets the calls of other threads or tasks run before it cancels them.
+RUNNING_WRITE_TIMEOUT = 1.0
+RUNNING_WRITE_POLL_INTERVAL = 0.01
 MAX_ITEMS_PER_REQUEST = 5_000
 
+# A peer's message for an invalid row. A stalled upload has the same code, but proves nothing.
+_INVALID_ROW_PATTERN = re.compile(r"row \d+: |descriptors\[\d+\]|publisher must ")
 
-def record_unknown_write(session: Session, call: Call, items: Iterable[Item]) -> None:
+
+@contextlib.contextmanager
+def track_write(session: Session, call: Call, write: RunningWrite) -> Iterator[RunningWrite]:
+    """Enclose the attempts of `call`. The items that `write` has at the end stay unknown."""
+    key = call.idempotency_key
+    session.running_writes[key] = write
+    try:
+        yield write
+    finally:
+        record_unknown_write(session, key)
+
+
+def record_unknown_write(session: Session, key: str) -> None:
+    """Stop waiting for the outcome of the running write with this idempotency key."""
+    if (running := session.running_writes.get(key)) and running.items:
+        write = _describe_write(session, running.items)
+        write.deleted_source = running.deleted_source
+        if write.rows or write.ids:
+            session.unknown_writes.setdefault(key, write)
+    session.running_writes.pop(key, None)  # Last, so that another thread always finds the write.
+
+
+def send_attempts(
+    session: Session, call: Call, write: RunningWrite, attempts: Procedure[T]
+) -> Procedure[T]:
+    """Run `attempts`. Raise a refusal, and clear `write`, only if nothing was written."""
+    try:
+        return (yield from attempts)
+    except OutcomeUnknownError:
+        raise
+    except TopicringError as error:
+        if not (yield from confirm_refusal(session, call, write.items)):
+            raise describe_unproven_refusal(error) from error
+        write.items = []
+        raise
+
+
+def confirm_refusal(session: Session, call: Call, items: Iterable[Item]) -> Procedure[bool]:
+    """Return whether no copy of the refused `call` has written `items`, and none ever will."""
+    if not call.has_unproven_refusal:
+        return True
     write = _describe_write(session, items)
-    if write.rows or write.ids:
-        session.unknown_writes[call.idempotency_key] = write
+    try:
+        yield from _compute_ids(session, call, [write])
+        key, ids = call.idempotency_key, write.ids.copy()
+        return (yield from _cancel_ids(session, call, key, write, ids))
+    except TopicringError:
+        return False
+
+
+def describe_unproven_refusal(error: object) -> OutcomeUnknownError:
+    return OutcomeUnknownError(
+        f"the write was refused, but a proxy may have delivered another copy of it: {error}"
+    )
 
 
 def settle_items(session: Session, call: Call, items: Iterable[Item]) -> Procedure[None]:
     """Cancel the unknown writes to `items`, within the deadline of the `call` that writes them."""
-    if not (writes := _get_retained_writes(session)):
+    yield from _cancel_old_writes(session, call)
+    if not (writes := session.unknown_writes.copy()):
         return
     later = _describe_write(session, items)
     with _refuse_on_failure():
@@ -55,7 +115,7 @@ def settle_items(session: Session, call: Call, items: Iterable[Item]) -> Procedu
 def settle_source(session: Session, call: Call, source: str) -> Procedure[None]:
     """Cancel the unknown registrations of `source`, and the unknown deletions by it."""
     with _refuse_on_failure():
-        for key, write in _get_retained_writes(session).items():
+        for key, write in session.unknown_writes.copy().items():
             # The guard key of an earlier deletion keeps it from deleting what this one keeps.
             if source in write.registered_sources or source == write.deleted_source:
                 yield from _compute_ids(session, call, [write])
@@ -75,23 +135,49 @@ def _refuse_on_failure() -> Iterator[None]:
 
 
 def settle_writes(session: Session, timeout: float | None) -> Procedure[None]:
-    if not (writes := _get_retained_writes(session)):
+    running_keys = set(session.running_writes.copy())
+    if not (running_keys or session.unknown_writes):
         return
     call = Call(session, timeout, is_write=True)
+    deadline = session.clock() + min(RUNNING_WRITE_TIMEOUT, call.get_remaining_time() / 4)
+    while not running_keys.isdisjoint(session.running_writes.copy()) and session.clock() < deadline:
+        yield RUNNING_WRITE_POLL_INTERVAL
+    for key in running_keys:
+        record_unknown_write(session, key)
     try:
-        yield from _compute_ids(session, call, list(writes.values()))
-        for key, write in writes.items():
-            yield from _cancel_write(session, call, key, write, write.ids.copy())
-            if write.deleted_source is not None:
-                # Its guard key is taken now, so it can delete only what it has listed already.
-                write.ids.update((yield from _list_ids(session, call, write.deleted_source)))
-                write.deleted_source = None
-                yield from _cancel_write(session, call, key, write, write.ids.copy())
+        yield from _cancel_whole_writes(session, call, session.unknown_writes.copy())
     except TopicringError as error:
         raise OutcomeUnknownError(
             f"{len(session.unknown_writes)} request(s) could not be cancelled, and may still take "
             f"effect: {error}"
         ) from error
+
+
+def _cancel_whole_writes(
+    session: Session, call: Call, writes: dict[str, UnknownWrite]
+) -> Procedure[None]:
+    yield from _compute_ids(session, call, list(writes.values()))
+    for key, write in writes.items():
+        yield from _cancel_write(session, call, key, write, write.ids.copy())
+        if write.deleted_source is not None:
+            # Its guard key is taken now, so it can delete only what it has listed already.
+            write.ids.update((yield from _list_ids(session, call, write.deleted_source)))
+            write.deleted_source = None
+            yield from _cancel_write(session, call, key, write, write.ids.copy())
+
+
+def _cancel_old_writes(session: Session, parent: Call) -> Procedure[None]:
+    """A failure keeps the writes, and does not fail `parent`, which may need other ranges."""
+    now = session.clock()
+    if not session.unknown_writes or now < session.next_cleanup_time:
+        return
+    session.next_cleanup_time = now + CLEANUP_RETRY_INTERVAL
+    call = Call(session, min(CLEANUP_TIMEOUT, parent.get_remaining_time() / 4), is_write=True)
+    with contextlib.suppress(TopicringError):
+        for key, write in session.unknown_writes.copy().items():
+            if now - write.recorded_at > RETENTION:
+                write.recorded_at = now  # If this fails, the next cleanup starts with another.
+                yield from _cancel_whole_writes(session, call, {key: write})
 
 
 def _describe_write(session: Session, items: Iterable[Item]) -> UnknownWrite:
@@ -120,13 +206,6 @@ def _list_ids(session: Session, parent: Call, source: str) -> Procedure[list[str
     return ids
 
 
-def _get_retained_writes(session: Session) -> dict[str, UnknownWrite]:
-    for key, write in session.unknown_writes.copy().items():
-        if session.clock() - write.recorded_at > RETENTION:
-            session.unknown_writes.pop(key, None)
-    return session.unknown_writes.copy()
-
-
 def _compute_ids(session: Session, parent: Call, writes: list[UnknownWrite]) -> Procedure[None]:
     """Replace the `rows` of each write by their `ids`."""
 
@@ -139,7 +218,9 @@ def _compute_ids(session: Session, parent: Call, writes: list[UnknownWrite]) -> 
     owned_rows = [(write, row) for write in writes for row in write.rows]
     try:
         ids = yield from _post_in_parts(post_rows, [row for _, row in owned_rows])
-    except (InvalidRequestError, TooLargeError):
+    except (InvalidRequestError, TooLargeError) as error:
+        if not _INVALID_ROW_PATTERN.match(str(error)):
+            raise
         if len(writes) > 1:
             yield from _compute_ids(session, parent, writes[: len(writes) // 2])
             yield from _compute_ids(session, parent, writes[len(writes) // 2 :])
@@ -154,24 +235,38 @@ def _compute_ids(session: Session, parent: Call, writes: list[UnknownWrite]) -> 
 def _cancel_write(
     session: Session, parent: Call, key: str, write: UnknownWrite, ids: set[str]
 ) -> Procedure[None]:
-    def post_ids(part: Sequence[str]) -> Procedure[list[None]]:
+    yield from _cancel_ids(session, parent, key, write, ids)
+    if not write.ids and write.deleted_source is None:
+        session.unknown_writes.pop(key, None)
+
+
+def _cancel_ids(
+    session: Session, parent: Call, key: str, write: UnknownWrite, ids: set[str]
+) -> Procedure[bool]:
+    """Remove `ids` from `write`. Return whether it is known to have changed none of them."""
+
+    def post_ids(part: Sequence[str]) -> Procedure[list[api.BatchResult]]:
+        successes: list[api.BatchResult] = []
         call = Call(session, parent.get_remaining_time(), is_write=True, idempotency_key=key)
         while True:
             body = encode_body(api.BatchDeleteRequest(list(part)))
             path = "/v1/descriptors/cancel"
             results = (yield from call.send_request("POST", path, body, api.BatchResponse)).results
-            write.ids.difference_update([result.id for result in results if not result.error])
+            if [result.id for result in results] != list(part):
+                raise TopicringError(f"the response does not match the {len(part)} cancelled ids")
+            successes += [result for result in results if not result.error]
+            write.ids.difference_update([result.id for result in successes])
             failures = {result.id: result.error for result in results if result.error}
             if not failures:
-                return []
+                return successes
+            call.avoid_peer()  # It may be this peer that is partitioned, rather than the range.
             part = list(failures)
             error = build_error(failures[part[0]].code, failures[part[0]].message)
             if not (is_retryable(error) and (yield from call.wait_for_retry())):
                 raise error
 
-    yield from _post_in_parts(post_ids, sorted(ids))
-    if not write.ids and write.deleted_source is None:
-        session.unknown_writes.pop(key, None)
+    results = yield from _post_in_parts(post_ids, sorted(ids))
+    return all(result.prevented for result in results)
 
 
 def _post_in_parts(

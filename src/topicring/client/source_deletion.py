@@ -4,12 +4,13 @@ from urllib.parse import urlencode
 
 from topicring.client.effects import Procedure
 from topicring.client.errors import PartialDeletionError
-from topicring.client.retry import Call, Session, UnknownWrite
-from topicring.client.settlement import record_unknown_write, settle_source
+from topicring.client.retry import URLS_PER_ROUND, Call, RunningWrite, Session
+from topicring.client.settlement import send_attempts, settle_source, track_write
 from topicring.model import api
 from topicring.model.descriptor import parse_id, validate_publisher, validate_source
 from topicring.model.errors import (
     InvalidRequestError,
+    NotFoundError,
     OutcomeUnknownError,
     TopicringError,
     build_error,
@@ -33,6 +34,7 @@ def delete_source(
     yield from settle_source(session, call, source)
     deleted: list[str] = []
     partial_error: PartialDeletionError | None = None
+    untried_url_count = min(len(session.write_urls), URLS_PER_ROUND)
     while True:
         try:
             response = yield from _send_deletion(session, call, target, source, kept_key)
@@ -41,6 +43,8 @@ def delete_source(
                 raise
             if isinstance(error, OutcomeUnknownError):
                 raise OutcomeUnknownError(f"{len(deleted)} deleted, and then {error}") from error
+            if isinstance(error, NotFoundError) and not (deleted or partial_error.unknown):
+                raise  # An overlapping update has replaced `keep`.
             raise partial_error from error
         deleted += [result.id for result in response.results if result.deleted]
         if not response.partial:
@@ -53,9 +57,8 @@ def delete_source(
         unknown = {
             key: error
             for key, error in errors.items()
-            if call.unknown_outcome or isinstance(error, OutcomeUnknownError)
+            if call.unknown_outcome or not call.is_direct or isinstance(error, OutcomeUnknownError)
         }
-        record_unknown_write(session, call, unknown)
         refused = {key: error for key, error in errors.items() if key not in unknown}
         if partial_error is not None:
             earlier = partial_error.unknown
@@ -65,19 +68,27 @@ def delete_source(
         # One request deletes from one listing of limited length, so the rest needs a new key.
         has_progress = any(result.deleted for result in response.results)
         is_repeat = any(isinstance(error, InvalidRequestError) for error in errors.values())
-        if not ((has_progress or is_repeat) and (yield from call.wait_for_retry())):
+        if not (has_progress or is_repeat):
+            call.avoid_peer()  # It may be this peer that is partitioned, rather than the ranges.
+            untried_url_count -= 1
+        if not (untried_url_count and (yield from call.wait_for_retry())):
             raise partial_error
-        call = Call(session, call.get_remaining_time(), is_write=True)
+        call.renew_key()
 
 
 def _send_deletion(
     session: Session, call: Call, target: str, source: str, kept_key: bytes | None
 ) -> Procedure[api.SourceDeletionResponse]:
-    try:
-        return (yield from call.send_request("DELETE", target, None, api.SourceDeletionResponse))
-    except (OutcomeUnknownError, GeneratorExit, KeyboardInterrupt):
-        guard_key = compute_guard_key(parse_request_id(call.idempotency_key), kept_key)
-        session.unknown_writes[call.idempotency_key] = UnknownWrite(
-            session.clock(), [], {guard_key.hex()}, deleted_source=source
-        )
-        raise
+    guard_key = compute_guard_key(parse_request_id(call.idempotency_key), kept_key)
+    attempts = call.send_request("DELETE", target, None, api.SourceDeletionResponse)
+    with track_write(session, call, RunningWrite([guard_key.hex()], source)) as write:
+        response = yield from send_attempts(session, call, write, attempts)
+        # A response covers only its own listing, not that of another copy.
+        if not call.unknown_outcome and (call.is_direct or not response.partial):
+            write.items = [
+                result.id
+                for result in response.results
+                if result.error and result.error.code == OutcomeUnknownError.code
+            ]
+            write.deleted_source = None
+        return response

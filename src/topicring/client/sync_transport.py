@@ -9,14 +9,16 @@ import threading
 import time
 from urllib.parse import urlsplit
 
-from topicring.client.dialing import Selector, abort_socket, connect_socket
+from topicring.client.dialing import Resolver, Selector, abort_socket, connect_socket
 from topicring.client.effects import (
     CONNECT_TIMEOUT,
     HttpRequest,
     HttpResponse,
     Reply,
     TransportFailure,
+    check_picklable,
 )
+from topicring.model.api import DIRECT_HEADER
 
 MAX_IDLE_CONNECTIONS = 32
 
@@ -32,6 +34,7 @@ class _Pool:
         self.process_id = os.getpid()
         self.lock = threading.Lock()
         self.idle: list[tuple[str, http.client.HTTPConnection]] = []  # By URL, oldest first.
+        self.resolver = Resolver()
 
     def close_connections(self) -> None:
         with contextlib.suppress(IndexError):
@@ -43,8 +46,12 @@ class SyncTransport:
     """Thread-safe: a connection belongs to one request at a time."""
 
     def __init__(self, ssl_context: ssl.SSLContext | None) -> None:
-        self._ssl_context = ssl_context
+        self._ssl_context = self._active_context = ssl_context
         self._pool = _Pool()
+
+    def __reduce__(self) -> tuple[object, ...]:
+        check_picklable(self._ssl_context)
+        return SyncTransport, (None,)
 
     def send_request(self, request: HttpRequest) -> Reply:
         deadline = time.monotonic() + request.timeout
@@ -83,7 +90,7 @@ class SyncTransport:
     def _open_connection(self, request: HttpRequest) -> http.client.HTTPConnection:
         parts = urlsplit(request.url)
         if parts.scheme == "https":
-            context = self._ssl_context = self._ssl_context or ssl.create_default_context()
+            context = self._active_context = self._active_context or ssl.create_default_context()
             connection: http.client.HTTPConnection = http.client.HTTPSConnection(
                 parts.netloc, context=context
             )
@@ -91,7 +98,9 @@ class SyncTransport:
             context, connection = None, http.client.HTTPConnection(parts.netloc)
         # As text, it would import the IDNA codec, whose import lock a fork could inherit.
         host = connection.host.encode("ascii")
-        connected = connect_socket(host, connection.port, min(request.timeout, CONNECT_TIMEOUT))
+        deadline = time.monotonic() + min(request.timeout, CONNECT_TIMEOUT)
+        addresses = self._pool.resolver.resolve_name(host, connection.port, deadline)
+        connected = connect_socket(addresses, deadline)
         connection.sock = (
             context.wrap_socket(connected, server_hostname=host) if context else connected
         )
@@ -151,6 +160,6 @@ def _exchange_messages(
             chunks.append(response.read1(1 << 20))
         if response.length:
             raise http.client.IncompleteRead(b"".join(chunks), response.length)
-        return HttpResponse(
-            response.status, b"".join(chunks), response.getheader("Retry-After", "")
-        )
+        retry_after = response.getheader("Retry-After", "")
+        is_direct = DIRECT_HEADER in response.headers
+        return HttpResponse(response.status, b"".join(chunks), retry_after, is_direct)

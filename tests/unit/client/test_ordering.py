@@ -1,6 +1,7 @@
 """The order of one client's writes, and the outcomes that it reports, over real sockets."""
 
 import asyncio
+import json
 import multiprocessing
 import socket
 import warnings
@@ -10,13 +11,14 @@ import pytest
 
 import topicring
 from tests.unit.client.test_clients import client, client_type
-from tests.unit.client.test_retry import ScriptedShell, create_batch_response
+from tests.unit.client.test_retry import ScriptedShell, create_batch_response, create_error
 from tests.unit.http.fake_peer import create_intervals
 from tests.unit.transport.test_sockets import build_address_infos, drop_connections
 from topicring import AsyncClient, Client
 from topicring.client import async_transport
 from topicring.client.effects import HttpResponse
 from topicring.client.ordering import BatchIdentity
+from topicring.client.sync_transport import SyncTransport
 from topicring.model.api import RegisterRequest
 from topicring.server.http.server import HttpServer
 
@@ -55,8 +57,27 @@ def test_only_batches_that_may_share_a_descriptor_wait(vector, source, expected)
     )
 
 
-def test_batch_that_a_proxy_refuses_is_split_in_order():
-    refusal = HttpResponse(413, b"<html>Request Entity Too Large</html>")
+def test_batch_that_a_proxy_refuses_is_cancelled_and_split_in_order(server, monkeypatch):
+    send_request, batches = SyncTransport.send_request, []
+
+    def limit_batch_size(self, request):
+        if request.target.startswith("/v1/descriptors/batch"):
+            batches.append(
+                "".join(row["source"] for row in json.loads(request.body)["descriptors"])
+            )
+        if request.body.count(b"source") > 2:
+            return HttpResponse(413, b"<html>Request Entity Too Large</html>")
+        return send_request(self, request)
+
+    monkeypatch.setattr(SyncTransport, "send_request", limit_batch_size)
+    with Client(server.url, server.token) as client:
+        ids = client.register_many(np.ones((8, 3)), list("01234567"), batch_size=4, concurrency=1)
+    assert batches == ["0123", "01", "23", "45", "67"]
+    assert {key for _, key in server.coordinator.cancelled} == set(ids[:4])
+
+
+def test_batch_that_a_peer_refuses_is_split_in_order():
+    refusal = create_error(topicring.TooLargeError)
     shell = ScriptedShell(refusal, create_batch_response(None, None))
     assert len(shell.register_rows(8, batch_size=4)) == 8
     bodies = [request.body for request in shell.requests]

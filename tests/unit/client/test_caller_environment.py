@@ -1,0 +1,75 @@
+"""The clients with callers that reuse buffers, use worker processes or have slow DNS."""
+
+import pickle
+import socket
+import ssl
+import threading
+
+import numpy as np
+import pytest
+
+import topicring
+from tests.unit.client.test_clients import client, client_type
+from topicring import AsyncClient, Client
+
+__all__ = ["client", "client_type"]
+
+
+def generate_reused_vectors():
+    buffer = np.zeros(3)
+    for buffer[0] in range(3):
+        yield buffer
+
+
+def generate_reused_metadata():
+    metadata = {"rows": [0]}
+    for metadata["rows"][0] in range(3):
+        yield metadata
+
+
+def test_rows_are_copied_as_they_are_read(client):
+    ids = client.register_many(generate_reused_vectors(), list("abc"), generate_reused_metadata())
+    rows = [(row.vector[0], row.metadata) for row in map(client.get, ids)]
+    assert rows == [(index, {"rows": [index]}) for index in range(3)]
+
+
+def test_query_vectors_are_copied_as_they_are_read(client):
+    client.register([0, 0, 0], "s")
+    answers = client.query_many(generate_reused_vectors())
+    assert [answer.results[0].distance for answer in answers] == [0, 1, 2]
+
+
+def test_pickled_client_keeps_its_settings(server):
+    with Client(server.url, server.token) as client:
+        expected = client.register([1, 2, 3], "s")
+        with pickle.loads(pickle.dumps(client)) as copy:
+            assert copy.register([1, 2, 3], "s") == expected
+    copy = pickle.loads(pickle.dumps(Client("http://a.test", "token")))
+    with pytest.raises(topicring.ForbiddenError, match="allow_insecure_token"):
+        copy.register([1, 2, 3], "s")
+
+
+@pytest.mark.parametrize("client_class", [Client, AsyncClient])
+def test_client_with_an_ssl_context_cannot_be_pickled(client_class):
+    with pytest.raises(TypeError, match="create a client in each process"):
+        pickle.dumps(client_class("https://a.test", ssl_context=ssl.create_default_context()))
+
+
+def test_slow_name_resolution_fails_over_and_is_resumed(server, monkeypatch):
+    may_resolve, get_addresses, lookups = threading.Event(), socket.getaddrinfo, []
+
+    def resolve_slowly(host, port, **options):
+        if host == b"slow.test":
+            lookups.append(may_resolve.wait(10))
+        return get_addresses("127.0.0.1", port, **options)
+
+    monkeypatch.setattr(socket, "getaddrinfo", resolve_slowly)
+    slow_url = f"http://slow.test:{server.port}"
+    with Client([slow_url, server.url]) as client, Client(slow_url) as slow_client:
+        assert client.get_status(timeout=3).name == "peer-0"
+        with pytest.raises(topicring.UnavailableError, match="name resolution timed out"):
+            slow_client.get_status(timeout=0.05)
+        assert lookups == []
+        may_resolve.set()
+        assert slow_client.get_status().name == "peer-0"
+    assert len(lookups) <= 2
