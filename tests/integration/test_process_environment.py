@@ -117,3 +117,18 @@ def test_pid_1_obeys_sigterm_while_the_kernels_compile(start_process, tmp_path):
     [child] = psutil.Process(process.pid).children()
     child.terminate()
     assert (process.stderr.read(), process.wait(TIMEOUT)) == (b"", 0)
+
+
+def test_peer_exits_with_the_reason_if_a_background_task_fails(peer):
+    script = (
+        "from topicring.cli.main import main\n"
+        "from topicring.gossip.gossip import Gossip\n"
+        "async def run_rounds(_): raise MemoryError('injected')\n"
+        "Gossip._run_rounds = run_rounds; main()"
+    )
+    arguments = peer.command[peer.command.index("serve") :]
+    result = subprocess.run(
+        [sys.executable, "-c", script, *arguments], capture_output=True, text=True, timeout=TIMEOUT
+    )
+    assert result.returncode == 1
+    assert "the task run_rounds failed: MemoryError('injected')" in result.stderr

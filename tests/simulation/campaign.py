@@ -10,9 +10,6 @@ from concurrent.futures import ProcessPoolExecutor
 
 import click
 
-# A worker's memory grows by about 25 MB for each run, so workers are replaced.
-_CASES_PER_WORKER = 40
-
 
 def run_campaign(run, cases, job_count, replay_options):
     """Call `run(case)`, which returns a `Report`, for all `cases`. Then raise if any failed."""
@@ -53,7 +50,5 @@ def _map_cases(run_case, cases, job_count):
     if job_count == 1:
         yield from map(run_case, cases)
         return
-    batch_size = job_count * _CASES_PER_WORKER
-    for start in range(0, len(cases), batch_size):
-        with ProcessPoolExecutor(job_count, multiprocessing.get_context("fork")) as executor:
-            yield from executor.map(run_case, cases[start : start + batch_size])
+    with ProcessPoolExecutor(job_count, multiprocessing.get_context("fork")) as executor:
+        yield from executor.map(run_case, cases)

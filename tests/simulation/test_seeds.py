@@ -1,9 +1,11 @@
 """A few short simulations of the whole peer. `python -m tests.simulation` runs more."""
 
+import gc
 import os
 import re
 import subprocess
 import sys
+import weakref
 from pathlib import Path
 
 import pytest
@@ -11,6 +13,7 @@ import pytest
 from tests.simulation.faults import DEFAULT_FAULTS
 from tests.simulation.run import run_scenario
 from tests.simulation.scenario import generate_scenario
+from topicring.transport.calls import Call
 
 
 def test_ring_without_faults_splits_and_answers_every_query_in_full():
@@ -47,3 +50,16 @@ def get_replay_digest(hash_seed, *options):
 
 def test_replay_depends_on_neither_the_hash_seed_nor_logging():
     assert get_replay_digest("1") == get_replay_digest("2", "--log")
+
+
+def test_cycle_through_a_pending_call_is_collected():
+    """A killed process leaves such cycles, and each would keep its whole run in memory."""
+
+    def handle_reply(argument, result):
+        pass
+
+    handle_reply.pending_call = Call(None, 0.0, handle_reply, None)
+    reference = weakref.ref(handle_reply)
+    del handle_reply
+    gc.collect()
+    assert reference() is None

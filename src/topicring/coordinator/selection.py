@@ -170,7 +170,7 @@ class BatchSearch:
         ]
         self._unfinished = self._searches
         self._fanouts: list[Fanout[SelectRequest, SelectReply]] = []
-        self._tasks = TaskSet()
+        self._tasks = TaskSet(is_critical=False)
         self._finished_targets: list[_Target] = []
         self._changed = Signal()
         self._received_bytes = self._slice_cost = 0

@@ -23,7 +23,7 @@ class Compactor:
     def __init__(self, runtime: Runtime, get_table: Callable[[], DescriptorTable]) -> None:
         self._runtime = runtime
         self._get_table = get_table  # A snapshot replaces the table.
-        self._tasks = TaskSet()
+        self._tasks = TaskSet(is_critical=False)
         self._is_running = self._is_indexing = False
         self._has_failed = False  # The retry waits for the next `check_idle_table`.
         self._row_count = 0

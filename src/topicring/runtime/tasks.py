@@ -29,9 +29,14 @@ async def cancel_tasks(tasks: Iterable[asyncio.Future[Any]]) -> None:
 
 
 class TaskSet:
-    """The background tasks of one component. A failure goes to the loop's exception handler."""
+    """The background tasks of one component. A failure goes to the loop's exception handler.
 
-    def __init__(self) -> None:
+    A peer exits if a critical task fails, because nothing else would do its work. Tasks are not
+    critical if each serves one request, or if their owner starts them again.
+    """
+
+    def __init__(self, *, is_critical: bool = True) -> None:
+        self._is_critical = is_critical
         # A dict, because the iteration order of a set would break seeded replay.
         self._tasks: dict[asyncio.Task[Any], None] = {}
 
@@ -48,7 +53,12 @@ class TaskSet:
         del self._tasks[task]
         if not task.cancelled() and (error := task.exception()) is not None:
             task.get_loop().call_exception_handler(
-                {"message": "background task failed", "exception": error, "task": task}
+                {
+                    "message": f"the task {getattr(task.get_coro(), '__qualname__', '')} failed",
+                    "exception": error,
+                    "task": task,
+                    "is_critical": self._is_critical,
+                }
             )
 
 

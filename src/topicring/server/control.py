@@ -71,7 +71,7 @@ class ControlServer:
         self._data_directory = data_directory
         self._handlers = handlers
         self._cancellable_commands = cancellable_commands
-        self._tasks = TaskSet()
+        self._tasks = TaskSet(is_critical=False)
         self._server: asyncio.Server | None = None
 
     async def start(self) -> None:

@@ -68,6 +68,7 @@ class _PeerProcess:
         self._settings = settings
         self._credentials = credentials
         self._stop_requested = asyncio.Event()
+        self._fatal_error: TopicringError | None = None
         self._peer_contexts = contexts = PeerContexts(
             credentials, settings.credentials_path, settings.data_directory
         )
@@ -85,6 +86,7 @@ class _PeerProcess:
 
     async def serve_until_stopped(self) -> None:
         loop = asyncio.get_running_loop()
+        loop.set_exception_handler(self._handle_exception)
         async with AsyncExitStack() as cleanup:
             peer = await self._start_components(cleanup)
             for number in STOP_SIGNALS:
@@ -97,14 +99,25 @@ class _PeerProcess:
             tasks.spawn(log_stalls())
             for context in self._tls_contexts.values():
                 tasks.spawn(context.monitor_expiry())
-            failure = tasks.spawn(peer.wait_for_fatal_error())
-            failure.add_done_callback(lambda _: self._stop_requested.set())
+            tasks.spawn(self._forward_fatal_error(peer))
             await self._stop_requested.wait()
             _start_exit_timer()
-            if failure.done():
-                raise failure.result()
+            if self._fatal_error:
+                raise self._fatal_error
             logger.info("stopping")
         logger.info("stopped")
+
+    async def _forward_fatal_error(self, peer: Peer) -> None:
+        self._stop_with_error(await peer.wait_for_fatal_error())
+
+    def _handle_exception(self, loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
+        if context.get("is_critical"):
+            self._stop_with_error(TopicringError(f"{context['message']}: {context['exception']!r}"))
+        loop.default_exception_handler(context)
+
+    def _stop_with_error(self, error: TopicringError) -> None:
+        self._fatal_error = self._fatal_error or error
+        self._stop_requested.set()
 
     async def _start_components(self, cleanup: AsyncExitStack) -> Peer:
         settings = self._settings
@@ -233,7 +246,10 @@ def _start_exit_timer() -> None:
 
     timer = threading.Timer(STOP_TIMEOUT, exit_process)
     timer.daemon = True
-    timer.start()
+    try:
+        timer.start()
+    except RuntimeError:  # At the thread limit, the signal's default action ends the process.
+        signal.alarm(int(STOP_TIMEOUT))
 
 
 async def _start_listener(start: Callable[[], Awaitable[None]], description: str) -> None:

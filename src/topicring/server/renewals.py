@@ -78,7 +78,10 @@ class RenewalService:
         return True
 
     def _merge_updates(self, items: list[bytes]) -> list[bytes]:
-        self._contexts.add_root_updates(item.decode(errors="replace") for item in items)
+        try:
+            self._contexts.add_root_updates(item.decode(errors="replace") for item in items)
+        except OSError as error:  # Such as EMFILE. A later gossip round offers them again.
+            logger.warning("cannot apply the received root updates: %s", error)
         return [update.encode() for update in self._contexts.credentials.root_updates]
 
     def _apply_credentials(self) -> None:

@@ -25,7 +25,7 @@ class CallOwner(Protocol):
     def start_probe(self) -> None: ...
 
 
-class Call(msgspec.Struct, gc=False):
+class Call(msgspec.Struct):
     """Ends with one call of `callback(argument, result)`; the result is a reply or an error."""
 
     method: Method[Any, Any]

@@ -37,7 +37,7 @@ class Listener:
         self._max_opening_count = limit_connection_count(
             MAX_OPENING_CONNECTIONS, OPENING_DESCRIPTOR_SHARE
         )
-        self._tasks = TaskSet()
+        self._tasks = TaskSet(is_critical=False)
 
     async def start(self, host: str, port: int) -> int:
         """Listen, and return the bound port."""

@@ -83,7 +83,7 @@ class HttpServer:
         ]
         self._router = Router(self._operations)
         self._clients = ClientResolver(trusted_proxies)
-        self._tasks = TaskSet()
+        self._tasks = TaskSet(is_critical=False)
         self._listener: Listener | None = None
 
     async def start(self) -> None:
