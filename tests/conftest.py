@@ -1,5 +1,6 @@
 import os
 
+import pytest
 from hypothesis import settings
 
 # As in the commands. On a busy machine, more threads make a fit take 15 times the CPU.
@@ -7,6 +8,11 @@ os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
 
 settings.register_profile("seeded", derandomize=True, deadline=None, database=None)
 settings.load_profile("seeded")
+
+
+@pytest.fixture(autouse=True, scope="session")
+def isolate_state_directory(tmp_path_factory):
+    os.environ["XDG_STATE_HOME"] = str(tmp_path_factory.mktemp("state"))
 
 
 def pytest_addoption(parser):

@@ -2,7 +2,6 @@
 
 import contextlib
 import gzip
-import signal
 import sys
 from collections.abc import Iterator
 from pathlib import Path
@@ -16,6 +15,7 @@ from topicring.cli.file_options import (
     defer_garbage_collection,
     infer_format,
 )
+from topicring.cli.interruption import report_interruption
 from topicring.cli.options import add_client_options
 from topicring.cli.progress import show_progress
 from topicring.cli.terminal import print_json, print_line
@@ -38,6 +38,7 @@ from topicring.runtime.files import is_directory
 @click.option("--source", metavar="URL", help="Export only this source's descriptors.")
 @add_client_options
 @defer_garbage_collection()
+@report_interruption("The export is incomplete.")
 def run_export(
     client: Client,
     as_json: bool,
@@ -56,6 +57,8 @@ def run_export(
     file_format = file_format or infer_format(output, is_input=False)
     if file_format == "parquet" and output.suffix.lower() == ".gz":
         raise click.UsageError("Parquet is already compressed; remove .gz from --output")
+    if output == Path("/dev/stdout"):  # The summary would follow the data.
+        output = STANDARD_STREAM
     is_compressed = file_format != "parquet" and output.suffix.lower() in GZIP_SUFFIXES
     with (
         _open_output(output) as file,
@@ -84,13 +87,9 @@ def _compress_output(file: BinaryIO) -> BinaryIO:
 def _open_output(path: Path) -> Iterator[BinaryIO]:
     if not is_directory(path.parent):
         raise click.BadParameter(f"{str(path.parent)!r} is not a directory", param_hint="--output")
-    # As an exception, SIGTERM also removes the partial file or marks the stream as failed.
-    previous_handler = signal.signal(signal.SIGTERM, signal.default_int_handler)
-    try:
-        if path == STANDARD_STREAM:
-            yield sys.stdout.buffer
-        else:
-            with open_atomically(path) as stream:
-                yield stream
-    finally:
-        signal.signal(signal.SIGTERM, previous_handler)
+    if path == STANDARD_STREAM:
+        # Bytes that a buffer could not write would fail again at exit, with exit code 120.
+        yield getattr(sys.stdout.buffer, "raw", sys.stdout.buffer)
+    else:
+        with open_atomically(path) as stream:
+            yield stream

@@ -20,8 +20,9 @@ from topicring.cli.interruption import report_interruption
 from topicring.cli.options import add_client_options, read_claims
 from topicring.cli.progress import show_progress
 from topicring.cli.terminal import escape_text, print_json, print_line
-from topicring.client.files.formats import FileFormat, InvalidFileError, ReadOptions
+from topicring.client.files.formats import GZIP_SUFFIXES, FileFormat, InvalidFileError, ReadOptions
 from topicring.client.files.importing import import_file
+from topicring.client.files.limits import WriteLimits
 from topicring.client.files.numbers import SEPARATOR_NAMES
 from topicring.client.files.publishers import PublisherResolver
 from topicring.client.files.reader import DescriptorReader
@@ -42,7 +43,7 @@ def _check_encoding(context: click.Context, parameter: click.Parameter, encoding
 
 
 def _add_input_options(command: Callable[..., None]) -> Callable[..., None]:
-    """Add FILE and its options to `command`, which receives `reader`."""
+    """Add FILE and its options to `command`, which receives `reader` and `limits`."""
 
     @click.argument(
         "file", type=click.Path(exists=True, dir_okay=False, allow_dash=True, path_type=Path)
@@ -83,6 +84,24 @@ def _add_input_options(command: Callable[..., None]) -> Callable[..., None]:
     @click.option(
         "--no-quoting", is_flag=True, help="In CSV and TSV, read quotation marks as ordinary text."
     )
+    @click.option(
+        "--backslashes",
+        type=click.Choice(["escape", "text"]),
+        help="In CSV and TSV: escape for a text dump by PostgreSQL or MySQL.",
+    )
+    @click.option(
+        "--apostrophes",
+        type=click.Choice(["escape", "text"]),
+        help="In CSV and TSV: what an apostrophe before a formula or placeholder is.",
+    )
+    @click.option(
+        "--na",
+        type=click.Choice(["empty", "text"]),
+        help="In CSV and TSV: what an unquoted NA is. R writes it for a missing value.",
+    )
+    @click.option(
+        "--partial-export", is_flag=True, help="Accept an export that does not end in its last row."
+    )
     @add_remove_field_option
     @functools.wraps(command)
     def run_command(
@@ -95,6 +114,10 @@ def _add_input_options(command: Callable[..., None]) -> Callable[..., None]:
         encoding: str,
         decimal: str | None,
         no_quoting: bool,
+        backslashes: str | None,
+        apostrophes: str | None,
+        na: str | None,
+        partial_export: bool,
         **arguments: Any,
     ) -> None:
         options = ReadOptions(
@@ -105,14 +128,20 @@ def _add_input_options(command: Callable[..., None]) -> Callable[..., None]:
             number_columns,
             truncated_fields,
             has_quoting=not no_quoting,
+            has_backslash_escapes=backslashes == "escape" if backslashes else None,
+            has_apostrophe_escapes=apostrophes == "escape" if apostrophes else None,
+            is_na_empty=na == "empty" if na else None,
+            has_gzip_suffix=file.suffix.lower() in GZIP_SUFFIXES,
+            is_partial_export=partial_export,
         )
         claims = read_claims(click.get_current_context().params["token"])
         publishers = PublisherResolver(claims.publisher, claims.is_administrator)
+        limits = WriteLimits(claims.quota, claims.write_rate)
         with click.open_file(file, "rb") as stream:
             exchange = client.get_exchange()
             reader = DescriptorReader(cast(BinaryIO, stream), exchange, options, publishers)
             try:
-                command(client=client, reader=reader, **arguments)
+                command(client=client, reader=reader, limits=limits, **arguments)
             except InvalidFileError as error:
                 lines = [f"{file} is invalid; nothing was written:", *str(error).split("\n")]
                 raise click.ClickException("\n  ".join(map(escape_text, lines))) from None
@@ -128,7 +157,11 @@ def _add_input_options(command: Callable[..., None]) -> Callable[..., None]:
     "The rows that were already sent are registered, or may still be. Run it again to finish."
 )
 def run_import(
-    client: Client, as_json: bool, reader: DescriptorReader, removable_fields: tuple[str, ...]
+    client: Client,
+    as_json: bool,
+    reader: DescriptorReader,
+    limits: WriteLimits,
+    removable_fields: tuple[str, ...],
 ) -> None:
     """Register the rows of a CSV, TSV, JSON Lines or Parquet file.
 
@@ -143,7 +176,7 @@ def run_import(
       topicring import catalog.csv --metadata-column licence --number-column year
     """
     with show_progress() as on_progress:
-        changed_id_count = import_file(client, reader, removable_fields, on_progress)
+        changed_id_count = import_file(client, reader, removable_fields, on_progress, limits)
     report = _Report(reader)
     report.add_entry("imported", reader.row_count, f"Rows imported: {reader.row_count:,}.")
     if reader.publishers.is_restore:
@@ -181,6 +214,7 @@ def run_sync(
     client: Client,
     as_json: bool,
     reader: DescriptorReader,
+    limits: WriteLimits,
     removable_fields: tuple[str, ...],
     dry_run: bool,
     max_delete: int | None,
@@ -196,7 +230,7 @@ def run_sync(
       topicring sync catalog.csv --dry-run
       topicring sync catalog.parquet --max-delete 500
     """
-    options = SyncOptions(max_delete, removable_fields, exact_vectors)
+    options = SyncOptions(max_delete, removable_fields, exact_vectors, limits)
     with contextlib.ExitStack() as stack:
         with show_progress() as on_progress:
             plan = stack.enter_context(plan_sync(client, reader, options, on_progress))
@@ -243,6 +277,15 @@ class _Report:
             self.add_entry("exported_publisher", name, line)
         if count := reader.truncated_row_count:
             self.add_entry("truncated_rows", count, f"Rows with truncated metadata: {count:,}.")
+        if fields := sorted(reader.ambiguous_na_fields):
+            line = f"NA is read as text (see --na) in: {', '.join(fields)}"
+            self.add_entry("na_text_fields", fields, line)
+        if reader.records.dialect and (numbers := reader.records.dialect.quotation_row_numbers):
+            line = (
+                f"Rows whose leading apostrophe is kept as a quotation mark: {len(numbers):,}, "
+                f"such as row {min(numbers)}. For an export by 0.4.0, pass --apostrophes escape."
+            )
+            self.add_entry("quotation_rows", sorted(numbers), line)
         if title_row_count:
             self.lines.append(f"Title rows skipped above the header: {title_row_count}.")
         if ignored_columns:

@@ -10,11 +10,11 @@ import click
 
 @contextmanager
 def report_interruption(consequence: str) -> Iterator[None]:
-    """Print `consequence` and exit with 1 after Ctrl-C, SIGTERM or SIGHUP. Also a decorator."""
+    """Print `consequence` and exit with 1 after a signal that asks for it. Also a decorator."""
     is_main_thread = threading.current_thread() is threading.main_thread()
     numbers = [
         number
-        for number in (signal.SIGTERM, signal.SIGHUP)
+        for number in (signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT)
         if is_main_thread and signal.getsignal(number) == signal.SIG_DFL  # nohup ignores SIGHUP.
     ]
     for number in numbers:

@@ -131,6 +131,8 @@ def _parse_coordinate(text: str) -> float:
 class UnverifiedClaims(msgspec.Struct, frozen=True):
     publisher: str = msgspec.field(name="sub")
     is_administrator: bool = msgspec.field(name="admin", default=False)
+    quota: int = 0
+    write_rate: int = msgspec.field(name="rate", default=0)
 
 
 def read_publisher(token: str | None) -> str:

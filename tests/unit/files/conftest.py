@@ -8,7 +8,8 @@ __all__ = ["authority", "server", "verifier"]
 
 
 @pytest.fixture
-def run_command(server):
+def run_command(server, tmp_path_factory, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path_factory.mktemp("state")))
     runner = CliRunner(env={"TOPICRING_URL": server.url, "TOPICRING_TOKEN": server.token})
 
     def run_command(*arguments, content=None):

@@ -139,7 +139,7 @@ def test_null_that_became_text_is_not_a_source_in_typed_format(source):
 def test_placeholder_is_not_metadata():
     header = "title,source,v0,v1\n"
     content = f"{header}NULL,a,1,2\n\\N,b,1,2\nNA,c,1,2\n#1 hit,d,1,2\n'NULL,e,1,2\n"
-    titles = [metadata.get("title") for metadata in read_metadata(content)]
+    titles = [metadata.get("title") for metadata in read_metadata(content, is_na_empty=False)]
     assert titles == [None, None, "NA", "#1 hit", "NULL"]
     for title, reason in (("#REF!", "spreadsheet error"), ("# Old", "starts a comment")):
         with pytest.raises(InvalidFileError, match=f"row 2.*{reason}"):

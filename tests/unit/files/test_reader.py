@@ -12,7 +12,7 @@ from topicring.client.files.formats import InvalidFileError, ReadOptions
 from topicring.client.files.reader import DescriptorReader
 from topicring.client.files.records import MAX_LINE_LENGTH
 from topicring.client.files.rows import RowTable
-from topicring.client.files.spreadsheet import escape_cell, unescape_cell
+from topicring.client.files.spreadsheet import escape_cell, is_escaped
 from topicring.model import api
 
 EXCHANGE = api.Exchange("test", 2, "l2", (-1, 2), "auto", "default", ["ice", "sea level"])
@@ -177,5 +177,5 @@ def test_only_named_columns_are_published():
 )
 def test_escape_is_reversible_and_never_starts_formula(text):
     cell = escape_cell(text)
-    assert unescape_cell(cell) == text
+    assert (cell[1:] if is_escaped(cell) else cell.strip()) == text
     assert not cell.lstrip().startswith(tuple("=+-@"))

@@ -7,25 +7,19 @@ from typing import Any
 import msgspec
 
 from topicring.client.files.columns import Layout, normalize_name
+from topicring.client.files.dialect import NULL_CELLS, Dialect
 from topicring.client.files.formats import CellError
 from topicring.client.files.metadata import is_same_value, truncate_fields
-from topicring.client.files.numbers import NumberParser, parse_json_list, split_list
+from topicring.client.files.numbers import NumberParser, split_list
 from topicring.client.files.spreadsheet import (
     describe_placeholder,
     is_error_value,
-    is_escaped,
     is_missing_value,
-    unescape_cell,
 )
 from topicring.model.descriptor import MAX_METADATA_BYTES, encode_metadata, validate_source
 from topicring.model.errors import InvalidRequestError
 
 _NUMBER_TYPES = frozenset((int, float))
-# How databases and pandas write an empty cell. Not "NA" or "None": a country and a licence.
-_NULL_CELLS = frozenset(("NULL", "\\N", "NaN", "<NA>"))
-# The first characters of these, of spreadsheet errors and of an escape.
-_MARKER_INITIALS = "N\\<#E'"
-_ESCAPE_HINT = "remove it, or start the cell with an apostrophe to keep it"
 
 
 class CellParser:
@@ -35,33 +29,25 @@ class CellParser:
     """
 
     def __init__(
-        self, numbers: NumberParser, has_text_cells: bool, truncated_fields: Sequence[str]
+        self, numbers: NumberParser, dialect: Dialect | None, truncated_fields: Sequence[str]
     ) -> None:
         self.truncated_row_count = 0
         self._numbers = numbers
-        self._has_text_cells = has_text_cells
+        self._dialect = dialect
         self._truncated_fields = frozenset(map(normalize_name, truncated_fields))
 
     def parse_source(self, layout: Layout, cells: Sequence[Any], is_exported: bool) -> str:
         cell, column = cells[layout.source], layout.names[layout.source]
-        source: str = unescape_cell(cell) if self._has_text_cells else cell
+        source: str = self._dialect.decode_source(is_exported) if self._dialect else cell
         try:
             validate_source(source)
         except InvalidRequestError as error:
             raise CellError(column, error) from None
-        if source != cell:
-            # The id depends on the whitespace, so neither keeping nor removing it is safe.
-            reason = None if is_escaped(cell) else "has leading or trailing whitespace"
-        else:
-            reason = describe_placeholder(source)
-        if reason is None:
+        if self._dialect or is_exported:
             return source
-        if self._has_text_cells:
-            if is_exported and source == cell and not is_error_value(source):
-                return source
-            raise CellError(column, f"{reprlib.repr(cell)} {reason}; {_ESCAPE_HINT}")
         # A typed format has no comments or footers, but its writer can turn a null into text.
-        if not is_exported and (is_missing_value(source) or is_error_value(source)):
+        if is_missing_value(source) or is_error_value(source):
+            reason = describe_placeholder(source)
             raise CellError(column, f"{reprlib.repr(cell)} {reason}; remove the row")
         return source
 
@@ -71,7 +57,7 @@ class CellParser:
             (index,) = layout.vector
             return self._parse_list(cells[index], row_number, layout.names[index])
         values = [cells[index] for index in layout.vector]
-        if self._has_text_cells:
+        if self._dialect:
             if vector := self._numbers.parse_plain_numbers(values):
                 return vector
         elif _NUMBER_TYPES.issuperset(map(type, values)):
@@ -89,12 +75,14 @@ class CellParser:
         columns = []
         if layout.metadata is not None and (cell := cells[layout.metadata]) not in (None, ""):
             column = layout.names[layout.metadata]
+            if self._dialect:
+                cell = self._dialect.decode_backslashes(layout.metadata)
             if metadata := _parse_object(cell, column):
                 columns.append(column)
         for key, index in layout.metadata_fields.items():
             value, column = cells[index], layout.names[index]
-            if self._has_text_cells:
-                value = _parse_text(value, column, is_exported)
+            if self._dialect:
+                value = self._dialect.decode_field(key, is_exported)
             if value is None or value == "":
                 continue
             if index in layout.number_indices:
@@ -128,7 +116,7 @@ class CellParser:
 
     def _parse_list(self, cell: object, row_number: int, column: str) -> list[float]:
         if isinstance(cell, str):
-            if vector := parse_json_list(cell):
+            if vector := self._numbers.parse_json_vector(cell):
                 return vector
             cell = split_list(cell)
         if not isinstance(cell, list):
@@ -138,24 +126,13 @@ class CellParser:
         return [self._numbers.parse_number(value, row_number, column) for value in cell]
 
 
-def _parse_text(cell: str, column: str, is_exported: bool) -> str | None:
-    text = cell.strip()
-    if text[:1] not in _MARKER_INITIALS:
-        return text
-    if is_escaped(cell):
-        return unescape_cell(cell)
-    if is_error_value(text):
-        raise CellError(column, f"{reprlib.repr(cell)} is a spreadsheet error; {_ESCAPE_HINT}")
-    return None if text in _NULL_CELLS and not is_exported else text
-
-
 def _parse_object(cell: object, column: str) -> dict[str, Any]:
     value = cell
     if isinstance(cell, str):
         try:
             value = msgspec.json.decode(cell)
         except (msgspec.DecodeError, RecursionError) as error:
-            if cell.strip() in ("", "NA", *_NULL_CELLS):
+            if cell.strip() in ("", "NA", *NULL_CELLS):
                 return {}
             raise CellError(
                 column, f"expected a JSON object, got {reprlib.repr(cell)}: {error}"

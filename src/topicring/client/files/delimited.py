@@ -10,6 +10,7 @@ from collections.abc import Iterator, Sequence
 from typing import Literal, NamedTuple
 
 from topicring.client.files.columns import Layout, Record, normalize_name
+from topicring.client.files.dialect import Dialect
 from topicring.client.files.formats import InvalidFileError
 from topicring.client.files.numbers import is_truncated_number, split_list
 from topicring.client.files.records import MAX_LINE_LENGTH, TextRecordReader
@@ -20,7 +21,6 @@ _DELIMITERS = ",;\t|"
 _NUMERIC_PATTERN = re.compile(r"[-+0-9.,eE ]+")
 _LINE_BREAK_PATTERN = re.compile(r"\r\n?|\n")
 _REFERENCE_ROW_COUNT = 32  # Enough for `is_truncated_number` with two dimensions.
-_QUOTING_HINT = "if quotation marks are ordinary text in this file, pass --no-quoting"
 
 _Quoting = Literal[0, 3]  # csv.QUOTE_MINIMAL or csv.QUOTE_NONE.
 
@@ -37,8 +37,6 @@ class _Header(NamedTuple):
 
 
 class DelimitedReader(TextRecordReader):
-    has_text_cells = True
-
     def read_records(self) -> Iterator[Record]:
         csv.field_size_limit(MAX_LINE_LENGTH)
         lines = self._read_lines()
@@ -50,7 +48,15 @@ class DelimitedReader(TextRecordReader):
         if header.delimiter == ";":
             self.conventional_decimal_separator = ","
         body_lines = itertools.chain(first_lines[header.line_count :], lines)
-        return self._read_body(body_lines, header, layout)
+        header_line = first_lines[header.line_count - 1]
+        self.dialect = Dialect(header_line, header.delimiter, layout, self._options)
+        return self._read_body(body_lines, header, layout, self.dialect)
+
+    @property
+    def _quoting_remedy(self) -> str:
+        return self._options.format_remedy(
+            "remove any stray quotation marks", "--no-quoting if they are ordinary text"
+        )
 
     @property
     def _quoting(self) -> _Quoting:
@@ -82,10 +88,13 @@ class DelimitedReader(TextRecordReader):
         for row_number, cells in enumerate([*header.preceding_rows, header.names], 1):
             if self._count_quoted_vectors(cells, header.delimiter, layout):
                 raise InvalidFileError(
-                    f"row {row_number}: a quoted cell encloses rows of data; {_QUOTING_HINT}"
+                    f"row {row_number}: a quoted cell encloses rows of data; {self._quoting_remedy}"
                 )
 
-    def _read_body(self, lines: Iterator[str], header: _Header, layout: Layout) -> Iterator[Record]:
+    def _read_body(
+        self, lines: Iterator[str], header: _Header, layout: Layout, dialect: Dialect
+    ) -> Iterator[Record]:
+        lines, raw_lines = itertools.tee(lines)
         delimiter = header.delimiter
         # In `source, title, ...` the space belongs to the delimiter.
         is_spaced = all(name.startswith(" ") for name in header.names[1:])
@@ -93,7 +102,7 @@ class DelimitedReader(TextRecordReader):
             lines,
             delimiter=delimiter,
             skipinitialspace=is_spaced,
-            quoting=self._quoting,
+            quoting=csv.QUOTE_MINIMAL if dialect.has_quoting else csv.QUOTE_NONE,
             strict=True,
         )
         row_number, column_count = header.row_number, len(header.names)
@@ -103,21 +112,24 @@ class DelimitedReader(TextRecordReader):
         try:
             for row_number, cells in enumerate(rows, header.row_number + 1):
                 span, line_count = rows.line_num - line_count, rows.line_num
+                row_text = "".join(itertools.islice(raw_lines, span))
                 if _is_empty(cells):
                     continue
                 if span > 1 and self._count_quoted_vectors(cells, delimiter, layout) > 1:
-                    yield row_number, None, _describe_merge(header.line_count + line_count, span)
+                    reason = _describe_merge(header.line_count + line_count, span)
+                    yield row_number, None, f"{reason}; {self._quoting_remedy}"
                 elif len(cells) != column_count:
                     yield row_number, None, _describe_cell_count(cells, header.names)
                 elif layout.source and cells[0].startswith("# "):
                     yield row_number, None, _describe_comment(cells[0])
                 else:
                     last_rows.append(cells)
+                    dialect.set_row(row_number, cells, row_text)
                     yield row_number, layout, cells
         except csv.Error as error:
             raise InvalidFileError(
                 f"row {row_number + 1}: {error}; a quotation mark is unbalanced, or the file is "
-                f"truncated; {_QUOTING_HINT}"
+                f"truncated; {self._quoting_remedy}"
             ) from None
         self.may_end_mid_row = not self._has_final_line_break
         ends_in_row = self.may_end_mid_row and last_rows and last_rows[-1] is cells
@@ -191,7 +203,7 @@ def _describe_cell_count(cells: list[str], names: list[str]) -> str:
 def _describe_merge(last_line_number: int, line_count: int) -> str:
     return (
         f"a quoted cell joins lines {last_line_number - line_count + 1} to {last_line_number}, "
-        f"which are separate rows; remove the stray quotation marks or, {_QUOTING_HINT}"
+        "which are separate rows"
     )
 
 

@@ -10,8 +10,10 @@ from typing import BinaryIO
 
 import msgspec
 
+from topicring.client.files.completeness import mark_continued_lines
 from topicring.client.files.formats import FileFormat, ProgressCallback, ignore_progress
 from topicring.client.files.listing import list_batches
+from topicring.client.files.streams import write_all
 from topicring.client.sync_client import Client
 from topicring.model.api import Descriptor
 from topicring.runtime.files import is_regular_file, open_replacement, path_exists, sync_directory
@@ -42,11 +44,13 @@ def export_descriptors(
             yield batch
 
     try:
-        _write_batches(stream, count_batches(), file_format, client.get_exchange().dimensions)
+        dimensions = client.get_exchange().dimensions
+        for chunk in _encode_batches(count_batches(), file_format, dimensions):
+            write_all(stream, chunk)
         stream.flush()
     except BaseException:
         with contextlib.suppress(OSError):
-            stream.write(_FAILURE_MARKER)
+            write_all(stream, _FAILURE_MARKER)
             stream.flush()
         raise
     return descriptor_count
@@ -74,16 +78,15 @@ def open_atomically(path: Path) -> Iterator[BinaryIO]:
             raise
 
 
-def _write_batches(
-    stream: BinaryIO, batches: Iterable[list[Descriptor]], file_format: FileFormat, dimensions: int
-) -> None:
+def _encode_batches(
+    batches: Iterable[list[Descriptor]], file_format: FileFormat, dimensions: int
+) -> Iterator[bytes]:
     if file_format == "jsonl":
-        stream.writelines(map(msgspec.json.Encoder().encode_lines, batches))
-        return
+        return mark_continued_lines(map(msgspec.json.Encoder().encode_lines, batches), file_format)
     # Imported here because loading pyarrow would slow every small export to JSON Lines.
     from topicring.client.files import tables
 
     if file_format == "parquet":
-        tables.write_parquet(stream, batches, dimensions)
-    else:
-        tables.write_delimited(stream, batches, dimensions, "," if file_format == "csv" else "\t")
+        return tables.encode_parquet(batches, dimensions)
+    chunks = tables.encode_delimited(batches, dimensions, "," if file_format == "csv" else "\t")
+    return mark_continued_lines(chunks, file_format)

@@ -13,6 +13,7 @@ ProgressCallback = Callable[[str, int, int | None], None]
 
 BATCH_ROW_COUNT = 10_000
 GZIP_SUFFIXES = (".gz", ".gzip")
+NA_HINT = "pass --na empty or --na text"
 
 _FORMATS_BY_SUFFIX: dict[str, FileFormat] = {
     ".csv": "csv",
@@ -34,6 +35,17 @@ class ReadOptions:
     number_columns: tuple[str, ...] = ()
     truncated_fields: tuple[str, ...] = ()
     has_quoting: bool = True
+    # None leaves these three to the evidence in the file.
+    has_backslash_escapes: bool | None = None
+    has_apostrophe_escapes: bool | None = None
+    is_na_empty: bool | None = None
+    has_gzip_suffix: bool = False
+    is_partial_export: bool = False
+    is_sample: bool = False  # No metadata is read, and the command has no options for reading.
+
+    def format_remedy(self, edit: str, option: str) -> str:
+        """Advise an `edit` of the file, and `option` if the command has it."""
+        return edit if self.is_sample else f"{edit}, or pass {option}"
 
 
 class InvalidFileError(InvalidRequestError):

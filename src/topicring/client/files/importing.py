@@ -6,10 +6,12 @@ from collections.abc import Collection, Iterator, Sequence
 from typing import Any
 
 import msgspec
+import numpy as np
 
 from topicring.client.errors import PartialResultError
-from topicring.client.files.field_removal import FieldRemovals, fetch_metadata
-from topicring.client.files.formats import ProgressCallback, ignore_progress
+from topicring.client.files.field_removal import FieldRemovals, fetch_metadata, has_values
+from topicring.client.files.formats import InvalidFileError, ProgressCallback, ignore_progress
+from topicring.client.files.limits import NO_LIMITS, WriteLimits
 from topicring.client.files.published import BackgroundListing
 from topicring.client.files.reader import DescriptorReader
 from topicring.client.files.rows import NO_MATCH, Indices, Row, RowTable, unpack_vector
@@ -17,6 +19,7 @@ from topicring.client.files.writing import register_rows
 from topicring.client.sync_client import Client
 from topicring.client.threads import run_concurrently
 from topicring.model import api
+from topicring.model.errors import OverloadedError, UnavailableError
 
 FIELD_REMEDY = "add their values to the file, and name their columns with --metadata-column"
 
@@ -28,6 +31,7 @@ _MAX_LISTED_ROWS_PER_ROW = 20
 _QUERY_BATCH_ROWS = 200
 _QUERY_CONCURRENCY = 4
 _DURABLE_VOTER_COUNT = 5
+_COUNT_TIMEOUT = 5.0
 
 
 def import_file(
@@ -35,6 +39,7 @@ def import_file(
     reader: DescriptorReader,
     removable_fields: Collection[str] = (),
     on_progress: ProgressCallback = ignore_progress,
+    limits: WriteLimits = NO_LIMITS,
 ) -> int:
     """Register every row of `reader`, or none if the file is invalid or would remove a field.
 
@@ -43,17 +48,28 @@ def import_file(
     """
     removals = FieldRemovals(removable_fields)
     with RowTable() as rows:
-        with contextlib.closing(_Comparison(client, reader, rows, removals)) as comparison:
+        with contextlib.closing(_Comparison(client, reader, rows, removals, limits)) as comparison:
             for batch in reader.read_batches(on_progress):
                 rows.append_rows(batch)
                 comparison.prefetch_descriptors()
-            indices = comparison.find_required_writes(rows.find_distinct_rows(), on_progress)
+            if reader.records.is_blank:
+                raise InvalidFileError("the file is empty, as a failed export or copy leaves it")
+            removals.ambiguous_na_fields = reader.ambiguous_na_fields
+            replaced, added = comparison.find_required_writes(
+                rows.find_distinct_rows(), on_progress
+            )
         removals.check_allowed(FIELD_REMEDY)
+        free_quota = None
+        if comparison.published_count is not None:
+            free_quota = limits.check_quota(comparison.published_count, len(added), len(replaced))
         return register_rows(
             client,
-            rows.read_rows(indices),
-            len(indices),
+            rows.read_rows(np.concatenate([replaced, added])),
+            limits,
             on_progress,
+            replacement_count=len(replaced),
+            new_count=len(added),
+            free_quota=free_quota,
             is_restore=reader.publishers.is_restore,
         )
 
@@ -62,8 +78,16 @@ class _Comparison:
     """Compares `rows` with the published descriptors that they would replace."""
 
     def __init__(
-        self, client: Client, reader: DescriptorReader, rows: RowTable, removals: FieldRemovals
+        self,
+        client: Client,
+        reader: DescriptorReader,
+        rows: RowTable,
+        removals: FieldRemovals,
+        limits: WriteLimits,
     ) -> None:
+        self.published_count: int | None = None  # Of the token's publisher, if it was listed.
+        self._limits = limits
+        self._records = reader.records
         self._client = client
         self._publishers = reader.publishers
         self._rows = rows
@@ -78,19 +102,29 @@ class _Comparison:
         if len(self._rows) > _MAX_QUERY_COUNT and not self._removals.is_any_allowed:
             self._start_listing()
 
-    def find_required_writes(self, indices: Indices, on_progress: ProgressCallback) -> Indices:
-        """Record the fields that the given rows remove. Return those that must be written."""
-        if self._removals.is_any_allowed or not len(indices):
-            return indices
-        if self._listing is None and self._are_queries_cheaper(len(indices)):
-            self._compare_by_queries(indices)
-            return indices
+    def find_required_writes(
+        self, indices: Indices, on_progress: ProgressCallback
+    ) -> tuple[Indices, Indices]:
+        """Record the fields that the given rows remove. Return the replacing and the new rows.
+
+        Only a listing tells them apart. Without one, all rows count as new, and fit the quota.
+        """
+        all_rows = indices[:0], indices
+        if not len(indices):
+            return all_rows
+        if not self._may_exceed_quota(len(indices)):
+            if self._removals.is_any_allowed:
+                return all_rows
+            max_row_count = _MAX_LISTED_ROWS_PER_ROW * len(indices)
+            is_small = self._listing is None and self._are_queries_cheaper(len(indices))
+            if is_small or self._start_listing().exceeds_row_count(max_row_count, on_progress):
+                self.close()
+                self._compare_by_queries(indices)
+                return all_rows
         listing = self._start_listing()
-        if listing.exceeds_row_count(_MAX_LISTED_ROWS_PER_ROW * len(indices), on_progress):
-            listing.close()
-            self._compare_by_queries(indices)
-            return indices
         published = listing.wait_for_table(on_progress)
+        if not self._publishers.is_restore:
+            self.published_count = len(published)
         matches = published.find_identical_rows(self._rows, indices)
         is_new = matches == NO_MATCH
         is_changed = ~is_new
@@ -98,9 +132,20 @@ class _Comparison:
         is_changed[~is_new] = self._rows.hashes["metadata"][indices[~is_new]] != old_hashes
         changed_rows = self._rows.read_rows(indices[is_changed])
         for row, match in zip(changed_rows, matches[is_changed], strict=True):
-            if not listing.field_names <= msgspec.json.decode(row.metadata).keys():
+            new = msgspec.json.decode(row.metadata)
+            if self._records.may_end_mid_row or not has_values(new, listing.field_names):
                 self._add_replacement(row, msgspec.json.decode(published.read_row(match).metadata))
-        return indices[is_new | is_changed] if self._is_readable_data_durable() else indices
+        is_replaced = is_changed if self._is_readable_data_durable() else ~is_new
+        return indices[is_replaced], indices[is_new]
+
+    def _may_exceed_quota(self, row_count: int) -> bool:
+        if not self._limits.quota or self._publishers.is_restore:
+            return False
+        publisher, counts = self._publishers.token_publisher, {}
+        # An import needs only the ranges of its rows, and a count needs all.
+        with contextlib.suppress(UnavailableError, OverloadedError):
+            counts = self._client.count_descriptors(publisher=publisher, timeout=_COUNT_TIMEOUT)
+        return counts.get(publisher, 0) + row_count > self._limits.quota
 
     def _is_readable_data_durable(self) -> bool:
         """A write is readable once a majority has it, which in a smaller group is not 3 disks."""
@@ -135,7 +180,15 @@ class _Comparison:
         run_concurrently(compare_batch, batches, _QUERY_CONCURRENCY)
 
     def _add_replacement(self, row: Row, old: dict[str, object]) -> None:
-        self._removals.add_replacement(row.source, old, msgspec.json.decode(row.metadata))
+        new = msgspec.json.decode(row.metadata)
+        self._removals.add_replacement(row.source, old, new)
+        if self._records.may_end_mid_row and row == self._rows.read_row(len(self._rows) - 1):
+            for name in new.keys() & old.keys():
+                if new[name] != old[name] and str(old[name]).startswith(str(new[name])):
+                    raise InvalidFileError(
+                        f"row {row.number} shortens the published {name!r} and has no line break, "
+                        "so it may be truncated. If the file is complete, end it with a line break"
+                    )
 
 
 def _fetch_many_metadata(client: Client, rows: Sequence[Row]) -> Iterator[dict[str, Any]]:

@@ -8,7 +8,7 @@ from decimal import Decimal
 
 import msgspec
 
-from topicring.client.files.formats import CellError, InvalidFileError
+from topicring.client.files.formats import CellError, InvalidFileError, ReadOptions
 
 SEPARATOR_NAMES = {".": "point", ",": "comma"}
 # One number in 10 ends in a zero that is not written. That the last one does, and none of this many
@@ -26,14 +26,23 @@ class NumberParser:
     """Takes the decimal separator from the first number that has one, and refuses the other.
 
     "1,234" could also be an integer with a thousands separator. Unless the separator is `declared`
-    or is the `conventional` one of the file's dialect, another number must rule that out.
+    or is the `conventional` one of the file's dialect, another number must rule that out. The
+    points of a JSON vector fit either separator, but they make a comma unconventional.
     """
 
-    def __init__(self, declared: str | None, conventional: str) -> None:
-        self._separator = declared
+    def __init__(self, options: ReadOptions, conventional: str) -> None:
+        self._options = options
+        self._separator = options.decimal_separator
         self._conventional = conventional
         self._origin = "--decimal"
-        self._is_confirmed = declared is not None
+        self._is_proven = self._separator is not None
+        self._is_confirmed = self._is_proven  # Or conventional.
+        self._has_json_points = False
+
+    def parse_json_vector(self, cell: str) -> list[float] | None:
+        vector = parse_json_list(cell)
+        self._has_json_points |= vector is not None and "." in cell
+        return vector
 
     def parse_plain_numbers(self, cells: list[str]) -> list[float] | None:
         """The fast path for a row of JSON numbers. Return None if it needs `parse_number`."""
@@ -74,11 +83,13 @@ class NumberParser:
 
     def check_ambiguity(self) -> None:
         """Call after the last row."""
-        if self._separator is not None and not self._is_confirmed:
+        is_contradicted = self._has_json_points and self._separator == "," and not self._is_proven
+        if self._separator is not None and (is_contradicted or not self._is_confirmed):
             name = SEPARATOR_NAMES[self._separator]
+            edit = "save the file without thousands separators"
             raise InvalidFileError(
                 f"the {name} in {self._origin} may be a decimal or a thousands separator; "
-                f"pass --decimal {name}, or save the file without thousands separators"
+                + self._options.format_remedy(edit, f"--decimal {name}")
             )
 
     def _check_separator(self, separator: str, text: str, row_number: int, column: str) -> None:
@@ -92,8 +103,8 @@ class NumberParser:
                 f"sets a decimal {SEPARATOR_NAMES[self._separator]}; "
                 "use one decimal separator and no thousands separators",
             )
-        if separator == self._conventional or not _GROUPED_INTEGER_PATTERN.fullmatch(text):
-            self._is_confirmed = True
+        self._is_proven = self._is_proven or not _GROUPED_INTEGER_PATTERN.fullmatch(text)
+        self._is_confirmed = self._is_proven or separator == self._conventional
 
 
 def is_truncated_number(text: str, others: Sequence[str]) -> bool:

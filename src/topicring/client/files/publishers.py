@@ -1,5 +1,6 @@
 """The publisher under which each row of a file is registered."""
 
+import re
 from collections.abc import Sequence
 from typing import Any
 
@@ -9,13 +10,15 @@ from topicring.curve.interval import KEY_BYTES
 from topicring.model.descriptor import validate_publisher
 from topicring.model.errors import InvalidRequestError
 
+_ID_PATTERN = re.compile(f"[0-9a-fA-F]{{{2 * KEY_BYTES}}}")
+
 
 def get_exported_id(layout: Layout, cells: Sequence[Any]) -> str | None:
     """Many catalogs have their own `id` and `publisher`. Only a descriptor's id marks an export."""
     if layout.id_and_publisher is None:
         return None
-    cell = cells[layout.id_and_publisher[0]]
-    return cell if isinstance(cell, str) and len(cell) == 2 * KEY_BYTES else None
+    cell: str = cells[layout.id_and_publisher[0]]
+    return cell if isinstance(cell, str) and _ID_PATTERN.fullmatch(cell) else None
 
 
 class PublisherResolver:

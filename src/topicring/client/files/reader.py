@@ -23,6 +23,7 @@ from topicring.client.files.publishers import PublisherResolver, get_exported_id
 from topicring.client.files.records import RecordReader
 from topicring.client.files.rows import Row, pack_vectors
 from topicring.model import api
+from topicring.model.descriptor import EMPTY_METADATA
 from topicring.model.errors import InvalidRequestError
 from topicring.model.manifest import Metric
 from topicring.model.vectors import MAX_MAGNITUDE, canonicalize_vector, canonicalize_vectors
@@ -49,6 +50,7 @@ class DescriptorReader:
         options: ReadOptions,
         publishers: PublisherResolver | None = None,
     ) -> None:
+        self.exchange_id = exchange.exchange_id
         self.row_count = 0
         self.truncated_row_count = 0
         self.publishers = publishers or PublisherResolver("")
@@ -66,16 +68,18 @@ class DescriptorReader:
         used_names = EXPORT_NAMES if self.publishers.is_restore else ()
         return [name for name in self._ignored_columns if normalize_name(name) not in used_names]
 
+    @property
+    def ambiguous_na_fields(self) -> set[str]:
+        return self.records.dialect.ambiguous_na_fields if self.records.dialect else set()
+
     def read_batches(self, on_progress: ProgressCallback = ignore_progress) -> Iterator[list[Row]]:
         """Yield the rows, or raise InvalidFileError.
 
         Some checks need the whole file: publish nothing before the iteration has ended.
         """
         records = self.records.read_records()
-        numbers = NumberParser(
-            self._options.decimal_separator, self.records.conventional_decimal_separator
-        )
-        parser = CellParser(numbers, self.records.has_text_cells, self._options.truncated_fields)
+        numbers = NumberParser(self._options, self.records.conventional_decimal_separator)
+        parser = CellParser(numbers, self.records.dialect, self._options.truncated_fields)
         parsed_rows = self._parse_records(records, parser)
         while batch := list(itertools.islice(parsed_rows, _VALIDATION_ROW_COUNT)):
             rows = self._canonicalize_batch(batch)
@@ -83,6 +87,7 @@ class DescriptorReader:
             on_progress("Validating", *self.records.get_progress())
             if not self._errors:
                 yield rows
+        self.records.check_file()
         if self._errors and self.records.may_end_mid_row:
             raise self._build_error("the last row has no line break, so the file may be truncated")
         if self._errors:
@@ -114,7 +119,9 @@ class DescriptorReader:
                 )
                 source = parser.parse_source(layout, cells, is_exported)
                 vector = parser.parse_vector(row_number, layout, cells)
-                metadata = parser.parse_metadata(row_number, layout, cells, is_exported)
+                metadata = EMPTY_METADATA
+                if not self._options.is_sample:
+                    metadata = parser.parse_metadata(row_number, layout, cells, is_exported)
                 yield Row(row_number, exported_id, publisher, source, b"", metadata), layout, vector
             except CellError as error:
                 self._add_error(row_number, f"row {row_number}, {error}")

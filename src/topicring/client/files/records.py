@@ -2,14 +2,18 @@
 
 import gzip
 import io
+import os
 import zlib
 from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
-from typing import Any, BinaryIO, cast
+from typing import Any, BinaryIO
 
 from topicring.client.files.columns import Layout, Record, resolve_layout
+from topicring.client.files.completeness import is_truncated_export
+from topicring.client.files.dialect import Dialect
 from topicring.client.files.formats import InvalidFileError, ReadOptions
 from topicring.client.files.signatures import GZIP_SIGNATURE, HEAD_BYTES, describe_mismatch
+from topicring.client.files.streams import BlockingReader
 from topicring.model import api
 
 MAX_LINE_LENGTH = 4 << 20
@@ -18,13 +22,17 @@ MAX_LINE_LENGTH = 4 << 20
 class RecordReader(ABC):
     """Splits a file into rows of cells, without interpreting the cells."""
 
-    has_text_cells = False  # Every cell is a string, with the escape of `spreadsheet.py`.
+    dialect: Dialect | None = None  # If every cell is a string. Set by `read_records`.
+    is_blank = False  # Not even a header. Valid once every record has been read.
     conventional_decimal_separator = "."
     title_row_count = 0
     may_end_mid_row = False  # Valid once every record has been read.
 
     def __init__(self, stream: BinaryIO, exchange: api.Exchange, options: ReadOptions) -> None:
-        self._stream: io.BufferedReader = io.BufferedReader(cast(Any, stream))  # For `peek`.
+        raw_stream: Any = stream if stream.seekable() else BlockingReader(stream)
+        self._stream: io.BufferedReader = io.BufferedReader(raw_stream)  # For `peek`.
+        self._byte_count = _measure_stream(self._stream)
+        self._modification_time = _get_modification_time(self._stream)
         self._exchange = exchange
         self._options = options
 
@@ -35,6 +43,17 @@ class RecordReader(ABC):
     @abstractmethod
     def get_progress(self) -> tuple[int, int | None]:
         """Return the completed amount and, if it is known, the total."""
+
+    def check_file(self) -> None:
+        """Call after the last record."""
+        version = _measure_stream(self._stream), _get_modification_time(self._stream)
+        if version != (self._byte_count, self._modification_time):
+            raise InvalidFileError(
+                "the file's modification time or size changed while it was read; "
+                "wait for its writer"
+            )
+        if self.dialect:
+            self.dialect.check_ambiguity()
 
     def _check_signature(self, stream: io.BufferedReader | gzip.GzipFile) -> None:
         if reason := describe_mismatch(stream.peek(HEAD_BYTES), self._options):
@@ -47,8 +66,11 @@ class RecordReader(ABC):
 class TextRecordReader(RecordReader):
     def __init__(self, stream: BinaryIO, exchange: api.Exchange, options: ReadOptions) -> None:
         super().__init__(stream, exchange, options)
-        self._byte_count = _measure_stream(self._stream)
-        is_gzip = self._stream.peek(HEAD_BYTES).startswith(GZIP_SIGNATURE)
+        head = self._stream.peek(HEAD_BYTES)
+        is_gzip = head.startswith(GZIP_SIGNATURE)
+        self._is_signature_truncated = head == GZIP_SIGNATURE[:1] or (
+            options.has_gzip_suffix and not head
+        )
         self._content = gzip.GzipFile(fileobj=self._stream) if is_gzip else self._stream
         self._text = io.TextIOWrapper(self._content, options.encoding, newline="")
         self._has_final_line_break = True
@@ -57,7 +79,9 @@ class TextRecordReader(RecordReader):
         return (0 if self._byte_count is None else self._stream.tell()), self._byte_count
 
     def _read_lines(self) -> Iterator[str]:
-        line_number, last_line = 1, "\n"
+        if self._is_signature_truncated:
+            raise InvalidFileError("the gzip data is truncated: it has less than 2 bytes")
+        line_number, last_line, last_text_line = 1, "\n", ""
         try:
             self._check_signature(self._content)
             line = self._text.readline(MAX_LINE_LENGTH + 1).removeprefix("\ufeff")
@@ -68,21 +92,37 @@ class TextRecordReader(RecordReader):
                     )
                 yield line
                 line_number, last_line = line_number + 1, line
+                if not line.isspace():
+                    last_text_line = line
                 line = self._text.readline(MAX_LINE_LENGTH + 1)
         except (EOFError, gzip.BadGzipFile, zlib.error) as error:
             raise InvalidFileError(f"the gzip data is truncated or damaged: {error}") from None
         except UnicodeError as error:
+            remedy = self._options.format_remedy(
+                "save the file as UTF-8", "its --encoding, such as cp1252 or utf-16"
+            )
             raise InvalidFileError(
                 f"the text encoding is not {self._options.encoding.removesuffix('-sig')} at or "
-                f"after line {line_number} ({error}); save the file as UTF-8, or pass its "
-                "--encoding, such as cp1252 or utf-16"
+                f"after line {line_number} ({error}); {remedy}"
                 + ("; or the file is truncated" if "end of data" in str(error) else "")
             ) from None
-        if _measure_stream(self._stream) != self._byte_count:
-            raise InvalidFileError("the file's size changed while it was read; wait for its writer")
+        if is_truncated_export(last_text_line) and not self._options.is_partial_export:
+            raise InvalidFileError(
+                f"the file is a truncated export: it ends in line {line_number - 1}, before the "
+                "end of the export's last row. If rows were removed or reordered on purpose, "
+                "pass --partial-export"
+            )
+        self.is_blank = not last_text_line
         if last_line.endswith("\0"):
             raise InvalidFileError("the file ends in zero bytes, so it was not written completely")
         self._has_final_line_break = last_line.endswith(("\n", "\r"))
+
+
+def _get_modification_time(stream: io.BufferedReader) -> int | None:
+    try:
+        return os.fstat(stream.fileno()).st_mtime_ns
+    except io.UnsupportedOperation:  # A pipe, or bytes in memory.
+        return None
 
 
 def _measure_stream(stream: io.BufferedReader) -> int | None:

@@ -18,9 +18,16 @@ def read_sample(path: Path, exchange: api.Exchange, max_row_count: int) -> Vecto
         requirement = f"sample {path} must be a .csv, .tsv, .jsonl or .parquet file"
         reason = describe_unsupported_file(path)
         raise InvalidFileError(f"{requirement}: {reason}" if reason else requirement)
+    options = ReadOptions(
+        file_format,
+        has_backslash_escapes=False,
+        has_apostrophe_escapes=True,
+        is_partial_export=True,
+        is_sample=True,
+    )
     try:
         with path.open("rb") as stream:
-            reader = DescriptorReader(stream, exchange, ReadOptions(file_format))
+            reader = DescriptorReader(stream, exchange, options)
             vectors = _fill_reservoir(reader, max_row_count)
     except (InvalidFileError, OSError) as error:
         raise InvalidFileError(f"cannot read sample {path}: {error}") from None

@@ -23,7 +23,7 @@ _UNSUPPORTED_FORMATS = (
     (rb"\x28\xb5\x2f\xfd", f"compressed with Zstandard; {_DECOMPRESS}"),
     (rb"BZh[1-9]1AY&SY", f"compressed with bzip2; {_DECOMPRESS}"),
     (rb"\xfd7zXZ\0", f"compressed with xz; {_DECOMPRESS}"),
-    (rb"(?s).{257}ustar[\0 ]", "a tar archive; extract it"),
+    (rb"(?s).{257}ustar(?:  )?\0", "a tar archive; extract it"),
     (rb"(?i)\s*<(?:!doctype html|html|\?xml)", "HTML or XML, perhaps a server's error page"),
     (rb"\s*\[\s*[{\[\]]", "a JSON array; convert it to JSON Lines with `jq -c '.[]'`"),
 )
@@ -43,11 +43,14 @@ def describe_mismatch(head: bytes, options: ReadOptions) -> str | None:
         is_gzip = head.startswith(GZIP_SIGNATURE)
         return f"the file is compressed with gzip; {_DECOMPRESS}" if is_gzip else None
     if _PARQUET_PATTERN.match(head):
-        return "the file is Parquet; pass --format parquet"
+        return (
+            f"the file is Parquet; {options.format_remedy('name it .parquet', '--format parquet')}"
+        )
     if not codecs.lookup(options.encoding).name.startswith(("utf-16", "utf-32")):
         for pattern, encoding in _WIDE_ENCODINGS:
             if re.match(pattern, head):
-                return f"the text is {encoding.upper()}; pass --encoding {encoding}"
+                remedy = options.format_remedy("save it as UTF-8", f"--encoding {encoding}")
+                return f"the text is {encoding.upper()}; {remedy}"
     return None
 
 

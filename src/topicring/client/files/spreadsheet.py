@@ -28,15 +28,37 @@ _MISSING_VALUE_LABELS = frozenset(
 # Error values are translated: #REF! is also #BEZUG! and #¡REF!. Err:502 is LibreOffice's.
 _ERROR_PATTERN = re.compile(r"#(?:[¡¿]?[A-ZÀ-ÝЀ-Я/0]{3,12}[!?]|N/[ABD]|NV|#{2,19})|Err:\d{3}")
 _ROUNDED_INTEGER_PATTERN = re.compile(r"[1-9][.,]\d{1,5}E\+\d\d")
+# An apostrophe inside a word neither opens nor closes a quotation.
+_QUOTATION_PATTERN = re.compile(r"'[^'\s](?:[^']|(?<=\w)'(?=\w))*(?<!\s)'(?!\w)")
+# The only placeholders that release 0.3.0 escaped.
+_ALWAYS_ESCAPED_LABELS = frozenset(
+    ("total", "totals", "subtotal", "grand total", "sum", "summe", "ergebnis", "totale", "totaal")
+)
 
 
 def escape_cell(text: str) -> str:
-    return f"'{text}" if _needs_escape(text) else text
+    """In an exported row, a comment needs no escape. It gets none that would open a quotation."""
+    if not _needs_escape(text):
+        return text
+    cell = f"'{text}"
+    return text if is_quotation(cell) and not is_always_escaped(cell) else cell
 
 
-def unescape_cell(cell: str) -> str:
-    """Invert `escape_cell`. Surrounding whitespace that is not escaped is padding: remove it."""
-    return cell[1:] if is_escaped(cell) else cell.strip()
+def is_quotation(cell: str) -> bool:
+    """Return whether `cell` starts with an apostrophe that a later one closes."""
+    return _QUOTATION_PATTERN.match(cell) is not None
+
+
+def is_formula(text: str) -> bool:
+    return text.lstrip("'").startswith(_FORMULA_PREFIXES)
+
+
+def is_always_escaped(text: str) -> bool:
+    """Return whether the exports of all releases escape `text`."""
+    text = text.lstrip("'")
+    if text.startswith(_FORMULA_PREFIXES) or text != text.strip():
+        return True
+    return text.lower().rstrip(":") in _ALWAYS_ESCAPED_LABELS
 
 
 def is_escaped(cell: str) -> bool:
@@ -74,7 +96,4 @@ def _normalize_label(text: str) -> str:
 
 
 def _needs_escape(text: str) -> bool:
-    text = text.lstrip("'")
-    if text.startswith(_FORMULA_PREFIXES) or text != text.strip():
-        return True
-    return describe_placeholder(text) is not None
+    return is_always_escaped(text) or describe_placeholder(text.lstrip("'")) is not None

@@ -10,9 +10,11 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from topicring.client.files.checkpoint import SyncCheckpoint
 from topicring.client.files.field_removal import FieldRemovals
 from topicring.client.files.formats import InvalidFileError, ProgressCallback, ignore_progress
 from topicring.client.files.importing import FIELD_REMEDY
+from topicring.client.files.limits import NO_LIMITS, WriteLimits
 from topicring.client.files.metadata import is_same_json
 from topicring.client.files.noise import find_similar_rows
 from topicring.client.files.published import BackgroundListing
@@ -40,15 +42,20 @@ class SyncOptions:
     max_delete: int | None = None
     removable_fields: tuple[str, ...] = ()
     has_exact_vectors: bool = False
+    limits: WriteLimits = NO_LIMITS
 
 
 class SyncPlan:
     """The difference between the rows of a file and the published descriptors."""
 
     def __init__(
-        self, rows: RowTable, published: RowTable, may_end_mid_row: bool, options: SyncOptions
+        self, rows: RowTable, published: RowTable, reader: DescriptorReader, options: SyncOptions
     ) -> None:
         self.removals = FieldRemovals(options.removable_fields)
+        self.removals.ambiguous_na_fields = reader.ambiguous_na_fields
+        self._checkpoint = SyncCheckpoint(reader.exchange_id, reader.publishers.token_publisher)
+        # The checks see the catalog as it was before an unfinished run.
+        self._is_original = ~self._checkpoint.find_registrations(published.hashes["identity"])
         self._rows = rows
         self._published = published
         self._options = options
@@ -60,17 +67,23 @@ class SyncPlan:
             matches[is_new] = find_similar_rows(published, unmatched, rows, indices[is_new])
         self.kept_vector_count = int(np.count_nonzero(matches[is_new] != NO_MATCH))
         is_new = matches == NO_MATCH
-        is_registered = is_new | self._compare_metadata(indices, matches)
-        # Indices of `rows`, and of the descriptor in `published` whose metadata each one replaces.
-        self.registrations, self._replaced = indices[is_registered], matches[is_registered]
+        is_changed = self._compare_metadata(indices, matches)
+        # Indices of `rows`. The first ones replace the metadata of these `published` rows.
+        self.registrations = np.concatenate([indices[is_changed], indices[is_new]])
+        self._replaced = matches[is_changed]
+        self._added = indices[is_new]
         self.deletions = self._find_unmatched_descriptors(matches)
-        self._compare_moved_sources(indices[is_new])
+        self._compare_moved_sources(indices, is_new)
         self._count_sources(indices)
         # A row that is truncated inside its last cell still parses, but equals no published row.
         self._may_be_truncated = (
-            may_end_mid_row
-            and len(rows) - 1 in self.registrations[-1:]
-            and (len(self.deletions) > 0 or rows.hashes["source"][-1] in published.hashes["source"])
+            reader.records.may_end_mid_row
+            and len(rows) - 1 in self.registrations
+            and (
+                len(self.deletions) > 0
+                or len(rows) - 1 not in self._added
+                or rows.hashes["source"][-1] in published.hashes["source"][self._is_original]
+            )
         )
 
     def count_sources(self, change: Change) -> int:
@@ -81,7 +94,10 @@ class SyncPlan:
         return (row.source for row in table.read_rows(self._source_rows[change]))
 
     def check_limits(self) -> None:
-        """Raise if the plan is what a truncated file or a forgotten option would produce."""
+        """Raise if the plan is what a truncated file or a forgotten option would produce.
+
+        Also raise if it does not fit the quota.
+        """
         if self._may_be_truncated:
             raise SyncRefusedError(
                 "the last row is new or changed and has no line break, so it may be truncated; "
@@ -96,18 +112,37 @@ class SyncPlan:
                 f"If the file is complete, pass --max-delete {sufficient_limit}"
             )
         self.removals.check_allowed(FIELD_REMEDY)
+        self._check_quota()
 
     def apply_changes(self, client: Client, on_progress: ProgressCallback) -> None:
         """Check the limits, register, and delete only after every registration was acknowledged."""
         self.check_limits()
-        register_rows(client, self._read_registrations(), len(self.registrations), on_progress)
+        self._checkpoint.save_changes(
+            self._rows.hashes["identity"][self._added],
+            self._published.hashes["identity"][self.deletions],
+        )
+        register_rows(
+            client,
+            self._read_registrations(),
+            self._options.limits,
+            on_progress,
+            replacement_count=len(self._replaced),
+            new_count=len(self._added),
+            free_quota=self._check_quota(),
+        )
         deleted_rows = self._published.read_rows(self.deletions)
         delete_rows(client, deleted_rows, len(self.deletions), on_progress)
+        self._checkpoint.delete_file()
+
+    def _check_quota(self) -> int | None:
+        return self._options.limits.check_quota(
+            len(self._published), len(self._added), len(self._replaced)
+        )
 
     def _read_registrations(self) -> Iterator[Row]:
         rows = self._rows.read_rows(self.registrations)
-        for row, replaced in zip(rows, self._replaced, strict=True):
-            if replaced != NO_MATCH and self.kept_vector_count:
+        for row, replaced in itertools.zip_longest(rows, self._replaced):
+            if replaced is not None and self.kept_vector_count:
                 row.vector = self._published.read_row(replaced).vector
             yield row
 
@@ -131,25 +166,25 @@ class SyncPlan:
                 self.removals.add_replacement(row.source, old, new)
         return is_changed
 
-    def _compare_moved_sources(self, new_indices: Indices) -> None:
-        """Record the fields that a source loses when new vectors replace its old ones."""
-        new_sources = self._rows.hashes["source"][new_indices]
-        order = new_sources.argsort()
-        new_indices, new_sources = new_indices[order], new_sources[order]
+    def _compare_moved_sources(self, indices: Indices, is_new: NDArray[np.bool_]) -> None:
+        """Record the fields that a source loses when other vectors replace its old ones."""
+        order = self._rows.hashes["source"][indices].argsort()
+        row_sources = self._rows.hashes["source"][indices[order]]
         old_sources = self._published.hashes["source"][self.deletions]
-        order = old_sources.argsort()
-        starts = new_sources.searchsorted(old_sources[order])
-        stops = new_sources.searchsorted(old_sources[order], "right")
-        is_moved = starts < stops
-        old_rows = self._published.read_rows(self.deletions[order][is_moved])
-        source, new_names = None, set[str]()
-        for old_row, start, stop in zip(old_rows, starts[is_moved], stops[is_moved], strict=True):
-            if old_row.source != source:
-                source, new_names = old_row.source, set()
-                for index in new_indices[start:stop].tolist():
-                    new_names.update(msgspec.json.decode(self._rows.read_row(index).metadata))
-            old = msgspec.json.decode(old_row.metadata)
-            self.removals.add_replacement(old_row.source, old, new_names)
+        positions = np.flatnonzero(np.isin(old_sources, row_sources))
+        positions = positions[old_sources[positions].argsort()]
+        sources = np.unique(old_sources[positions])
+        starts = row_sources.searchsorted(sources)
+        stops = row_sources.searchsorted(sources, "right")
+        deleted_rows = self._published.read_rows(self.deletions[positions])
+        groups = itertools.groupby(deleted_rows, lambda row: row.source)
+        for (source, group), start, stop in zip(groups, starts, stops, strict=True):
+            rows = map(self._rows.read_row, indices[order[start:stop]].tolist())
+            new = [msgspec.json.decode(row.metadata) for row in rows]
+            old = [msgspec.json.decode(row.metadata) for row in group]
+            # `_compare_metadata` has counted what the retained descriptors lose.
+            old += itertools.compress(new, ~is_new[order[start:stop]])
+            self.removals.add_replacements(source, old, new)
 
     def _count_sources(self, indices: Indices) -> None:
         row_sources, published_sources = (
@@ -167,6 +202,13 @@ class SyncPlan:
             "withdrawn": np.sort(old_rows[is_withdrawn]),
         }
         # Descriptors that are deleted without a new one for the same source.
+        # After an unfinished run, a source counts its old or its new vectors, whichever are more.
+        is_retained = ~self._checkpoint.find_deletions(self._published.hashes["identity"])
+        if not is_retained.all():
+            old_counts = np.maximum(
+                _find_sources(published_sources[self._is_original], touched)[0],
+                _find_sources(published_sources[is_retained], touched)[0],
+            )
         omitted_counts = np.maximum(old_counts - new_counts, 0)
         self._omitted_count = int(omitted_counts.sum())
         self._omitted_topic_count = int(omitted_counts[~is_withdrawn].sum())
@@ -215,7 +257,7 @@ def plan_sync(
                 )
             rows.append_rows(batch)
         published = listing.wait_for_table(on_progress)
-        yield SyncPlan(rows, published, reader.records.may_end_mid_row, options)
+        yield SyncPlan(rows, published, reader, options)
 
 
 def _is_large_loss(count: int, total: int) -> bool:

@@ -1,7 +1,8 @@
-"""The writers of CSV, TSV and Parquet, through Arrow tables."""
+"""The encoders of CSV, TSV and Parquet, through Arrow tables."""
 
-from collections.abc import Iterable, Sequence
-from typing import Any, BinaryIO
+import io
+from collections.abc import Iterable, Iterator, Sequence
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -20,11 +21,12 @@ _TEXT_FIELDS = [(name, pa.string()) for name in ("id", "publisher", "source", "t
 _DOUBLE_ROUNDED_MAGNITUDE = np.uint32(0x15AE43FD).view(np.float32)
 
 
-def write_delimited(
-    stream: BinaryIO, batches: Iterable[Sequence[Descriptor]], dimensions: int, delimiter: str
-) -> None:
+def encode_delimited(
+    batches: Iterable[Sequence[Descriptor]], dimensions: int, delimiter: str
+) -> Iterator[bytes]:
     names = [*(name for name, _ in _TEXT_FIELDS), *get_axis_names(dimensions)]
-    stream.write(f"{delimiter.join(names)}\n".encode())
+    yield f"{delimiter.join(names)}\n".encode()
+    buffer = io.BytesIO()
     options = arrow_csv.WriteOptions(include_header=False, delimiter=delimiter)
     for batch in batches:
         # An id, a publisher and a JSON object never start with a formula character.
@@ -35,19 +37,29 @@ def write_delimited(
         needs_float64 = _DOUBLE_ROUNDED_MAGNITUDE in np.abs(vectors)
         axes = vectors.T.astype(np.float64 if needs_float64 else np.float32, order="C")
         table = pa.table([ids, publishers, sources, titles, metadata, *axes], names)
-        arrow_csv.write_csv(table, stream, options)
+        arrow_csv.write_csv(table, buffer, options)
+        yield _drain_buffer(buffer)
 
 
-def write_parquet(
-    stream: BinaryIO, batches: Iterable[Sequence[Descriptor]], dimensions: int
-) -> None:
+def encode_parquet(batches: Iterable[Sequence[Descriptor]], dimensions: int) -> Iterator[bytes]:
+    """pyarrow writes a valid footer even after a failure, so it must not have the real output."""
+    buffer = io.BytesIO()
     schema = pa.schema([*_TEXT_FIELDS, ("vector", pa.list_(pa.float32(), dimensions))])
     with pq.ParquetWriter(
-        stream, schema, compression="zstd", use_dictionary=["publisher"], write_page_checksum=True
+        buffer, schema, compression="zstd", use_dictionary=["publisher"], write_page_checksum=True
     ) as writer:
         for batch in batches:
             vectors = pa.FixedSizeListArray.from_arrays(_get_vectors(batch).ravel(), dimensions)
             writer.write(pa.table([*_get_text_columns(batch), vectors], schema=schema))
+            yield _drain_buffer(buffer)
+    yield _drain_buffer(buffer)
+
+
+def _drain_buffer(buffer: io.BytesIO) -> bytes:
+    data = buffer.getvalue()
+    buffer.seek(0)
+    buffer.truncate()
+    return data
 
 
 def _get_text_columns(batch: Sequence[Descriptor]) -> list[Sequence[Any]]:

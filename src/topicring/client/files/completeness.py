@@ -1,0 +1,47 @@
+"""The evidence that a text export is whole: each line but the last is marked as continued.
+
+The marks change no value, so other programs read the same table, and drop them when they save it.
+In JSON Lines, the mark is a space before the closing brace. In CSV and TSV, it is an unquoted `id`
+cell before a quoted `publisher` cell, which no rule of quoting produces.
+"""
+
+import re
+from collections.abc import Iterable, Iterator
+
+from topicring.client.files.formats import FileFormat
+from topicring.curve.interval import KEY_BYTES
+
+_ID = f"[0-9a-f]{{{2 * KEY_BYTES}}}"
+_HEADER = r'id[,\t]"?publisher"?[,\t]source[,\t]title[,\t]metadata[,\t]v0'
+_CONTINUED_PATTERN = re.compile(rf'id[,\t]"publisher"|{_ID}[,\t]"|{{"id":"{_ID}".*\d\] }}\s*\Z')
+_EXPORTED_LINE_PATTERN = re.compile(rf'{_HEADER}|"?{_ID}"?[,\t]"[^"]+"[,\t]"')
+_QUOTED_ID_PATTERN = re.compile(rf'^"({_ID})"'.encode(), re.MULTILINE)
+_HEADER_START_PATTERN = re.compile(rb"\Aid(.)publisher")
+
+
+def mark_continued_lines(chunks: Iterable[bytes], file_format: FileFormat) -> Iterator[bytes]:
+    """Each chunk holds whole lines. The last line is yielded only once `chunks` has ended."""
+    last_line = b""
+    for chunk in chunks:
+        last_start = chunk.rfind(b"\n", 0, -1) + 1
+        yield _mark_lines(last_line + chunk[:last_start], file_format)
+        last_line = chunk[last_start:]
+    yield last_line
+
+
+def is_exported_line(line: str) -> bool:
+    """Return whether a header or row of CSV or TSV is quoted as `export` quotes it."""
+    return _EXPORTED_LINE_PATTERN.match(line) is not None
+
+
+def is_truncated_export(last_line: str) -> bool:
+    if _CONTINUED_PATTERN.match(last_line):
+        return True
+    return is_exported_line(last_line) and not last_line.endswith(("\n", "\r"))
+
+
+def _mark_lines(lines: bytes, file_format: FileFormat) -> bytes:
+    if file_format == "jsonl":
+        return lines.replace(b"}\n", b" }\n")
+    lines = _HEADER_START_PATTERN.sub(rb'id\1"publisher"', lines, count=1)
+    return _QUOTED_ID_PATTERN.sub(rb"\1", lines)

@@ -1,0 +1,178 @@
+"""What the text of a CSV or TSV cell means, which depends on the program that wrote the file.
+
+The evidence is how the cells are quoted, and which backslash sequences occur. Without evidence or
+an option, a cell with two meanings is refused.
+"""
+
+import re
+import reprlib
+from collections.abc import Sequence
+
+from topicring.client.files.columns import Layout
+from topicring.client.files.completeness import is_exported_line
+from topicring.client.files.formats import NA_HINT, CellError, InvalidFileError, ReadOptions
+from topicring.client.files.spreadsheet import (
+    describe_placeholder,
+    is_always_escaped,
+    is_error_value,
+    is_escaped,
+    is_formula,
+    is_quotation,
+)
+
+# How databases and pandas write an empty cell. Not "NA" or "None": a country and a licence.
+NULL_CELLS = frozenset(("NULL", "\\N", "NaN", "<NA>"))
+
+# The first characters of these, of NA, of spreadsheet errors and of an escape.
+_MARKER_INITIALS = "N\\<#E'"
+_ESCAPE_HINT = "remove it, or start the cell with an apostrophe to keep it"
+# What PostgreSQL's COPY and MySQL write after a backslash.
+_BACKSLASH_ESCAPES = dict(zip("\\bfnrtv0", "\\\b\f\n\r\t\v\0", strict=True))
+_BACKSLASH_PATTERN = re.compile(r"\\(.?)", re.DOTALL)
+_DUMP_DELIMITERS = "\t|"
+
+
+class Dialect:
+    """Decodes the cells of the row that was last passed to `set_row`."""
+
+    def __init__(self, header_line: str, delimiter: str, layout: Layout, options: ReadOptions):
+        is_text_dump = options.has_backslash_escapes and delimiter in _DUMP_DELIMITERS
+        self.has_quoting = options.has_quoting and not is_text_dump
+        self.ambiguous_na_fields: set[str] = set()  # In which NA was read as text without evidence.
+        # Exported rows with a leading apostrophe that is text in 0.3.0, but an escape in 0.4.0.
+        self.quotation_row_numbers: set[int] = set()
+        self._has_export_header = is_exported_line(header_line)
+        self._has_quoted_header = f'"{layout.names[layout.source]}"' in header_line
+        self._delimiter = delimiter
+        self._layout = layout
+        self._options = options
+        self._row_number = 0
+        self._cells: Sequence[str] = ()
+        self._row_text = ""
+        self._has_dump_null = False
+        self._has_literal_backslash = False
+        self._possible_escapes: dict[bool, str] = {}  # The first cell, by whether it is quoted.
+
+    def set_row(self, row_number: int, cells: Sequence[str], row_text: str) -> None:
+        self._row_number, self._cells, self._row_text = row_number, cells, row_text
+        if "\\" in row_text and self._options.has_backslash_escapes is None:
+            self._record_backslashes()
+
+    def decode_source(self, is_exported: bool) -> str:
+        """A row that `is_exported` was published, so a label such as "Total" is its source."""
+        index = self._layout.source
+        cell = self._cells[index]
+        if self._has_apostrophe_escape(index, is_exported):
+            return self.decode_backslashes(index)[1:]
+        if cell != cell.strip():
+            # The id depends on the whitespace, so neither keeping nor removing it is safe.
+            raise self._build_error(index, f"has leading or trailing whitespace; {_ESCAPE_HINT}")
+        reason = describe_placeholder(cell)
+        may_be_placeholder = not is_exported or cell in NULL_CELLS or is_error_value(cell)
+        if reason and may_be_placeholder and not self._is_written_by_export(index):
+            raise self._build_error(index, f"{reason}; {_ESCAPE_HINT}")
+        return self.decode_backslashes(index)
+
+    def decode_field(self, key: str, is_exported: bool) -> str | None:
+        index = self._layout.metadata_fields[key]
+        text = self._cells[index].strip()
+        if text and text[0] in _MARKER_INITIALS:
+            if self._has_apostrophe_escape(index, is_exported):
+                return self.decode_backslashes(index)[1:]
+            if is_error_value(text) and not self._is_written_by_export(index):
+                raise self._build_error(index, f"is a spreadsheet error; {_ESCAPE_HINT}")
+            if text in NULL_CELLS and not self._is_written_by_export(index):
+                return None
+            if text == "NA" and self._is_na_empty(key, index):
+                return None
+        return self.decode_backslashes(index).strip() if "\\" in text else text
+
+    def decode_backslashes(self, index: int) -> str:
+        cell = self._cells[index]
+        if not self._options.has_backslash_escapes or cell == "\\N":
+            return cell
+        try:
+            return _BACKSLASH_PATTERN.sub(lambda match: _BACKSLASH_ESCAPES[match[1]], cell)
+        except KeyError as error:
+            raise self._build_error(index, f"has the unknown escape \\{error.args[0]}") from None
+
+    def check_ambiguity(self) -> None:
+        """Call after the last row."""
+        if self._has_literal_backslash:
+            return
+        for is_quoted, location in self._possible_escapes.items():
+            if self._has_dump_null or (not is_quoted and self._delimiter in _DUMP_DELIMITERS):
+                raise InvalidFileError(
+                    f"{location}; pass --backslashes escape for a text dump by PostgreSQL or "
+                    "MySQL, or else --backslashes text"
+                )
+
+    def _record_backslashes(self) -> None:
+        layout = self._layout
+        published_indices = (layout.source, layout.metadata, *layout.metadata_fields.values())
+        for index, is_quoted in enumerate(self._find_quoted_cells()):
+            cell = self._cells[index]
+            if cell == "\\N" and not is_quoted:
+                self._has_dump_null = True
+            elif "\\" in cell:
+                if not _BACKSLASH_ESCAPES.keys() >= set(_BACKSLASH_PATTERN.findall(cell)):
+                    self._has_literal_backslash = True
+                elif index in published_indices and is_quoted not in self._possible_escapes:
+                    error = self._build_error(index, "has backslashes that may be escapes")
+                    self._possible_escapes[is_quoted] = f"row {self._row_number}, {error}"
+
+    def _has_apostrophe_escape(self, index: int, is_exported: bool) -> bool:
+        cell = self._cells[index]
+        if not is_escaped(cell):
+            return False
+        if is_exported and is_always_escaped(cell):
+            return True
+        if self._options.has_apostrophe_escapes is not None:
+            return self._options.has_apostrophe_escapes
+        if is_quotation(cell):
+            if is_exported:
+                self.quotation_row_numbers.add(self._row_number)
+            return False
+        if is_formula(cell) and not describe_placeholder(cell[1:]):
+            raise self._build_error(
+                index,
+                "starts with an apostrophe that may only keep a spreadsheet from evaluating it; "
+                "pass --apostrophes escape to remove it, or --apostrophes text to keep it",
+            )
+        return True
+
+    def _is_na_empty(self, key: str, index: int) -> bool:
+        """R writes a missing value as NA, and quotes the text "NA". pandas does not quote it."""
+        is_quoted = self._find_quoted_cells()
+        if is_quoted[index] or index in self._layout.number_indices:
+            return False
+        if self._options.is_na_empty is not None:
+            return self._options.is_na_empty
+        if self._has_quoted_header and is_quoted[self._layout.source]:
+            return True
+        if key == "title":
+            raise self._build_error(index, f"may be text or a missing value; {NA_HINT}")
+        self.ambiguous_na_fields.add(key)
+        return False
+
+    def _is_written_by_export(self, index: int) -> bool:
+        return (
+            self._has_export_header
+            and is_exported_line(self._row_text)
+            and self._find_quoted_cells()[index]
+        )
+
+    def _find_quoted_cells(self) -> list[bool]:
+        """`csv` does not report this, but the lengths of the cells locate them in the row."""
+        if not self.has_quoting:
+            return [False] * len(self._cells)
+        text, offset, flags = self._row_text, 0, []
+        for cell in self._cells:
+            while text.startswith(" ", offset) and not cell.startswith(" "):
+                offset += 1  # The space belongs to the delimiter.
+            flags.append(text.startswith('"', offset))
+            offset += len(cell) + 1 + (cell.count('"') + 2 if flags[-1] else 0)
+        return flags
+
+    def _build_error(self, index: int, reason: str) -> CellError:
+        return CellError(self._layout.names[index], f"{reprlib.repr(self._cells[index])} {reason}")

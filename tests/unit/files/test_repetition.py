@@ -1,0 +1,113 @@
+"""A run of `import` or `sync` completes, is completed by its repetition, or writes nothing."""
+
+import itertools
+
+import pytest
+
+from tests.unit.files.test_commands import HEADER, create_catalog, export_rows
+from topicring.client.files import writing
+from topicring.client.sync_client import Client
+from topicring.model.errors import QuotaExceededError
+
+
+def create_topics(version, titles=("Title", "")):
+    rows = (
+        f"s{index},{index},{topic},{version},{title}\n"
+        for topic, title in enumerate(titles)
+        for index in range(200)
+    )
+    return HEADER + "".join(rows)
+
+
+@pytest.fixture
+def interrupt_sync(run_command, monkeypatch):
+    def interrupt_sync(content, method, row_count):
+        def write_some(client, *columns, **options):
+            write_all(client, *(itertools.islice(each, row_count) for each in columns), **options)
+            raise KeyboardInterrupt
+
+        write_all = getattr(Client, method)
+        with monkeypatch.context() as patch:
+            patch.setattr(Client, method, write_some)
+            assert "interrupted" in run_command("sync", content=content).stderr
+
+    return interrupt_sync
+
+
+@pytest.mark.parametrize("final_version", [1, 2, 3])
+@pytest.mark.parametrize(
+    ("method", "row_count"), [("register_many", 200), ("register_many", 400), ("delete_many", 250)]
+)
+def test_interrupted_sync_is_completed_only_by_whole_file(
+    run_command, interrupt_sync, method, row_count, final_version
+):
+    run_command("sync", content=create_topics(1))
+    interrupt_sync(create_topics(2), method, row_count)
+    truncated = create_topics(final_version, titles=["Title"])
+    assert "omits 200 of" in run_command("sync", content=truncated).stderr
+    assert run_command("sync", content=create_topics(final_version)).stderr == ""
+    assert [row["vector"][2] for row in export_rows(run_command)] == [final_version] * 400
+
+
+def test_several_interrupted_syncs_are_completed(run_command, interrupt_sync):
+    run_command("sync", content=create_topics(1))
+    for version in (2, 2, 3):
+        interrupt_sync(create_topics(version), "register_many", 150)
+    assert run_command("sync", content=create_topics(3)).stderr == ""
+    assert len(export_rows(run_command)) == 400
+
+
+def test_sync_needs_no_writable_state_directory(run_command, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", "/dev/null")
+    assert run_command("sync", content=create_topics(1)).exit_code == 0
+
+
+@pytest.mark.xfail(strict=True, reason="the record of an unfinished sync is on its own machine")
+def test_interrupted_sync_is_completed_on_another_machine(
+    run_command, interrupt_sync, monkeypatch, tmp_path
+):
+    run_command("sync", content=create_topics(1))
+    interrupt_sync(create_topics(2), "register_many", 400)
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+    assert run_command("sync", content=create_topics(2)).exit_code == 0
+
+
+COMMANDS = [["sync"], ["import"], ["import", "--remove-field", "*"]]
+
+
+@pytest.mark.parametrize("command", [*COMMANDS, ["sync", "--dry-run"]])
+def test_run_above_quota_writes_nothing(run_command, authority, command):
+    token = ("--token", authority.issue_token("alice", quota=799))
+    run_command("sync", *token, content=create_topics(1))
+    before = export_rows(run_command)
+    assert "--quota 800" in run_command(*command, *token, content=create_topics(2)).stderr
+    assert export_rows(run_command) == before
+
+
+@pytest.mark.parametrize("command", COMMANDS)
+def test_replacements_near_quota_are_completed(
+    run_command, server, authority, monkeypatch, command
+):
+    async def charge_rows(charge, timeout):
+        """Like a peer, count replaced rows as new until a refusal causes a recount."""
+        nonlocal charged_count
+        if charged_count + charge.row_count > charge.quota:
+            charged_count = len(server.coordinator.rows)
+            raise QuotaExceededError("full")
+        charged_count += charge.row_count
+
+    charged_count = 0
+    monkeypatch.setattr(server.coordinator, "charge_rows", charge_rows)
+    monkeypatch.setattr(writing, "_RECOUNT_DELAYS", [0], raising=False)
+    token = ("--token", authority.issue_token("alice", quota=25))
+    run_command("import", *token, content=create_catalog(20))
+    result = run_command(*command, *token, content=create_catalog(25).replace("Title", "New"))
+    assert result.stderr == ""
+    assert [row["metadata"]["title"] for row in export_rows(run_command)] == ["New"] * 25
+
+
+@pytest.mark.parametrize("command", ["import", "sync"])
+def test_batch_holds_one_second_of_write_rate(run_command, server, authority, command):
+    token = authority.issue_token("alice", write_rate=20)
+    assert run_command(command, "--token", token, content=create_catalog(50)).exit_code == 0
+    assert [charge.row_count for charge in server.coordinator.charges] == [20, 20, 10]
