@@ -8,15 +8,13 @@ import resource
 from collections import deque
 from collections.abc import Callable
 
-from topicring.model.ring import GroupId
-
 RELEASE_PERIOD = 10.0
 # A release takes over 1 ms. A heap that has not grown by this many pages gets one less often.
 MIN_NEW_PAGES = 256
 MAX_SKIPPED_RELEASES = 5  # Evicting deduplication records frees memory without any growth.
 # A closed replica is one large reference cycle, and full collections are rare. A running job or
 # call may still refer to it at the first collection.
-COLLECTIONS_PER_GROUP_CHANGE = 3
+COLLECTIONS_PER_CLOSED_REPLICA = 3
 
 # The heap's free pages are released in blocks of this size, several in each loop iteration.
 _BLOCK_BYTES = 128 << 10
@@ -46,15 +44,15 @@ def tune_allocator() -> None:
     _LIBC.malloc_trim(0)
 
 
-async def release_free_memory(get_group_id: Callable[[], GroupId | None]) -> None:
-    group_id = get_group_id()
+async def release_free_memory(get_closed_replica_count: Callable[[], int]) -> None:
+    closed_count = get_closed_replica_count()
     fault_counts = deque([0, 0], maxlen=2)  # Two periods, because a buffer is freed after its use.
     skipped_count = due_collection_count = 0
     while True:
         await asyncio.sleep(RELEASE_PERIOD)
-        previous_id, group_id = group_id, get_group_id()
-        if group_id != previous_id:
-            due_collection_count = COLLECTIONS_PER_GROUP_CHANGE
+        previous_count, closed_count = closed_count, get_closed_replica_count()
+        if closed_count != previous_count:
+            due_collection_count = COLLECTIONS_PER_CLOSED_REPLICA
         if due_collection_count:
             due_collection_count -= 1
             gc.collect()

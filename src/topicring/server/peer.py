@@ -117,9 +117,8 @@ class Peer:
         local_reports = current.liveness.leaderless_groups if current else ()
         return find_leaderless_ids(self.gossip.range_map, local_reports)
 
-    def get_group_id(self) -> GroupId | None:
-        replica = self.membership.replica
-        return None if replica is None else replica.identity.group_id
+    def get_closed_replica_count(self) -> int:
+        return self._context.router.closed_log_count
 
     def get_status(self) -> PeerStatus:
         counters, replica = self._context.counters, self.membership.replica

@@ -95,7 +95,7 @@ class _PeerProcess:
             accept_reloads()
             tasks = TaskSet()
             cleanup.push_async_callback(tasks.close)
-            tasks.spawn(release_free_memory(peer.get_group_id))
+            tasks.spawn(release_free_memory(peer.get_closed_replica_count))
             tasks.spawn(log_stalls())
             for context in self._tls_contexts.values():
                 tasks.spawn(context.monitor_expiry())

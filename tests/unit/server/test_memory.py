@@ -18,15 +18,15 @@ class ReferenceCycle:
 
 
 @run_in_virtual_time
-async def test_cycles_are_collected_only_after_a_change_of_group():
-    group_id, replica = 1, ReferenceCycle()
+async def test_cycles_are_collected_only_after_a_replica_has_closed():
+    closed_count, replica = 1, ReferenceCycle()
     gc.collect()  # Moves it to the oldest generation.
     reference = weakref.ref(replica)
     del replica
-    task = asyncio.create_task(release_free_memory(lambda: group_id))
+    task = asyncio.create_task(release_free_memory(lambda: closed_count))
     await asyncio.sleep(2 * RELEASE_PERIOD)
     assert reference() is not None
-    group_id = 2
+    closed_count = 2
     await asyncio.sleep(2 * RELEASE_PERIOD)
     assert reference() is None
     task.cancel()
@@ -34,11 +34,11 @@ async def test_cycles_are_collected_only_after_a_change_of_group():
 
 @run_in_virtual_time
 async def test_cycle_that_outlives_the_first_collection_is_collected():
-    group_id, replica = 1, ReferenceCycle()
+    closed_count, replica = 1, ReferenceCycle()
     reference = weakref.ref(replica)
-    task = asyncio.create_task(release_free_memory(lambda: group_id))
+    task = asyncio.create_task(release_free_memory(lambda: closed_count))
     await asyncio.sleep(RELEASE_PERIOD / 2)
-    group_id = None
+    closed_count = 2
     await asyncio.sleep(RELEASE_PERIOD)
     del replica
     await asyncio.sleep(RELEASE_PERIOD)

@@ -38,6 +38,7 @@ class LogRouter:
     def __init__(self, endpoint: Endpoint) -> None:
         self.endpoint = endpoint
         self._receivers: dict[GroupId, LogReceiver] = {}
+        self.closed_log_count = 0
         # Gets the envelopes of the groups that have no running log here.
         self.handle_unrouted: Callable[[Envelope, PeerInfo], None] = lambda *_: None
         endpoint.register(SEND_MESSAGE, self._route_envelope)
@@ -52,6 +53,7 @@ class LogRouter:
 
     def remove_route(self, identity: Identity) -> None:
         self._receivers.pop(identity.group_id, None)
+        self.closed_log_count += 1
 
     def _route_envelope(self, envelope: Envelope, sender: Sender) -> None:
         """Route by group: a sender may know this peer only under an earlier id."""
