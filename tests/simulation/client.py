@@ -17,7 +17,7 @@ from topicring.model.api import DEFAULT_K, DEFAULT_READ_TIMEOUT, DEFAULT_WRITE_T
 from topicring.model.batch import build_batch
 from topicring.model.filters import compile_filter
 from topicring.model.query import Query
-from topicring.model.request_id import generate_request_id
+from topicring.model.request_id import add_request_scope, generate_request_id
 from topicring.replica.messages import RowOutcome
 
 logger = logging.getLogger(__name__)
@@ -72,7 +72,7 @@ class CheckedClient:
                 deletion.add_key(self.history, key, self.origins[key])
 
         def send(coordinator, timeout):
-            return coordinator.register(batch, request_id, timeout)
+            return coordinator.register(batch, add_request_scope(request_id, publisher), timeout)
 
         return WriteRequest(request_id, writes, send, self._exchange.scheduler.now)
 
@@ -86,7 +86,8 @@ class CheckedClient:
         writes = [self.history.add_write(key, None) for key in keys]
 
         def send(coordinator, timeout):
-            return coordinator.delete(keys, publisher, request_id, timeout)
+            scoped_id = add_request_scope(request_id, publisher)
+            return coordinator.delete(keys, publisher, scoped_id, timeout)
 
         return WriteRequest(request_id, writes, send, self._exchange.scheduler.now)
 

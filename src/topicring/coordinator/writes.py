@@ -23,6 +23,7 @@ from topicring.model.errors import (
     OutcomeUnknownError,
     OverloadedError,
     RequestExpiredError,
+    TooLargeError,
     TopicringError,
     UnavailableError,
 )
@@ -40,6 +41,7 @@ from topicring.replica.messages import (
     WriteReply,
     WriteRequest,
     WriteResult,
+    downgrade_write,
 )
 from topicring.transport.method import NoReplyError, NotSentError
 
@@ -71,7 +73,7 @@ LEADER_TIMEOUT_FRACTION = 0.8
 BATCHING_PERIOD_PER_ROW = 50e-6
 BATCHING_PERIOD_PER_PEER = 250e-6
 
-_FINAL_REFUSALS = (RequestExpiredError, ClockSkewError, InsufficientStorageError)
+_FINAL_REFUSALS = (RequestExpiredError, ClockSkewError, InsufficientStorageError, TooLargeError)
 _NOTHING_WRITTEN = (NotSentError, UnavailableError, OverloadedError, *_FINAL_REFUSALS)
 _OUTCOMES = tuple(RowOutcome)
 _CONFLICT_MESSAGE = (
@@ -254,7 +256,7 @@ class _SpanWrite:
         if len(self._write.keys) < MIN_LARGE_ROWS:
             timeout = min(timeout, self._attempt_timeout)
         request = WriteRequest(
-            self._write.encode_rows(self._rows),
+            downgrade_write(self._write.encode_rows(self._rows), peer.version),
             LEADER_TIMEOUT_FRACTION * timeout,
             may_relay=True,
             batching_period=self._write.batching_period,

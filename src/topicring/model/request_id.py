@@ -1,4 +1,8 @@
-"""Request ids: UUIDv7 values (RFC 9562), whose first 48 bits are the issue time."""
+"""Request ids: UUIDv7 values (RFC 9562), whose first 48 bits are the issue time.
+
+Between peers of protocol version 5, the *scope* of the id's token follows its 16 bytes, so that
+equal ids of two publishers are two requests.
+"""
 
 import hashlib
 import random
@@ -9,6 +13,7 @@ from topicring.model.errors import InvalidRequestError
 
 REQUEST_ID_BYTES = 16
 ISSUE_TIME_BYTES = 6
+ADMINISTRATOR_SCOPE = b"*"  # No publisher has this name.
 
 UUID7_PATTERN = re.compile("X{8}-?X{4}-?7X{3}-?[89abAB]X{3}-?X{12}".replace("X", "[0-9a-fA-F]"))
 _JAVASCRIPT_EXPRESSION = (
@@ -33,6 +38,11 @@ def parse_request_id(text: str) -> bytes:
     return bytes.fromhex(text.replace("-", ""))
 
 
+def add_request_scope(request_id: bytes, publisher: str | None) -> bytes:
+    """`publisher` is None for an administrator."""
+    return request_id + (ADMINISTRATOR_SCOPE if publisher is None else publisher.encode())
+
+
 def format_request_id(request_id: bytes) -> str:
     digits = request_id.hex()
     return f"{digits[:8]}-{digits[8:12]}-{digits[12:16]}-{digits[16:20]}-{digits[20:]}"
@@ -44,7 +54,7 @@ def compute_guard_key(request_id: bytes, kept_key: bytes | None) -> bytes:
     It is beside `kept_key`, whose range the request needs anyway.
     """
     prefix = (kept_key or b"")[:CURVE_BYTES]
-    return prefix + hashlib.shake_128(request_id).digest(KEY_BYTES - len(prefix))
+    return prefix + hashlib.shake_128(request_id[:REQUEST_ID_BYTES]).digest(KEY_BYTES - len(prefix))
 
 
 def get_issue_time_ms(request_id: bytes) -> int:

@@ -6,9 +6,10 @@ from topicring.curve.interval import KEY_BYTES, Interval, increment_key
 from topicring.model.batch import DescriptorBatch
 from topicring.model.errors import TopicringError
 from topicring.model.keys import count_keys
+from topicring.model.request_id import ADMINISTRATOR_SCOPE, REQUEST_ID_BYTES
 from topicring.model.ring import GroupId
 from topicring.replica.handoff.steps import SourceStep, TargetStep
-from topicring.replica.history import compute_digest, compute_digests
+from topicring.replica.history import SCOPE_OFFSET, compute_digest, compute_digests
 from topicring.replica.messages import Deletion, Registration
 
 
@@ -29,12 +30,28 @@ class FloorCorrection(msgspec.Struct, array_like=True, tag=38, forbid_unknown_fi
 
 
 class Eviction(msgspec.Struct, array_like=True, tag=39, forbid_unknown_fields=True):
-    """Evicts some of the deduplication records that were issued up to this time."""
+    """Evicts some of the deduplication records that were issued up to this time.
+
+    Above the hard limits it also evicts later ones, as a bare Registration or Deletion does. All
+    three are logged only while the group has a member of protocol version 4.
+    """
 
     last_issue_time_ms: int
 
 
-Command = Registration | Deletion | SourceStep | TargetStep | Takeover | FloorCorrection | Eviction
+class StrictEviction(Eviction, tag=61):
+    """Evicts no later record, whatever the size of the history."""
+
+
+class TimedWrite(msgspec.Struct, array_like=True, tag=60, gc=False, forbid_unknown_fields=True):
+    """A write that may evict only records up to a time that the leader chose."""
+
+    write: Registration | Deletion
+    last_issue_time_ms: int
+
+
+_Control = SourceStep | TargetStep | Takeover | FloorCorrection | Eviction | StrictEviction
+Command = Registration | Deletion | _Control | TimedWrite
 
 _decoder: msgspec.msgpack.Decoder[Command] = msgspec.msgpack.Decoder(Command)
 
@@ -42,12 +59,19 @@ _decoder: msgspec.msgpack.Decoder[Command] = msgspec.msgpack.Decoder(Command)
 class Write(msgspec.Struct, gc=False):
     """A registration or a deletion, decoded once for readers and for the state machine."""
 
-    # The request id and the kind of write, so that one id used for both kinds is two requests.
+    # The request id, the kind of write and the scope. One id used for both kinds is two requests.
     request_key: bytes
     keys: bytes  # Concatenated, ascending.
     row_count: int
     rows: DescriptorBatch | None  # None in a deletion.
     publisher: str | None = None  # Of a deletion.
+    is_scope_unknown: bool = False  # It has passed through a peer of protocol version 4.
+    last_issue_time_ms: int | None = None  # As in TimedWrite.
+
+    @property
+    def scope(self) -> bytes:
+        """The publisher's name. It is empty for an administrator, or if it is unknown."""
+        return self.request_key[SCOPE_OFFSET:]
 
     def is_within(self, interval: Interval | None) -> bool:
         return (
@@ -66,16 +90,19 @@ class Write(msgspec.Struct, gc=False):
         return Interval(self.keys[:KEY_BYTES], increment_key(self.keys[-KEY_BYTES:]))
 
 
-DecodedCommand = Write | SourceStep | TargetStep | Takeover | FloorCorrection | Eviction
+DecodedCommand = Write | _Control
 
 
 def decode_write(write: Registration | Deletion, dimensions: int) -> Write:
     if isinstance(write, Deletion):
-        keys = write.keys
         kind = b"r" if write.cancels_registration else b"d"
-        return Write(write.request_id + kind, keys, count_keys(keys), None, write.publisher)
-    rows = DescriptorBatch.decode(write.rows, dimensions)
-    return Write(write.request_id + b"r", rows.key_data, count_keys(rows.key_data), rows)
+        keys, rows, publisher = write.keys, None, write.publisher
+    else:
+        rows = DescriptorBatch.decode(write.rows, dimensions)
+        kind, keys, publisher = b"r", rows.key_data, None
+    request_id, scope = write.request_id[:REQUEST_ID_BYTES], write.request_id[REQUEST_ID_BYTES:]
+    request_key = request_id + kind + (b"" if scope == ADMINISTRATOR_SCOPE else scope)
+    return Write(request_key, keys, count_keys(keys), rows, publisher, is_scope_unknown=not scope)
 
 
 def decode_command(data: bytes, dimensions: int) -> DecodedCommand:
@@ -86,6 +113,10 @@ def decode_command(data: bytes, dimensions: int) -> DecodedCommand:
         raise TopicringError(
             f"the group's log has a command of a later release ({error}): upgrade topicring"
         ) from error
+    if isinstance(command, TimedWrite):
+        write = decode_write(command.write, dimensions)
+        write.last_issue_time_ms = command.last_issue_time_ms
+        return write
     if isinstance(command, (Registration, Deletion)):
         return decode_write(command, dimensions)
     return command

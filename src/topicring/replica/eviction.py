@@ -4,7 +4,8 @@ import asyncio
 import contextlib
 
 from topicring.model.errors import TopicringError
-from topicring.replica.commands import Eviction
+from topicring.model.versions import PROTOCOL_VERSION_5
+from topicring.replica.commands import Eviction, StrictEviction
 from topicring.replica.history import RETENTION_MS
 from topicring.replica.replica import Replica
 from topicring.runtime.environment import Runtime
@@ -21,6 +22,20 @@ async def evict_old_records(runtime: Runtime, replica: Replica) -> None:
         )
         await asyncio.sleep(RETENTION_MS / 1000)
         with contextlib.suppress(TopicringError):
-            while replica.state.can_evict_records(newest_ms):
-                await replica.propose(Eviction(newest_ms), _COMMIT_TIMEOUT)
+            last_issue_time_ms = min(newest_ms, compute_eviction_time_ms(replica))
+            while await propose_eviction(replica, last_issue_time_ms, _COMMIT_TIMEOUT):
                 await asyncio.sleep(_EVICTION_INTERVAL)
+
+
+def compute_eviction_time_ms(replica: Replica) -> int:
+    """Return the last issue time whose retention has ended, by the voters' clocks."""
+    return int(1000 * replica.log.get_voter_time()) - RETENTION_MS
+
+
+async def propose_eviction(replica: Replica, last_issue_time_ms: int, timeout: float) -> bool:
+    """Return False if there is nothing to evict."""
+    if not replica.state.can_evict_records(last_issue_time_ms):
+        return False
+    is_strict = replica.log.configuration.version >= PROTOCOL_VERSION_5
+    await replica.propose((StrictEviction if is_strict else Eviction)(last_issue_time_ms), timeout)
+    return True

@@ -7,9 +7,11 @@ all replicas agree.
 A record also holds a digest of what the request wrote to each descriptor, which tells a retry from
 another write that reuses the request id. Either changes nothing, so a record without digests leads
 to the same state.
+
+A record belongs to the scope of its publisher, and matches only that publisher's writes. One with
+the empty scope, from an administrator or from protocol version 4, matches everyone's.
 """
 
-import bisect
 import heapq
 from collections.abc import Iterable, Iterator
 from itertools import pairwise
@@ -18,15 +20,20 @@ import numpy as np
 from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
-from topicring.curve.interval import KEY_BYTES, Interval
+from topicring.curve.interval import Interval
 from topicring.model.batch import DescriptorBatch
 from topicring.model.keys import KEY_STRING
-from topicring.model.request_id import ISSUE_TIME_BYTES, get_issue_time_ms
+from topicring.model.request_id import ISSUE_TIME_BYTES, REQUEST_ID_BYTES, get_issue_time_ms
+from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.replica.messages import RowOutcome
 
 NOT_APPLIED = 255  # In place of a RowOutcome.
+SCOPE_OFFSET = REQUEST_ID_BYTES + 1  # In a request key.
+# Bounds the cost of adding to a record. One request has at most 10,001 rows.
+MAX_RECORD_ROWS = 32_768
 
-# Above a soft limit, records older than the retention are evicted; above a hard limit, any are.
+# Above a soft limit, records older than the retention are evicted. Leaders keep the records near
+# the hard limits (`record_limits`), above which the commands of protocol version 4 evict any.
 # Replaying a log must evict the same records, so the limits are part of the stored format.
 RETENTION_MS = 120_000
 SOFT_REQUEST_LIMIT = 4_096
@@ -60,7 +67,8 @@ class RequestHistory:
         self.records: dict[bytes, bytes] = {}
         self._newest_key = bytes(ISSUE_TIME_BYTES)
         self._eviction_heap: list[bytes] = []
-        self._row_count = 0
+        self.row_count = 0
+        self._usage: dict[bytes, tuple[int, int]] = {}
 
     @property
     def newest_issue_time_ms(self) -> int:
@@ -94,27 +102,33 @@ class RequestHistory:
             merged[index : index + 2] = [(merged[index][0], merged[index + 1][1])]
         self.evicted_spans = tuple(merged)
 
-    def get_outcomes(self, request_key: bytes, keys: bytes, digests: bytes) -> NDArray[np.uint8]:
-        """Return the recorded outcome, CONFLICT or NOT_APPLIED for each key of a known request."""
-        record, key_strings = self.records[request_key], np.frombuffer(keys, KEY_STRING)
-        start, stop = _find_span(record, keys[:KEY_BYTES], keys[-KEY_BYTES:])
-        if start == stop:
-            return np.full(len(key_strings), NOT_APPLIED, np.uint8)
-        rows = _decode_record(_VERSION + record[start:stop])
-        nearest = rows[np.searchsorted(rows["key"], key_strings).clip(max=len(rows) - 1)]
-        recorded = nearest["digest"]
-        is_retry = (recorded == np.frombuffer(digests, recorded.dtype)) | (
-            recorded == _UNKNOWN_DIGEST
-        )
-        outcomes = np.where(is_retry, nearest["outcome"], np.uint8(RowOutcome.CONFLICT))
-        return np.where(nearest["key"] == key_strings, outcomes, np.uint8(NOT_APPLIED))
+    def get_usage(self, scope: bytes) -> tuple[int, int]:
+        """Return the number of records that `scope` has, and the number of their rows."""
+        return self._usage.get(scope, (0, 0))
+
+    def count_record_rows(self, request_key: bytes) -> int:
+        return len(self.records.get(request_key, b"")) // _ROW.itemsize
+
+    def find_records(self, request_key: bytes, is_scope_unknown: bool) -> list[bytes]:
+        """Return the records that an earlier copy of a request, or its cancellation, may have."""
+        prefix = request_key[:SCOPE_OFFSET]
+        scopes = self._usage if is_scope_unknown else {b"", request_key[SCOPE_OFFSET:]}
+        return [record for scope in scopes if (record := self.records.get(prefix + scope))]
 
     def record_outcomes(
-        self, request_key: bytes, keys: bytes, outcomes: bytes, digests: bytes
+        self,
+        request_key: bytes,
+        keys: bytes,
+        outcomes: bytes,
+        digests: bytes,
+        last_issue_time_ms: int | None,
     ) -> None:
+        """Also evict up to `last_issue_time_ms`, or if it is None, as protocol version 4 does."""
         self._add_record(request_key, _encode_record(keys, outcomes, digests))
-        issue_time_ms = get_issue_time_ms(request_key)
-        self._evict_records(issue_time_ms - RETENTION_MS, MAX_EVICTIONS_PER_WRITE)
+        is_strict = last_issue_time_ms is not None
+        if last_issue_time_ms is None:
+            last_issue_time_ms = get_issue_time_ms(request_key) - RETENTION_MS
+        self._evict_records(last_issue_time_ms, MAX_EVICTIONS_PER_WRITE, is_strict)
 
     def has_excess_until(self, last_issue_time_ms: int) -> bool:
         """Return whether the records exceed the soft limits, and the oldest is at most this new."""
@@ -123,14 +137,14 @@ class RequestHistory:
             and get_issue_time_ms(self._eviction_heap[0]) <= last_issue_time_ms
         )
 
-    def evict_records_until(self, last_issue_time_ms: int) -> None:
-        self._evict_records(last_issue_time_ms, MAX_EVICTIONS_PER_COMMAND)
+    def evict_records_until(self, last_issue_time_ms: int, is_strict: bool) -> None:
+        self._evict_records(last_issue_time_ms, MAX_EVICTIONS_PER_COMMAND, is_strict)
         if not self._exceeds_limits(SOFT_REQUEST_LIMIT, SOFT_ROW_LIMIT):
             self.records = dict(self.records.items())  # Deletions do not shrink a hash table.
 
     def estimate_bytes(self) -> tuple[int, int]:
         """Return the records' size when encoded, and in memory."""
-        row_bytes, request_count = self._row_count * _ROW.itemsize, len(self.records)
+        row_bytes, request_count = self.row_count * _ROW.itemsize, len(self.records)
         encoded_bytes, memory_bytes = _REQUEST_BYTES
         return row_bytes + request_count * encoded_bytes, row_bytes + request_count * memory_bytes
 
@@ -146,22 +160,43 @@ class RequestHistory:
             heapq.heappush(self._eviction_heap, request_key)
             self._newest_key = max(self._newest_key, request_key)
         self.records[request_key] = record
-        self._row_count += len(record) // _ROW.itemsize - len(previous) // _ROW.itemsize
+        added_row_count = len(record) // _ROW.itemsize - len(previous) // _ROW.itemsize
+        self._add_usage(request_key[SCOPE_OFFSET:], int(not previous), added_row_count)
 
-    def _evict_records(self, last_issue_time_ms: int, max_count: int) -> None:
+    def _add_usage(self, scope: bytes, request_count: int, row_count: int) -> None:
+        self.row_count += row_count
+        old_request_count, old_row_count = self.get_usage(scope)
+        if old_request_count + request_count:
+            self._usage[scope] = old_request_count + request_count, old_row_count + row_count
+        else:
+            del self._usage[scope]
+
+    def _evict_records(self, last_issue_time_ms: int, max_count: int, is_strict: bool) -> None:
         for _ in range(max_count):
             if not self._exceeds_limits(SOFT_REQUEST_LIMIT, SOFT_ROW_LIMIT):
                 return
             oldest_ms = get_issue_time_ms(self._eviction_heap[0])
-            is_retained = oldest_ms > last_issue_time_ms
-            if is_retained and not self._exceeds_limits(HARD_REQUEST_LIMIT, HARD_ROW_LIMIT):
+            if oldest_ms > last_issue_time_ms and (
+                is_strict or not self._exceeds_limits(HARD_REQUEST_LIMIT, HARD_ROW_LIMIT)
+            ):
                 return
             oldest = heapq.heappop(self._eviction_heap)
-            self._row_count -= len(self.records.pop(oldest)) // _ROW.itemsize
+            self._add_usage(oldest[SCOPE_OFFSET:], -1, -self.count_record_rows(oldest))
+            del self.records[oldest]
             self.add_evicted_spans([(oldest_ms, oldest_ms)])
 
     def _exceeds_limits(self, request_limit: int, row_limit: int) -> bool:
-        return len(self.records) > request_limit or self._row_count > row_limit
+        return len(self.records) > request_limit or self.row_count > row_limit
+
+
+def get_outcomes(record: bytes, keys: bytes, digests: bytes) -> NDArray[np.uint8]:
+    """Return the recorded outcome, CONFLICT or NOT_APPLIED for each key."""
+    key_strings = np.frombuffer(keys, KEY_STRING)
+    nearest = _decode_record(record).take(_search_record(record, key_strings), mode="clip")
+    recorded = nearest["digest"]
+    is_retry = (recorded == np.frombuffer(digests, recorded.dtype)) | (recorded == _UNKNOWN_DIGEST)
+    outcomes = np.where(is_retry, nearest["outcome"], np.uint8(RowOutcome.CONFLICT))
+    return np.where(nearest["key"] == key_strings, outcomes, np.uint8(NOT_APPLIED))
 
 
 def compute_digests(rows: DescriptorBatch) -> bytes:
@@ -192,27 +227,23 @@ def _decode_record(record: bytes) -> NDArray[np.void]:
     return np.frombuffer(record, _ROW, offset=len(_VERSION))
 
 
-def _find_span(record: bytes, first_key: bytes, last_key: bytes) -> tuple[int, int]:
-    """Return the offsets in `record` of the rows from `first_key` to `last_key`, inclusive."""
+def _view_row_strings(record: bytes) -> NDArray[np.bytes_]:
+    """Unlike the key field, these are contiguous, so a search does not copy them."""
+    return np.frombuffer(record, f"S{_ROW.itemsize}", offset=len(_VERSION))
 
-    def get_key(offset: int) -> bytes:
-        return record[offset : offset + KEY_BYTES]
 
-    offsets = range(len(_VERSION), len(record), _ROW.itemsize)
-    start = bisect.bisect_left(offsets, first_key, key=get_key)
-    stop = bisect.bisect_right(offsets, last_key, start, key=get_key)
-    return offsets.start + start * offsets.step, offsets.start + stop * offsets.step
+def _search_record(record: bytes, key_strings: NDArray[np.bytes_]) -> NDArray[np.intp]:
+    """Return the number of rows below each key."""
+    return _view_row_strings(record).searchsorted(key_strings)
 
 
 def _merge_records(previous: bytes, record: bytes) -> bytes:
-    """Keep the rows of `previous` for repeated keys. The chunks of a request rarely overlap."""
-    added = record[len(_VERSION) :]
-    start, stop = _find_span(previous, added[:KEY_BYTES], added[-_ROW.itemsize :][:KEY_BYTES])
-    if start < stop:
-        rows = np.frombuffer(previous[start:stop] + added, _ROW)
-        added = rows[np.unique(rows["key"], return_index=True)[1]].tobytes()
-    view = memoryview(previous)
-    return b"".join((view[:start], added, view[stop:]))
+    """Keep the rows of `previous` for repeated keys."""
+    keys = _decode_record(record)["key"]
+    indices = _search_record(previous, keys)
+    is_new = _decode_record(previous).take(indices, mode="clip")["key"] != keys
+    added = _view_row_strings(record)[is_new]
+    return b"".join((_VERSION, np.insert(_view_row_strings(previous), indices[is_new], added).data))
 
 
 def _upgrade_record(record: bytes) -> bytes:
@@ -222,14 +253,18 @@ def _upgrade_record(record: bytes) -> bytes:
 
 
 def filter_records(
-    records: dict[bytes, bytes], interval: Interval
+    records: dict[bytes, bytes], interval: Interval, version: int
 ) -> Iterator[tuple[bytes, bytes]]:
-    """Yield the part of each record that lies in `interval`."""
+    """Yield the part of each record that lies in `interval`, for a group of protocol `version`.
+
+    A longer record than MAX_RECORD_ROWS, from version 4, comes in several parts.
+    """
     for request_key, record in records.items():
         rows = _decode_record(record)
         rows = rows[(rows["key"] >= interval.start) & (rows["key"] < interval.end)]
-        if len(rows):
-            yield request_key, _VERSION + rows.tobytes()
+        exported_key = request_key if version >= PROTOCOL_VERSION_5 else request_key[:SCOPE_OFFSET]
+        for start in range(0, len(rows), MAX_RECORD_ROWS):
+            yield exported_key, _VERSION + rows[start : start + MAX_RECORD_ROWS].tobytes()
 
 
 def group_records(
@@ -239,10 +274,10 @@ def group_records(
     group: dict[bytes, bytes] = {}
     byte_count = 0
     for request_key, record in records:
-        group[request_key] = record
-        byte_count += len(request_key) + len(record)
-        if byte_count >= max_bytes:
+        if byte_count >= max_bytes or request_key in group:
             yield group
             group, byte_count = {}, 0
+        group[request_key] = record
+        byte_count += len(request_key) + len(record)
     if group:
         yield group

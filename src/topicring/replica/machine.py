@@ -9,6 +9,7 @@ from topicring.replica.commands import (
     DecodedCommand,
     Eviction,
     FloorCorrection,
+    StrictEviction,
     Takeover,
     Write,
     decode_command,
@@ -73,7 +74,8 @@ def apply_command(state: RangeState, command: DecodedCommand, index: int) -> obj
         return state.apply_write(command)
     if isinstance(command, Eviction):
         if state.can_evict_records(command.last_issue_time_ms):
-            state.history.evict_records_until(command.last_issue_time_ms)
+            is_strict = isinstance(command, StrictEviction)
+            state.history.evict_records_until(command.last_issue_time_ms, is_strict)
         return None
     if isinstance(command, FloorCorrection):
         state.history.lower_floor(command.request_floor)

@@ -13,7 +13,9 @@ from topicring.curve.interval import Interval
 from topicring.model.clocks import ClockReading
 from topicring.model.filters import Filter
 from topicring.model.query import Query
+from topicring.model.request_id import REQUEST_ID_BYTES
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord
+from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.transport.method import Method
 
 RawHit = tuple[float, bytes, bytes]  # (distance, key, payload)
@@ -125,7 +127,7 @@ class Landmarks(msgspec.Struct, array_like=True, gc=False):
 
 
 class Registration(msgspec.Struct, array_like=True, tag=0, gc=False, forbid_unknown_fields=True):
-    request_id: bytes  # A UUIDv7: its first 6 bytes are the issue time in Unix milliseconds.
+    request_id: bytes  # A UUIDv7 and its scope: see `model.request_id`.
     rows: bytes  # An encoded DescriptorBatch with strictly ascending keys.
 
 
@@ -141,6 +143,13 @@ class Deletion(
     keys: bytes  # Concatenated, strictly ascending.
     publisher: str | None  # None for an administrator, who may delete any descriptor.
     cancels_registration: bool = False  # Record it as the registration with `request_id`.
+
+
+def downgrade_write(write: Registration | Deletion, version: int) -> Registration | Deletion:
+    """Return `write` as a peer of protocol `version` accepts it."""
+    if version >= PROTOCOL_VERSION_5:
+        return write
+    return msgspec.structs.replace(write, request_id=write.request_id[:REQUEST_ID_BYTES])
 
 
 class RowOutcome(enum.IntEnum):
@@ -188,7 +197,7 @@ SELECT: Method[SelectRequest, SelectReply | Redirect] = Method(
 SCAN: Method[ScanRequest, ScanReply | Redirect] = Method(
     21, ScanRequest, ScanReply | Redirect, may_forward=True
 )
-# UnavailableError, OverloadedError, RequestExpiredError, ClockSkewError and
+# UnavailableError, OverloadedError, RequestExpiredError, ClockSkewError, TooLargeError and
 # InsufficientStorageError mean that this attempt wrote nothing. After any other error from the
 # handler, the outcome is unknown.
 WRITE: Method[WriteRequest, WriteResult] = Method(

@@ -9,13 +9,14 @@ from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.model.ring import HandoffSummary, RangeLoad, RangeRecord
 from topicring.raft.driver.log import ReplicatedLog
 from topicring.raft.storage.disk import StoredReplica
-from topicring.replica.commands import Command, DecodedCommand, Write, encode_command
+from topicring.replica.commands import Command, DecodedCommand, TimedWrite, Write, encode_command
 from topicring.replica.compactor import Compactor
 from topicring.replica.context import ReplicaContext
 from topicring.replica.machine import RangeMachine
 from topicring.replica.messages import Deletion, Registration
 from topicring.replica.meter import RateMeter
 from topicring.replica.pacing import MIN_PACED_QUERY_RATE, BulkPacer, GrowthLimiter, WriteBatcher
+from topicring.replica.record_limits import RecordLimiter
 from topicring.replica.space import SpaceMonitor
 from topicring.replica.state import RangeState
 from topicring.runtime.tasks import Signal, TaskSet
@@ -54,6 +55,7 @@ class Replica:
         self.is_closed = False
         self.search_meter = RateMeter(context.runtime.get_time())
         self.growth_limiter = GrowthLimiter(context.runtime)
+        self.record_limiter = RecordLimiter(context.runtime)
         self.bulk_pacer = BulkPacer(context.runtime)
         self.write_batcher = WriteBatcher(context.runtime)
         self.write_meter = RateMeter(context.runtime.get_time())
@@ -97,7 +99,8 @@ class Replica:
         encoded = encode_command(command) if command else b""
         if len(encoded) >= MIN_SHARED_PROPOSAL_BYTES:
             return await self._share_proposal(encoded, timeout)
-        result = self.log.submit_command(encoded, isinstance(command, (Registration, Deletion)))
+        is_write = isinstance(command, (TimedWrite, Registration, Deletion))
+        result = self.log.submit_command(encoded, is_write)
         timer = asyncio.get_running_loop().call_later(timeout, _expire_proposal, result, timeout)
         try:
             return await result

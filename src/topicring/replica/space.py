@@ -44,6 +44,7 @@ class SpaceMonitor:
         self.warning = ActiveWarning(logger)
         self.memory_warning = ActiveWarning(logger)
         self.stored_bytes = 0
+        self.margin_bytes = 0
         self.is_over_limit = False  # From reaching a limit until both reserves are free again.
         self.limit_reached = Signal()
         self._context = context
@@ -71,6 +72,8 @@ class SpaceMonitor:
             self._bytes_until_check -= MAX_WRITE_BYTES  # A handoff step may hold rows.
         elif command.rows is not None:
             self._bytes_until_check -= command.rows.byte_count
+        else:
+            self._bytes_until_check -= 2 * len(command.keys)  # In the log, and in the records.
         if self._bytes_until_check < 0:
             self._check_due.notify()
 
@@ -104,7 +107,7 @@ class SpaceMonitor:
     async def _check_space(self) -> None:
         has_grown = self._bytes_until_check < 0
         space = await self._context.disk.measure_space()
-        self.stored_bytes = space.used_bytes
+        self.stored_bytes, self.margin_bytes = space.used_bytes, space.margin_bytes
         self._bytes_until_check = space.margin_bytes // _CHECKS_PER_MARGIN
         size = self._machine.estimate_size()
         reserve_bytes = size.byte_count + space.margin_bytes

@@ -1,19 +1,28 @@
 """The replicated state of one group, and its snapshot format."""
 
 import enum
+import functools
 import itertools
 from collections.abc import Iterable, Iterator
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from topicring.curve.interval import Interval
 from topicring.index.table import DescriptorTable
-from topicring.model.keys import decode_keys
+from topicring.model.keys import count_keys, decode_keys
 from topicring.model.manifest import Manifest
 from topicring.replica.commands import Write
 from topicring.replica.handoff.steps import Handoff, Incoming, Outgoing, SourcePhase
-from topicring.replica.history import NOT_APPLIED, RequestHistory, TimeSpan, group_records
+from topicring.replica.history import (
+    MAX_RECORD_ROWS,
+    NOT_APPLIED,
+    RequestHistory,
+    TimeSpan,
+    get_outcomes,
+    group_records,
+)
 
 _HISTORY_SEGMENT_BYTES = 1 << 20
 
@@ -21,6 +30,7 @@ _HISTORY_SEGMENT_BYTES = 1 << 20
 class WriteRejection(enum.Enum):
     NOT_WRITABLE = enum.auto()
     EXPIRED = enum.auto()
+    RECORD_FULL = enum.auto()
 
 
 class _Header(msgspec.Struct):
@@ -68,16 +78,36 @@ class RangeState:
             return WriteRejection.NOT_WRITABLE
         if self.history.is_expired(write.request_key):
             return WriteRejection.EXPIRED
-        if write.request_key not in self.history.records:
+        if write.last_issue_time_ms is not None and self.overflows_record(write):
+            return WriteRejection.RECORD_FULL
+        if (outcomes := self._find_outcomes(write)) is None:
             return self._execute_write(write)
-        outcomes = self.history.get_outcomes(write.request_key, write.keys, write.compute_digests())
         new = np.flatnonzero(outcomes == NOT_APPLIED)
         if len(new):
             keys = decode_keys(write.keys)[new].tobytes()
             rows = None if write.rows is None else write.rows.take(new)
-            remainder = Write(write.request_key, keys, len(new), rows, write.publisher)
+            remainder = msgspec.structs.replace(write, keys=keys, row_count=len(new), rows=rows)
             outcomes[new] = np.frombuffer(self._execute_write(remainder), np.uint8)
         return outcomes.tobytes()
+
+    def find_new_keys(self, write: Write) -> bytes:
+        """Return those keys of `write` that have no record yet."""
+        if (outcomes := self._find_outcomes(write)) is None:
+            return write.keys
+        return decode_keys(write.keys)[np.flatnonzero(outcomes == NOT_APPLIED)].tobytes()
+
+    def overflows_record(self, write: Write) -> bool:
+        free_count = max(MAX_RECORD_ROWS - self.history.count_record_rows(write.request_key), 0)
+        return write.row_count > free_count and count_keys(self.find_new_keys(write)) > free_count
+
+    def _find_outcomes(self, write: Write) -> NDArray[np.uint8] | None:
+        """Return None for a new request. A recorded outcome takes precedence over a conflict."""
+        if not (records := self.history.find_records(write.request_key, write.is_scope_unknown)):
+            return None
+        digests = write.compute_digests()
+        return functools.reduce(
+            np.minimum, (get_outcomes(record, write.keys, digests) for record in records)
+        )
 
     def _execute_write(self, write: Write) -> bytes:
         if write.rows is None:
@@ -86,7 +116,11 @@ class RangeState:
             self.table.upsert(write.rows)
             outcomes = bytes(write.row_count)
         self.history.record_outcomes(
-            write.request_key, write.keys, outcomes, write.compute_digests()
+            write.request_key,
+            write.keys,
+            outcomes,
+            write.compute_digests(),
+            write.last_issue_time_ms,
         )
         return outcomes
 

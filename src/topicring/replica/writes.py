@@ -5,19 +5,30 @@ import contextlib
 
 from topicring.curve.interval import KEY_BYTES
 from topicring.model.clocks import MAX_CLOCK_OFFSET
+from topicring.model.descriptor import MAX_PUBLISHER_BYTES
 from topicring.model.errors import (
     ClockSkewError,
+    InsufficientStorageError,
     InvalidRequestError,
     OutcomeUnknownError,
     OverloadedError,
     RequestExpiredError,
+    TooLargeError,
     UnavailableError,
 )
 from topicring.model.keys import are_keys_ascending
-from topicring.model.request_id import ISSUE_TIME_BYTES, REQUEST_ID_BYTES, get_issue_time
+from topicring.model.request_id import (
+    ISSUE_TIME_BYTES,
+    REQUEST_ID_BYTES,
+    get_issue_time,
+    get_issue_time_ms,
+)
 from topicring.model.ring import Member
-from topicring.replica.commands import FloorCorrection, Write, decode_write
+from topicring.model.versions import PROTOCOL_VERSION_5
+from topicring.replica.commands import Command, FloorCorrection, TimedWrite, Write, decode_write
 from topicring.replica.context import ReplicaContext
+from topicring.replica.eviction import compute_eviction_time_ms, propose_eviction
+from topicring.replica.history import MAX_RECORD_ROWS, RETENTION_MS, SCOPE_OFFSET
 from topicring.replica.messages import (
     BULK_WRITE,
     WRITE,
@@ -28,14 +39,16 @@ from topicring.replica.messages import (
     WriteReply,
     WriteRequest,
     WriteResult,
+    downgrade_write,
 )
 from topicring.replica.pacing import compute_bulk_cost, compute_lag_batching_period
+from topicring.replica.record_limits import count_unmatched_keys, exceeds_share
 from topicring.replica.replica import Replica
 from topicring.replica.state import WriteRejection
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.method import NoReplyError, NotSentError
 
-# Half the deduplication retention, so that a fast clock cannot evict the records of current writes.
+# A record is kept this much longer than the retention if its key came from a fast clock.
 MAX_CLOCK_LEAD = 60.0
 MAX_UNAPPLIED_BYTES = 16 << 20
 # Large entries wait while the leader has this much to send, over all members: about a second at
@@ -63,6 +76,8 @@ async def commit_write(
     deadline = runtime.get_time() + request.timeout
     if not replica.log.is_leader:
         await _wait_for_election(replica, request.timeout / 2)
+    if replica.log.configuration.version < PROTOCOL_VERSION_5:  # Check it as it will be logged.
+        write.request_key, write.is_scope_unknown = write.request_key[:SCOPE_OFFSET], True
     if request.batching_period:
         await _pace_bulk_write(replica, request, write)
     elif period := compute_lag_batching_period(overload.sustained_lag):
@@ -72,13 +87,14 @@ async def commit_write(
         if _is_blocked(replica, write):
             await _wait_until_unblocked(replica, write, deadline - runtime.get_time())
             continue
-        if write.rows is not None:
-            replica.space.check_room()
-        _check_admission(replica, request.write.request_id)
+        request_id = request.write.request_id[:REQUEST_ID_BYTES]
+        _check_admission(replica, request_id)
+        await _check_record_limits(replica, write, deadline - runtime.get_time())
+        _check_room(replica, write)
         timeout, wall_time = deadline - runtime.get_time(), runtime.get_wall_time()
         if timeout <= 0 or wall_time > request.start_deadline:
             return DeadlinePassed(wall_time)  # The client may have sent a later write by now.
-        result = await replica.propose(request.write, timeout)
+        result = await replica.propose(_build_command(replica, request.write), timeout)
         if isinstance(result, bytes):
             replica.write_meter.event_count += 1
             offset = runtime.rng.randrange(write.row_count) * KEY_BYTES
@@ -88,10 +104,10 @@ async def commit_write(
             context, replica, deadline
         ):
             raise RequestExpiredError(
-                f"Idempotency-Key {request.write.request_id.hex()} is older than the range's "
+                f"Idempotency-Key {request_id.hex()} is older than the range's "
                 "deduplication records; check the clock that issued it, and use a new key"
             )
-        # Otherwise the floor was corrected, or a Freeze entered the log just ahead of the write.
+        # Otherwise the floor was corrected, or an entry just ahead of the write changed a check.
     return None
 
 
@@ -99,7 +115,7 @@ async def relay_write(
     endpoint: Endpoint, replica: Replica, leader: Member, request: WriteRequest
 ) -> WriteResult:
     """Pass `request` to `leader` unchecked. If it cannot be sent, redirect to `leader`."""
-    write, log = request.write, replica.log
+    write, log = downgrade_write(request.write, leader.peer.version), replica.log
     is_bulk = len(write.rows if isinstance(write, Registration) else write.keys) > MAX_INLINE_BYTES
     timeout = RELAYED_TIMEOUT_FRACTION * request.timeout
     relayed = WriteRequest(write, timeout, False, request.batching_period, request.start_deadline)
@@ -127,7 +143,8 @@ def validate_write(message: Registration | Deletion, dimensions: int) -> Write:
     except ValueError as error:
         raise InvalidRequestError(f"malformed write: {error}") from error
     has_valid_keys = write.row_count > 0 and are_keys_ascending(write.keys)
-    if len(message.request_id) != REQUEST_ID_BYTES or not has_valid_keys:
+    scope_bytes = len(message.request_id) - REQUEST_ID_BYTES
+    if not 0 <= scope_bytes <= MAX_PUBLISHER_BYTES or not has_valid_keys:
         raise InvalidRequestError("a write needs a 16-byte request_id and strictly ascending keys")
     return write
 
@@ -167,7 +184,51 @@ def _check_admission(replica: Replica, request_id: bytes) -> None:
         raise OverloadedError(f"the range has {replica.log.unapplied_bytes} uncommitted bytes")
 
 
+async def _check_record_limits(replica: Replica, write: Write, timeout: float) -> None:
+    """Raise if `write` would add too much to the records. It suspends only before it raises."""
+    state = replica.state
+    if state.overflows_record(write):
+        raise TooLargeError(
+            f"one Idempotency-Key can write at most {MAX_RECORD_ROWS:,} descriptors of a range; "
+            "send a new key with each request"
+        )
+    if exceeds_share(state.history, write.scope) and state.find_new_keys(write):
+        with contextlib.suppress(OutcomeUnknownError):  # Makes room for the retry.
+            await propose_eviction(replica, compute_eviction_time_ms(replica), timeout)
+        raise OverloadedError(
+            "the publisher has used its share of the range's deduplication records, which are "
+            f"kept for {RETENTION_MS // 1000} s"
+        )
+
+
+def _check_room(replica: Replica, write: Write) -> None:
+    """A full range accepts deletions that free space, and an allowance of other deleted keys."""
+    try:
+        replica.space.check_room()
+    except InsufficientStorageError as error:
+        if write.rows is not None:
+            raise
+        key_count = count_unmatched_keys(replica.state, replica.machine.pending.values(), write)
+        limiter, margin_bytes = replica.record_limiter, replica.space.margin_bytes
+        if not limiter.acquire_unmatched_keys(write.scope, key_count, margin_bytes):
+            raise InsufficientStorageError(
+                f"{key_count} of these ids would delete nothing, which also takes space; send only "
+                f"ids of your stored descriptors, or retry later: {error}"
+            ) from None
+
+
+def _build_command(replica: Replica, write: Registration | Deletion) -> Command:
+    if (version := replica.log.configuration.version) < PROTOCOL_VERSION_5:
+        return downgrade_write(write, version)
+    # The key's time can only delay evictions, which protects the records from fast voters' clocks.
+    key_time_ms = get_issue_time_ms(write.request_id) - RETENTION_MS
+    return TimedWrite(write, min(key_time_ms, compute_eviction_time_ms(replica)))
+
+
 async def _pace_bulk_write(replica: Replica, request: WriteRequest, write: Write) -> None:
+    history = replica.state.history
+    if delay := replica.record_limiter.reserve_rows(history, write, request.timeout / 4):
+        await asyncio.sleep(delay)
     row_count = write.row_count
     cost = compute_bulk_cost(row_count, write.rows.byte_count if write.rows else 0)
     if cost > MAX_BATCHED_ENTRY_COST:

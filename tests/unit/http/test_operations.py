@@ -124,7 +124,7 @@ def test_timeout_and_idempotency_key_reach_the_coordinator(server, monkeypatch):
     server.send_request("DELETE", f"{path}?timeout_ms=250", headers={"Idempotency-Key": key})
     assert server.coordinator.timeouts == [15, 2, 0.25]
     generated_id, given_id = server.coordinator.request_ids
-    assert given_id == request_id
+    assert given_id == request_id + b"alice"
     assert start_time - 0.01 <= get_issue_time(generated_id) <= time.time()
 
 

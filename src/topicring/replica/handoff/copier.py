@@ -112,7 +112,8 @@ class Copier:
         return min(MAX_WRITE_BYTES, self._window.max_bytes // 2)
 
     async def _export_records(self, records: dict[bytes, bytes]) -> list[dict[bytes, bytes]]:
-        parts = filter_records(records, self._handoff.interval)
+        version = min((member.peer.version for member in self._handoff.target.members), default=0)
+        parts = filter_records(records, self._handoff.interval, version)
         return await self._runtime.run_in_worker(
             lambda: list(group_records(parts, RECORD_BYTES_PER_STAGE))
         )

@@ -17,6 +17,7 @@ from topicring.model.batch import DescriptorBatch, build_batch, build_row
 from topicring.model.descriptor import parse_id, validate_publisher, validate_source
 from topicring.model.errors import ForbiddenError, InvalidRequestError, TopicringError
 from topicring.model.manifest import Manifest
+from topicring.model.request_id import add_request_scope
 from topicring.replica.messages import RowOutcome
 from topicring.server.http.decoding import SLICE_ITEM_COUNT, BatchDecoder, decode_body
 from topicring.server.http.responses import Response, describe_error, encode_json
@@ -48,6 +49,11 @@ def _resolve_publisher(claims: Claims, publisher: str | None) -> str:
             "only an administrator can write for another publisher"
         )
     return publisher
+
+
+def _build_scoped_id(call: Call) -> bytes:
+    claims = call.get_claims()
+    return add_request_scope(call.request_id, None if claims.is_administrator else claims.publisher)
 
 
 class WriteHandlers:
@@ -182,7 +188,7 @@ class WriteHandlers:
             _resolve_publisher(call.get_claims(), publisher), source, kept_key
         )
         outcomes, missing = await self._coordinator.delete_source(
-            selector, call.request_id, call.get_timeout(), call.is_abandoned
+            selector, _build_scoped_id(call), call.get_timeout(), call.is_abandoned
         )
         batch = await self._report_outcomes(b"".join(outcomes), [*outcomes.values()], True)
         is_partial = bool(missing) or batch.status == 207
@@ -211,7 +217,7 @@ class WriteHandlers:
         errors = []
         if keys:
             timeout = call.get_timeout()
-            errors = await self._coordinator.cancel_request(keys, call.request_id, timeout)
+            errors = await self._coordinator.cancel_request(keys, _build_scoped_id(call), timeout)
         outcomes = [error or RowOutcome.APPLIED for error in errors]
         return await self._report_outcomes(b"".join(keys), outcomes, is_deletion=False)
 
@@ -221,7 +227,7 @@ class WriteHandlers:
             charge = Charge(claims.publisher, len(batch), claims.quota, claims.write_rate)
             await self._coordinator.charge_rows(charge, call.get_timeout())
         return await self._coordinator.register(
-            batch, call.request_id, call.get_timeout(), call.is_abandoned
+            batch, _build_scoped_id(call), call.get_timeout(), call.is_abandoned
         )
 
     async def _decode_keys(self, call: Call) -> list[bytes]:
@@ -266,7 +272,7 @@ class WriteHandlers:
         claims = call.get_claims()
         publisher = None if claims.is_administrator else claims.publisher
         outcomes = await self._coordinator.delete(
-            keys, publisher, call.request_id, call.get_timeout(), call.is_abandoned
+            keys, publisher, _build_scoped_id(call), call.get_timeout(), call.is_abandoned
         )
         if RowOutcome.FORBIDDEN not in outcomes:
             return outcomes

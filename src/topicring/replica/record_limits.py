@@ -1,0 +1,104 @@
+"""What a leader lets one publisher add to a range's deduplication records.
+
+Records are never evicted early, so a full history must refuse writes. These limits make it refuse
+only the publishers that filled it.
+"""
+
+import math
+from collections.abc import Iterable
+
+from topicring.model.descriptor import read_publisher
+from topicring.model.errors import OverloadedError
+from topicring.model.keys import split_keys
+from topicring.replica import history
+from topicring.replica.commands import DecodedCommand, Write
+from topicring.replica.history import RETENTION_MS, RequestHistory
+from topicring.replica.state import RangeState
+from topicring.runtime.environment import Runtime
+
+# A publisher may hold this multiple of what is still free, so 80% of a limit if it is alone.
+MAX_USED_TO_FREE_RATIO = 4.0
+# Of a limit. A publisher may always hold this much: a merge can add two full histories.
+GUARANTEED_SHARE = 1 / 64
+# Above this ratio, batches are slowed enough to stay within the share until older records expire.
+# Otherwise a large load would be refused for longer than its client retries.
+PACED_USED_TO_FREE_RATIO = 1.4
+PACED_ROWS_PER_SECOND = 4_500
+
+# An id that deletes nothing takes 100 to 300 bytes of a full range's margin.
+_MARGIN_BYTES_PER_ID = 1024
+_PUBLISHERS_PER_ALLOWANCE = 3
+_ALLOWANCE_PERIOD = 2 * RETENTION_MS / 1000  # An idle group has evicted the records by then.
+
+
+def exceeds_share(records: RequestHistory, scope: bytes) -> bool:
+    request_count, row_count = records.get_usage(scope)
+    return _exceeds_ratio(
+        request_count, len(records.records), history.HARD_REQUEST_LIMIT, MAX_USED_TO_FREE_RATIO
+    ) or _exceeds_ratio(
+        row_count, records.row_count, history.HARD_ROW_LIMIT, MAX_USED_TO_FREE_RATIO
+    )
+
+
+def _exceeds_ratio(own_count: int, total_count: int, limit: int, ratio: float) -> bool:
+    return own_count > max(GUARANTEED_SHARE * limit, ratio * (limit - total_count))
+
+
+def count_unmatched_keys(
+    state: RangeState, pending: Iterable[DecodedCommand], deletion: Write
+) -> int:
+    """Return how many keys of `deletion` would remove no descriptor."""
+    rows = state.table.get_rows(state.find_new_keys(deletion))
+    matched_keys = {
+        key
+        for key, offset in zip(split_keys(rows.key_data), rows.offsets.tolist(), strict=False)
+        if deletion.publisher in (None, read_publisher(rows.payloads, offset))
+    }
+    span = deletion.get_span()
+    for each in pending:
+        if (
+            isinstance(each, Write)
+            and (each.rows, each.publisher) == (None, deletion.publisher)
+            and each.get_span().overlaps(span)
+        ):
+            matched_keys.difference_update(split_keys(each.keys))
+    return deletion.row_count - len(matched_keys)
+
+
+class RecordLimiter:
+    def __init__(self, runtime: Runtime) -> None:
+        self._runtime = runtime
+        self._paced_until = -math.inf
+        # When each scope's allowance is whole again. None is the range's.
+        self._refill_times: dict[bytes | None, float] = {}
+
+    def reserve_rows(self, records: RequestHistory, write: Write, max_delay: float) -> float:
+        """Return the seconds for which a batch must wait."""
+        _, row_count = records.get_usage(write.scope)
+        if not _exceeds_ratio(
+            row_count, records.row_count, history.HARD_ROW_LIMIT, PACED_USED_TO_FREE_RATIO
+        ):
+            return 0.0
+        now = self._runtime.get_time()
+        delay = max(0.0, self._paced_until - now)
+        if delay > max_delay:
+            raise OverloadedError(
+                f"the publisher has recently written {row_count:,} rows to the range, which now "
+                f"accepts {PACED_ROWS_PER_SECOND:,} a second from it"
+            )
+        self._paced_until = now + delay + write.row_count / PACED_ROWS_PER_SECOND
+        return delay
+
+    def acquire_unmatched_keys(self, scope: bytes, key_count: int, margin_bytes: int) -> bool:
+        """Return whether a full range may log `key_count` keys that free no space."""
+        if not key_count:
+            return True
+        now = self._runtime.get_time()
+        times = {each: time for each, time in self._refill_times.items() if time > now}
+        duration = _ALLOWANCE_PERIOD * key_count * _MARGIN_BYTES_PER_ID / max(margin_bytes, 1)
+        times[None] = times.get(None, now) + duration
+        times[scope] = times.get(scope, now) + _PUBLISHERS_PER_ALLOWANCE * duration
+        if max(times[None], times[scope]) > now + _ALLOWANCE_PERIOD:
+            return False
+        self._refill_times = times
+        return True

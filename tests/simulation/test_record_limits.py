@@ -1,0 +1,144 @@
+"""One publisher's deduplication records must not affect another's writes."""
+
+import asyncio
+import random
+from unittest import mock
+
+from tests.simulation.script import define_script_test
+from tests.simulation.test_disk_reserve import fill_disks
+from topicring.curve.interval import KEY_BYTES
+from topicring.model.errors import (
+    InsufficientStorageError,
+    InvalidRequestError,
+    OverloadedError,
+    TooLargeError,
+)
+from topicring.model.request_id import add_request_scope, generate_request_id
+from topicring.replica import history, record_limits
+from topicring.replica.messages import RowOutcome
+
+
+class Publisher:
+    def __init__(self, controller, name):
+        [group_id] = controller.get_group_ids()
+        self.leader, self.node, *_ = controller.get_voters(group_id)
+        self.name = name
+        self.rng = random.Random(name or "")
+
+    def generate_id(self, clock_offset=0.0):
+        wall_time = self.leader.peer.runtime.get_wall_time() + clock_offset
+        return generate_request_id(wall_time, self.rng)
+
+    def generate_keys(self, count):
+        return [self.rng.randbytes(KEY_BYTES) for _ in range(count)]
+
+    async def delete_keys(self, keys, request_id=None, timeout=2.0):
+        """Return the distinct outcomes and error types."""
+        scoped_id = add_request_scope(request_id or self.generate_id(), self.name)
+        deletion = self.node.peer.coordinator.delete(keys, self.name, scoped_id, timeout)
+        results = await self.node.process.run(deletion)
+        return {each if isinstance(each, RowOutcome) else type(each) for each in results}
+
+    async def cancel_request(self, keys, request_id):
+        scoped_id = add_request_scope(request_id, self.name)
+        cancellation = self.node.peer.coordinator.cancel_request(keys, scoped_id, 2.0)
+        assert await self.node.process.run(cancellation) == [None] * len(keys)
+
+
+@define_script_test(3)
+async def test_reused_key_is_refused_once_its_record_is_full(controller):
+    publisher = Publisher(controller, "lab")
+    request_id = publisher.generate_id()
+    batches = [publisher.generate_keys(40) for _ in range(4)]
+    with mock.patch("topicring.replica.state.MAX_RECORD_ROWS", 100):
+        # Concurrently, so that all pass the leader's check before the first is applied.
+        results = await asyncio.gather(*(publisher.delete_keys(b, request_id) for b in batches))
+        assert results.count({RowOutcome.ABSENT}) == results.count({TooLargeError}) == 2
+        assert [await publisher.delete_keys(keys, request_id) for keys in batches] == results
+
+
+async def check_share(controller, row_count):
+    fast, other = Publisher(controller, "fast"), Publisher(controller, "other")
+    await other.delete_keys(other.generate_keys(1))
+    requests = [(fast.generate_keys(row_count), fast.generate_id(58.0)) for _ in range(14)]
+    results = [await fast.delete_keys(*request) for request in requests]
+    assert await other.delete_keys(other.generate_keys(1)) == {RowOutcome.ABSENT}
+    assert (results[0], results[-1]) == ({RowOutcome.ABSENT}, {OverloadedError})
+    assert await fast.delete_keys(*requests[0]) == {RowOutcome.ABSENT}
+    await asyncio.sleep(58.0 + history.RETENTION_MS / 1000)
+    assert await fast.delete_keys(fast.generate_keys(row_count)) == {RowOutcome.ABSENT}
+
+
+@define_script_test(3)
+async def test_row_limit_refuses_only_the_publisher_that_reached_it(controller):
+    with mock.patch.multiple(history, SOFT_ROW_LIMIT=10, HARD_ROW_LIMIT=5000):
+        await check_share(controller, 500)
+
+
+@define_script_test(3)
+async def test_request_limit_refuses_only_the_publisher_that_reached_it(controller):
+    records = Publisher(controller, "lab").leader.replica.state.history.records
+    with (
+        mock.patch.multiple(history, SOFT_REQUEST_LIMIT=1, HARD_REQUEST_LIMIT=len(records) + 10),
+        mock.patch.object(record_limits, "GUARANTEED_SHARE", 0.0),
+    ):
+        await check_share(controller, 1)
+
+
+@define_script_test(3)
+async def test_load_beyond_the_row_limit_is_slowed_and_never_refused(controller):
+    publisher, scale = Publisher(controller, "lab"), 1000
+    rate = record_limits.PACED_ROWS_PER_SECOND / scale
+    limit = history.HARD_ROW_LIMIT // scale
+    with (
+        mock.patch.multiple(history, SOFT_ROW_LIMIT=10, HARD_ROW_LIMIT=limit),
+        mock.patch.object(record_limits, "PACED_ROWS_PER_SECOND", rate),
+    ):
+        await asyncio.sleep(history.RETENTION_MS / 1000)  # For the records of the initial load.
+        for _ in range(300):
+            keys = publisher.generate_keys(10)
+            assert await publisher.delete_keys(keys, timeout=15.0) == {RowOutcome.ABSENT}
+
+
+@define_script_test(3)
+async def test_key_from_a_fast_clock_does_not_shorten_the_retention(controller):
+    lab, fast = Publisher(controller, "lab"), Publisher(controller, "fast")
+    request = lab.generate_keys(5), lab.generate_id()
+    with mock.patch.object(history, "SOFT_ROW_LIMIT", 1):
+        await lab.delete_keys(*request)
+        await asyncio.sleep(110.0)
+        await fast.delete_keys(fast.generate_keys(1), fast.generate_id(58.0))
+        assert await lab.delete_keys(*request) == {RowOutcome.ABSENT}
+
+
+@define_script_test(3)
+async def test_full_range_limits_only_deletions_that_free_no_space(controller):
+    [group_id] = controller.get_group_ids()
+    key = controller.get_key(controller.get_interval(group_id))
+    owner = Publisher(controller, controller.client.origins[key][0])
+    other = Publisher(controller, "other")
+    await fill_disks(controller.get_voters(group_id))
+    for key_count in (100, 10, 1):
+        results = [await owner.delete_keys(owner.generate_keys(key_count)) for _ in range(20)]
+        assert {InsufficientStorageError} in results
+    assert await other.delete_keys([key]) == {RowOutcome.FORBIDDEN}
+    await other.cancel_request([key], other.generate_id())
+    await controller.send_write(controller.client.create_deletion([key], owner.name), owner.node)
+    for node in controller.get_voters(group_id):
+        node.drive.capacity_bytes *= 2
+    await asyncio.sleep(5.0)
+
+
+@define_script_test(3)
+async def test_only_its_publisher_or_an_administrator_cancels_a_write(controller):
+    lab, other, administrator = (Publisher(controller, name) for name in ("lab", "other", None))
+    for writer, canceller, expected in (
+        (lab, other, RowOutcome.ABSENT),
+        (administrator, other, RowOutcome.ABSENT),
+        (lab, lab, InvalidRequestError),
+        (lab, administrator, InvalidRequestError),
+        (administrator, administrator, InvalidRequestError),
+    ):
+        request = writer.generate_keys(2), writer.generate_id()
+        await canceller.cancel_request(*request)
+        assert await writer.delete_keys(*request) == {expected}

@@ -1,0 +1,75 @@
+"""Scoped records beside the commands and the peers of protocol version 4."""
+
+import msgspec
+import pytest
+
+from tests.unit.replica.support import (
+    Group,
+    build_deletion,
+    build_registration,
+    generate_rows,
+)
+from topicring.curve.interval import KEY_SPACE
+from topicring.model.request_id import add_request_scope
+from topicring.replica import history
+from topicring.replica.commands import StrictEviction, TimedWrite
+from topicring.replica.history import filter_records, group_records
+
+ROWS = generate_rows(10)
+
+
+def build_scoped_write(write, publisher="alice"):
+    request_id = add_request_scope(write.request_id, publisher)
+    return TimedWrite(msgspec.structs.replace(write, request_id=request_id), 0)
+
+
+def transfer_records(source, version):
+    target = Group()
+    parts = list(filter_records(source.state.history.records, KEY_SPACE, version))
+    for records in group_records(parts, 1 << 20):
+        target.state.history.import_records(records)
+    return target, len(parts)
+
+
+@pytest.mark.parametrize("step", [1, -1])
+def test_copies_with_and_without_a_scope_are_one_request(step):
+    group, registration = Group(), build_registration(1, ROWS)
+    first, repeat = [registration, build_scoped_write(registration)][::step]
+    group.apply_command(first)
+    group.apply_command(build_deletion(2, ROWS))
+    group.reload_snapshot()
+    assert group.apply_command(repeat) == bytes(10)
+    assert group.list_keys() == []
+
+
+def test_group_of_version_4_receives_the_records_of_all_scopes_without_them():
+    source = Group()
+    source.apply_command(build_scoped_write(build_registration(1, ROWS.slice(0, 4))))
+    source.apply_command(build_registration(1, ROWS))
+    target, _ = transfer_records(source, 4)
+    assert [len(key) for key in target.state.history.records] == [history.SCOPE_OFFSET]
+    target.apply_command(build_registration(1, ROWS))
+    assert target.list_keys() == []
+
+
+def test_long_record_of_version_4_replays_and_is_transferred_in_parts(monkeypatch):
+    monkeypatch.setattr(history, "MAX_RECORD_ROWS", 3)
+    monkeypatch.setattr("topicring.replica.state.MAX_RECORD_ROWS", 3)
+    source = Group()
+    for indices in ([0, 9], [2, 4, 6], range(10)):
+        source.apply_command(build_registration(1, ROWS.take(indices)))
+    target, part_count = transfer_records(source, 5)
+    assert (part_count, len(source.list_keys())) == (4, 10)
+    assert target.state.history.records == source.state.history.records
+
+
+def test_history_above_the_hard_limit_keeps_retained_records(monkeypatch):
+    monkeypatch.setattr(history, "SOFT_REQUEST_LIMIT", 1)
+    monkeypatch.setattr(history, "HARD_REQUEST_LIMIT", 1)
+    group = Group()
+    for issue_time_ms in (10, 20, 30):
+        group.apply_command(build_scoped_write(build_registration(issue_time_ms, ROWS)))
+    group.apply_command(StrictEviction(10))
+    group.reload_snapshot()
+    assert group.state.history.evicted_spans == ((10, 10),)
+    assert group.state.history.get_usage(b"alice") == (2, 20)
