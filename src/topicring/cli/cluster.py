@@ -176,8 +176,7 @@ def stop_cluster(directory: ClusterDirectory, delete: bool) -> None:
     stopped_count = stop_peers(state.peers)
     click.echo(f"Stopped {stopped_count} peers.")
     if delete:
-        directory.delete_cluster(state)
-        directory.delete_logs()
+        directory.delete_cluster_and_logs(state)
         click.echo(f"Deleted the cluster in {directory.path}")
 
 

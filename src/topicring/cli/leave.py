@@ -1,5 +1,6 @@
 """The `leave` command."""
 
+import os
 from contextlib import suppress
 from pathlib import Path
 
@@ -34,12 +35,13 @@ def leave_exchange(data_directory: Path, timeout: float) -> None:
             "The peer did not confirm the cancellation, and may still leave. "
             "`topicring status` shows whether it has."
         ):
-            pid = send_command(data_directory, "leave", timeout)
+            pid = send_command(data_directory, "leave", timeout, client_pid=os.getpid())
     except CommandCancelledError as error:
         raise TopicringError(
             f"{error}. The peer keeps running. If its group still removes it, it joins again."
         ) from None
     with suppress(psutil.NoSuchProcess), report_interruption("The peer has left, and is exiting."):
-        if wait_for_exit([psutil.Process(pid)], timeout):
+        # The main process of a container gives no pid, and waits for this process instead.
+        if pid and wait_for_exit([psutil.Process(pid)], timeout):
             raise TopicringError(f"the peer has left, but its process {pid} has not exited")
     click.echo(f"The peer on {data_directory} has left the exchange.")

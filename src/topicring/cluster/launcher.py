@@ -78,7 +78,18 @@ class Launcher:
             return peers
 
     def restart_peer(self, peer: ClusterPeer, timeout: float) -> None:
-        self._start_peers([peer], timeout)
+        with self._directory.hold_lock(is_blocking=True):
+            self._reservations.reserve_ports(list_ports(self.load_added_peers()))
+            self._start_peers([peer], timeout)
+
+    def load_added_peers(self) -> list[ClusterPeer]:
+        """Extend `state` by the peers that another command has added, and return them."""
+        if not path_exists(self._directory.state_path):
+            return []
+        names = {peer.name for peer in self.state.peers}
+        added = [peer for peer in self._directory.load_state().peers if peer.name not in names]
+        self.state.peers += added
+        return added
 
     def wait_for_running_peers(self, timeout: float) -> None:
         self._wait_until_ready(_find_running_peers(self.state.peers), timeout)
@@ -145,7 +156,7 @@ class Launcher:
     def _found_ring(self, peers: Sequence[ClusterPeer], timeout: float) -> None:
         self._fork_peers(peers)
         wait_until_listening(peers, timeout)
-        log_path = self._directory.log_directory / "bootstrap.log"
+        log_path = self._directory.bootstrap_log_path
         arguments = ["bootstrap", "--exchange-dir", self.state.exchange_dir]
         arguments += ["--timeout", str(timeout)]
         arguments += [peer.address for peer in peers]
@@ -165,7 +176,7 @@ class Launcher:
             self._directory.log_directory.mkdir(exist_ok=True)
             self._fork_server = ForkServer(
                 command,
-                self._directory.log_directory / "fork-server.log",
+                self._directory.fork_server_log_path,
                 self._reservations.get_file_descriptors(),
             )
         return self._fork_server

@@ -92,6 +92,7 @@ class LocalCluster:
     def close(self) -> None:
         """Stop every peer, and delete a temporary cluster."""
         try:
+            self._launcher.load_added_peers()
             if self._is_temporary:
                 stop_peers(self.peers, grace_period=0)
             else:

@@ -4,7 +4,7 @@ import fcntl
 import os
 import shutil
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import Literal
 
@@ -77,6 +77,8 @@ class ClusterDirectory:
         self.credentials_directory = self.path / "credentials"
         self.data_directory = self.path / "peers"
         self.log_directory = self.path / "logs"
+        self.bootstrap_log_path = self.log_directory / "bootstrap.log"
+        self.fork_server_log_path = self.log_directory / "fork-server.log"
 
     def check_exists(self) -> None:
         if not path_exists(self.state_path):
@@ -105,12 +107,12 @@ class ClusterDirectory:
         write_private_file(self.state_path, msgspec.json.format(msgspec.json.encode(state)))
 
     @contextmanager
-    def hold_lock(self) -> Iterator[None]:
+    def hold_lock(self, *, is_blocking: bool = False) -> Iterator[None]:
         """Exclude other commands that start this cluster's peers."""
         descriptor = os.open(self.path, os.O_RDONLY)
         try:
             try:
-                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
+                fcntl.flock(descriptor, fcntl.LOCK_EX | (0 if is_blocking else fcntl.LOCK_NB))
             except BlockingIOError:
                 raise TopicringError(f"another command is starting peers in {self.path}") from None
             yield
@@ -128,18 +130,22 @@ class ClusterDirectory:
     def delete_cluster(self, state: ClusterState) -> None:
         """Delete all that a stopped cluster created, except its logs, and nothing else."""
         self._delete_watermarks()
-        self.state_path.unlink(missing_ok=True)
         for path in self._list_owned_directories(state.owns_exchange):
             with suppress(FileNotFoundError):
                 shutil.rmtree(path)
+        self.state_path.unlink(
+            missing_ok=True
+        )  # Last, so that an interrupted call can be repeated.
 
-    def delete_logs(self) -> None:
-        """Delete the log files, and the directories that this leaves empty."""
-        for path in _list_files(self.log_directory, "*.log"):
-            path.unlink()
-        with suppress(OSError):
-            self.log_directory.rmdir()
-            self.path.rmdir()
+    def delete_cluster_and_logs(self, state: ClusterState) -> None:
+        """Also delete the directories that this leaves empty."""
+        peer_log_paths = [Path(peer.log_file) for peer in state.peers]
+        for path in (*peer_log_paths, self.bootstrap_log_path, self.fork_server_log_path):
+            path.unlink(missing_ok=True)
+        self.delete_cluster(state)
+        for path in (self.log_directory, self.path):
+            with suppress(OSError):
+                path.rmdir()
 
     def delete_tree(self) -> None:
         """Delete a temporary cluster directory entirely."""
@@ -155,5 +161,10 @@ class ClusterDirectory:
         for credentials_path in _list_files(self.credentials_directory, "*.json"):
             peer_directory = self.data_directory / credentials_path.stem
             watermark.get_legacy_watermark_path(peer_directory).unlink(missing_ok=True)
-            with suppress(InvalidRequestError):  # Damaged credentials must not prevent a deletion.
-                find_watermark_path(credentials_path).unlink(missing_ok=True)
+            # Damaged credentials must not prevent a deletion. A locked watermark belongs to a peer
+            # of the same name in another cluster.
+            with (
+                suppress(InvalidRequestError, watermark.PeerRunningError),
+                closing(watermark.WatermarkFile(find_watermark_path(credentials_path))) as file,
+            ):
+                file.delete()

@@ -7,7 +7,7 @@ import signal
 import sys
 import threading
 from collections.abc import Awaitable, Callable
-from contextlib import AsyncExitStack
+from contextlib import AsyncExitStack, suppress
 from typing import Any
 
 import psutil
@@ -28,6 +28,7 @@ from topicring.server.logs import configure_logging
 from topicring.server.memory import release_free_memory
 from topicring.server.ownership import claim_data_directory
 from topicring.server.peer import Peer
+from topicring.server.pid_file import wait_for_exit
 from topicring.server.preparation import prepare_process
 from topicring.server.renewals import RenewalService
 from topicring.server.revocations import RevocationEnforcer
@@ -68,6 +69,7 @@ class _PeerProcess:
         self._settings = settings
         self._credentials = credentials
         self._stop_requested = asyncio.Event()
+        self._leave_clients: list[psutil.Process] = []  # Those that this process's exit would kill.
         self._fatal_error: TopicringError | None = None
         self._peer_contexts = contexts = PeerContexts(
             credentials, settings.credentials_path, settings.data_directory
@@ -105,6 +107,7 @@ class _PeerProcess:
             if self._fatal_error:
                 raise self._fatal_error
             logger.info("stopping")
+        wait_for_exit(self._leave_clients, STOP_TIMEOUT / 4)
         logger.info("stopped")
 
     async def _forward_fatal_error(self, peer: Peer) -> None:
@@ -199,12 +202,16 @@ class _PeerProcess:
         return peer
 
     def _create_control_server(self, peer: Peer, disk: SqliteDisk) -> ControlServer:
-        async def leave_exchange(arguments: dict[str, Any]) -> int:
+        async def leave_exchange(arguments: dict[str, Any]) -> int | None:
             logger.info("leaving the exchange")
             await peer.leave()
             disk.delete_watermark()
             self._stop_requested.set()
-            return os.getpid()
+            if not _is_main_process_of_container():
+                return os.getpid()
+            with suppress(KeyError, psutil.NoSuchProcess):
+                self._leave_clients.append(psutil.Process(arguments["client_pid"]))
+            return None
 
         handlers: dict[str, CommandHandler] = {
             "leave": leave_exchange,
@@ -234,6 +241,16 @@ def _check_memory_limit(max_bytes: int | None) -> None:
             f"--max-memory is {format_bytes(max_bytes)}, but a peer without descriptors needs "
             f"{format_bytes(min_bytes)}"
         )
+
+
+def _is_main_process_of_container() -> bool:
+    """Return whether this is process 1, or the only child of an init that exits with it."""
+    if os.getppid() != 1:
+        return os.getpid() == 1
+    try:
+        return len(psutil.Process(1).children()) == 1
+    except psutil.Error:  # /proc hides other users' processes.
+        return False
 
 
 def _start_exit_timer() -> None:

@@ -1,0 +1,69 @@
+"""The cluster commands change only what belongs to their cluster, and forget none of it."""
+
+import subprocess
+import sys
+from unittest import mock
+
+import psutil
+import pytest
+
+from tests.integration.test_cluster_commands import is_ready, run_command, wait_until
+from topicring import LocalCluster
+from topicring.cluster.launcher import stop_peers
+from topicring.cluster.state import ClusterDirectory
+
+
+def test_interrupted_deletion_can_be_repeated_and_keeps_foreign_logs(tmp_path):
+    (tmp_path / "logs").mkdir()
+    (tmp_path / "logs/experiment.log").write_text("results")
+    LocalCluster(3, tmp_path).close()
+    directory = ClusterDirectory(tmp_path)
+    with (
+        mock.patch("shutil.rmtree", side_effect=KeyboardInterrupt),
+        pytest.raises(KeyboardInterrupt),
+    ):
+        directory.delete_cluster(directory.load_state())
+    run_command("cluster", "down", "--delete", "--data-dir", tmp_path)
+    assert sorted(path.name for path in tmp_path.rglob("*")) == ["experiment.log", "logs"]
+
+
+def test_failed_start_keeps_the_watermarks_of_a_running_cluster(tmp_path):
+    with LocalCluster(3) as cluster:
+        options = "--peers", 3, "--data-dir", tmp_path, "--exchange-dir", cluster.exchange_dir
+        run_command("cluster", "up", *options, expected_exit_code=1)
+        assert all(peer.find_watermark_path().exists() for peer in cluster.peers)
+
+
+@pytest.mark.parametrize("has_restart", [False, True])
+def test_local_cluster_keeps_and_stops_the_peers_that_a_command_added(tmp_path, has_restart):
+    directory = ClusterDirectory(tmp_path)
+    with LocalCluster(3, tmp_path) as cluster:
+        run_command("cluster", "add", "--peers", 1, "--data-dir", tmp_path)
+        peers = directory.load_state().peers
+        if has_restart:
+            cluster.kill_peer(peers[0].name)
+            cluster.start_peer(peers[0].name)
+    running_count, state = stop_peers(peers), directory.load_state()
+    directory.delete_cluster(state)
+    assert (running_count, len(state.peers)) == (0, 4)
+
+
+@pytest.mark.parametrize("init", [[], ["sh", "-c", '"$@"; exit $?', "sh"]], ids=["pid_1", "init"])
+def test_leave_reports_success_inside_the_container_of_its_peer(init):
+    prefix = ["unshare", "--pid", "--fork", "--mount-proc", "--kill-child"]
+    if subprocess.run([*prefix, "true"], capture_output=True).returncode:
+        pytest.skip("this user cannot create a pid namespace")
+    with LocalCluster(4) as cluster:
+        peer = cluster.peers[-1]
+        cluster.stop_peer(peer.name)
+        with subprocess.Popen([*prefix, *init, *peer.command]) as container:
+            try:
+                wait_until(lambda: is_ready(peer))
+                [process] = psutil.Process(container.pid).children()
+                command = ["nsenter", "--target", str(process.pid), "--pid", "--mount"]
+                command += [sys.executable, "-m", "topicring", "leave", "--data-dir", peer.data_dir]
+                result = subprocess.run(command, capture_output=True, text=True, timeout=300)
+                assert result.returncode == 0 and "has left" in result.stdout
+                assert container.wait(60) == 0
+            finally:
+                container.kill()
