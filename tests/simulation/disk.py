@@ -47,6 +47,7 @@ class Drive:
         self.is_failing = False  # Writes raise DiskFailedError, and may still take effect.
         self.has_lost_data = False  # It was ever wiped, restored or corrupted.
         self.capacity_bytes = math.inf  # A write that would grow the image beyond this fails.
+        self.max_bytes = math.inf  # As --max-disk, which fails no write.
         self.stalled_completions = None  # While writes hang: the callbacks that complete them.
         self.sync_records = []  # (virtual time, bytes) of each durable command and request record.
         self.watermarks = {}  # By the host's boot count, so a reboot loses the current one.
@@ -186,9 +187,14 @@ class SimulatedDisk:
         return _Spool()
 
     async def measure_space(self):
-        if (capacity := self._drive.capacity_bytes) == math.inf:
-            return DiskSpace(1 << 50, 1 << 50)
-        return DiskSpace(max(0, capacity - self._drive.image.count_bytes()), capacity)
+        drive, used_bytes = self._drive, self._drive.image.count_bytes()
+        total_bytes = min(drive.capacity_bytes, drive.max_bytes, 1 << 50)
+        return DiskSpace(
+            free_bytes=max(0, total_bytes - used_bytes),
+            total_bytes=total_bytes,
+            is_over_limit=used_bytes >= drive.max_bytes,
+            replica_bytes=DiskImage(drive.image.replica).count_bytes(),
+        )
 
     def read_watermark(self):
         return self._drive.watermarks.get(self._drive.host.boot_count)

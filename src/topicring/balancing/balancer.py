@@ -27,6 +27,7 @@ from topicring.balancing.members import (
     find_placement_recipients,
     plan_donations,
 )
+from topicring.balancing.partners import PartnerFailures
 from topicring.balancing.placement import find_spreading_replacement
 from topicring.balancing.ranges import (
     RangeLimits,
@@ -44,7 +45,15 @@ from topicring.balancing.view import (
 )
 from topicring.gossip.range_map import RangeMap
 from topicring.model.manifest import Manifest
-from topicring.model.ring import VOTER_COUNT, GroupId, PeerInfo, RangeRecord, get_live_members
+from topicring.model.ring import (
+    VOTER_COUNT,
+    GroupId,
+    PeerInfo,
+    RangeRecord,
+    can_adopt_keys,
+    get_live_members,
+    would_merge_exclude_peers,
+)
 
 # Seconds for which the plan must contain an action.
 SHIFT_DELAY = 1.0
@@ -133,6 +142,7 @@ class Donate:
     target: RangeRecord
     member_count: int  # Learners to move to `target`.
     region: str | None = None  # Of those learners, if it matters.
+    for_voting: bool = False  # Only learners that are willing to vote.
 
 
 Action = Shift | Merge | Split | Donate
@@ -177,6 +187,7 @@ def is_growth_limited(own: RangeRecord, range_map: RangeMap) -> bool:
 class Balancer:
     def __init__(self, manifest: Manifest, rng: random.Random) -> None:
         self.is_assigned = False  # Whether the last plan had a part for this group.
+        self.partner_failures = PartnerFailures()
         self._manifest = manifest
         self._rng = rng
         self._map_revision: int | None = None
@@ -216,6 +227,13 @@ class Balancer:
         view = RingView(self._manifest, get_current_records(range_map) | {own.group_id: own})
         previous, self._proposed_since = self._proposed_since, {}
         for action, delay in self._propose_actions(view, own, now, leaving_count):
+            if isinstance(action, Shift | Merge):
+                if not can_adopt_keys(own.members, action.target.members):
+                    continue
+                if isinstance(action, Merge) and would_merge_exclude_peers(own, view.records):
+                    continue
+                if self.partner_failures.is_avoided(action.target, now):
+                    delay = math.inf
             self.is_assigned = True
             key = type(action)
             since = self._proposed_since[key] = previous.get(key, now)
@@ -270,15 +288,23 @@ class Balancer:
         plan = plan_ranges(view, limits, stalled_ids)
         quotas = MemberQuotas(view, plan, self._history.are_members_moving(now))
         donations = plan_donations(view, plan, quotas, stalled_ids)
-        self._history.track_assignments(view, plan, donations, now)
+        voter_donations: Counter[tuple[int, int]] = Counter()
+        if view.unwilling_count:
+            voter_donations = plan_donations(view, plan, quotas, stalled_ids, for_voting=True)
+        moves = voter_donations | donations
+        self._history.track_assignments(view, plan, moves, now)
         self.is_assigned = plan.piece_counts[index] > 1
 
-        yield from _propose_repair_merge(view, index, donations, leaving_count)
-        for (donor, recipient), count in donations.items():
+        yield from _propose_repair_merge(
+            view, index, donations, leaving_count, self.partner_failures
+        )
+        for (donor, recipient), count in moves.items():
             if donor == index and self._can_donate_to(view.records[recipient], now):
                 is_repair = view.live_counts[recipient] < VOTER_COUNT
                 delay = DONATION_DELAY if view.has_data and not is_repair else REPAIR_DELAY
-                yield Donate(view.records[recipient], count), delay
+                voter_count = voter_donations[donor, recipient]
+                target = view.records[recipient]
+                yield Donate(target, voter_count or count, for_voting=voter_count > 0), delay
                 if is_repair:
                     return
         for source, target in plan.merge_targets.items():
@@ -330,13 +356,24 @@ class Balancer:
 
 
 def _propose_repair_merge(
-    view: RingView, index: int, donations: Counter[tuple[int, int]], leaving_count: int
+    view: RingView,
+    index: int,
+    donations: Counter[tuple[int, int]],
+    leaving_count: int,
+    failures: PartnerFailures,
 ) -> Proposals:
     """Dissolve a group for which the ring has too few learners."""
     donated_count = sum(count for (_, recipient), count in donations.items() if recipient == index)
-    targets = list(filter(view.is_idle, view.get_neighbours(index)))
-    if view.live_counts[index] + donated_count < VOTER_COUNT and targets:
-        target = view.records[min(targets, key=view.sizes.__getitem__)]
+    records = view.records
+    ranks = {
+        each: (failures.rank_partner(records[each]), view.sizes[each])
+        for each in view.get_neighbours(index)
+        if view.is_idle(each)
+        and not view.is_leaderless[each]
+        and can_adopt_keys(records[index].members, records[each].members)
+    }
+    if view.live_counts[index] + donated_count < VOTER_COUNT and ranks:
+        target = records[min(ranks, key=ranks.__getitem__)]
         yield Merge(target), MERGE_DELAY if leaving_count else REPAIR_MERGE_DELAY
 
 
@@ -361,7 +398,7 @@ def _propose_split(view: RingView, index: int, piece_count: int, is_growing: boo
     members = get_live_members(record)
     learner_count = sum(not member.is_voter for member in members)
     spare_count = min(learner_count, len(members) - VOTER_COUNT)
-    if spare_count < VOTER_COUNT:
+    if spare_count < VOTER_COUNT or view.willing_counts[index] < 2 * VOTER_COUNT:
         return
     share = piece_count // 2 / piece_count
     cut = build_split_cut(piece_count, "rows")

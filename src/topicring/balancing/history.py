@@ -58,6 +58,7 @@ class _Sample(NamedTuple):
     live_count: int
     member_count: int
     row_count: int
+    willing_count: int  # The live members that do not avoid voting.
 
 
 class RingHistory:
@@ -89,11 +90,15 @@ class RingHistory:
         if any(count > self._member_counts.get(key, count) for key, count in counts.items()):
             self._arrival_time = now
         self._member_counts = counts
-        samples.append(_Sample(now, live_count, member_count, view.row_count))
+        willing_count = live_count - view.unwilling_count
+        samples.append(_Sample(now, live_count, member_count, view.row_count, willing_count))
         while samples[0].time < now - SHRINK_WINDOW:
             samples.popleft()
         recent = [sample for sample in samples if sample.time >= now - TRANSIT_WINDOW]
-        min_count = compute_range_count(view.manifest, max(each.live_count for each in recent))
+        min_count = min(
+            compute_range_count(view.manifest, max(each.live_count for each in recent)),
+            max(1, max(each.willing_count for each in recent) // VOTER_COUNT),
+        )
         peak_count = max(each.member_count for each in samples)
         max_count = compute_range_count(view.manifest, int(SHRINK_MARGIN * peak_count))
         spare_ids = self._find_missing_groups(view, now)
@@ -138,7 +143,7 @@ class RingHistory:
             key = record.group_id, record.generation, record.configuration_index
             seconds = previous.get(key, -elapsed) + elapsed
             # Without members or a donor, a failure to split is not this group's.
-            can_split = index in recipients or view.live_counts[index] >= 2 * VOTER_COUNT
+            can_split = index in recipients or view.willing_counts[index] >= 2 * VOTER_COUNT
             is_assigned = (plan.piece_counts[index] > 1 and can_split) or index in actors
             is_stalled = previous.get(key, 0.0) > STALL_TIMEOUT
             if is_stalled:

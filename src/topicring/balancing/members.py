@@ -100,11 +100,18 @@ class MemberQuotas:
 
 
 def plan_donations(
-    view: RingView, plan: RangePlan, quotas: MemberQuotas, stalled_ids: Container[GroupId]
+    view: RingView,
+    plan: RangePlan,
+    quotas: MemberQuotas,
+    stalled_ids: Container[GroupId],
+    for_voting: bool = False,
 ) -> Counter[tuple[int, int]]:
-    """Return the number of learners to move for each (donor, recipient), most urgent first."""
+    """Return the number of learners to move for each (donor, recipient), most urgent first.
+
+    With `for_voting`, count only the members that are willing to vote, and the quotas of voters.
+    """
     donations: Counter[tuple[int, int]] = Counter()
-    counts = list(view.live_counts)
+    counts = list(view.willing_counts if for_voting else view.live_counts)
     donors = [i for i, record in enumerate(view.records) if record.group_id not in stalled_ids]
 
     def fill_quotas(
@@ -116,12 +123,19 @@ def plan_donations(
         deficits = sorted(
             (count / quota, index)
             for index, quota in enumerate(required)
+            if not view.is_leaderless[index]  # It could admit no learner.
             for count in range(counts[index], VOTER_COUNT if index in plan.merge_targets else quota)
         )
         for _, recipient in deficits[:move_limit]:
             if not heap:
                 break
-            priority, donor = heapq.heappop(heap)
+            if view.can_admit_learner(recipient, heap[0][1]):
+                priority, donor = heapq.heappop(heap)
+            elif items := [item for item in heap if view.can_admit_learner(recipient, item[1])]:
+                priority, donor = heap.pop(heap.index(min(items)))
+                heapq.heapify(heap)
+            else:
+                continue
             donations[donor, recipient] += 1
             counts[recipient] += 1
             counts[donor] -= 1
@@ -130,6 +144,8 @@ def plan_donations(
 
     fill_quotas(quotas.for_repair, floors=quotas.for_repair)
     fill_quotas(quotas.for_split, floors=quotas.for_split)
+    if for_voting:
+        return donations
     # The return of an unreachable member would undo a move that only makes up for its absence.
     missing_counts = [
         len(get_expected_members(record)) - count

@@ -111,6 +111,14 @@ def plan_members(
     return None if planned == [state.member for state in states] else tuple(planned)
 
 
+def is_leader_blocking_spread(states: Sequence[MemberState], leader_id: MemberId) -> bool:
+    """Return whether the only due change of voters is the replacement of the leader."""
+    return (
+        _choose_voter_change(states, leader_id, can_shrink=False) is None
+        and _choose_voter_change(states, None, can_shrink=False) is not None
+    )
+
+
 def find_demotion_cause(state: MemberState, states: Sequence[MemberState]) -> str:
     """Return why `plan_members` has taken the vote of the member that `state` describes."""
     if state.member.id in _find_superseded_ids(states):
@@ -145,14 +153,12 @@ def find_spreading_replacement(
 def choose_split_members(states: Sequence[MemberState], count: int) -> tuple[Member, ...] | None:
     """Return `count` learners as a new group's configuration, voters first; None if too few.
 
-    Here too, a peer becomes a voter only once it has copied a range.
+    Here too, a peer becomes a voter only once it has copied a range, and if it is willing to.
     """
     caught_up = [state for state in states if state.member.is_voter or state.is_healthy]
     voter_count = min(count, VOTER_COUNT)
     willing = [each for each in caught_up if not each.member.peer.avoids_voting]
     voters = _choose_moved_learners(willing, voter_count, destination=())
-    others = [state for state in caught_up if state.member not in voters]
-    voters += _choose_moved_learners(others, voter_count - len(voters), destination=voters)
     remaining = [state for state in states if state.member not in voters]
     learners = _choose_moved_learners(remaining, count - len(voters), destination=voters)
     if len(voters) < voter_count or len(voters) + len(learners) < count:
@@ -171,9 +177,19 @@ def order_founders(founders: Sequence[Member], records: Iterable[RangeRecord]) -
 
 
 def choose_donated_members(
-    states: Sequence[MemberState], count: int, target: RangeRecord, region: str | None = None
+    states: Sequence[MemberState],
+    count: int,
+    target: RangeRecord,
+    region: str | None = None,
+    for_voting: bool = False,
 ) -> tuple[Member, ...]:
     """Return up to `count` learners to move to `target`; only those of `region`, if it is given."""
+    version = target.protocol_version
+    states = [
+        each for each in states if each.member.is_voter or each.member.peer.version >= version
+    ]
+    if for_voting:
+        states = [state for state in states if not state.member.peer.avoids_voting]
     return tuple(_choose_moved_learners(states, count, get_live_members(target), region))
 
 
@@ -222,7 +238,7 @@ def _choose_addition(
 
 
 def _choose_voter_change(
-    states: Sequence[MemberState], leader_id: MemberId, can_shrink: bool
+    states: Sequence[MemberState], leader_id: MemberId | None, can_shrink: bool
 ) -> Replacement | None:
     """Learners may be scarce, so the changes are in the order of their urgency."""
     superseded_ids, returning_ids = _find_superseded_ids(states), _find_returning_ids(states)
@@ -308,6 +324,7 @@ def _rank_move(members: Sequence[Member], target: Spread, state: MemberState) ->
     source_region_count, source_host_count = source.count_colocated(peer)
     target_region_count, target_host_count = target.count_colocated(peer)
     return (
+        not peer.avoids_voting,  # The group may need its other learners as voters.
         source.compute_gain(peer) - target.compute_gain(peer),
         target_region_count - source_region_count,
         target_host_count - source_host_count,

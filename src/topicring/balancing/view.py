@@ -105,6 +105,13 @@ class RingView:
             (records[group_id] for group_id in row_counts), key=lambda record: record.interval.start
         )
         self.live_counts = [len(get_live_members(record)) for record in self.records]
+        self.protocol_versions = [record.protocol_version for record in self.records]
+        self.willing_counts = list(map(_count_willing_members, self.records))
+        self.unwilling_count = sum(
+            len(get_live_members(each)) - _count_willing_members(each) for each in records.values()
+        )
+        reports = {each for record in records.values() for each in record.load.leaderless_groups}
+        self.is_leaderless = [(each.group_id, each.term) in reports for each in self.records]
 
         write_rates = [record.load.write_rate for record in self.records]
         self.write_limit = max(
@@ -139,6 +146,14 @@ class RingView:
     def is_idle(self, index: int) -> bool:
         return self.records[index].load.handoff is None
 
+    def can_admit_learner(self, recipient: int, donor: int) -> bool:
+        """During an upgrade, the learners of `donor` may all be too old for `recipient`."""
+        version = self.protocol_versions[recipient]
+        return self.protocol_versions[donor] >= version or any(
+            not member.is_voter and member.peer.version >= version
+            for member in get_live_members(self.records[donor])
+        )
+
     def get_neighbours(self, index: int) -> list[int]:
         """Return the indices of the ranges that share a boundary with range `index`."""
         records, interval = self.records, self.records[index].interval
@@ -167,6 +182,10 @@ class RingView:
         It rises from 0 at a third of `write_limit` to 1 at half, or merges would undo write splits.
         """
         return min(1.0, max(0.0, 6 * write_rate / self.write_limit - 2))
+
+
+def _count_willing_members(record: RangeRecord) -> int:
+    return sum(not member.peer.avoids_voting for member in get_live_members(record))
 
 
 def _measure_sizes(records: dict[GroupId, RangeRecord]) -> dict[GroupId, float]:

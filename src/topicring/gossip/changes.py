@@ -5,6 +5,7 @@ from topicring.model.ring import RangeRecord
 COUNT_TOLERANCE = 0.03
 COUNT_NOISE = 32
 BYTE_NOISE = 128 << 10
+STORED_BYTE_NOISE = 4 << 20  # Less than a copy may take of the margin of a disk.
 RATE_TOLERANCE = 0.15
 RATE_NOISE = 5.0  # With the tolerance, over 5 deviations of a Poisson rate in a `RateMeter`.
 
@@ -48,6 +49,7 @@ def is_significant_change(old: RangeRecord | None, new: RangeRecord) -> bool:
     return (
         old is None
         or is_structural_change(old, new)
+        or abs(new.load.stored_bytes - old.load.stored_bytes) > STORED_BYTE_NOISE
         or _is_significant_rate_change(old.load.query_rate, new.load.query_rate)
         or _is_significant_rate_change(old.load.write_rate, new.load.write_rate)
     )

@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import logging
+import math
 from collections import deque
 from collections.abc import Callable, Iterable, Sequence
 
@@ -12,7 +13,7 @@ from topicring.membership.leadership.reconfigurator import ADDRESS_CHECK_TIMEOUT
 from topicring.membership.messages import JOIN_GROUP, JoinReply, JoinRequest
 from topicring.model.errors import InvalidRequestError, TopicringError
 from topicring.model.ring import GroupId, Member, PeerInfo, RangeRecord, generate_id
-from topicring.raft.driver.machine import StateSize
+from topicring.raft.driver.machine import COPY_MARGIN_SHARE, MEMORY_MARGIN_BYTES, StateSize
 from topicring.raft.storage.disk import Identity
 from topicring.replica.context import ReplicaContext
 from topicring.replica.group_caller import GroupCaller
@@ -23,7 +24,10 @@ from topicring.transport.method import CallError
 logger = logging.getLogger(__name__)
 
 JOIN_TIMEOUT = 12.0
-MEMORY_MARGIN_BYTES = 32 << 20  # For links, requests and the log.
+# After a range has proven too large, those of this share of its size are skipped for a while.
+OVERFLOW_SIZE_SHARE = 0.8
+MIN_OVERFLOW_BACKOFF = 15.0
+MAX_OVERFLOW_BACKOFF = 240.0
 DUPLICATE_CHECK_TIMEOUT = 1.0
 MAX_AVOIDED_GROUPS = 4
 RECORD_POLL_COUNT = 15
@@ -54,6 +58,18 @@ class Joiner:
         self._on_fatal_error = on_fatal_error
         self._address_failure_count = 0
         self._address_timeout_count = 0
+        self._overflow_bytes = 0.0
+        self._overflow_backoff = 0.0
+        self._overflow_expiry = -math.inf
+
+    def record_overflow(self, group_id: GroupId) -> None:
+        """Call after leaving a range for its size, which its record may understate."""
+        now, record = self._context.runtime.get_time(), self._range_map.get_record(group_id)
+        is_repeated = now < self._overflow_expiry + MAX_OVERFLOW_BACKOFF
+        backoff = 2 * self._overflow_backoff if is_repeated else MIN_OVERFLOW_BACKOFF
+        self._overflow_backoff = min(backoff, MAX_OVERFLOW_BACKOFF)
+        self._overflow_expiry = now + self._overflow_backoff
+        self._overflow_bytes = OVERFLOW_SIZE_SHARE * record.load.byte_count if record else math.inf
 
     async def request_admission(
         self, dissolved_ids: Iterable[GroupId]
@@ -63,7 +79,13 @@ class Joiner:
         group_id, self.next_group_id = self.next_group_id, None
         contacts, self.contacts = self.contacts, ()
         record = await self._wait_for_record(group_id) if group_id else None
-        record = await self._choose_fitting_group(record, {*dissolved_ids, *self._avoided_ids})
+        newer_ids = [
+            each.group_id
+            for each in self._range_map.get_records()
+            if each.protocol_version > endpoint.local.version
+        ]
+        avoided_ids = {*dissolved_ids, *self._avoided_ids, *newer_ids}
+        record = await self._choose_fitting_group(record, avoided_ids)
         if record is None or endpoint.ring_id is None:
             return None
         if not self.is_address_verified and (duplicate := await self._find_duplicate()):
@@ -94,13 +116,19 @@ class Joiner:
     ) -> RangeRecord | None:
         context = self._context
         space = await context.disk.measure_space()
-        disk_bytes = space.free_bytes - space.margin_bytes
-        memory_bytes = context.runtime.measure_available_memory() - MEMORY_MARGIN_BYTES
+        free_memory_bytes = context.runtime.measure_available_memory()
         sizes = {
-            record.group_id: StateSize(record.load.byte_count, record.load.memory_bytes)
+            record.group_id: StateSize(
+                record.load.byte_count, record.load.memory_bytes, record.load.stored_bytes
+            )
             for record in self._range_map.get_records()
         }
-        large_ids = {key for key in sizes if not sizes[key].fits_in(memory_bytes, disk_bytes)}
+        for margin_share in (1.0, COPY_MARGIN_SHARE):  # Prefer a range that could still grow.
+            disk_bytes = space.free_bytes - int(margin_share * space.margin_bytes)
+            memory_bytes = free_memory_bytes - int(margin_share * MEMORY_MARGIN_BYTES)
+            large_ids = {key for key in sizes if not sizes[key].fits_in(memory_bytes, disk_bytes)}
+            if len(large_ids) < len(sizes) and not (preferred and preferred.group_id in large_ids):
+                break
         if sizes and len(large_ids) == len(sizes):
             size = min(sizes.values(), key=lambda size: size.memory_bytes)
             self.capacity_warning.set(
@@ -111,6 +139,14 @@ class Joiner:
                 "are free; add what is missing, or raise --max-memory or --max-disk"
             )
             return None
+        if context.runtime.get_time() < self._overflow_expiry:
+            large_ids |= {key for key in sizes if sizes[key].byte_count >= self._overflow_bytes}
+            if len(large_ids) == len(sizes):
+                self.capacity_warning.set(
+                    "no range fits this peer: its last one outgrew its memory or disk, and none "
+                    "is much smaller; add either, or raise --max-memory or --max-disk"
+                )
+                return None
         self.capacity_warning.clear()
         if preferred and preferred.group_id not in large_ids:
             return preferred

@@ -311,6 +311,8 @@ class MembershipLifecycle:
         if self.fenced_replica:
             return
         logger.info("left group %x", group_id)
+        if replica.space.is_over_limit or replica.log.cannot_hold_copy:
+            self._joiner.record_overflow(group_id)
         if notice.member_id is None:
             self.dissolved_groups[group_id] = notice.lineage
             if len(self.dissolved_groups) > MAX_DISSOLVED_GROUPS:

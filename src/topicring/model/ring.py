@@ -66,13 +66,14 @@ class RangeLoad(msgspec.Struct, frozen=True, array_like=True, gc=False):
     outside_bounds_count: int = 0
     query_rate: float = 0.0
     write_rate: float = 0.0  # Write requests, whatever their row count.
-    # Members that need a replacement: silent or leaving ones, and voters with a lasting fault.
+    # Members that need a replacement: silent or leaving ones, and those with a lasting fault.
     unreachable_ids: tuple[MemberId, ...] = ()
     impairments: tuple[tuple[MemberId, Impairment], ...] = ()  # Of members that answer heartbeats.
     handoff: HandoffSummary | None = None
     leaderless_groups: tuple[GroupTerm, ...] = ()  # Of the following ranges.
     byte_count: int = 0  # Of the descriptors, before compression; 0 if it was not measured.
     memory_bytes: int = 0  # Of the descriptors and their index.
+    stored_bytes: int = 0  # See `StateSize`.
 
     def is_healthy(self, member_id: MemberId) -> bool:
         return member_id not in self.unreachable_ids and member_id not in dict(self.impairments)
@@ -97,6 +98,11 @@ class RangeRecord(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def version(self) -> tuple[int, int, int, int]:
         return self.generation, self.configuration_index, self.term, self.sequence
 
+    @property
+    def protocol_version(self) -> int:
+        """The group admits no peer of a lower version."""
+        return min((each.peer.version for each in self.members + self.absent_members), default=0)
+
     def get_leader(self) -> PeerInfo | None:
         for member in self.members:
             if member.id == self.leader_id:
@@ -109,6 +115,20 @@ def get_live_members(record: RangeRecord) -> Sequence[Member]:
     if not record.load.unreachable_ids:
         return record.members
     return [member for member in record.members if member.id not in record.load.unreachable_ids]
+
+
+def can_adopt_keys(source: Sequence[Member], target: Sequence[Member]) -> bool:
+    """Keys never move to a group that has fewer voters, unless it has VOTER_COUNT."""
+    source_count, target_count = (sum(m.is_voter for m in each) for each in (source, target))
+    return target_count >= min(VOTER_COUNT, source_count)
+
+
+def would_merge_exclude_peers(source: RangeRecord, records: Sequence[RangeRecord]) -> bool:
+    """Return whether no other group admits a member of `source`, which can wait for its upgrade."""
+    members = get_live_members(source)
+    versions = [each.protocol_version for each in records if each.group_id != source.group_id]
+    lowest_version = min(versions, default=0)
+    return len(members) > COPY_COUNT and any(m.peer.version < lowest_version for m in members)
 
 
 def get_expected_members(record: RangeRecord) -> Sequence[Member]:

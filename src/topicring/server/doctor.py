@@ -20,7 +20,7 @@ from topicring.model.errors import TopicringError
 from topicring.model.ring import VOTER_COUNT, PeerInfo
 from topicring.model.status import PeerStatus
 from topicring.raft.core.health import MIN_BYTES_PER_SECOND
-from topicring.raft.driver.machine import StateSize
+from topicring.raft.driver.machine import MEMORY_MARGIN_BYTES, StateSize
 from topicring.raft.storage.disk import DiskFailedError
 from topicring.replica.context import ReplicaContext
 from topicring.runtime.diagnostics import format_bytes
@@ -224,7 +224,7 @@ class Doctor:
 
     def _check_memory(self) -> Finding:
         free_bytes = self._runtime.measure_available_memory()
-        reserve_bytes = self._estimate_size().memory_bytes
+        reserve_bytes = self._estimate_size().memory_bytes + MEMORY_MARGIN_BYTES
         return _evaluate_space("memory", free_bytes, reserve_bytes, "--max-memory")
 
     def _estimate_size(self) -> StateSize:

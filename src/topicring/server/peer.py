@@ -76,7 +76,7 @@ class Peer:
         self.membership = MembershipLifecycle(self._context, self.gossip, replicas)
         self.recovery = RecoveryProcedure(self._context, self.gossip, self.membership.fences)
         self.doctor = Doctor(self._context, self.membership, self.get_status)
-        HandoffService(endpoint, replicas, self.membership.fences.covers_handoff)
+        HandoffService(self._context, replicas, self.membership.fences.covers_handoff)
         RecoveryService(self._context, self.gossip.range_map, self.membership)
         MembershipService(self._context, self.membership, replicas)
 

@@ -21,6 +21,7 @@ from topicring.replica.commands import decode_command
 from topicring.replica.handoff import steps
 from topicring.replica.handoff.driver import CANCEL_TIMEOUT, HandoffDriver
 from topicring.replica.handoff.messages import STEP_TIMEOUT, HandoffRefusedError
+from topicring.replica.handoff.room import POLL_ROOM, RoomReply
 from topicring.replica.handoff.transitions import apply_source_step, apply_target_step
 from topicring.replica.meter import RateMeter
 from topicring.replica.pacing import GrowthLimiter
@@ -58,6 +59,8 @@ class ModelTable:
 
 class ModelLog:
     """Stands for the leader's `ReplicatedLog`."""
+
+    stored_ratio = 1.0
 
     def __init__(self, group, members):
         self.configuration = Configuration(1, members)
@@ -267,15 +270,17 @@ class ModelHandoffDriver(HandoffDriver):
         await self.finish_handoff(outgoing.handoff)
 
     def create_caller(self, participant):
-        async def claim_edge(method, request, timeout):
+        async def call_group(method, request, timeout, *_):
             await asyncio.sleep(COMMIT_DELAY)
             group = self._replica.model.groups.get(participant.group_id)
             if group is None or group.process is None:
                 await asyncio.sleep(timeout)
                 raise UnavailableError("the claimed group has no leader")
+            if method is POLL_ROOM:
+                return RoomReply(len(group.members), [])
             return group.rebalancer.handle_claim(request)
 
-        return SimpleNamespace(call=claim_edge)
+        return SimpleNamespace(call=call_group, group_id=participant.group_id)
 
     async def cancel_reservation(self, handoff):
         target = await self._wait_for_target(handoff, CANCEL_TIMEOUT)

@@ -53,8 +53,8 @@ def test_member_that_avoids_voting_votes_only_without_an_alternative():
     assert get_voter_ids(plan_all_steps(states[:6])[-1]) == {0, 1, 3, 4, 5}
 
 
-@pytest.mark.parametrize(("member_ids", "voting_count"), [([5, 6], 0), ([5, 6, 7, 8], 2)])
-def test_split_prefers_willing_voters(member_ids, voting_count):
-    states = set_peer_fields(build_states("a" * 12), member_ids, avoids_voting=True)
+def test_split_needs_5_willing_voters():
+    states = set_peer_fields(build_states("a" * 12), [5, 6], avoids_voting=True)
     voter_ids = get_voter_ids(choose_split_members(states, 6))
-    assert (len(voter_ids), len(voter_ids.intersection(member_ids))) == (5, voting_count)
+    assert len(voter_ids) == 5 and voter_ids.isdisjoint([5, 6])
+    assert choose_split_members(set_peer_fields(states, [7], avoids_voting=True), 6) is None

@@ -50,8 +50,8 @@ class RecordPublisher:
             if state.member.is_absent:
                 continue
             # A leaving member counts as gone, so that other groups see the need to replace it.
-            is_lost_voter = state.member.is_voter and state.is_faulty and state.has_failed
-            if state.is_leaving or not state.is_reachable or is_lost_voter:
+            is_lost = state.is_faulty and state.has_failed
+            if state.is_leaving or not state.is_reachable or is_lost:
                 unreachable_ids.append(state.member.id)
             if state.is_reachable and state.impairment is not None:
                 impairments.append((state.member.id, state.impairment))
@@ -62,6 +62,7 @@ class RecordPublisher:
             record.load,
             byte_count=round(share * byte_count),
             memory_bytes=round(share * memory_bytes),
+            stored_bytes=round(share * byte_count * replica.log.stored_ratio),
             outside_bounds_count=table.count_outside_bounds(record.interval),
             query_rate=sum(replica.log.get_member_health(m.id).read_rate for m in record.members),
             write_rate=replica.write_meter.rate,

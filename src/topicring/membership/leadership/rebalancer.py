@@ -1,6 +1,8 @@
 """Carries out the balancer's decisions for one group, and resolves unfinished handoffs."""
 
+import contextlib
 import logging
+from collections.abc import Iterator
 
 from topicring.balancing.balancer import (
     Balancer,
@@ -16,6 +18,7 @@ from topicring.balancing.balancer import (
 from topicring.balancing.cuts import find_edge
 from topicring.balancing.history import SPARE_TIMEOUT
 from topicring.balancing.placement import (
+    REMOVE_AFTER,
     choose_donated_members,
     choose_split_members,
     order_founders,
@@ -34,12 +37,21 @@ from topicring.membership.messages import (
     RemovalNotice,
 )
 from topicring.model.errors import TopicringError
-from topicring.model.ring import GroupId, RangeRecord, generate_id
+from topicring.model.ring import (
+    COPY_COUNT,
+    GroupId,
+    RangeLoad,
+    RangeRecord,
+    generate_id,
+    get_live_members,
+)
 from topicring.model.slots import assign_slots
+from topicring.raft.driver.machine import StateSize
 from topicring.replica.commands import encode_command
 from topicring.replica.context import ReplicaContext
 from topicring.replica.handoff.driver import HandoffDriver
 from topicring.replica.handoff.messages import STEP_TIMEOUT
+from topicring.replica.handoff.room import check_group_room
 from topicring.replica.handoff.steps import (
     Begin,
     Handoff,
@@ -135,17 +147,55 @@ class Rebalancer:
         match action:
             case Shift(target=target, cut=cut):
                 if edge := self._find_edge(own, cut):
-                    await self._hand_off_edge(own, target, edge)
+                    with self._record_failure(target):
+                        await self._check_target_room(own, target, edge)
+                        await self._hand_off_edge(own, target, edge)
             case Relocate(target=target):
-                handoff = await self._transfer_edge(own, _build_participant(target), own.interval)
+                with self._record_failure(target):
+                    await self._check_target_room(own, target, own.interval, needs_all=True)
+                    participant = _build_participant(target)
+                    handoff = await self._transfer_edge(own, participant, own.interval)
                 await self._claim_next_range(handoff)
             case Merge(target=target):
-                await self._hand_off_edge(own, target, own.interval)
+                with self._record_failure(target):
+                    await self._check_merge_room(own, target)
+                    await self._hand_off_edge(own, target, own.interval)
             case Split(cut=cut, member_count=member_count):
                 if edge := self._find_edge(own, cut):
                     await self._split_group(own, edge, member_count)
-            case Donate(target=target, member_count=member_count, region=region):
-                await self._donate_learners(target, member_count, region)
+            case Donate():
+                await self._donate_learners(action)
+
+    @contextlib.contextmanager
+    def _record_failure(self, target: RangeRecord) -> Iterator[None]:
+        try:
+            yield
+        except TopicringError:
+            self._balancer.partner_failures.record_failure(target, self._runtime.get_time())
+            raise
+
+    async def _check_merge_room(self, own: RangeRecord, target: RangeRecord) -> None:
+        """Only peers that can copy the merged range can split it again.
+
+        So a merge that can wait for the return of a voter must fit the voters of both groups.
+        """
+        can_wait = len(get_live_members(own)) > COPY_COUNT and not any(
+            state.member.is_voter and (state.is_leaving or state.silence >= REMOVE_AFTER)
+            for state in self._reconfigurator.get_states()
+        )
+        if can_wait:
+            await self._check_room(own, _estimate_size(target.load, 1.0), needs_all=True)
+        await self._check_target_room(own, target, own.interval, needs_all=can_wait)
+
+    async def _check_target_room(
+        self, own: RangeRecord, target: RangeRecord, edge: Interval, needs_all: bool = False
+    ) -> None:
+        share = self._replica.state.table.count_rows(edge) / max(1, own.load.descriptor_count)
+        await self._check_room(target, _estimate_size(own.load, share), needs_all)
+
+    async def _check_room(self, record: RangeRecord, size: StateSize, needs_all: bool) -> None:
+        group = self._driver.create_caller(_build_participant(record))
+        await check_group_room(group, record.members, size, needs_all)
 
     async def _claim_next_range(self, merge: Handoff) -> None:
         """Return once another handoff has replaced `merge`, or else the group has dissolved."""
@@ -198,9 +248,11 @@ class Rebalancer:
         finally:
             self._claim = None
 
-    async def _donate_learners(self, target: RangeRecord, count: int, region: str | None) -> None:
-        states = self._reconfigurator.get_states()
-        if learners := choose_donated_members(states, count, target, region):
+    async def _donate_learners(self, action: Donate) -> None:
+        states, target = self._reconfigurator.get_states(), action.target
+        if learners := choose_donated_members(
+            states, action.member_count, target, action.region, action.for_voting
+        ):
             await self._reconfigurator.remove_learners(learners)
             self._reconfigurator.send_removal_notices(learners, target.group_id)
 
@@ -223,6 +275,11 @@ class Rebalancer:
     async def _split_group(self, own: RangeRecord, edge: Interval, member_count: int) -> None:
         learners = choose_split_members(self._reconfigurator.get_states(), member_count)
         if learners is None:
+            return
+        # Nothing could replace the new group's voters if most of them had an undetected fault.
+        voter_ids = {member.id for member in learners if member.is_voter}
+        states = await self._reconfigurator.confirm_states(voter_ids) or ()
+        if not voter_ids <= {state.member.id for state in states if state.is_healthy}:
             return
         ordered = order_founders(learners, self._range_map.get_records())
         founders = await gather_results(
@@ -256,6 +313,11 @@ class Rebalancer:
             self._endpoint.send(
                 member.peer, NOTIFY_REMOVAL, RemovalNotice(handoff.target.group_id, None)
             )
+
+
+def _estimate_size(load: RangeLoad, share: float) -> StateSize:
+    sizes = load.byte_count, load.memory_bytes, load.stored_bytes
+    return StateSize(*(round(share * size) for size in sizes))
 
 
 def _build_participant(record: RangeRecord) -> Participant:

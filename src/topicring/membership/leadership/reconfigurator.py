@@ -12,6 +12,7 @@ from topicring.balancing.placement import (
     UNREACHABLE_AFTER,
     MemberState,
     find_demotion_cause,
+    is_leader_blocking_spread,
     list_successors,
     plan_members,
 )
@@ -57,6 +58,8 @@ FIRST_CONFIRMATION_DELAY = 0.005
 IDLE_PROBE_PERIOD = 30.0
 # A member repeats its leave request, which therefore expires if its operator cancels.
 LEAVE_REQUEST_LIFETIME = 8.0
+# How often a leader checks whether the voters' spread needs its own demotion.
+SPREAD_CHECK_PERIOD = 15.0
 
 
 class Reconfigurator:
@@ -68,6 +71,7 @@ class Reconfigurator:
         self._joiners: dict[MemberId, Member] = {}
         self._admission_expiries: dict[MemberId, float] = {}  # Of new peers, until they catch up.
         self._leave_expiries: dict[MemberId, float] = {}
+        self._next_spread_check = context.runtime.get_time() + SPREAD_CHECK_PERIOD
         self._has_requests = Signal()
         # Held from reading the configuration until its successor is applied.
         self._change_lock = asyncio.Lock()
@@ -204,7 +208,11 @@ class Reconfigurator:
         """Take one step toward a healthy configuration. Return whether there was one to take."""
         own_id = self._replica.identity.member_id
         async with self._change_lock:
-            if own_id in self._leave_expiries or self._has_more_willing_voter():
+            if (
+                own_id in self._leave_expiries
+                or self._has_more_willing_voter()
+                or self._is_blocking_spread()
+            ):
                 await self.transfer_leadership()
             members = self._log.configuration.members
             planned = self._add_requested_changes(await self._plan_confirmed_members() or members)
@@ -221,6 +229,14 @@ class Reconfigurator:
             for state in self.get_states()
             if not state.is_leaving and state.member.id != self._replica.identity.member_id
         )
+
+    def _is_blocking_spread(self) -> bool:
+        """Only a successor can demote this leader. It would also abort a handoff."""
+        now, replica = self._context.runtime.get_time(), self._replica
+        if now < self._next_spread_check or replica.state.handoff:
+            return False
+        self._next_spread_check = now + SPREAD_CHECK_PERIOD
+        return is_leader_blocking_spread(self.get_states(), replica.identity.member_id)
 
     def _add_requested_changes(self, members: tuple[Member, ...]) -> tuple[Member, ...]:
         joiners, self._joiners = self._joiners, {}
@@ -253,13 +269,21 @@ class Reconfigurator:
         A configuration takes effect when it is appended. If it relies on a member whose failure
         is undetected, it may have no live majority, and could then never be undone.
         """
-        own_id, runtime = self._replica.identity.member_id, self._context.runtime
+        own_id = self._replica.identity.member_id
         planned = plan_members(self.get_states(), own_id, self._is_only_group())
         if planned is None or _get_voter_ids(planned) == _get_voter_ids(
             self._log.configuration.members
         ):
             return planned
-        voter_ids, index = _get_voter_ids(planned), self._log.probe_members()
+        voter_ids = _get_voter_ids(planned)
+        if (states := await self.confirm_states(voter_ids)) is None:
+            return None
+        planned = plan_members(states, own_id, self._is_only_group())
+        return planned if planned and _get_voter_ids(planned) == voter_ids else None
+
+    async def confirm_states(self, voter_ids: set[MemberId]) -> list[MemberState] | None:
+        """Return the states once each of `voter_ids` has synced a new entry, or is unhealthy."""
+        runtime, index = self._context.runtime, self._log.probe_members()
         deadline, delay = runtime.get_time() + CONFIRMATION_TIMEOUT, FIRST_CONFIRMATION_DELAY
         while runtime.get_time() < deadline:
             await asyncio.sleep(delay)
@@ -270,8 +294,7 @@ class Reconfigurator:
                 for state in states
                 if state.member.id in voter_ids and state.is_healthy
             ):
-                planned = plan_members(states, own_id, self._is_only_group())
-                return planned if planned and _get_voter_ids(planned) == voter_ids else None
+                return states
         return None
 
     def _is_only_group(self) -> bool:

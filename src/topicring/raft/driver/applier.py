@@ -9,7 +9,7 @@ from topicring.model.errors import OutcomeUnknownError
 from topicring.raft.core.leader import Leader
 from topicring.raft.core.log import EntryLog
 from topicring.raft.core.state import SnapshotPoint
-from topicring.raft.driver.machine import StateMachine
+from topicring.raft.driver.machine import StateMachine, StateSize
 from topicring.raft.storage.disk import Snapshot
 from topicring.transport.calls import fail_future
 
@@ -41,6 +41,7 @@ class Applier:
         self.applied_index = point.index
         self.configuration = point.configuration
         self.replay_cost = 0  # Of the entries applied since the last snapshot on disk.
+        self.stored_ratio = 1.0  # The bytes on disk for each byte of the state, as last measured.
         self._unapplied: deque[_Proposal] = deque()
         self._awaiting_durability: deque[_Proposal] = deque()
 
@@ -83,6 +84,12 @@ class Applier:
                 proposal = proposals.popleft()
                 message = f"leadership ended before entry {proposal.index} was acknowledged"
                 fail_future(proposal.future, OutcomeUnknownError(message))
+
+    def estimate_size(self) -> StateSize:
+        size = self.machine.estimate_size()
+        return StateSize(
+            size.byte_count, size.memory_bytes, round(self.stored_ratio * size.byte_count)
+        )
 
     def capture_snapshot(self) -> Snapshot:
         return Snapshot(self._log.get_point(self.applied_index), self.machine.capture_snapshot())

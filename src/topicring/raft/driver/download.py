@@ -10,7 +10,6 @@ import msgspec
 from topicring.model.errors import OverloadedError, TopicringError, UnavailableError
 from topicring.model.ring import MemberId, PeerInfo, generate_id
 from topicring.raft.core.local import LocalState
-from topicring.raft.driver.machine import StateSize
 from topicring.raft.driver.messages import CHOOSE_SOURCE, END_TRANSFER, ChunkRequest, SourceRequest
 from topicring.raft.driver.messenger import Messenger
 from topicring.raft.driver.transfer import (
@@ -62,11 +61,11 @@ class SnapshotDownloader:
         self._stall_timeout = MIN_STALL_TIMEOUT
         self._failing_since = math.inf
 
-    async def download_snapshot(self, spool: Spool) -> Snapshot | None:
+    async def download_snapshot(self, spool: Spool, replaced_memory_bytes: int) -> Snapshot | None:
         """Make one attempt. The segments are read from `spool`, and may be iterated repeatedly."""
         await self._wait_after_crashes()
         try:
-            return await self._fetch_snapshot(spool)
+            return await self._fetch_snapshot(spool, replaced_memory_bytes)
         except DiskFailedError:
             raise
         except TopicringError as error:
@@ -96,9 +95,9 @@ class SnapshotDownloader:
         if self._installs and self._installs.count:
             await self._save_installs(_UnfinishedInstalls())
 
-    async def _fetch_snapshot(self, spool: Spool) -> Snapshot | None:
+    async def _fetch_snapshot(self, spool: Spool, replaced_memory_bytes: int) -> Snapshot | None:
         identity, endpoint = self._messenger.identity, self._messenger.endpoint
-        disk_bytes = (await self._disk.measure_space()).free_bytes
+        space = await self._disk.measure_space()
         memory_bytes = self._runtime.measure_available_memory()
         if (leader_id := self._local.leader_id) is None:
             return None
@@ -108,17 +107,30 @@ class SnapshotDownloader:
             sender_id=identity.member_id,
             region=endpoint.local.region,
             avoided_ids=tuple(self._avoided_ids),
-            free_memory_bytes=memory_bytes,
-            free_disk_bytes=disk_bytes,
+            free_memory_bytes=memory_bytes + replaced_memory_bytes,
+            free_disk_bytes=space.free_bytes + space.replica_bytes,
         )
         leader = self._get_peer(leader_id)
         reply = await endpoint.call(leader, CHOOSE_SOURCE, request, self._stall_timeout)
         if reply.term > self._local.term:
             # A leader of the local term may lack entries that the later term has committed.
             raise UnavailableError(f"this member has not entered the leader's term {reply.term}")
-        self.lacks_capacity = reply.source is None
-        if (source := reply.source) is None:
-            self._warn_about_capacity(reply.size, memory_bytes, disk_bytes)
+        size, source = reply.size, reply.source
+        # The old copy counts as free, but stays until the new one is complete.
+        shortage = _describe_shortage(
+            "memory",
+            max(size.memory_bytes, size.required_memory_bytes - replaced_memory_bytes),
+            memory_bytes,
+        ) or _describe_shortage(
+            "disk space",
+            max(2 * size.snapshot_bytes, size.required_disk_bytes - space.replica_bytes),
+            space.free_bytes,
+        )
+        self.lacks_capacity = shortage is not None
+        if shortage or source is None:
+            self.warning.set(
+                shortage or "the leader finds the range's snapshot too large for this peer"
+            )
             await asyncio.sleep(_CAPACITY_RETRY_DELAY)
             return None
         self._avoided_ids.append(source.id)  # Until an install succeeds.
@@ -170,16 +182,6 @@ class SnapshotDownloader:
             raise UnavailableError(f"the address of member {member_id:x} is not known")
         return peer
 
-    def _warn_about_capacity(self, size: StateSize, memory_bytes: int, disk_bytes: int) -> None:
-        if memory_bytes < size.required_memory_bytes:
-            resource, required, free = "memory", size.required_memory_bytes, memory_bytes
-        else:
-            resource, required, free = "disk space", size.required_disk_bytes, disk_bytes
-        self.warning.set(
-            f"the range's snapshot needs {format_bytes(required)} of {resource}, but only "
-            f"{format_bytes(free)} are free; this peer fetches it once it has more {resource}"
-        )
-
     async def _wait_after_crashes(self) -> None:
         """Otherwise a supervisor's restarts would download the snapshot again and again."""
         if self._installs is not None:
@@ -202,3 +204,12 @@ class SnapshotDownloader:
     async def _save_installs(self, installs: _UnfinishedInstalls) -> None:
         self._installs = installs
         await self._disk.write_value(_INSTALLS_NAME, msgspec.msgpack.encode(installs))
+
+
+def _describe_shortage(resource: str, required_bytes: int, free_bytes: int) -> str | None:
+    if required_bytes <= free_bytes:
+        return None
+    return (
+        f"the range's snapshot needs {format_bytes(required_bytes)} of {resource}, but only "
+        f"{format_bytes(free_bytes)} are free; this peer fetches it once it has more {resource}"
+    )

@@ -15,6 +15,7 @@ from topicring.raft.core.forks import ForkLostError
 from topicring.raft.core.leader import Leader
 from topicring.raft.core.state import Configuration, Lineage, Position
 from topicring.raft.driver.driver import Driver
+from topicring.raft.storage.disk import DiskSpace
 
 _LINK_CHECK_PERIOD = 0.1
 
@@ -58,8 +59,17 @@ class ReplicatedLog(Driver):
 
     @property
     def cannot_hold_copy(self) -> bool:
-        """Whether the first snapshot does not fit. `control_changed` signals a change."""
-        return self._snapshots.downloader.lacks_capacity and not self._log.last_index
+        """Whether a required snapshot does not fit. `control_changed` signals a change."""
+        needs_snapshot = self._node.follower.needs_snapshot or not self._log.last_index
+        return self._snapshots.downloader.lacks_capacity and needs_snapshot
+
+    @property
+    def stored_ratio(self) -> float:
+        return self._applier.stored_ratio
+
+    def record_space(self, space: DiskSpace) -> None:
+        """The owner measures the disk. If it is nearly full, a checkpoint frees what it can."""
+        self._snapshots.record_space(space)
 
     @property
     def acknowledged_index(self) -> int:

@@ -12,7 +12,7 @@ from topicring.raft.driver.applier import Applier
 from topicring.raft.driver.download import SnapshotDownloader
 from topicring.raft.driver.messenger import Messenger
 from topicring.raft.driver.writer import LogWriter
-from topicring.raft.storage.disk import CorruptDataError, Disk, Snapshot
+from topicring.raft.storage.disk import CorruptDataError, Disk, DiskSpace, Snapshot
 from topicring.runtime.environment import Runtime
 
 logger = logging.getLogger(__name__)
@@ -23,6 +23,8 @@ MIN_CHECKPOINT_COST = 8 << 20
 _THRESHOLD_FACTORS = (0.5, 1.5)
 _SIZE_CHECK_PERIOD = 10.0
 _LEADER_CHECK_PERIOD = 0.1
+# With its reserve in use, a member writes a checkpoint that frees this share of the margin.
+_MIN_FREED_MARGIN_SHARE = 1 / 32
 
 
 class SnapshotManager:
@@ -47,11 +49,20 @@ class SnapshotManager:
         self._writer = writer
         self._messenger = messenger
         self._next_size_check = -math.inf
+        self._max_obsolete_bytes = math.inf
         self._reset_thresholds(0)
 
     async def restore_state(self, snapshot: Snapshot) -> None:
         """Install the snapshot that was loaded from the disk."""
         self._install_state(snapshot, await self._decode_state(snapshot))
+
+    def record_space(self, space: DiskSpace) -> None:
+        byte_count = self._applier.machine.estimate_size().byte_count
+        self._applier.stored_ratio = min(1.0, (1 + space.replica_bytes) / (1 + byte_count))
+        is_low = space.free_bytes < byte_count + space.margin_bytes
+        self._max_obsolete_bytes = (
+            _MIN_FREED_MARGIN_SHARE * space.margin_bytes if is_low else math.inf
+        )
 
     def has_job(self, now: float) -> bool:
         if now >= self._next_size_check:
@@ -85,7 +96,8 @@ class SnapshotManager:
         The second term gives space back after deletions, which log far less than they free.
         """
         snapshot_bytes, factor = self._snapshot_bytes, self._factor
-        max_stored_bytes = (1.5 + factor) * state_bytes + factor * MIN_CHECKPOINT_COST
+        obsolete_bytes = (0.5 + factor) * state_bytes + factor * MIN_CHECKPOINT_COST
+        max_stored_bytes = state_bytes + min(obsolete_bytes, self._max_obsolete_bytes)
         return min(
             factor * max(snapshot_bytes, MIN_CHECKPOINT_COST), max_stored_bytes - snapshot_bytes
         )
@@ -105,7 +117,8 @@ class SnapshotManager:
         local = self._node.local
         with closing(await self._disk.open_spool()) as spool:
             leadership = local.term, local.leader_id
-            if (snapshot := await self.downloader.download_snapshot(spool)) is None:
+            memory_bytes = self._applier.machine.estimate_size().memory_bytes
+            if (snapshot := await self.downloader.download_snapshot(spool, memory_bytes)) is None:
                 return
             try:
                 state = await self._decode_state(snapshot)

@@ -118,7 +118,7 @@ class SnapshotSource:
         local, leader, now = self._local, self._node.leader, self._runtime.get_time()
         if leader is None:
             raise NotLeaderError(f"this member does not lead term {local.term}")
-        size = self._applier.machine.estimate_size()
+        size = self._applier.estimate_size()
         if not size.fits_in(request.free_memory_bytes, request.free_disk_bytes):
             return SourceReply(None, local.term, 0, size)
         followers = [

@@ -52,6 +52,7 @@ class DiskSpace:
     total_bytes: int
     used_bytes: int = 0  # By this peer's files.
     is_over_limit: bool = False  # Over the operator's limit, which the other fields respect.
+    replica_bytes: int = 0  # Of the open replica's snapshot and log.
 
     @property
     def margin_bytes(self) -> int:

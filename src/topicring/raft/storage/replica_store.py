@@ -121,6 +121,11 @@ class ReplicaStore:
         if self._log is not None:
             self._write_log(lambda _: None)
 
+    def count_bytes(self) -> int:
+        """Return the size of the open replica, without a snapshot that is being written."""
+        with self._log_lock:
+            return sum(Path(path).stat().st_size for path in self._files) if self._log else 0
+
     def delete(self) -> None:
         self.close()
         if directory := self._delete_obsolete_replicas():

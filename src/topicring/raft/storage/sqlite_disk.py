@@ -142,6 +142,7 @@ class SqliteDisk:
                 total_bytes=min(usage.total, max_bytes),
                 used_bytes=used_bytes,
                 is_over_limit=used_bytes >= max_bytes,
+                replica_bytes=self._store.count_bytes(),
             )
 
         return await self._submit_operation(measure)

@@ -3,7 +3,8 @@
 import contextlib
 from collections.abc import Awaitable, Callable
 
-from topicring.model.ring import VOTER_COUNT, PeerInfo
+from topicring.model.ring import PeerInfo, can_adopt_keys, would_merge_exclude_peers
+from topicring.replica.context import ReplicaContext
 from topicring.replica.handoff.messages import (
     GET_PHASE,
     PROPOSE_STEP,
@@ -13,11 +14,11 @@ from topicring.replica.handoff.messages import (
     StepReply,
     StepRequest,
 )
+from topicring.replica.handoff.room import RoomService
 from topicring.replica.handoff.steps import Handoff, Reserve, Seal, Stage
 from topicring.replica.messages import Redirect
 from topicring.replica.replica import Replica
 from topicring.replica.service import ReplicaService
-from topicring.transport.endpoint import Endpoint
 from topicring.transport.method import CallError, Sender
 
 # After this many seconds without a heartbeat, the leader may be dead.
@@ -27,13 +28,15 @@ MAX_LEADER_SILENCE = 1.0
 class HandoffService:
     def __init__(
         self,
-        endpoint: Endpoint,
+        context: ReplicaContext,
         service: ReplicaService,
         is_fenced: Callable[[Handoff], Awaitable[bool]],
     ) -> None:
-        self._endpoint = endpoint
+        endpoint = self._endpoint = context.endpoint
         self._is_fenced = is_fenced
         self._service = service
+        self._range_map = context.directory.range_map
+        RoomService(context, service)
         endpoint.register(PROPOSE_STEP, self._handle_step)
         endpoint.register(GET_PHASE, self._handle_phase)
 
@@ -45,15 +48,24 @@ class HandoffService:
                 return await self._endpoint.call(leader, PROPOSE_STEP, relayed, STEP_TIMEOUT)
         if replica is None or not replica.log.is_leader:
             return self._service.redirect_to_leader(request.group_id)
-        if isinstance(request.step, Reserve) and await self._is_fenced(request.step.handoff):
+        if isinstance(request.step, Reserve) and (
+            self._would_exclude_peers(request.step.handoff)
+            or await self._is_fenced(request.step.handoff)
+        ):
             return StepReply(False, replica.build_record())
         if isinstance(request.step, Reserve | Stage):
             replica.space.check_room()
-        voter_count = sum(member.is_voter for member in replica.log.configuration.members)
-        if isinstance(request.step, Seal) and voter_count < VOTER_COUNT:
+        if isinstance(request.step, Reserve | Seal) and _lacks_voters(replica, request.step):
             return StepReply(False, replica.build_record())
         is_accepted = await replica.propose(request.step, STEP_TIMEOUT) is True
         return StepReply(is_accepted, replica.build_record())
+
+    def _would_exclude_peers(self, handoff: Handoff) -> bool:
+        """A leader of release 0.4.0 does not check this before it merges."""
+        source = self._range_map.get_record(handoff.source.group_id)
+        if source is None or source.interval != handoff.interval:
+            return False
+        return would_merge_exclude_peers(source, self._range_map.get_records())
 
     async def _handle_phase(self, request: PhaseRequest, _: Sender) -> PhaseReply | Redirect:
         # No lease is needed: past Begin, acknowledged steps that the target acts on are final.
@@ -65,6 +77,12 @@ class HandoffService:
         reply = PhaseReply(outgoing.phase if outgoing and is_current else None)
         await replica.wait_until_acknowledged(STEP_TIMEOUT)
         return reply
+
+
+def _lacks_voters(replica: Replica, step: Reserve | Seal) -> bool:
+    pending = step if isinstance(step, Reserve) else replica.state.incoming
+    members = replica.log.configuration.members
+    return pending is None or not can_adopt_keys(pending.handoff.source.members, members)
 
 
 def _find_relay_target(replica: Replica) -> PeerInfo | None:

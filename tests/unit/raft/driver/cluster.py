@@ -44,6 +44,9 @@ class ListMachine:
     def capture_snapshot(self):
         return iter(list(self.commands))
 
+    def encode_state(self, state):
+        return iter(list(state))
+
     def decode_snapshot(self, segments):
         return list(segments)
 

@@ -1,0 +1,128 @@
+"""The balancer and the placement finish a repair, whatever else is wrong with the ring."""
+
+import asyncio
+from collections import Counter
+
+import pytest
+
+from tests.simulation.script import define_script_test, run_script
+
+TIMEOUT = {"convergence_timeout": 120.0}
+
+
+def get_learners(controller, group_id):
+    voters = controller.get_voters(group_id)
+    return [node for node in controller.exchange.get_group_nodes(group_id) if node not in voters]
+
+
+def list_unwilling_voters(controller):
+    groups = map(controller.get_voters, controller.get_group_ids())
+    return [node.name for voters in groups for node in voters if node.avoids_voting]
+
+
+@pytest.mark.parametrize("group_sizes", [(4, 4), (4, 3), (3, 3, 3)])
+def test_groups_of_under_5_voters_merge(group_sizes):
+    async def wait_for_merge(controller):
+        controller.is_balancer_enabled = True
+        await controller.exchange.wait_until(lambda: len(controller.get_group_ids()) == 1)
+
+    run_script(wait_for_merge, group_sizes, **TIMEOUT)
+
+
+@define_script_test(5, 5, 5, uniform_fraction=1.0, **TIMEOUT)
+async def test_repair_merge_avoids_a_dead_neighbour(controller):
+    first_id, middle_id, last_id = controller.get_group_ids()
+    dead_nodes = min(
+        map(controller.get_voters, (first_id, last_id)),
+        key=lambda voters: voters[0].replica.state.table.row_count,
+    )[:3]
+    await asyncio.sleep(5.0)
+    for node in dead_nodes:
+        node.kill()
+    controller.is_balancer_enabled = True
+    async with asyncio.timeout(90.0):
+        await controller.get_voters(middle_id)[1].leave()
+    assert middle_id not in controller.get_group_ids()
+    for node in dead_nodes:
+        node.start()
+
+
+@define_script_test(6, 6, **TIMEOUT)
+async def test_impaired_learner_does_not_count_as_a_replacement(controller):
+    exchange, group_id = controller.exchange, controller.get_group_ids()[0]
+    [learner], voter = get_learners(controller, group_id), controller.get_voters(group_id)[1]
+    learner.drive.hang_writes()
+    await asyncio.sleep(90.0)
+    voter.decommission()
+    controller.is_balancer_enabled = True
+    await exchange.wait_until(
+        lambda: all(
+            member.peer.name not in (voter.name, learner.name)
+            for member in exchange.monitor.groups[group_id].members
+            if member.is_voter
+        )
+    )
+    learner.drive.resume_writes()
+
+
+@define_script_test(5, **TIMEOUT)
+async def test_ring_splits_only_once_each_group_can_have_5_willing_voters(controller):
+    exchange = controller.exchange
+    controller.is_balancer_enabled = True
+    for avoids_voting in [True] * 6 + [False] * 2:
+        node = exchange.create_node()
+        node.avoids_voting = avoids_voting
+        node.start()
+    await asyncio.sleep(40.0)
+    assert not list_unwilling_voters(controller)
+    for _ in range(8):
+        exchange.add_node()
+    await exchange.wait_until(lambda: len(controller.get_group_ids()) == 3)
+    assert not list_unwilling_voters(controller)
+
+
+@define_script_test(6, 5, **TIMEOUT)
+async def test_learner_of_another_group_replaces_an_unwilling_voter(controller):
+    node = controller.get_voters(controller.get_group_ids()[1])[1]
+    await node.stop()
+    node.avoids_voting = True
+    node.start()
+    controller.is_balancer_enabled = True
+    await controller.exchange.wait_until(lambda: not list_unwilling_voters(controller))
+
+
+@define_script_test(5, region_count=2, **TIMEOUT)
+async def test_leader_is_demoted_if_only_that_improves_the_spread(controller):
+    exchange, [group_id] = controller.exchange, controller.get_group_ids()
+    leader = controller.get_voters(group_id)[0]
+
+    def count_region_voters():
+        return Counter(node.host.region for node in controller.get_voters(group_id))
+
+    assert count_region_voters()[leader.host.region] == 3
+    exchange.add_node(exchange.add_host("region2", leader.institution))
+    await exchange.wait_until(lambda: max(count_region_voters().values()) == 2)
+    await exchange.wait_until(
+        lambda: len({node.institution for node in controller.get_voters(group_id)}) == 5
+    )
+
+
+@pytest.mark.parametrize(("old_size", "dead_index"), [(6, 0), (5, 1)])
+def test_repair_during_an_upgrade_leaves_no_peer_without_a_group(old_size, dead_index):
+    async def kill_voter(controller):
+        exchange, group_ids = controller.exchange, controller.get_group_ids()
+        for node in exchange.get_group_nodes(group_ids[1]):
+            await node.stop()
+            node.version -= 1
+            node.start()
+            await exchange.wait_until_converged()
+        voter = controller.get_voters(group_ids[dead_index])[1]
+        voter.kill()
+        controller.is_balancer_enabled = True
+        await asyncio.sleep(60.0)
+        groups = map(controller.get_voters, controller.get_group_ids())
+        assert any(voter in voters for voters in groups) == bool(dead_index)
+        assert all(node.is_ready for node in exchange.nodes.values() if node is not voter)
+        voter.start()
+
+    run_script(kill_voter, (5, old_size), **TIMEOUT)
