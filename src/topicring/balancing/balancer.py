@@ -303,8 +303,8 @@ class Balancer:
                 is_repair = view.live_counts[recipient] < VOTER_COUNT
                 delay = DONATION_DELAY if view.has_data and not is_repair else REPAIR_DELAY
                 voter_count = voter_donations[donor, recipient]
-                target = view.records[recipient]
-                yield Donate(target, voter_count or count, for_voting=voter_count > 0), delay
+                record = view.records[recipient]
+                yield Donate(record, voter_count or count, for_voting=voter_count > 0), delay
                 if is_repair:
                     return
         for source, target in plan.merge_targets.items():

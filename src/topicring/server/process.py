@@ -13,9 +13,9 @@ from typing import Any
 import psutil
 import uvloop
 
-from topicring.membership.joiner import MEMORY_MARGIN_BYTES
 from topicring.model.errors import TopicringError
 from topicring.model.ring import PeerInfo
+from topicring.raft.driver.machine import MEMORY_MARGIN_BYTES
 from topicring.raft.storage import watermark
 from topicring.raft.storage.sqlite_disk import SqliteDisk
 from topicring.runtime.diagnostics import format_bytes

@@ -3,6 +3,7 @@
 import contextlib
 from collections.abc import Awaitable, Callable
 
+from topicring.curve.interval import KEY_SPACE
 from topicring.model.ring import PeerInfo, can_adopt_keys, would_merge_exclude_peers
 from topicring.replica.context import ReplicaContext
 from topicring.replica.handoff.messages import (
@@ -65,7 +66,7 @@ class HandoffService:
         source = self._range_map.get_record(handoff.source.group_id)
         if source is None or source.interval != handoff.interval:
             return False
-        return would_merge_exclude_peers(source, self._range_map.get_records())
+        return would_merge_exclude_peers(source, self._range_map.get_records(KEY_SPACE))
 
     async def _handle_phase(self, request: PhaseRequest, _: Sender) -> PhaseReply | Redirect:
         # No lease is needed: past Begin, acknowledged steps that the target acts on are final.
