@@ -75,10 +75,10 @@ class Exchange:
         await self._wait_for_nodes(lambda node: node.peer is not None, "has not started")
         return founders
 
-    async def run_bootstrap(self, founders):
+    async def run_bootstrap(self, founders, name="administrator"):
         """Run `topicring bootstrap` once, and raise its error, if any."""
-        host = Host(self.scheduler, "administrator", founders[0].host.region)
-        process = host.start_process("administrator")
+        host = Host(self.scheduler, name, founders[0].host.region)
+        process = host.start_process(name)
         try:
             await process.run(self._found_ring(process, [node.address for node in founders]))
         finally:

@@ -43,7 +43,9 @@ def bootstrap_ring(addresses: tuple[str, ...], exchange_directory: Path, timeout
         raise click.UsageError(
             f"expected at least {COPY_COUNT} addresses, all distinct, got {list(addresses)}"
         )
-    credentials = Authority.load(exchange_directory).issue_command_credentials()
+    authority = Authority.load(exchange_directory)
+    authority.check_administrator("found the ring")
+    credentials = authority.issue_command_credentials()
     ring_id = asyncio.run(_found_ring(credentials, addresses, timeout))
     click.echo(f"Founded ring {ring_id:016x} on {len(addresses)} peers.")
 

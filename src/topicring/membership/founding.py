@@ -12,6 +12,7 @@ from typing import TypeVar
 from topicring.membership.messages import (
     CREATE_GROUP,
     OFFER_MEMBERSHIP,
+    RESERVE_FOUNDER,
     FoundRequest,
     OfferRequest,
 )
@@ -26,6 +27,7 @@ from topicring.model.ring import (
     generate_id,
 )
 from topicring.model.slots import assign_slots
+from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.runtime.environment import Runtime
 from topicring.runtime.tasks import gather_results
 from topicring.transport.endpoint import Endpoint
@@ -62,6 +64,27 @@ async def found_ring(runtime: Runtime, endpoint: Endpoint, addresses: Sequence[s
     if len(peers) < COPY_COUNT:
         raise InvalidRequestError(f"a ring needs {COPY_COUNT} distinct peers, got {len(peers)}")
 
+    command_id = generate_id(runtime.rng)
+
+    def reserve_peer(peer: PeerInfo) -> Awaitable[list[str] | None]:
+        return _retry_after_timeouts(runtime, lambda: _reserve_founder(endpoint, peer, command_id))
+
+    async def reserve_all_peers() -> list[str]:
+        """Return their `--join` addresses."""
+        replies = await gather_results(*map(reserve_peer, peers))
+        if None in replies:
+            raise InvalidRequestError(
+                f"another bootstrap command is founding a ring on {peers[replies.index(None)].name}"
+            )
+        return sorted({seed for seeds in replies for seed in seeds or ()})
+
+    # Of two commands for the same peers, one waits here, and so reserves none of them.
+    while await reserve_peer(min(peers, key=lambda peer: peer.name)) is None:
+        await asyncio.sleep(RETRY_DELAY)
+    founder_addresses = {*addresses, *(peer.address for peer in peers)}
+    seeds = [seed for seed in await reserve_all_peers() if seed not in founder_addresses]
+    await gather_results(*(_check_seed(endpoint, seed) for seed in seeds))
+
     def request_offers() -> Awaitable[list[Member]]:
         """Offers expire, so a retry renews all of them."""
         return asyncio.gather(
@@ -72,10 +95,33 @@ async def found_ring(runtime: Runtime, endpoint: Endpoint, addresses: Sequence[s
         )
 
     members = await _retry_after_timeouts(runtime, request_offers)
+    await reserve_all_peers()  # Every reservation now outlasts every offer.
     ring_id, group_id = generate_id(runtime.rng), generate_id(runtime.rng)
     request = FoundRequest(ring_id, group_id, assign_slots(members), None)
     await _retry_after_timeouts(runtime, lambda: create_group(endpoint, request))
     return ring_id
+
+
+async def _reserve_founder(endpoint: Endpoint, peer: PeerInfo, command_id: int) -> list[str] | None:
+    if peer.version < PROTOCOL_VERSION_5:
+        return []
+    return await endpoint.call(peer, RESERVE_FOUNDER, command_id, CALL_TIMEOUT)
+
+
+async def _check_seed(endpoint: Endpoint, address: str) -> None:
+    """Each of two rings would take the exchange's tokens, and call its own answers complete."""
+    try:
+        hello = await endpoint.identify(address, HELLO_TIMEOUT)
+    except CallError as error:
+        raise InvalidRequestError(
+            f"a founder has --join {address}, which may belong to a ring and does not answer "
+            f"({error}); start that peer, or restart the founder without this option"
+        ) from error
+    if hello.ring_id is not None:
+        raise InvalidRequestError(
+            f"a founder has --join {address}, which belongs to ring {hello.ring_id:x}; "
+            "a ring is founded once, and the peer joins it by itself"
+        )
 
 
 async def _retry_after_timeouts(runtime: Runtime, attempt: Callable[[], Awaitable[T]]) -> T:

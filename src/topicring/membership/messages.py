@@ -103,6 +103,9 @@ class LocateReply(msgspec.Struct, array_like=True):
 
 
 OFFER_MEMBERSHIP: Method[OfferRequest, MemberId] = Method(50, OfferRequest, MemberId)
+# Takes the id of a `bootstrap` command. Returns the peer's `--join` addresses, or None while
+# another command has reserved it. Needs protocol version 5.
+RESERVE_FOUNDER: Method[int, list[str] | None] = Method(160, int, list[str] | None)
 CREATE_GROUP: Method[FoundRequest, bool] = Method(51, FoundRequest, bool)
 JOIN_GROUP: Method[JoinRequest, JoinReply | Redirect] = Method(
     52, JoinRequest, JoinReply | Redirect, may_forward=True

@@ -14,6 +14,7 @@ from topicring.membership.messages import (
     RecordReply,
 )
 from topicring.membership.status import CALL_TIMEOUT
+from topicring.model.errors import ForbiddenError
 from topicring.model.ring import GroupId, Member, MemberId, PeerInfo
 from topicring.replica.context import ReplicaContext
 from topicring.replica.messages import Redirect
@@ -49,7 +50,9 @@ class MembershipService:
             else None
         )
 
-    def _handle_offer(self, request: messages.OfferRequest, _: Sender) -> MemberId:
+    def _handle_offer(self, request: messages.OfferRequest, sender: Sender) -> MemberId:
+        if request.current_member_id is None and sender.peer.institution:
+            raise ForbiddenError("only the exchange's administrator can found its ring")
         return self._membership.offer_member_id(request.current_member_id)
 
     async def _handle_founding(self, request: messages.FoundRequest, _: Sender) -> bool:

@@ -9,6 +9,7 @@ from topicring.coordinator.coordinator import Coordinator
 from topicring.gossip.gossip import Gossip
 from topicring.membership.lifecycle import MembershipLifecycle
 from topicring.membership.liveness import find_leaderless_ids
+from topicring.membership.reservation import FounderReservation
 from topicring.membership.service import MembershipService
 from topicring.model.errors import TopicringError
 from topicring.model.manifest import Manifest
@@ -78,6 +79,7 @@ class Peer:
         self.doctor = Doctor(self._context, self.membership, self.get_status)
         HandoffService(self._context, replicas, self.membership.fences.covers_handoff)
         RecoveryService(self._context, self.gossip.range_map, self.membership)
+        FounderReservation(runtime, endpoint, seeds)
         MembershipService(self._context, self.membership, replicas)
 
     async def start(self) -> None:

@@ -1,0 +1,77 @@
+"""An exchange gets one ring, whatever `bootstrap` commands are run."""
+
+import asyncio
+from functools import partial
+from unittest import mock
+
+import pytest
+
+from tests.simulation.network import SimulatedNetwork
+from tests.simulation.run import run_scenario
+from tests.simulation.scenario import build_plain_scenario
+from topicring.membership import founding
+from topicring.model.errors import ForbiddenError, InvalidRequestError
+from topicring.model.ring import PeerInfo
+
+
+@pytest.mark.parametrize("first_index", [0, 4], ids=["same_peers", "some_shared_peers"])
+def test_overlapping_commands_found_one_ring(first_index):
+    create_group = founding.create_group
+
+    async def create_group_late(*arguments):
+        await asyncio.sleep(2.0)
+        await create_group(*arguments)
+
+    async def run_commands(exchange):
+        exchange.has_seeds = False
+        nodes = await exchange.start_founders(10)
+        with mock.patch.object(founding, "create_group", create_group_late):
+            first = asyncio.create_task(exchange.run_bootstrap(nodes[: 10 - first_index]))
+            await asyncio.sleep(1.0)
+            second = exchange.run_bootstrap(nodes[first_index:][::-1], "second-administrator")
+            results = await asyncio.gather(first, second, return_exceptions=True)
+        assert len({node.peer.endpoint.ring_id for node in nodes} - {None}) == 1
+        assert results[0] is None and isinstance(results[1], InvalidRequestError)
+        exchange.has_seeds = True
+        exchange.replace_stale_seeds()
+
+    run_scenario(build_plain_scenario(), script=run_commands)
+
+
+@pytest.mark.parametrize("is_seed_running", [False, True])
+def test_peers_that_join_a_ring_do_not_found_another(is_seed_running):
+    async def run_commands(exchange):
+        await exchange.found_ring(5)
+        seed = next(iter(exchange.nodes.values()))
+        if not is_seed_running:
+            await seed.stop()
+        with (
+            mock.patch.object(exchange, "choose_seeds", return_value=[seed.address]),
+            mock.patch("topicring.gossip.gossip.Gossip.dial_address"),
+        ):
+            nodes = [exchange.add_node() for _ in range(3)]
+            await exchange.wait_until(lambda: all(node.peer for node in nodes))
+            with pytest.raises(InvalidRequestError, match=f"--join {seed.address}"):
+                await exchange.run_bootstrap(nodes)
+        if not is_seed_running:
+            seed.start()
+        await exchange.wait_until(lambda: all(node.is_ready for node in nodes))
+
+    run_scenario(build_plain_scenario(), script=run_commands)
+
+
+def test_institution_cannot_found_a_ring():
+    async def run_command(exchange):
+        nodes = await exchange.start_founders(3)
+        with (
+            mock.patch.multiple(
+                "tests.simulation.exchange",
+                PeerInfo=partial(PeerInfo, institution="polar"),
+                SimulatedNetwork=partial(SimulatedNetwork, institution="polar"),
+            ),
+            pytest.raises(ForbiddenError),
+        ):
+            await exchange.run_bootstrap(nodes)
+        await exchange.run_bootstrap(nodes)
+
+    run_scenario(build_plain_scenario(), script=run_command)
