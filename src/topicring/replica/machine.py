@@ -61,6 +61,9 @@ class RangeMachine:
     def capture_snapshot(self) -> Iterator[bytes]:
         return self.state.capture_snapshot()
 
+    def encode_state(self, state: RangeState) -> Iterator[bytes]:
+        return state.capture_snapshot()
+
     def decode_snapshot(self, segments: Iterable[bytes]) -> RangeState:
         return RangeState.decode_snapshot(self._manifest, segments)
 

@@ -12,6 +12,7 @@ from collections.abc import Callable
 from topicring.model.errors import InsufficientStorageError
 from topicring.model.ring import COPY_COUNT, GroupId, Member, MemberId
 from topicring.raft.driver.log import ReplicatedLog
+from topicring.raft.driver.machine import MEMORY_MARGIN_BYTES
 from topicring.raft.storage.disk import DiskFailedError
 from topicring.replica.commands import DecodedCommand, Write
 from topicring.replica.context import ReplicaContext
@@ -108,6 +109,7 @@ class SpaceMonitor:
         has_grown = self._bytes_until_check < 0
         space = await self._context.disk.measure_space()
         self.stored_bytes, self.margin_bytes = space.used_bytes, space.margin_bytes
+        self._log.record_space(space)
         self._bytes_until_check = space.margin_bytes // _CHECKS_PER_MARGIN
         size = self._machine.estimate_size()
         reserve_bytes = size.byte_count + space.margin_bytes
@@ -120,7 +122,7 @@ class SpaceMonitor:
                 f"delete descriptors. {_CONSEQUENCE}"
             )
         if has_grown or self.memory_warning.message:  # An idle peer saves the measurement.
-            self._check_memory(size.memory_bytes)
+            self._check_memory(size.memory_bytes + MEMORY_MARGIN_BYTES)
         if self.warning.message or self.memory_warning.message:
             self.is_over_limit |= space.is_over_limit
             self.limit_reached.notify_satisfied()

@@ -123,7 +123,7 @@ class SnapshotDownloader:
             memory_bytes,
         ) or _describe_shortage(
             "disk space",
-            max(2 * size.snapshot_bytes, size.required_disk_bytes - space.replica_bytes),
+            max(size.snapshot_bytes, size.required_disk_bytes - space.replica_bytes),
             space.free_bytes,
         )
         self.lacks_capacity = shortage is not None

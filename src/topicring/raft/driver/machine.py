@@ -55,6 +55,9 @@ class StateMachine(Protocol[State]):
     def capture_snapshot(self) -> Iterator[bytes]:
         """Capture the applied state now, cheaply. Any thread may consume the iterator later."""
 
+    def encode_state(self, state: State) -> Iterator[bytes]:
+        """Like `capture_snapshot`, for a state that is not installed yet."""
+
     def decode_snapshot(self, segments: Iterable[bytes]) -> State:
         """Build a state, in a worker thread. No segments give the state of a new learner."""
 

@@ -125,18 +125,20 @@ class SnapshotManager:
             except CorruptDataError as error:
                 await self.downloader.handle_failure(error)
                 return
-            while local.leader_id is None:
-                await asyncio.sleep(_LEADER_CHECK_PERIOD)
-            # A recovery election may have started a history without the snapshot's entries.
-            is_current = leadership == (local.term, local.leader_id) or self._forks.has_recoveries(
-                local.leader_id, snapshot.point.configuration
-            )
-            if is_current and self._node.begin_install(snapshot.point, local.term):
-                await self._writer.replace_log(snapshot)
-                self._node.finish_install(snapshot.point, self._runtime.get_time())
-                self._install_state(snapshot, state)
-                self._messenger.refresh_members()
-                logger.info("installed a snapshot at index %d", snapshot.point.index)
+        while local.leader_id is None:
+            await asyncio.sleep(_LEADER_CHECK_PERIOD)
+        # A recovery election may have started a history without the snapshot's entries.
+        is_current = leadership == (local.term, local.leader_id) or self._forks.has_recoveries(
+            local.leader_id, snapshot.point.configuration
+        )
+        if is_current and self._node.begin_install(snapshot.point, local.term):
+            # The spool is closed, so this needs no more room than a checkpoint.
+            segments = self._applier.machine.encode_state(state)
+            await self._writer.replace_log(Snapshot(snapshot.point, segments))
+            self._node.finish_install(snapshot.point, self._runtime.get_time())
+            self._install_state(snapshot, state)
+            self._messenger.refresh_members()
+            logger.info("installed a snapshot at index %d", snapshot.point.index)
         await self.downloader.finish_install()
 
     async def _decode_state(self, snapshot: Snapshot) -> object:

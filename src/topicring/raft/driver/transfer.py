@@ -17,6 +17,7 @@ import msgspec
 
 from topicring.model.errors import OverloadedError, UnavailableError
 from topicring.model.ring import VOTER_COUNT, Member, MemberId, PeerInfo
+from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.raft.core.errors import NotLeaderError
 from topicring.raft.core.leader import Leader
 from topicring.raft.core.node import Node
@@ -78,6 +79,7 @@ class _Transfer:
         )
         self._segment_bytes = 0
         self._is_exhausted = False
+        self._has_failed = False
         self._offset = 0
         self._buffer = bytearray()  # From `_offset` on.
         self._lock = threading.Lock()  # A retry may arrive while the first request is being read.
@@ -85,15 +87,22 @@ class _Transfer:
     def read_chunk(self, offset: int, max_bytes: int) -> tuple[Chunk, int]:
         """Also return the size of the segments that this call encoded."""
         with self._lock:
+            if self._has_failed:  # A generator that has raised looks exhausted.
+                raise UnavailableError(f"the snapshot of transfer {self.id:x} could not be read")
             if not self._offset <= offset <= self._offset + len(self._buffer):
                 raise UnavailableError(f"offset {offset} is not next in transfer {self.id:x}")
             del self._buffer[: offset - self._offset]
             self._offset, self._segment_bytes = offset, 0
             while len(self._buffer) < max_bytes and self._segment_bytes < MAX_CHUNK_BYTES:
-                if (record := next(self._records, None)) is None:
+                try:
+                    record = next(self._records, None)
+                    self._buffer += record or b""
+                except BaseException:
+                    self._has_failed = True
+                    raise
+                if record is None:
                     self._is_exhausted = True
                     break
-                self._buffer += record
             is_last = self._is_exhausted and len(self._buffer) <= max_bytes
             return Chunk(self._point, bytes(self._buffer[:max_bytes]), is_last), self._segment_bytes
 
@@ -242,11 +251,17 @@ async def _fetch_chunk(
     reason = "the link is open, but a chunk does not pass"
     try:
         async with asyncio.timeout(timeout):
+            is_retry = False
             while True:
                 try:
-                    return await endpoint.call(source, FETCH_CHUNK, request, 2 * timeout)
+                    chunk = await endpoint.call(source, FETCH_CHUNK, request, 2 * timeout)
                 except CallError as error:
-                    reason = str(error)
+                    reason, is_retry = str(error), True
+                else:
+                    if chunk.is_last and is_retry and source.version < PROTOCOL_VERSION_5:
+                        # Release 0.4.0 also sends that if the lost reply was an error.
+                        raise UnavailableError("the snapshot may be truncated")
+                    return chunk
                 await asyncio.sleep(_RECONNECT_DELAY)
     except TimeoutError:
         raise UnavailableError(f"no data arrived for {timeout:.0f} s: {reason}") from None

@@ -14,7 +14,7 @@ import zstandard
 
 from topicring.model.ring import MemberId
 from topicring.raft.core.state import SnapshotPoint
-from topicring.raft.storage.disk import CorruptDataError, Snapshot
+from topicring.raft.storage.disk import CorruptDataError, DiskFailedError, Snapshot
 from topicring.raft.storage.records import decode_record, encode_record
 from topicring.runtime.files import find_status, get_next_numbered_path, list_paths, write_file
 
@@ -57,7 +57,9 @@ class SegmentFile:
 
 def write_snapshot(directory: Path, member_id: MemberId, snapshot: Snapshot) -> SnapshotFile:
     path = get_next_numbered_path(directory, _PREFIX)
-    write_file(path, encode_segments(_format_label(member_id, snapshot.point), snapshot.segments))
+    write_file(
+        path, encode_segments(_format_label(member_id, snapshot.point), _read_segments(snapshot))
+    )
     return SnapshotFile(path.name, snapshot.point, path.stat().st_size)
 
 
@@ -76,6 +78,14 @@ def delete_other_snapshots(directory: Path, current: SnapshotFile) -> None:
     for path in list_paths(directory, f"{_PREFIX}-*"):
         if path.name != current.name:
             path.unlink()
+
+
+def _read_segments(snapshot: Snapshot) -> Iterator[bytes]:
+    """A caller may repeat a write after an `OSError`, but the segments can be read only once."""
+    try:
+        yield from snapshot.segments
+    except OSError as error:
+        raise DiskFailedError(f"cannot encode the snapshot: {error}") from error
 
 
 def _decompress_segments(payloads: deque[memoryview]) -> Iterator[bytes]:

@@ -181,3 +181,29 @@ async def test_idle_member_gives_back_the_space_of_a_state_that_has_shrunk(clust
         del server.machine.commands[2:]
     await asyncio.sleep(60.0)
     assert all(server.drive.image.count_bytes() < 2 << 20 for server in cluster.servers)
+
+
+@run_in_simulation
+async def test_failed_capture_is_not_the_end_of_a_snapshot(cluster):
+    await found_loaded_group(cluster)
+    failures, serve_chunk = [MemoryError()], SnapshotSource.serve_chunk
+
+    def capture_snapshot(machine):
+        for index, command in enumerate(list(machine.commands)):
+            if index == 3 and failures:
+                raise failures.pop()
+            yield command
+
+    async def lose_error_reply(source, request):
+        try:
+            return await serve_chunk(source, request)
+        except MemoryError:
+            return await serve_chunk(source, request)  # As the receiver does after a reset.
+
+    with (
+        mock.patch.object(ListMachine, "capture_snapshot", capture_snapshot),
+        mock.patch.object(SnapshotSource, "serve_chunk", lose_error_reply),
+    ):
+        learner = await add_learner(cluster)
+        await cluster.wait_until(lambda: learner.machine.commands)
+    assert not failures and learner.machine.commands == cluster[1].machine.commands

@@ -1,0 +1,132 @@
+"""Writes, joins, catch-up and merges agree on what fits a peer."""
+
+import asyncio
+import math
+from unittest import mock
+
+import pytest
+
+from tests.simulation.disk import DiskImage
+from tests.simulation.runtime import SimulatedRuntime
+from tests.simulation.script import define_script_test, run_script
+from topicring.replica.handoff import steps
+from topicring.replica.space import IDLE_CHECK_PERIOD
+
+OPTIONS = {
+    "initial_row_count": 4000,
+    "metadata_bytes": 900,
+    "uniform_fraction": 1.0,
+    "convergence_timeout": 120.0,
+}
+
+
+def get_size(node):
+    return node.replica.machine.estimate_size()
+
+
+async def limit_disks(nodes, size_ratio):
+    for node in nodes:
+        node.drive.capacity_bytes = int(size_ratio * get_size(node).byte_count)
+    await asyncio.sleep(IDLE_CHECK_PERIOD + 3)
+    assert not any(node.replica.space.warning.message for node in nodes)
+
+
+def remove_limits(exchange):
+    for node in exchange.nodes.values():
+        node.drive.capacity_bytes = math.inf
+
+
+@pytest.mark.parametrize("resource", ["disk", "memory"])
+def test_voter_installs_a_snapshot_beside_its_old_copy_after_a_power_cut(resource):
+    async def cut_power(controller):
+        exchange, [group_id] = controller.exchange, controller.get_group_ids()
+        leader, node, *others = controller.get_voters(group_id)
+        client, memory_bytes = controller.client, get_size(node).memory_bytes
+
+        async def update_until_checkpoints(nodes):
+            index = leader.replica.log.last_index + 10
+            while any(each.drive.image.replica.snapshot.point.index < index for each in nodes):
+                request = client.create_registration(
+                    "publisher", [[0.5, 0.5]] * 200, list(map(str, range(200)))
+                )
+                await controller.send_write(request, leader)
+
+        await update_until_checkpoints([node])
+        if resource == "disk":
+            await limit_disks([node], 2.9)
+        node.kill()
+        await update_until_checkpoints([leader, *others])
+        available_memory = int(1.7 * memory_bytes) if resource == "memory" else 1 << 50
+        for each in (leader, node, *others):
+            each.host.power_off()
+        for each in (leader, node, *others):
+            each.reboot()
+        await exchange.wait_until(lambda: node.peer, poll_interval=0.001)
+        node.peer.runtime.available_memory = available_memory
+        await exchange.wait_until(lambda: node.is_ready)
+        remove_limits(exchange)
+
+    run_script(cut_power, (5,), **OPTIONS)
+
+
+@define_script_test(3, **OPTIONS)
+async def test_compressible_range_fits_an_empty_disk_of_the_same_size(controller):
+    exchange, count_bytes = controller.exchange, DiskImage.count_bytes
+    with mock.patch.object(DiskImage, "count_bytes", lambda image: count_bytes(image) // 8):
+        await limit_disks(exchange.nodes.values(), 1.7)
+        node = controller.get_voters(controller.get_group_ids()[0])[1]
+        node.kill()
+        node.drive.wipe()
+        node.start()
+        await exchange.wait_until(lambda: node.is_ready)
+        remove_limits(exchange)
+
+
+@pytest.mark.parametrize("limited_index", [0, 1])
+def test_outage_of_one_peer_causes_no_merge_beyond_the_disks_of_either_group(limited_index):
+    async def stop_peer(controller):
+        exchange, group_ids = controller.exchange, controller.get_group_ids()
+        await limit_disks(controller.get_voters(group_ids[limited_index]), 3.5)
+        node = controller.get_voters(group_ids[0])[1]
+        node.kill()
+        controller.is_balancer_enabled = True
+        await asyncio.sleep(60.0)
+        assert controller.get_group_ids() == group_ids
+        assert not exchange.counters["handoff_steps"]
+        node.start()
+
+    run_script(stop_peer, (5, 5), **OPTIONS)
+
+
+@define_script_test(5, 5, **OPTIONS)
+async def test_stages_of_an_aborted_merge_do_not_keep_the_reserve_in_use(controller):
+    source_id, target_id = controller.get_group_ids()
+    source_leader, targets = controller.get_voters(source_id)[0], controller.get_voters(target_id)
+    capacity_bytes = int(3.5 * get_size(targets[0]).byte_count)
+    await controller.begin_handoff("merge", source_id, target_id)
+    await controller.wait_for_step(steps.Freeze)
+    source_leader.kill()
+    await controller.wait_for_step(steps.Cancel)
+    source_leader.start()
+    for node in targets:
+        node.drive.capacity_bytes = capacity_bytes
+    await asyncio.sleep(4 * IDLE_CHECK_PERIOD)
+    assert not any(node.replica.space.warning.message for node in targets)
+
+
+@define_script_test(5, **OPTIONS)
+async def test_peer_that_a_range_overflows_rejoins_it_ever_more_rarely(controller):
+    """The peer has room until it has joined, as if the range's record understated its size."""
+    exchange, member_ids = controller.exchange, set()
+    node = exchange.create_node()
+
+    def measure_available_memory(runtime):
+        if node.peer and runtime is node.peer.runtime and node.replica:
+            member_ids.add(node.replica.identity.member_id)
+            return 1
+        return 1 << 50
+
+    with mock.patch.object(SimulatedRuntime, "measure_available_memory", measure_available_memory):
+        node.start()
+        await asyncio.sleep(120.0)
+    assert 2 <= len(member_ids) <= 4
