@@ -5,6 +5,8 @@ import io
 import json
 import re
 import shutil
+from collections import Counter
+from urllib.parse import urlencode
 
 import pytest
 from msgspec.structs import replace
@@ -15,6 +17,7 @@ from tests.unit.http.fake_peer import FakePeer, create_intervals, create_record,
 from topicring.model.errors import UnavailableError
 from topicring.model.filters import compile_filter
 from topicring.model.ring import HandoffSummary
+from topicring.oracle.filters import matches_filter
 
 BROWSER_PATH = next(
     filter(None, map(shutil.which, ("chromium", "chromium-browser", "google-chrome"))), None
@@ -159,7 +162,9 @@ def test_filters_and_each_source_once_survive_a_reload(page, server):
         "metadata.year": {"gte": 2015},
         "metadata.n": {"in": [2**53 + 1, str(2**53 + 1), "CC0"]},
     }
-    assert server.coordinator.filters == [(), *[compile_filter(expected)] * 2]
+    as_text = expected | {"metadata.year": {"gte": "+", "lt": ":"}}
+    expected_counts = {(): 1, compile_filter(expected): 2, compile_filter(as_text): 2}
+    assert Counter(server.coordinator.filters) == expected_counts
     expect(page.locator("#outdated")).to_be_hidden()
     page.get_by_label("Remove condition").first.click()
     expect(page.locator("#outdated")).to_be_visible()
@@ -270,7 +275,10 @@ def test_ring_follows_the_map_and_marks_a_partial_answer(page, server):
     expect(page.locator("#handoffs path, .range .degraded")).to_have_count(2)
     search_vector(page, "0,0,0")
     expect(page.get_by_text("Partial answer")).to_be_in_viewport()
-    expect(page.locator("#missing")).to_contain_text(re.compile("12,345 sources.*oslo.*peer-7960"))
+    expect(page.locator("#missing")).to_contain_text(
+        re.compile("12,345 descriptors.*oslo.*peer-7960")
+    )
+    expect(page.locator("#missing")).not_to_contain_text("did not answer")
     expect(page.locator("#empty")).to_be_hidden()
     expect(page.locator(".range.searched")).to_have_count(3)
     expect(page.locator(".range.missing")).to_have_count(1)
@@ -292,5 +300,108 @@ def test_leaderless_range_raises_an_alert_and_is_not_counted(page, server):
     expect(page.locator("#range-details")).to_contain_text("no live leader")
     expect(page.locator("#ranges .degraded")).to_have_count(1)
     expect(page.locator(".range.down .size")).to_have_css("fill", "rgb(192, 38, 45)")
-    expected = ["70", "descriptors", "1 of 2 ranges up", "6 of 12 peers up"]
+    expected = ["70", "descriptors", "1 of 2 ranges up", "6 of 12 peers known to be up"]
     expect(page.locator("#ring text")).to_have_text(expected)
+
+
+def search_conditions(page, server, conditions, **parameters):
+    pairs = [("vector", "0 0 0"), *parameters.items()]
+    for condition in conditions:
+        pairs += zip(("field", "operator", "value"), condition.split(), strict=True)
+    page.goto(f"{server.url}/#{urlencode(pairs)}")
+
+
+@pytest.fixture
+def publish_values(page):
+    """Answer queries with the oracle, because the fake peer applies no filter."""
+
+    def answer_query(route):
+        query = route.request.post_data_json
+        start = query["after"]["distance"] + 1 if query.get("after") else 0
+        results = [hit for hit in hits[start:] if matches_filter(query["filter"], hit)]
+        stats = {"peers_contacted": 1, "ranges_searched": 1, "rounds": 1, "searched_ranges": []}
+        answer = {"partial": False, "missing_ranges": [], "stats": stats}
+        route.fulfill(json=answer | {"results": results[: query["k"]]})
+
+    def publish_values(*values, source=None):
+        for value in values:
+            name, metadata = f"{len(hits):05}", {"title": json.dumps(value), "x": value}
+            hit = {"id": name, "source": source or name, "publisher": "a", "distance": len(hits)}
+            hits.append(hit | {"metadata": metadata})
+
+    hits = []
+    page.route("**/v1/query", answer_query)
+    return publish_values
+
+
+def test_conditions_match_numbers_and_text_alike(page, server, publish_values):
+    timestamp = "2020-12-31T10:00:00Z"
+    publish_values(2014, "2014", 2015, "2015", "900", "10000", timestamp, "unknown", True, "-5")
+    for conditions, expected in [
+        (["x gte 2015"], [2015, "2015", "10000", timestamp]),
+        (["x gt .5", "x lte 2014"], [2014, "2014", "900"]),
+        (["x lt -1"], ["-5"]),
+        (["x prefix 201", "x not_in 2014"], [2015, "2015"]),
+        (["x gte 2015-01-01", "x lt 2021"], [timestamp]),
+        (["x prefix 2020-", "x lte 2020-12-31"], [timestamp]),
+        (["x in True", "x in 900"], ["900", True]),
+    ]:
+        search_conditions(page, server, conditions)
+        expect_titles(page, *map(json.dumps, expected))
+    expect(page.get_by_text("match any of their values")).to_be_visible()
+
+
+def test_comparison_with_text_reads_further_pages_or_fails(page, server, publish_values):
+    publish_values(*["1"] * 1_500, "7", 7, source="same")
+    publish_values("8", 9, *["1"] * 11_000)
+    search_conditions(page, server, ["x gt 5"], k=2)
+    expect_titles(page, '"7"', '"8"')
+    search_conditions(page, server, ["x gt 5"], k=4)
+    expect(page.locator("#error")).to_contain_text("Add a filter")
+
+
+def test_decimal_commas_are_refused_with_any_separator(page):
+    for text in ("0,7\n1", "0,7\n0,9\n0,1", "0,7, 1", "1,5E-03\t1", "0,05,1", "ice=0,9"):
+        search_vector(page, text)
+        expect(page.locator("#error")).to_contain_text("decimals with a point")
+    with page.expect_request("**/v1/query") as request:
+        search_vector(page, "ice=0.9 sea level=0.7")
+    assert request.value.post_data_json["vector"] == [0.9, 0.7, 0]
+
+
+def test_more_like_this_lasts_until_the_topic_changes(page, server):
+    register_titles(server, Tides=[0, 1, 0], Ice=[0.9, 0, 0])
+    search_vector(page, "0 1 0")
+    page.get_by_role("button", name="More like this").last.click()
+    expect_titles(page, "Ice", "Tides")
+    expect(page.locator("#origin")).to_be_focused()
+    page.get_by_label("Top").fill("1")
+    page.get_by_label("Top").press("Enter")
+    expect_titles(page, "Ice")
+    search_vector(page, "0 2 0")
+    expect_titles(page, "Tides")
+
+
+def test_back_returns_to_a_reloaded_search(page):
+    page.get_by_role("slider", name="ice").fill("1")
+    page.reload()
+    page.get_by_role("slider", name="ice").fill("2")
+    page.go_back()
+    expect(page.locator("#vector")).to_have_value("1, 0, 0")
+
+
+def test_scroll_that_starts_on_a_slider_keeps_the_topic(browser, server):
+    viewport = {"width": 390, "height": 720}
+    with browser.new_page(viewport=viewport, has_touch=True, is_mobile=True) as page:
+        page.goto(server.url)
+        slider = page.get_by_role("slider").last
+        box, session = slider.bounding_box(), page.context.new_cdp_session(page)
+        for step, event in enumerate(["touchStart", *["touchMove"] * 5, "touchEnd"]):
+            point = {"x": box["x"] + box["width"] * 0.8, "y": box["y"] + 8 - 20 * step}
+            points = [] if event == "touchEnd" else [point]
+            session.send("Input.dispatchTouchEvent", {"type": event, "touchPoints": points})
+        expect(page.locator("#vector")).to_have_value("0, 0, 0")
+        expect(slider).to_have_value("0")
+        assert page.evaluate("location.hash") == ""
+        slider.tap()
+        expect(page).to_have_url(re.compile("vector=0%2C.0%2C.0.5"))

@@ -1,12 +1,12 @@
 // The filter fields of the form, as URL parameters and as a query's `filter`.
 
-import { parseJson } from "./api.js";
+import { planComparison } from "./comparisons.js";
 import { createElement, getElement } from "./format.js";
 
 const OPERATORS = {
   in: "is", not_in: "is not", gte: "≥", gt: ">", lte: "≤", lt: "<", prefix: "starts with",
 };
-const JSON_NUMBER = /^-?(0|[1-9]\d*)(\.\d+)?(e[+-]?\d{1,2})?$/i;
+const MAX_COMPARED_FIELD_COUNT = 4; // Each doubles the queries.
 
 export function addCondition(field = "", operator = "in", value = "") {
   const options = Object.entries(OPERATORS).map(([name, label]) =>
@@ -43,27 +43,37 @@ export function suggestFields(results) {
     ...[...names].slice(0, 100).map((value) => createElement("option", { value })));
 }
 
+// Returns alternatives. A hit qualifies if it passes the `filter` and all `tests` of any.
 export function buildFilter(parameters) {
-  const filter = {};
+  const [filter, operandsByField] = [{}, new Map()];
   const [publisher, prefix] = ["publisher", "prefix"].map((name) => parameters.get(name)?.trim());
   if (publisher) filter.publisher = publisher;
   if (prefix) filter.source = { prefix };
   for (const [field, operator, text] of listConditions(parameters)) {
     if (!field && !text) continue;
     if (!field || !text) throw new Error("A condition needs both a field and a value.");
-    const condition = (filter[`metadata.${field}`] ??= {});
-    const isNumber = JSON_NUMBER.test(text);
+    if (!operandsByField.has(field)) operandsByField.set(field, {});
+    const condition = operandsByField.get(field);
     if (operator === "in" || operator === "not_in") {
-      // The user cannot see whether a publisher stored 2015 as a number or as text.
-      const isLiteral = isNumber || text === "true" || text === "false";
-      (condition[operator] ??= []).push(text, ...(isLiteral ? [parseJson(text)] : []));
+      (condition[operator] ??= []).push(text);
     } else if (Object.hasOwn(condition, operator)) {
       throw new Error(`“${field}” has two conditions with “${OPERATORS[operator]}”. Remove one.`);
     } else {
-      condition[operator] = isNumber && operator !== "prefix" ? parseJson(text) : text;
+      condition[operator] = text;
     }
   }
-  return filter;
+  let alternatives = [{ filter, tests: [] }];
+  for (const [field, operands] of operandsByField) {
+    alternatives = planComparison(operands).flatMap(({ condition, testValue }) =>
+      alternatives.map(({ filter, tests }) => ({
+        filter: { ...filter, [`metadata.${field}`]: condition },
+        tests: testValue ? [...tests, (hit) => [hit.metadata[field]].flat().some(testValue)] : tests,
+      })));
+    if (alternatives.length > 2 ** MAX_COMPARED_FIELD_COUNT) {
+      throw new Error(`Compare at most ${MAX_COMPARED_FIELD_COUNT} fields with numbers.`);
+    }
+  }
+  return alternatives;
 }
 
 function listConditions(parameters) {

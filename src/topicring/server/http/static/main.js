@@ -6,16 +6,18 @@ import { addCondition, buildFilter, showFilters, suggestFields } from "./filters
 import { formatCount, getElement, showAlert } from "./format.js";
 import { clearAnswer, scrollToAnswer, showAnswer, showFailure, showMissingRanges } from "./results.js";
 import { RingView } from "./ring.js";
+import { MAX_K, fetchAnswer } from "./search.js";
 import { TopicEditor } from "./topic.js";
 
 const POLL_INTERVAL_MS = 2000;
 const DEFAULT_K = "20";
-const MAX_K = 1000;
 const OPTIONAL_PARAMETERS = ["publisher", "prefix"];
 
 const ringView = new RingView();
 let editor;
 let latestSearchNumber = 0;
+let isSliderEntry = false; // Of the history, since it was created.
+let savedTopic; // The editor's text when the URL was last written or read.
 let displayed = null; // The answer in the list, and the search that it answers.
 
 // `like` is the id of a descriptor that stands in for the topic, which the form keeps.
@@ -31,9 +33,16 @@ function readUrl() {
   return new URLSearchParams(location.hash.slice(1));
 }
 
+// "More like this" lasts until the topic is edited.
+function getCurrentLike() {
+  return getElement("vector").value === savedTopic ? readUrl().get("like") : null;
+}
+
 function restoreSearch() {
   const parameters = readUrl();
+  isSliderEntry = false;
   editor.setText(parameters.get("vector"));
+  savedTopic = getElement("vector").value;
   getElement("k").value = parameters.get("k") ?? DEFAULT_K;
   getElement("distinct").checked = parameters.get("distinct") !== "false";
   showFilters(parameters);
@@ -52,8 +61,10 @@ function restoreSearch() {
 // A run of slider movements makes one history entry.
 function saveSearch(parameters, isSlider = false) {
   const hash = `#${parameters}`;
-  const shouldReplace = hash === location.hash || (isSlider && history.state?.isSlider);
-  history[shouldReplace ? "replaceState" : "pushState"]({ isSlider }, "", hash);
+  const shouldReplace = hash === location.hash || (isSlider && isSliderEntry);
+  isSliderEntry = isSlider;
+  savedTopic = getElement("vector").value;
+  history[shouldReplace ? "replaceState" : "pushState"](null, "", hash);
   return parameters;
 }
 
@@ -65,7 +76,7 @@ function buildQuery(parameters) {
   const like = parameters.get("like");
   const topic = like ? { like } : { vector: editor.getVector() };
   const distinct = parameters.has("distinct") ? null : "source";
-  return { ...topic, k, distinct, filter: buildFilter(parameters), explain: true };
+  return { ...topic, k, distinct, explain: true };
 }
 
 // `getParameters` may be asynchronous; it gets a function that tells whether this is still the
@@ -80,18 +91,23 @@ async function runSearch(getParameters, shouldScroll = true) {
     const parameters = await getParameters(isLatest);
     if (!isLatest()) return;
     const query = buildQuery(parameters);
+    const alternatives = buildFilter(parameters);
     const startTime = performance.now();
     const [answer, origin] = await Promise.all([
-      fetchJson("v1/query", query),
+      fetchAnswer(query, alternatives),
       query.like && fetchDescriptor(query.like),
     ]);
     if (!isLatest()) return;
     displayed = { answer, search: String(parameters) };
     showAnswer(answer, {
       milliseconds: Math.round(performance.now() - startTime),
-      hasFilter: Object.keys(query.filter).length > 0,
+      hasFilter: Object.keys(alternatives[0].filter).length > 0,
       origin,
-      onLike: (id) => runSearch(() => saveSearch(readForm(id))),
+      onLike: async (id) => {
+        await runSearch(() => saveSearch(readForm(id)));
+        // The new list has replaced the focused button.
+        if (document.activeElement === document.body) getElement("origin").focus({ preventScroll: true });
+      },
     });
     suggestFields(answer.results);
     ringView.setAnswer(answer);
@@ -154,7 +170,7 @@ function connectForm(exchange) {
   getElement("topic").addEventListener("input", markOutdatedList);
   getElement("topic").addEventListener("submit", (event) => {
     event.preventDefault();
-    searchTopic();
+    runSearch(() => saveSearch(readForm(getCurrentLike())));
   });
   addEventListener("popstate", restoreSearch);
   getElement("fields").disabled = false;

@@ -4,10 +4,11 @@ import { createElement, formatCount, formatNames, formatValue, getElement, showA
 
 export function showAnswer({ results, partial, stats }, { milliseconds, hasFilter, origin, onLike }) {
   getElement("partial").hidden = !partial;
+  const bound = stats.query_count > 1 ? "at least " : "";
   getElement("stats").textContent = [
     `${formatCount(results.length, partial ? "result" : "exact result")} in ${milliseconds} ms`,
-    `${formatCount(stats.ranges_searched, "range")} searched`,
-    `${formatCount(stats.peers_contacted, "peer")} contacted`,
+    `${bound}${formatCount(stats.ranges_searched, "range")} searched`,
+    `${bound}${formatCount(stats.peers_contacted, "peer")} contacted`,
   ].join(" · ");
   const emptyReason = hasFilter ? "No source matches the filters." : "This exchange has no sources yet.";
   showAlert("empty", results.length || partial ? "" : emptyReason);
@@ -35,8 +36,8 @@ export function showMissingRanges(ranges) {
   const institutions = formatNames(ranges.flatMap((range) => range.institutions));
   const peers = formatNames(ranges.flatMap((range) => [...range.voters, ...range.learners]));
   const text = ranges.length
-    ? `About ${formatCount(count, "source")} could not be searched. `
-      + `The peers that hold them${institutions && `, run by ${institutions},`} did not answer: ${peers}.`
+    ? `Up to about ${formatCount(count, "descriptor")} could not be searched. `
+      + `Too few of their peers${institutions && `, run by ${institutions},`} could answer. They are held by ${peers}.`
     : "This peer does not know yet which peers hold them.";
   // A screen reader announces every change of an alert, and each refresh of the ring calls this.
   if (getElement("missing").textContent !== text) getElement("missing").textContent = text;

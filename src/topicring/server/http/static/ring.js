@@ -12,8 +12,8 @@ const KEY_STEPS = { ArrowRight: 1, ArrowDown: 1, ArrowLeft: -1, ArrowUp: -1 };
 
 const listMembers = (range) => [...range.voters, ...range.learners];
 const countMembers = (range) => listMembers(range).length;
-const formatShare = (liveCount, count, noun) =>
-  liveCount < count ? `${liveCount.toLocaleString("en")} of ${formatCount(count, noun)} up` : formatCount(count, noun);
+const formatShare = (liveCount, count, noun, state = "up") =>
+  liveCount < count ? `${liveCount.toLocaleString("en")} of ${formatCount(count, noun)} ${state}` : formatCount(count, noun);
 const isBelow = (start, end) => end === null || start < end;
 const hasOverlap = (range, others) =>
   others.some((other) => isBelow(range.start, other.end) && isBelow(other.start, range.end));
@@ -45,8 +45,10 @@ export class RingView {
     getElement("ring-total").textContent =
       total.toLocaleString("en", { notation: "compact", maximumSignificantDigits: 3 });
     getElement("ring-ranges").textContent = formatShare(live.length, ranges.length, "range");
+    // Only a leader reports which members of its range are reachable.
+    const peerState = live.length < ranges.length ? "known to be up" : "up";
     getElement("ring-peers").textContent =
-      formatShare(livePeers.size, new Set(ranges.flatMap(listMembers)).size, "peer");
+      formatShare(livePeers.size, new Set(ranges.flatMap(listMembers)).size, "peer", peerState);
     this.#drawRing();
   }
 

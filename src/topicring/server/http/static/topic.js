@@ -60,9 +60,23 @@ export class TopicEditor {
     const step = (max - min) / 300;
     const slider = createElement("input", { type: "range", min, max, step, ariaLabel: label });
     const output = createElement("output");
-    slider.addEventListener("input", () =>
-      this.setVector(this.#vector.with(axis, slider.valueAsNumber)));
-    slider.addEventListener("change", onChange);
+    // A touch moves the slider at once. If it becomes a scroll, the browser cancels the pointer.
+    let textBeforeTouch, isScrolling;
+    slider.addEventListener("pointerdown", () => {
+      [textBeforeTouch, isScrolling] = [this.#text.value, false];
+    });
+    slider.addEventListener("pointercancel", () => {
+      isScrolling = true;
+      this.setText(textBeforeTouch);
+    });
+    for (const type of ["touchend", "touchcancel"]) {
+      slider.addEventListener(type, () => setTimeout(() => { isScrolling = false; }));
+    }
+    slider.addEventListener("input", () => {
+      if (isScrolling) this.setText(textBeforeTouch);
+      else this.setVector(this.#vector.with(axis, slider.valueAsNumber));
+    });
+    slider.addEventListener("change", () => isScrolling || onChange());
     const name = createElement("span", { title: label }, label);
     getElement("axes").append(createElement("label", {}, name, slider, output));
     return { slider, output };

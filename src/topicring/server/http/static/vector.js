@@ -1,7 +1,8 @@
 // Reads a vector as people paste it: from Python, NumPy, R, a spreadsheet or the command line.
 
-const NUMBER = /^[+-]?(\d+\.?\d*|\.\d+)(e[+-]?\d+)?$/i;
+export const NUMBER = /^[+-]?(\d+\.?\d*|\.\d+)(e[+-]?\d+)?$/i;
 const MAX_MAGNITUDE = 1e15;
+const DECIMAL_COMMA_MESSAGE = "Write decimals with a point, as in 0.9.";
 
 // Throws an Error whose message is a sentence for the user.
 export function parseVector(text, labels) {
@@ -11,7 +12,7 @@ export function parseVector(text, labels) {
     .replaceAll("−", "-");
   if (content.includes("=")) return parsePairs(text, labels);
   const list = content.replace(/[[\](){}]/g, " ").trim().replace(/\s*,$/, "");
-  if (/\d,\d+[ \t;]+[-\d]/.test(list)) throw new Error("Write decimals with a point, as in 0.9.");
+  if (hasDecimalComma(list)) throw new Error(DECIMAL_COMMA_MESSAGE);
   const vector = list ? list.split(/\s*,\s*|\s+/).map(parseCoordinate) : [];
   if (vector.length !== labels.length) {
     throw new Error(`The topic needs ${labels.length} numbers, but has ${vector.length}.`);
@@ -19,11 +20,17 @@ export function parseVector(text, labels) {
   return vector;
 }
 
+// A comma between two integers separates them only if the list has no other kind of separator.
+function hasDecimalComma(list) {
+  return /(?<![.\d])\d+,\d+(?![.\d])/.test(list) && /[\s;]|,0\d/.test(list.replace(/(\..*,)\r?\n\s*/g, "$1"));
+}
+
 function parsePairs(text, labels) {
   const names = labels.map((label) => label.toLowerCase());
   const vector = labels.map(() => null);
-  for (const pair of text.split(/[,\n]/).filter((part) => part.trim())) {
+  for (const pair of text.replace(/(=\s*[-+.\de]+)\s/gi, "$1,").split(/[,\n]/).filter((part) => part.trim())) {
     const separator = pair.lastIndexOf("=");
+    if (/^\d+$/.test(pair)) throw new Error(DECIMAL_COMMA_MESSAGE);
     if (separator < 0) throw new Error(`Write ${quoteText(pair.trim())} as axis=number.`);
     const name = pair.slice(0, separator).trim().toLowerCase();
     const axis = names.includes(name)

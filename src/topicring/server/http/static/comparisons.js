@@ -1,0 +1,74 @@
+// A condition applies to a value as the list displays it, whether it is stored as a number or as
+// text. A peer compares only within a type, so a condition can need one query for each type, and
+// the page then tests the results itself.
+
+import { NUMBER } from "./vector.js";
+
+const ISO_DATE = /^(\d{4})-\d\d(?!\d)/;
+const NUMERIC_TEXT = { gte: "+", lt: ":" }; // It starts with a sign, a point or a digit.
+const LAST_CHARACTER = "\u{10ffff}";
+const COMPARISONS = {
+  gte: (left, right) => left >= right,
+  gt: (left, right) => left > right,
+  lte: (left, right) => left <= right,
+  lt: (left, right) => left < right,
+};
+
+// `operands` has the user's text for each operator of one field; for `in` and `not_in`, a list.
+// Returns alternatives, each a peer's `condition` and, if that admits too much, `testValue`.
+export function planComparison(operands) {
+  const [shared, asNumber, asText, numberTests] = [{}, {}, {}, []];
+  let [mayBeNumber, hasNumber, hasDate] = [true, false, false];
+  for (const [operator, text] of Object.entries(operands)) {
+    if (Array.isArray(text)) {
+      shared[operator] = text.flatMap(listSpellings);
+    } else if (operator === "prefix") {
+      asText.prefix = text;
+      if (/^-?\d*\.?\d*$/.test(text)) hasNumber = true;
+      else mayBeNumber = false;
+    } else if (NUMBER.test(text)) {
+      hasNumber = true;
+      asNumber[operator] = encodeNumber(text);
+      numberTests.push((value) => COMPARISONS[operator](readNumber(value), readNumber(text)));
+    } else if (/^[+-]?\d[\d.]*(,[\d.]+)+$/.test(text)) {
+      throw new Error(`Write “${text}” with a decimal point and without thousands separators.`);
+    } else {
+      mayBeNumber = false;
+      hasDate ||= ISO_DATE.test(text);
+      const isPeriodEnd = ISO_DATE.test(text) && (operator === "lte" || operator === "gt");
+      asText[operator] = isPeriodEnd ? text + LAST_CHARACTER : text;
+    }
+  }
+  const textAlternative = { condition: { ...shared, ...asText } };
+  if (numberTests.length) {
+    textAlternative.condition = { ...NUMERIC_TEXT, ...textAlternative.condition };
+    textAlternative.testValue = (value) => typeof value === "string"
+      && (!hasDate || ISO_DATE.test(value)) && numberTests.every((test) => test(value));
+  }
+  if (!hasNumber || !mayBeNumber) return [textAlternative];
+  const numberAlternative = { condition: { ...shared, ...asNumber } };
+  if (operands.prefix) {
+    const bound = NUMBER.test(operands.prefix) ? encodeNumber(operands.prefix) : 0;
+    numberAlternative.condition[operands.prefix.startsWith("-") ? "lte" : "gte"] ??= bound;
+    numberAlternative.testValue = (value) => JSON.stringify(value).startsWith(operands.prefix);
+  }
+  return [numberAlternative, textAlternative];
+}
+
+function listSpellings(text) {
+  if (/^(true|false)$/i.test(text)) return [text, text.toLowerCase() === "true"];
+  // A leading zero or plus marks a code, such as 007.
+  return NUMBER.test(text) && !/^(0\d|\+)|e.?\d{3}/i.test(text) ? [text, encodeNumber(text)] : [text];
+}
+
+// Returns a value that JSON.stringify writes with all the digits of `text`.
+function encodeNumber(text) {
+  const json = text.replace(/^\+?(-?)0*(?=\d)|^\+/, "$1").replace(/^(-?)\./, "$10.").replace(/\.(?!\d)/, "");
+  return JSON.rawJSON?.(json) ?? Number(json);
+}
+
+// A date counts as its year. Other text is NaN, for which no comparison holds.
+function readNumber(text) {
+  if (/^-?\d+$/.test(text)) return BigInt(text);
+  return Number(NUMBER.test(text) ? text : ISO_DATE.exec(text)?.[1]);
+}
