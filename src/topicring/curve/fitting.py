@@ -64,21 +64,23 @@ def fit_tree(vectors: NDArray[np.float32], tile_count: int) -> FittedTree:
         node = pending.popleft()  # Breadth first, so the paths ascend.
         is_leaf = len(node.rows) < max(MIN_SPLIT_ROWS, min_row_count) or not len(node.balls.radii)
         is_leaf |= get_depth(node.path) == MAX_DEPTH
+        if not is_leaf:
+            lower_counts, deviations = _rate_shares(node, tile_size, max_excess)
+            shares = _SHARES[deviations <= max(1, deviations.min() + 0.05)]
+            effort = _TILE_EFFORT if node.tile_count > 1 else _SUBTILE_EFFORT
+            normal, share = choose_normal(node.rows, node.balls, shares, effort, rng)
+            heights = node.rows @ normal
+            offset = _find_offset(np.sort(heights), share)
+            is_leaf = offset is None
+            if offset is not None:
+                planes.append((node.path, offset, normal))
+                lower_count, is_upper = lower_counts[int(share * len(_SHARES))], heights >= offset
+                lower = _Node(2 * node.path, node.rows[~is_upper], node.balls, lower_count)
+                upper_count = node.tile_count - lower_count
+                upper = _Node(2 * node.path + 1, node.rows[is_upper], node.balls, upper_count)
+                pending += _cut_node(lower, -normal, -offset), _cut_node(upper, normal, offset)
         if node.tile_count == 1 or (node.tile_count > 1 and is_leaf):
             tile_paths.append(node.path)
-        if is_leaf:
-            continue
-        lower_counts, deviations = _rate_shares(node, tile_size, max_excess)
-        shares = _SHARES[deviations <= max(1, deviations.min() + 0.05)]
-        effort = _TILE_EFFORT if node.tile_count > 1 else _SUBTILE_EFFORT
-        normal, share = choose_normal(node.rows, node.balls, shares, effort, rng)
-        heights = np.sort(node.rows @ normal)
-        rank = min(max(round(share * len(heights)), 1), len(heights) - 1)
-        offset = (heights[rank - 1] + heights[rank]) / 2
-        planes.append((node.path, offset, normal))
-        lower_count = lower_counts[int(share * len(_SHARES))]
-        pending.append(_cut_node(node, 0, -normal, -offset, lower_count))
-        pending.append(_cut_node(node, 1, normal, offset, node.tile_count - lower_count))
     tile_paths.sort(key=compute_preorder_key)
     encoded = np.array(planes, build_plane_type(vectors.shape[1])).tobytes()
     return FittedTree(encoded, tuple(tile_paths))
@@ -108,14 +110,23 @@ def _rate_shares(node: _Node, tile_size: float, max_excess: float) -> tuple[Floa
     return lower_counts[deviations.argmin(axis=1)], deviations.min(axis=1)
 
 
-def _cut_node(node: _Node, side: int, normal: Floats, offset: float, tile_count: float) -> _Node:
-    """Return the child with `normal . x >= offset`. A ball outside it becomes its cross-section."""
+def _find_offset(sorted_heights: Floats, share: float) -> float | None:
+    """Return the offset nearest to the quantile `share` that has rows on both sides, if any."""
+    midpoints = (sorted_heights[:-1] + sorted_heights[1:]) / 2
+    ranks = 1 + np.flatnonzero(sorted_heights[:-1] < midpoints)
+    if not len(ranks):
+        return None
+    return float(midpoints[ranks[np.abs(ranks - round(share * len(sorted_heights))).argmin()] - 1])
+
+
+def _cut_node(node: _Node, normal: Floats, offset: float) -> _Node:
+    """Keep the balls that reach `normal . x >= offset`. One outside becomes its cross-section."""
     centers, radii = node.balls
     gaps = np.maximum(offset - centers @ normal, 0)
     is_near = gaps < 0.99 * radii
     gaps = gaps[is_near]
     balls = Balls(centers[is_near] + gaps[:, None] * normal, np.sqrt(radii[is_near] ** 2 - gaps**2))
-    return _Node(2 * node.path + side, node.rows[node.rows @ normal >= offset], balls, tile_count)
+    return node._replace(balls=balls)
 
 
 def _estimate_neighbour_distances(rows: Floats) -> Floats:
