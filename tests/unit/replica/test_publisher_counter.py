@@ -1,3 +1,4 @@
+import asyncio
 from types import SimpleNamespace
 
 import numpy as np
@@ -41,3 +42,21 @@ async def test_count_includes_a_row_that_is_replaced_or_moved_meanwhile(publishe
 async def test_count_of_released_keys_fails(publisher):
     with pytest.raises(UnavailableError, match="no longer holds"):
         await count_rows(publisher, Interval(KEY_SPACE.start, b"\x80" * KEY_BYTES))
+
+
+async def test_counts_are_shared_only_by_requests_that_precede_them():
+    async def run_in_worker(function):
+        functions.append(function)
+        for _ in range(2):  # The later requests arrive meanwhile.
+            await asyncio.sleep(0)
+        return function()
+
+    functions, table = [], DescriptorTable.from_segments(MANIFEST, [BATCH.encode()])
+    counter = PublisherCounter(SimpleNamespace(run_in_worker=run_in_worker, get_time=lambda: 0))
+    replica = SimpleNamespace(state=SimpleNamespace(interval=KEY_SPACE, table=table))
+    first = asyncio.create_task(counter.count_rows(replica, KEY_SPACE, None))
+    await asyncio.sleep(0)
+    table.upsert(build_batch(MANIFEST, "lab", np.ones((1, 2)), ["other"]))
+    later = [counter.count_rows(replica, KEY_SPACE, None) for _ in range(5)]
+    assert await asyncio.gather(first, *later) == [{"lab": 1}] + [{"lab": 2}] * 5
+    assert len(functions) == 2
