@@ -48,6 +48,7 @@ def build_manifest(
 ) -> Manifest:
     """Return the manifest of `options`, fitted to their "sample": vectors, or a file's path."""
     manifest = parse_manifest(options)
+    _check_axis_labels(manifest)
     if options.get("sample") is None:
         return manifest
     from topicring.model.fitting import fit_manifest
@@ -95,6 +96,17 @@ def describe_fit(manifest: Manifest) -> str:
         f"Kept the default grid, which suits the sample better. {estimate} "
         f"{fit.default_fanout:.1f} peers; on a fitted grid, {fit.fitted_fanout:.1f}."
     )
+
+
+def _check_axis_labels(manifest: Manifest) -> None:
+    """Only for a new exchange: an existing one cannot change its labels."""
+    axes = {f"v{axis}": axis for axis in range(manifest.dimensions)}
+    for axis, label in enumerate(manifest.axis_labels or ()):
+        if (other_axis := axes.get(label.strip().casefold(), axis)) != axis:
+            raise InvalidRequestError(
+                f"axis_labels must not call axis {axis} {label!r}, which always names axis "
+                f"{other_axis}; the axes are numbered from v0"
+            )
 
 
 def _load_sample(manifest: Manifest, sample: object) -> "Vectors":

@@ -83,6 +83,13 @@ def _find_column(keys: list[str], *names: str) -> int | None:
 
 def _find_vector_columns(keys: list[str], vector: int | None, exchange: api.Exchange) -> list[int]:
     axis_names = get_axis_names(exchange.dimensions)
+    label_keys = list(map(normalize_name, exchange.axis_labels or axis_names))
+    if set(keys).issuperset(label_keys) and not set(keys).issuperset(axis_names):
+        # With labels such as V1 to Vn, which `init` once accepted, "v1" is then the label.
+        axis_names = [
+            label if name in label_keys or label in axis_names else name
+            for name, label in zip(axis_names, label_keys, strict=True)
+        ]
     reserved = (*_FIELD_NAMES, *EXPORT_NAMES, *axis_names)
     labels = [
         name if normalize_name(label) in reserved else label
@@ -103,6 +110,6 @@ def _find_vector_columns(keys: list[str], vector: int | None, exchange: api.Exch
         if index not in axes and _AXIS_PATTERN.fullmatch(key):
             raise InvalidFileError(
                 f"column {key!r} is not an axis: the exchange has {exchange.dimensions} "
-                f"dimensions, v0 to {axis_names[-1]}"
+                f"dimensions, v0 to v{exchange.dimensions - 1}"
             )
     return [index for index in axes if index is not None]
