@@ -1,7 +1,6 @@
 """`topicring register` and `topicring delete`."""
 
 import itertools
-from typing import Any
 
 import click
 import msgspec
@@ -22,6 +21,7 @@ from topicring.client.sync_client import Client
 from topicring.model import api
 from topicring.model.descriptor import parse_id
 from topicring.model.errors import ForbiddenError
+from topicring.model.json_text import decode_object
 
 _DELETION_CHUNK_SIZE = 50_000
 
@@ -52,7 +52,7 @@ def register_descriptor(
       topicring register --source https://data.example/sea-ice --vector v0=0.9 --title "Sea ice"
     """
     try:
-        fields = msgspec.json.decode(metadata or "{}", type=dict[str, Any])
+        fields = decode_object(metadata or "{}")
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         raise click.BadParameter(str(error), param_hint="--metadata") from None
     if title is not None:

@@ -4,6 +4,7 @@ import csv
 import io
 import json
 import re
+from collections.abc import Callable
 from typing import Any
 
 import click
@@ -16,6 +17,7 @@ from topicring.client.files.spreadsheet import escape_cell
 from topicring.client.queries import Distinct
 from topicring.client.sync_client import Client
 from topicring.model.api import DEFAULT_K, MAX_K, Hit, QueryResponse
+from topicring.model.json_text import decode_json, decode_object, parse_exact_number
 
 PARTIAL_EXIT_CODE = 3
 MAX_TITLE_LENGTH = 48
@@ -109,7 +111,11 @@ def run_query(
 def _parse_filters(texts: tuple[str, ...]) -> dict[str, Any]:
     conditions: dict[str, Any] = {}
     for text in texts:
-        parsed = _parse_object(text, "--filter") if _is_object(text) else _parse_equality(text)
+        parsed = (
+            _parse_object(text, "--filter", parse_exact_number)
+            if _is_object(text)
+            else _parse_equality(text)
+        )
         if repeated := sorted(conditions.keys() & parsed.keys()):
             raise click.BadParameter(
                 f'{repeated[0]} has two conditions; give one, such as {{"in": [...]}}',
@@ -129,9 +135,10 @@ def _parse_equality(text: str) -> dict[str, Any]:
             param_hint="--filter",
         )
     try:
-        return {key: {"in": [value, msgspec.json.decode(value, type=int | float | bool)]}}
-    except (msgspec.DecodeError, UnicodeError):
-        return {key: value}
+        scalar = decode_json(value, parse_exact_number)
+    except (msgspec.DecodeError, UnicodeError, RecursionError):
+        scalar = None  # No stored number equals it.
+    return {key: {"in": [value, scalar]} if isinstance(scalar, int | float) else value}
 
 
 def _parse_after(text: str) -> dict[str, Any]:
@@ -149,9 +156,11 @@ def _is_object(text: str) -> bool:
     return text.lstrip().startswith("{")
 
 
-def _parse_object(text: str, option: str) -> dict[str, Any]:
+def _parse_object(
+    text: str, option: str, float_hook: Callable[[str], float] = float
+) -> dict[str, Any]:
     try:
-        return msgspec.json.decode(text, type=dict[str, Any])
+        return decode_object(text, float_hook)
     except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
         raise click.BadParameter(f"{error}, in {text[:200]!r}", param_hint=option) from None
 

@@ -50,7 +50,10 @@ Filter = tuple[Clause, ...]  # All must hold.
 
 
 def compile_filter(conditions: dict[str, Any]) -> Filter:
-    """`conditions` is decoded JSON. Raises InvalidRequestError or TooLargeError."""
+    """`conditions` is JSON that was decoded with `parse_exact_number`.
+
+    Raises InvalidRequestError or TooLargeError.
+    """
     if len(conditions) > MAX_CONDITION_COUNT:
         raise TooLargeError(
             f"filter must have at most {MAX_CONDITION_COUNT} conditions, got {len(conditions)}"

@@ -1,4 +1,7 @@
-"""Filters as docs/http-api.md defines them, on decoded JSON."""
+"""Filters as docs/http-api.md defines them, on decoded JSON.
+
+Decode it with `parse_float=Decimal`. A float stands for its shortest digits, as JSON encodes it.
+"""
 
 import operator
 from collections.abc import Callable, Mapping

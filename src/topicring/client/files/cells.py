@@ -18,6 +18,7 @@ from topicring.client.files.spreadsheet import (
 )
 from topicring.model.descriptor import MAX_METADATA_BYTES, encode_metadata, validate_source
 from topicring.model.errors import InvalidRequestError
+from topicring.model.json_text import decode_json
 
 _NUMBER_TYPES = frozenset((int, float))
 
@@ -130,7 +131,7 @@ def _parse_object(cell: object, column: str) -> dict[str, Any]:
     value = cell
     if isinstance(cell, str):
         try:
-            value = msgspec.json.decode(cell)
+            value = decode_json(cell)
         except (msgspec.DecodeError, RecursionError) as error:
             if cell.strip() in ("", "NA", *NULL_CELLS):
                 return {}

@@ -3,15 +3,13 @@
 import functools
 import re
 from collections.abc import Iterator
-from typing import Any
 
 import msgspec
 
 from topicring.client.files.columns import Record
 from topicring.client.files.formats import InvalidFileError
 from topicring.client.files.records import TextRecordReader
-
-_OBJECT_DECODER = msgspec.json.Decoder(dict[str, Any])
+from topicring.model.json_text import decode_object
 
 
 class JsonLinesReader(TextRecordReader):
@@ -21,7 +19,7 @@ class JsonLinesReader(TextRecordReader):
             if line.isspace():
                 continue
             try:
-                fields = _OBJECT_DECODER.decode(line)
+                fields = decode_object(line)
                 yield row_number, resolve_layout(tuple(fields)), tuple(fields.values())
             except (msgspec.DecodeError, RecursionError) as error:
                 yield row_number, None, _describe_error(line, error)

@@ -9,6 +9,7 @@ from decimal import Decimal
 import msgspec
 
 from topicring.client.files.formats import CellError, InvalidFileError, ReadOptions
+from topicring.model.json_text import parse_number as parse_json_number
 
 SEPARATOR_NAMES = {".": "point", ",": "comma"}
 # One number in 10 ends in a zero that is not written. That the last one does, and none of this many
@@ -79,7 +80,9 @@ class NumberParser:
         number = self.parse_number(cell, row_number, column)
         if isinstance(number, float) and not math.isfinite(number):
             raise CellError(column, f"expected a finite number, got {reprlib.repr(cell)}")
-        return int(number) if abs(number) < 2**53 and number == int(number) else number
+        if isinstance(number, float) and abs(number) >= 2**53:
+            return parse_json_number(str(cell).replace(",", ".").replace("\N{MINUS SIGN}", "-"))
+        return int(number) if number == int(number) else number
 
     def check_ambiguity(self) -> None:
         """Call after the last row."""

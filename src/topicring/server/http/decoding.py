@@ -3,7 +3,7 @@
 import json
 import re
 import reprlib
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from typing import Any, Generic, TypeVar
 
 import msgspec
@@ -11,6 +11,7 @@ import numpy as np
 
 from topicring.model.api import MAX_BATCH_SIZE, MAX_ITEM_BYTES
 from topicring.model.errors import InvalidRequestError, TooLargeError
+from topicring.model.json_text import check_unique_keys, parse_number
 from topicring.server.http.bodies import Body
 
 T = TypeVar("T")
@@ -24,11 +25,14 @@ _IS_STRUCTURAL = bytes(byte in b'"[]{},' for byte in range(256))
 _DEPTH_STEPS = np.array([(byte in b"[{") - (byte in b"]}") for byte in range(256)], np.int8)
 
 
-def decode_body(decoder: msgspec.json.Decoder[T], body: Body) -> T:
+def decode_body(decoder: msgspec.json.Decoder[T], body: Body, first_index: int = 0) -> T:
+    """`first_index` is that of the first item, if `body` is a slice of a batch."""
     try:
-        return decoder.decode(body)
+        request = decoder.decode(body)
+        check_unique_keys(str(body, "utf-8"))
     except _DECODE_ERRORS as error:
-        raise InvalidRequestError(_describe_failure(error, body, 0)) from None
+        raise InvalidRequestError(_describe_failure(error, body, first_index)) from None
+    return request
 
 
 class BatchDecoder(Generic[T]):
@@ -38,8 +42,10 @@ class BatchDecoder(Generic[T]):
     would build millions of objects from a body of tiny items before their count is checked.
     """
 
-    def __init__(self, request_type: type[T], field: str) -> None:
-        self._decoder = msgspec.json.Decoder(request_type)
+    def __init__(
+        self, request_type: type[T], field: str, float_hook: Callable[[str], float] = parse_number
+    ) -> None:
+        self._decoder = msgspec.json.Decoder(request_type, float_hook=float_hook)
         self._field = field
         self._prefix = b'{"%b":[' % field.encode()
 
@@ -48,9 +54,7 @@ class BatchDecoder(Generic[T]):
         if re.match(rb"\s{0,99}\[", body):
             raise InvalidRequestError(f'body must be {{"{self._field}": [...]}}, got an array')
         start = first_index = 0
-        field_count = 1
-        for separators, field_separator_count in _find_separators(body):
-            field_count += field_separator_count
+        for separators in _find_separators(body):
             if first_index + len(separators) >= MAX_BATCH_SIZE:
                 raise TooLargeError(
                     f"{self._field} must have at most {MAX_BATCH_SIZE} items, "
@@ -64,8 +68,6 @@ class BatchDecoder(Generic[T]):
                 start, first_index = item_ends[-1] + 1, first_index + len(item_ends)
         self._check_item_size(len(body) - start, first_index)
         yield first_index, self._decode_slice(body[start:], first_index, min(first_index, 1))
-        if field_count > 1:  # Any other field has been refused as unknown by now.
-            raise InvalidRequestError(f"{self._field} must occur once, got {field_count} times")
 
     def _check_item_size(self, byte_count: int, index: int) -> None:
         if byte_count > MAX_ITEM_BYTES:
@@ -74,17 +76,14 @@ class BatchDecoder(Generic[T]):
     def _decode_slice(self, text: bytes | bytearray, first_index: int, min_item_count: int) -> T:
         if first_index:
             text = self._prefix + text
-        try:
-            request = self._decoder.decode(text)
-        except _DECODE_ERRORS as error:
-            raise InvalidRequestError(_describe_failure(error, text, first_index)) from None
+        request = decode_body(self._decoder, text, first_index)
         if len(getattr(request, self._field)) < min_item_count:
             raise InvalidRequestError(f"{self._field} has a stray comma at item {first_index}")
         return request
 
 
-def _find_separators(body: Body) -> Iterator[tuple[list[int], int]]:
-    """Yield, for each window, the offsets of commas between items and the count between fields.
+def _find_separators(body: Body) -> Iterator[list[int]]:
+    """Yield, for each window, the offsets of commas between items.
 
     Stops early after a gap that no valid item fills. The offsets need to be right only for valid
     JSON, because every slice is then parsed in full.
@@ -104,7 +103,7 @@ def _find_separators(body: Body) -> Iterator[tuple[list[int], int]]:
             separators = (offset + positions[is_comma & (depths == 2)]).tolist()
             is_in_string, depth = not is_outside[-1], int(depths[-1])
             last_separator = separators[-1] if separators else last_separator
-            yield separators, int(np.count_nonzero(is_comma & (depths == 1)))
+            yield separators
         # A final backslash escapes the first byte after the window.
         offset += len(window) + window.endswith(b"\\")
 

@@ -14,6 +14,7 @@ from topicring.model.batch import DescriptorBatch
 from topicring.model.descriptor import parse_id
 from topicring.model.errors import InvalidRequestError, TooLargeError, TopicringError
 from topicring.model.filters import MAX_FILTER_BYTES, Filter, compile_filter
+from topicring.model.json_text import parse_exact_number
 from topicring.model.manifest import Manifest
 from topicring.model.query import Query
 from topicring.model.vectors import encode_vector
@@ -41,8 +42,8 @@ MAX_BATCH_FILTER_BYTES = 2 * MAX_FILTER_BYTES
 SLICE_QUERY_COUNT = 32
 SLICE_HIT_COUNT = 1_000
 
-_QUERY_DECODER = msgspec.json.Decoder(api.QueryRequest)
-_BATCH_DECODER = BatchDecoder(api.BatchQueryRequest, "queries")
+_QUERY_DECODER = msgspec.json.Decoder(api.QueryRequest, float_hook=parse_exact_number)
+_BATCH_DECODER = BatchDecoder(api.BatchQueryRequest, "queries", parse_exact_number)
 _ABSENT = msgspec.Raw(b"null")
 
 

@@ -16,6 +16,7 @@ from topicring.model import api
 from topicring.model.batch import DescriptorBatch, build_batch, build_row
 from topicring.model.descriptor import parse_id, validate_publisher, validate_source
 from topicring.model.errors import ForbiddenError, InvalidRequestError, TopicringError
+from topicring.model.json_text import parse_number
 from topicring.model.manifest import Manifest
 from topicring.model.request_id import add_request_scope
 from topicring.replica.messages import RowOutcome
@@ -26,7 +27,7 @@ from topicring.server.metrics import Metrics
 from topicring.server.views import describe_interval
 from topicring.trust.tokens import Claims
 
-_REGISTER_DECODER = msgspec.json.Decoder(api.RegisterRequest)
+_REGISTER_DECODER = msgspec.json.Decoder(api.RegisterRequest, float_hook=parse_number)
 _BATCH_REGISTER_DECODER = BatchDecoder(api.BatchRegisterRequest, "descriptors")
 _BATCH_DELETE_DECODER = BatchDecoder(api.BatchDeleteRequest, "ids")
 _FORBIDDEN_MESSAGE = "only the descriptor's publisher or an administrator can delete it"

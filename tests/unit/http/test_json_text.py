@@ -1,0 +1,106 @@
+"""JSON from users loses no member to a repeated key, and no digit of a filter's number."""
+
+import http.client
+import json
+from decimal import Decimal
+
+import pytest
+
+from tests.unit.files.conftest import run_command
+from tests.unit.files.test_misreads import read_metadata
+from topicring.client.files.formats import InvalidFileError
+from topicring.model.filters import compile_filter
+from topicring.oracle.filters import matches_filter
+
+__all__ = ["run_command"]
+
+ROW = '"vector": [1, 2, 3], "source": "s"'
+
+
+def post_text(server, path, text):
+    connection = http.client.HTTPConnection(server.url.removeprefix("http://"))
+    connection.request("POST", path, text, {"Authorization": f"Bearer {server.token}"})
+    response = connection.getresponse()
+    status, body = response.status, response.read().decode()
+    connection.close()
+    return status, body
+
+
+@pytest.mark.parametrize(
+    "members",
+    [
+        '"filter": {"metadata.y": {"gte": 1}, "metadata.y": {"lte": 2}}',
+        '"filter": {"metadata.y": {"in": [1], "\\u0069n": [2]}}',
+        '"filter": {"metadata.y": 1}, "filter": null',
+    ],
+)
+def test_query_with_repeated_key_is_refused(server, members):
+    query = f'{{"vector": [1, 2, 3], {members}}}'
+    for path, text in [("/v1/query", query), ("/v1/query/batch", f'{{"queries": [{query}]}}')]:
+        status, body = post_text(server, path, text)
+        assert (status, "must occur once" in body) == (400, True)
+
+
+@pytest.mark.parametrize(
+    ("path", "text"),
+    [
+        ("/v1/descriptors", f"{{{ROW}, {ROW}}}"),
+        ("/v1/descriptors/batch", f'{{"descriptors": [{{{ROW}}}], "descriptors": []}}'),
+        ("/v1/descriptors/batch", f'{{"descriptors": [{{{ROW}, {ROW}}}]}}'),
+    ],
+)
+def test_write_with_repeated_key_is_refused(server, path, text):
+    assert (post_text(server, path, text)[0], server.coordinator.rows) == (400, {})
+
+
+def test_option_with_repeated_key_is_refused(run_command):
+    text = '{"source": "a", "source": "b"}'
+    assert "must occur once" in run_command("query", "1,2,3", "--filter", text).stderr
+    arguments = ("register", "--source", "s", "--vector", "1,2,3", "--metadata", text)
+    assert "must occur once" in run_command(*arguments).stderr
+
+
+@pytest.mark.parametrize(
+    ("content", "file_format"),
+    [
+        ('{"source": "s", "vector": [1, 2], "title": "a", "title": "b"}', "jsonl"),
+        ('source;vector;metadata\ns;1 2;{"title": "a", "title": "b"}\n', "csv"),
+    ],
+)
+def test_row_with_repeated_key_is_refused(content, file_format):
+    with pytest.raises(InvalidFileError, match=r"row \d.*must occur once"):
+        read_metadata(content, file_format)
+
+
+@pytest.mark.parametrize("number", [2**60, 2**53 + 1, -(2**70) - 1])
+@pytest.mark.parametrize("suffix", [".0", "e0", "0e-1"])
+def test_integer_with_fraction_is_exact(server, run_command, monkeypatch, number, suffix):
+    async def record_filters(queries, *arguments):
+        filters.extend(query.filter for query in queries)
+        return await query_many(queries, *arguments)
+
+    filters, query_many, text = [], server.coordinator.query_many, f"{number}{suffix}"
+    monkeypatch.setattr(server.coordinator, "query_many", record_filters)
+    conditions = f'{{"metadata.n": {text}}}'
+    post_text(server, "/v1/query", f'{{"vector": [1, 2, 3], "filter": {conditions}}}')
+    run_command("query", "1,2,3", "--filter", conditions)
+    assert filters == [compile_filter({"metadata.n": number})] * 2
+
+    post_text(server, "/v1/descriptors", f'{{{ROW}, "metadata": {{"n": {text}}}}}')
+    assert json.loads(run_command("export").stdout)["metadata"] == {"n": number}
+    content = f'source;vector;n;metadata\ns;1 2;{text};{{"m": {text}}}\n'
+    assert read_metadata(content, number_columns=("n",)) == [{"m": number, "n": number}]
+
+
+@pytest.mark.parametrize("text", ["9007199254740992.5", "0.10000000000000001", "1e-400", "1e999"])
+def test_filter_number_that_would_be_rounded_is_refused(server, run_command, text):
+    conditions = f'{{"metadata.n": {{"gt": {text}}}}}'
+    query = f'{{"vector": [1, 2, 3], "filter": {conditions}}}'
+    assert post_text(server, "/v1/query", query)[0] == 400
+    assert run_command("query", "1,2,3", "--filter", conditions).exit_code == 2
+
+
+def test_oracle_compares_decimal_numbers_exactly():
+    conditions = json.loads('{"metadata.n": 9007199254740993.0}', parse_float=Decimal)
+    assert matches_filter(conditions, {"metadata": {"n": 2**53 + 1}})
+    assert not matches_filter(conditions, {"metadata": {"n": 2**53}})
