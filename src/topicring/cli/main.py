@@ -5,6 +5,7 @@ import io
 import os
 import signal
 import sys
+from collections import Counter
 from typing import Any
 
 import click
@@ -41,6 +42,32 @@ _COMMANDS = {
     "bench": "bench:run_bench",
 }
 
+# Their options select data, so a value that a later one overrode would change the wrong data.
+_STRICT_COMMANDS = (
+    "query",
+    "register",
+    "delete",
+    "import",
+    "sync",
+    "export",
+    "publishers",
+    "revoke",
+)
+_OVERRIDABLE_OPTIONS = ("token", "timeout", "ca_file")
+
+
+def _refuse_repeated_options(
+    command: click.Command, parent: click.Context, arguments: list[str]
+) -> None:
+    context = click.Context(
+        command, parent, command.name, resilient_parsing=True, ignore_unknown_options=True
+    )
+    _, _, parameters = command.make_parser(context).parse_args(arguments.copy())
+    for option, count in Counter(parameters).items():
+        is_single = isinstance(option, click.Option) and not (option.multiple or option.is_flag)
+        if count > 1 and is_single and option.name not in _OVERRIDABLE_OPTIONS:
+            raise click.UsageError(f"{option.opts[-1]} takes one value, got {count}", context)
+
 
 def _open_closed_streams() -> None:
     """Otherwise a data file could get descriptor 1 or 2, and be overwritten by a message."""
@@ -71,7 +98,10 @@ class _LazyGroup(click.Group):
             ctx.with_resource(handle_startup_signals())
         elif os.getpid() == 1:  # The kernel drops a signal to PID 1 unless it has a handler.
             signal.signal(signal.SIGTERM, signal.default_int_handler)
-        return super().resolve_command(ctx, args)
+        name, command, arguments = super().resolve_command(ctx, args)
+        if command and name in _STRICT_COMMANDS and not ctx.resilient_parsing:
+            _refuse_repeated_options(command, ctx, arguments)
+        return name, command, arguments
 
     def invoke(self, ctx: click.Context) -> Any:
         _open_closed_streams()

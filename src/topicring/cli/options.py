@@ -1,17 +1,18 @@
 """The options and argument formats that the client commands share."""
 
 import base64
+import contextlib
 import functools
 import re
 import ssl
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from typing import Any
 
 import click
 import msgspec
 
 from topicring.client.sync_client import Client
-from topicring.model.errors import InvalidRequestError, UnauthenticatedError
+from topicring.model.errors import InvalidRequestError, TopicringError, UnauthenticatedError
 
 DEFAULT_URL = "http://127.0.0.1:7400"
 
@@ -19,6 +20,7 @@ VECTOR_HELP = (
     "Coordinates separated by commas or spaces, a JSON or NumPy array, "
     "or AXIS=VALUE pairs separated by commas (other axes are 0)."
 )
+_INTERRUPTED_SETTLE_TIMEOUT = 3.0
 _NUMPY_ARRAY = re.compile(r"array\((\[[^]]*\])(,\s*dtype=\w+)?\)")
 
 _CLIENT_OPTIONS = (
@@ -90,13 +92,28 @@ def add_client_options(command: Callable[..., None]) -> Callable[..., None]:
             raise click.BadParameter(
                 str(error), param_hint="--topic-space" if topic_space == "" else "--url"
             ) from None
-        with client:
+        with client, _settle_writes_on_exit(client):
             command(client=client, **arguments)
 
     decorated: Callable[..., None] = run_command
     for add_option in reversed(_CLIENT_OPTIONS):
         decorated = add_option(decorated)
     return decorated
+
+
+@contextlib.contextmanager
+def _settle_writes_on_exit(client: Client) -> Iterator[None]:
+    """The keys of unknown writes end with the process, so no later command could cancel them."""
+    try:
+        yield
+    except BaseException as error:
+        is_interrupted = KeyboardInterrupt in (type(error), type(error.__context__))
+        try:
+            client.settle_writes(timeout=_INTERRUPTED_SETTLE_TIMEOUT if is_interrupted else None)
+        except TopicringError as failure:
+            click.echo(f"Warning: {failure}", err=True)
+        raise
+    client.settle_writes()
 
 
 def parse_vector(text: str, client: Client) -> list[float]:

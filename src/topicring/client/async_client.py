@@ -1,6 +1,7 @@
 """The asyncio client: a shell that performs the I/O of the shared procedures."""
 
 import asyncio
+import time
 from collections.abc import AsyncIterator, Iterable
 from ssl import SSLContext
 from typing import Self, TypeVar, cast
@@ -16,6 +17,8 @@ T = TypeVar("T")
 
 # A cancellation takes one iteration of the event loop for each nested task.
 _CANCELLATION_ITERATIONS = 4
+# Reading a batch blocks the event loop. If it takes this long, no batch may be in flight meanwhile.
+_SLOW_INPUT_DURATION = 0.25
 
 
 class AsyncClient:
@@ -238,14 +241,17 @@ class AsyncClient:
     async def _run_batches(self, write: bulk.BulkWrite, concurrency: int) -> list[api.BatchResult]:
         bulk.check_concurrency(concurrency)
         running: set[asyncio.Task[None]] = set()
+        is_input_slow, read_start_time = False, time.monotonic()
         try:
             for procedure in write.plan_batches():
+                is_input_slow |= time.monotonic() - read_start_time > _SLOW_INPUT_DURATION
                 running.add(asyncio.create_task(self._run_procedure(procedure)))
-                if len(running) == concurrency:
+                while len(running) >= (1 if is_input_slow else concurrency):
                     finished, running = await asyncio.wait(
                         running, return_when=asyncio.FIRST_COMPLETED
                     )
                     await asyncio.gather(*finished)
+                read_start_time = time.monotonic()
             await asyncio.gather(*running)
         finally:
             write.abandon_batches()

@@ -160,6 +160,8 @@ class BulkWrite:
         for row, outcome in enumerate(outcomes):
             if isinstance(outcome, api.BatchResult):
                 error.saved[row] = outcome.id
+                if outcome.deleted is not None:
+                    error.deleted[row] = outcome.deleted
             elif isinstance(outcome, OutcomeUnknownError):
                 error.unknown[row] = outcome
             else:

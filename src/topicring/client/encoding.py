@@ -1,7 +1,9 @@
 """Conversion of the caller's values to request bodies, without importing NumPy or pandas."""
 
 import datetime
+import decimal
 import math
+import re
 import reprlib
 from collections.abc import Iterable, Mapping
 from typing import Any
@@ -15,6 +17,7 @@ from topicring.model.errors import InvalidRequestError
 Vector = Iterable[Any]  # Numbers: a list, a tuple, a one-dimensional array, ...
 Metadata = dict[str, Any]
 
+_JSON_SCALAR_TYPES = frozenset((str, int, float, bool, type(None), msgspec.Raw))
 _NON_VECTOR_TYPES = (str, bytes, dict, set, frozenset)
 
 
@@ -58,8 +61,21 @@ def convert_descriptor(
 
 
 def copy_as_json(value: object) -> Any:
-    """Return a value that `encode_body` encodes as it would encode `value` now."""
-    return None if value is None else msgspec.Raw(encode_body(value))
+    """Encode metadata or a filter. Equal values get the same text, as they do in a Parquet file."""
+    if value is None or isinstance(value, msgspec.Raw):
+        return value
+    try:
+        return msgspec.Raw(msgspec.json.encode(_convert_value(value)))
+    except (TypeError, ValueError, RecursionError) as error:
+        raise InvalidRequestError(f"the value cannot be encoded as JSON: {error}") from None
+
+
+def format_nanoseconds(value: datetime.datetime | datetime.time, nanoseconds: int) -> str:
+    text: str = msgspec.to_builtins(value)
+    if not nanoseconds:
+        return text
+    fraction = f".{value.microsecond:06}{nanoseconds:03}"
+    return re.sub(r"(\d\d:\d\d:\d\d)(?:\.\d+)?", rf"\g<1>{fraction}", text, count=1)
 
 
 def encode_body(request: object) -> bytes:
@@ -69,15 +85,35 @@ def encode_body(request: object) -> bytes:
         raise InvalidRequestError(f"the request cannot be encoded as JSON: {error}") from None
 
 
-def _convert_unknown(value: Any) -> Any:
+def _convert_value(value: Any) -> Any:
+    if type(value) in _JSON_SCALAR_TYPES:
+        return value
+    if isinstance(value, dict | Mapping):
+        return {_convert_value(key): _convert_value(item) for key, item in value.items()}
+    if isinstance(value, list | tuple | set | frozenset) or getattr(value, "ndim", 0) > 0:
+        return list(map(_convert_value, value))
     if type(value).__name__ in ("NAType", "NaTType"):  # The missing values of pandas.
         return None
+    if isinstance(value, bytes | bytearray):
+        return value.decode()
+    if isinstance(value, decimal.Decimal):
+        return msgspec.Raw(str(value)) if value.is_finite() else None
     if isinstance(value, datetime.datetime):  # The encoder refuses subclasses, such as Timestamp.
-        return value.isoformat()
-    if str(getattr(value, "dtype", "")).startswith("datetime64"):  # `tolist` may give integers.
-        return value.astype(str).tolist()
+        plain_value = datetime.datetime.combine(value.date(), value.timetz())
+        return format_nanoseconds(plain_value, getattr(value, "nanosecond", 0))
+    return _convert_scalar(value)
+
+
+def _convert_scalar(value: Any) -> Any:
+    dtype = str(getattr(value, "dtype", ""))
+    if dtype in ("float16", "float32"):
+        return float(str(value))  # The shortest decimal that identifies it in its own precision.
+    if dtype == "datetime64[ns]" and (count := value.item()) is not None:
+        return format_nanoseconds(value.astype("datetime64[us]").item(), count % 1000)
+    return msgspec.to_builtins(value, enc_hook=_convert_unknown)
+
+
+def _convert_unknown(value: Any) -> Any:
     if hasattr(value, "tolist"):  # A NumPy array or scalar.
         return value.tolist()
-    if isinstance(value, Mapping):
-        return dict(value)
     raise TypeError(f"unsupported value {reprlib.repr(value)}")

@@ -59,7 +59,7 @@ class BulkWriteError(TopicringError):
 
     `saved` holds the ids of the acknowledged rows. Nothing was written for a row in `refused`.
     A row in `unknown` may or may not take effect. Rows that were never read from an iterator are
-    in none of them.
+    in none of them. After `delete_many`, `deleted` says whether each acknowledged row was present.
     """
 
     code = "bulk_write_failed"
@@ -71,6 +71,7 @@ class BulkWriteError(TopicringError):
         unknown: dict[int, TopicringError],
     ) -> None:
         super().__init__(saved, refused, unknown)
+        self.deleted: dict[int, bool] = {}
         self.saved = saved
         self.refused = refused
         self.unknown = unknown

@@ -64,7 +64,7 @@ def build_request(
         raise InvalidRequestError(
             f"after must be a Hit, or a mapping with distance and id, got {reprlib.repr(after)}"
         )
-    filter_object: Any = conditions
+    filter_object = copy_as_json(conditions)
     return api.QueryRequest(None, None, k, explain, filter_object, distinct, max_distance, position)
 
 
@@ -99,7 +99,6 @@ def query_many(
         vectors = vectors.to_numpy()
     if not isinstance(vectors, Iterable):
         raise InvalidRequestError(f"vectors must be a matrix, got {reprlib.repr(vectors)}")
-    template = replace(template, filter=copy_as_json(template.filter))
     # Each row is converted before the next is read, since an iterator may reuse its buffer.
     rows = (
         (row, replace(template, vector=_convert_row(row, each))) for row, each in enumerate(vectors)

@@ -1,16 +1,22 @@
 """The clients with callers that reuse buffers, use worker processes or have slow DNS."""
 
+import json
 import pickle
 import socket
 import ssl
 import threading
+import time
+from decimal import Decimal
 
 import numpy as np
+import pandas as pd
 import pytest
 
 import topicring
 from tests.unit.client.test_clients import client, client_type
 from topicring import AsyncClient, Client
+from topicring.client import queries
+from topicring.client.encoding import encode_body
 
 __all__ = ["client", "client_type"]
 
@@ -37,6 +43,40 @@ def test_query_vectors_are_copied_as_they_are_read(client):
     client.register([0, 0, 0], "s")
     answers = client.query_many(generate_reused_vectors())
     assert [answer.results[0].distance for answer in answers] == [0, 1, 2]
+
+
+@pytest.mark.parametrize(
+    ("value", "expected"),
+    [
+        (pd.Timestamp("2020-01-02", tz="UTC"), "2020-01-02T00:00:00Z"),
+        (pd.Timestamp(1, tz="UTC"), "1970-01-01T00:00:00.000000001Z"),
+        (np.array([-1], "datetime64[ns]"), ["1969-12-31T23:59:59.999999999"]),
+        (np.datetime64("2020-01-02T03:04", "ms"), "2020-01-02T03:04:00"),
+        (np.datetime64("2020-01-02"), "2020-01-02"),
+        ([np.datetime64("NaT", "ns"), Decimal("NaN")], [None, None]),
+        ([Decimal(2015), Decimal("0.5"), np.float32(0.1)], [2015, 0.5, 0.1]),
+        ("é".encode(), "é"),
+    ],
+)
+def test_equal_values_are_encoded_alike(server, value, expected):
+    with Client(server.url, server.token) as client:
+        assert client.get(client.register([1, 2, 3], "s", {"x": value})).metadata == {"x": expected}
+    request = queries.build_request(1, False, {"metadata.x": value}, None, None)
+    assert json.loads(encode_body(request))["filter"] == {"metadata.x": expected}
+
+
+async def test_no_batch_is_in_flight_while_slow_input_blocks_the_loop(server):
+    stored_counts = []
+
+    def generate_sources():
+        for source in "ab":
+            time.sleep(0.3)
+            stored_counts.append(len(server.coordinator.rows))
+            yield source
+
+    async with AsyncClient(server.url, server.token) as client:
+        await client.register_many(np.ones((2, 3)), generate_sources(), batch_size=1)
+    assert stored_counts == [0, 1]
 
 
 def test_pickled_client_keeps_its_settings(server):

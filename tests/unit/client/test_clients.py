@@ -175,7 +175,7 @@ def test_data_frames_are_read_by_row(client):
 def test_timestamps_and_missing_values_in_metadata(client):
     values = [pd.Timestamp("2020-01-02"), np.datetime64("2020-01-02", "ns"), pd.NA, pd.NaT]
     stored = client.get(client.register([1, 2, 3], "s", {"values": values})).metadata["values"]
-    assert stored == ["2020-01-02T00:00:00", "2020-01-02T00:00:00.000000000", None, None]
+    assert stored == ["2020-01-02T00:00:00", "2020-01-02T00:00:00", None, None]
 
 
 @pytest.mark.parametrize(

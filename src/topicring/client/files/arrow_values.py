@@ -4,9 +4,7 @@
 digits, and the JSON encoder would turn bytes into base64.
 """
 
-import datetime
 import itertools
-import re
 import reprlib
 from collections.abc import Callable
 from typing import Any
@@ -16,6 +14,7 @@ import numpy as np
 import pyarrow as pa
 from pyarrow import types
 
+from topicring.client.encoding import format_nanoseconds
 from topicring.client.files.formats import InvalidFileError
 
 # The storage of any other extension type, such as a pandas period, is not its value.
@@ -135,17 +134,9 @@ def _convert_times(array: Any) -> list[str | None]:
     counts = array.view(pa.int64()).to_pylist()
     coarse = pa.array([count and count // 1000 for count in counts], pa.int64()).view(coarse_type)
     return [
-        None if value is None else _format_nanoseconds(value, count % 1000)
+        None if value is None else format_nanoseconds(value, count % 1000)
         for value, count in zip(coarse.to_pylist(), counts, strict=True)
     ]
-
-
-def _format_nanoseconds(value: datetime.datetime | datetime.time, nanoseconds: int) -> str:
-    text: str = msgspec.to_builtins(value)
-    if not nanoseconds:
-        return text
-    fraction = f".{value.microsecond:06}{nanoseconds:03}"
-    return re.sub(r"(\d\d:\d\d:\d\d)(?:\.\d+)?", rf"\g<1>{fraction}", text, count=1)
 
 
 def _decode_bytes(value: object) -> str:

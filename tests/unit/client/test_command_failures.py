@@ -1,0 +1,49 @@
+"""What the write commands do and print when they cannot do all that was asked."""
+
+import json
+
+import pytest
+
+from tests.unit.client.test_commands import run_command
+from topicring import ForbiddenError, OutcomeUnknownError, RequestExpiredError
+
+__all__ = ["run_command"]
+
+
+@pytest.mark.xfail(strict=True, reason="delete prints no result after BulkWriteError")
+def test_deletion_prints_every_result_if_one_id_fails(run_command, server):
+    ids = [server.register_descriptor([1, 2, 3]), "0" * 96, "1" * 96]
+    server.coordinator.row_errors = [None, None, ForbiddenError("no")]
+    result = run_command("delete", *ids, "--json")
+    assert result.exit_code == 1
+    assert json.loads(result.stdout)["results"] == [
+        {"id": ids[0], "deleted": True},
+        {"id": ids[1], "deleted": False},
+        {"id": ids[2], "error": {"code": "forbidden", "message": "no"}},
+    ]
+
+
+def test_repeated_option_is_refused(run_command, server):
+    first, second = (server.register_descriptor([index, 0, 0], "s") for index in range(2))
+    result = run_command("delete", "--source", "s", "--except", first, f"--except={second}")
+    assert result.exit_code == 2 and "--except takes one value, got 2" in result.stderr
+    assert len(server.coordinator.rows) == 2
+    assert run_command("export", "--publisher", "a", "--publisher", "b").exit_code == 2
+
+
+@pytest.mark.parametrize(
+    "command",
+    [
+        "register --source s --vector 1,2,3",
+        "delete {id}",
+        "delete --source s",
+        "delete --publisher alice --yes",
+    ],
+)
+def test_failed_command_cancels_its_unknown_write(run_command, server, command):
+    descriptor_id = server.register_descriptor([1, 2, 3], "s")
+    server.coordinator.row_errors = [OutcomeUnknownError("lost")]
+    if "delete --source" not in command:  # The others retry with the same key.
+        server.coordinator.row_errors.append(RequestExpiredError("final"))
+    assert run_command(*command.format(id=descriptor_id).split()).exit_code == 1
+    assert [key for _, key in server.coordinator.cancelled] == [descriptor_id]
