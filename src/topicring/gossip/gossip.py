@@ -47,6 +47,7 @@ class Gossip:
         self._endpoint = endpoint
         self._seeds = [seed for seed in seeds if seed != endpoint.local.address]
         self._store = GossipStore(disk)
+        endpoint.on_revocation = self._store.mark_revoked
         self._partners = Partners(runtime, endpoint, self.range_map)
         self._protocol = GossipProtocol(endpoint, self.range_map, self._store, self._partners)
         self._tasks = TaskSet()
@@ -77,6 +78,8 @@ class Gossip:
 
     async def start(self) -> None:
         await self._store.load_state()
+        if self._store.is_revoked:
+            self._endpoint.mark_revoked()
         if self._endpoint.ring_id is None and self._store.ring_id is not None:
             self._endpoint.set_ring_id(self._store.ring_id)
         self._protocol.start()

@@ -17,6 +17,7 @@ logger = logging.getLogger(__name__)
 # The suffix is the format version.
 STATE_NAME = "gossip-v2"
 _V1_STATE_NAME = "gossip-v1"
+WRITE_RETRY_INTERVAL = 1.0
 
 # Verifies and applies received items, and returns all items of the set. The result must not depend
 # on the order of arrival, and may omit only items that are invalid or implied by another.
@@ -28,14 +29,16 @@ class _SavedState(msgspec.Struct):
     contacts: list[PeerInfo]
     items: list[SharedItem] = []
     values: list[tuple[str, int, bytes]] = []  # Format 1: (set name, version, its only item).
+    is_revoked: bool = False  # A revoked peer has no link on which it could receive the list.
 
 
 class GossipStore:
-    """Other peers have all of it too, so a disk error is logged and otherwise ignored."""
+    """A failed write is repeated: a peer that forgot a fence or a revocation would serve again."""
 
     def __init__(self, disk: Disk) -> None:
         self.ring_id: RingId | None = None
         self.contacts: list[PeerInfo] = []
+        self.is_revoked = False
         self.set_hashes: dict[str, int] = {}
         self._disk = disk
         self._sets: dict[str, list[bytes]] = {}  # Each is sorted.
@@ -55,15 +58,22 @@ class GossipStore:
         self._written_revision = self._revision
 
     async def save_changes(self) -> None:
+        def is_dirty() -> bool:
+            return self._written_revision < self._revision
+
         while True:
-            await self._changed.wait_until(lambda: self._written_revision < self._revision)
-            revision = self._revision
-            state = _SavedState(self.ring_id, self.contacts, self.get_differing_items({}))
+            if self._write_error:
+                await self._changed.wait_for(is_dirty, WRITE_RETRY_INTERVAL)
+            else:
+                await self._changed.wait_until(is_dirty)
+            revision, items = self._revision, self.get_differing_items({})
+            state = _SavedState(self.ring_id, self.contacts, items, is_revoked=self.is_revoked)
             try:
                 await self._disk.write_value(STATE_NAME, msgspec.msgpack.encode(state))
                 self._write_error = None
             except DiskFailedError as error:
-                logger.warning("cannot write the value %s: %s", STATE_NAME, error)
+                if self._write_error is None:
+                    logger.warning("cannot write the value %s, retrying: %s", STATE_NAME, error)
                 self._write_error = error
             self._written_revision = revision
             self._changed.notify()
@@ -77,6 +87,10 @@ class GossipStore:
 
     def set_contacts(self, ring_id: RingId, contacts: list[PeerInfo]) -> None:
         self.ring_id, self.contacts = ring_id, contacts
+        self._mark_dirty()
+
+    def mark_revoked(self) -> None:
+        self.is_revoked = True
         self._mark_dirty()
 
     def watch_set(self, name: str, merge: SetMerger) -> None:
@@ -113,6 +127,7 @@ class GossipStore:
 
     def _restore_state(self, state: _SavedState) -> None:
         self.ring_id, self.contacts = state.ring_id, state.contacts
+        self.is_revoked |= state.is_revoked
         items = state.items + [SharedItem(name, value) for name, _, value in state.values]
         self.merge_items(items)
         for name in dict.fromkeys(item.set_name for item in items):

@@ -34,7 +34,8 @@ class Endpoint:
         self.incarnation = self._pool.negotiator.incarnation
         # Set when a dial fails, or is late, although another link to that peer is open.
         self.has_diverted = self._pool.has_diverted
-        self._pool.negotiator.on_revocation = self._close_revoked_links
+        self.on_revocation: Callable[[], None] = lambda: None  # Of this peer.
+        self._pool.negotiator.on_revocation = self._handle_revocation
         self._forwarder = Forwarder(self._pool)
         self._remotes = self._pool.remotes
         self._encode_body = self._pool.dispatcher.encode_body
@@ -136,8 +137,11 @@ class Endpoint:
         """`is_peer_revoked` takes a peer's name and institution."""
         self._pool.negotiator.is_peer_revoked = is_peer_revoked
         if is_peer_revoked(self.local.name, self.local.institution):
-            self._pool.negotiator.mark_revoked()
+            self.mark_revoked()
         self._close_revoked_links()
+
+    def mark_revoked(self) -> None:
+        self._pool.negotiator.mark_revoked()
 
     @property
     def is_revoked(self) -> bool:
@@ -215,6 +219,10 @@ class Endpoint:
             return 0
         channel = remote.channels[False]
         return len(channel.queue) if channel.link is None else channel.link.pending_count
+
+    def _handle_revocation(self) -> None:
+        self._close_revoked_links()
+        self.on_revocation()
 
     def _close_revoked_links(self) -> None:
         is_peer_revoked = self._pool.negotiator.is_peer_revoked

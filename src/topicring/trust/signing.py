@@ -23,6 +23,10 @@ _ALGORITHM = "ES256"
 DECODE_ERRORS = (
     jwt.PyJWTError,
     ValueError,
+    TypeError,  # From a certificate's name, which is parsed on access.
+    KeyError,
+    x509.DuplicateExtension,
+    x509.UnsupportedGeneralNameType,
     RecursionError,
     x509.InvalidVersion,
     UnsupportedAlgorithm,

@@ -1,6 +1,7 @@
 """The real disk: a locked data directory, whose blocking operations run on a thread."""
 
 import asyncio
+import errno
 import fcntl
 import os
 import queue
@@ -42,6 +43,8 @@ from topicring.raft.storage.watermark import WatermarkFile, read_legacy_watermar
 from topicring.runtime import files
 
 T = TypeVar("T")
+
+_RESERVE_BYTES = 128 << 10
 
 
 class DirectoryLockedError(TopicringError):
@@ -178,7 +181,7 @@ class SqliteDisk:
         return await self._submit_operation(lambda: self._read_value(name))
 
     async def write_value(self, name: str, value: bytes) -> None:
-        await self._submit_operation(lambda: self._write_value(name, value))
+        await self._submit_operation(lambda: self._write_value_with_reserve(name, value))
 
     async def close(self) -> None:
         if self._is_closed:
@@ -240,6 +243,20 @@ class SqliteDisk:
     def _write_value(self, name: str, value: bytes, version: int | None = None) -> None:
         record = encode_record(f"value {name}", value, version)
         retry_without_descriptors(lambda: files.write_file(self._get_value_path(name), [record]))
+
+    def _write_value_with_reserve(self, name: str, value: bytes) -> None:
+        """A fence or a revocation must survive a restart even if it arrives on a full disk."""
+        reserve_path = self._directory / "reserve"
+        try:
+            self._write_value(name, value)
+        except OSError as error:
+            if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+                raise
+            reserve_path.unlink(missing_ok=True)
+            self._write_value(name, value)
+        with suppress(OSError):
+            if not files.path_exists(reserve_path):
+                files.write_file(reserve_path, [os.urandom(_RESERVE_BYTES)])  # Incompressible.
 
     def _create_future(self) -> asyncio.Future[Any]:
         if self._is_closed:

@@ -10,6 +10,7 @@ from collections import OrderedDict, deque
 from collections.abc import Callable
 from typing import cast
 
+from topicring.model.api import MAX_BODY_BYTES
 from topicring.model.errors import InvalidRequestError
 from topicring.runtime.tasks import Signal
 from topicring.server.http.parsing import Request, RequestParser
@@ -25,6 +26,11 @@ KEEPALIVE_TIMEOUT = 120.0
 STALL_TIMEOUT = 15.0
 # Parsing stops at the first slice that completes a request, which bounds the pipelined ones.
 PARSE_SLICE_BYTES = 8 << 10
+# Each chunk or trailer costs a call. After this many, a connection waits for its turn to parse.
+MAX_CALLBACKS_PER_TURN = 256
+MAX_PARSING_TURNS_PER_ITERATION = 2
+# A refused body is discarded so that its connection stays usable. A longer one closes it.
+MAX_DISCARDED_BYTES = 2 * MAX_BODY_BYTES
 # The unit in which large bodies are received and sent.
 BODY_CHUNK_BYTES = 64 << 10
 # A client that ignores Retry-After resends as soon as it is refused. With thousands of connections,
@@ -55,6 +61,7 @@ class Connection(asyncio.Protocol):
         self._is_closing = False  # No further request starts.
         self._is_flushing = False  # The transport closes once its write buffer is empty.
         self._is_reading_paused = False
+        self._is_parsing_deferred = False
         self._stall_timer: asyncio.TimerHandle | None = None  # Set while writing is paused.
         self._progress = Signal()
 
@@ -113,6 +120,10 @@ class Connection(asyncio.Protocol):
         else:
             self._request.is_keep_alive = False
 
+    def resume_parsing(self) -> None:
+        self._is_parsing_deferred, self._parser.callback_count = False, 0
+        self._advance_requests()
+
     def abort(self) -> None:
         self._is_closing = True
         self.transport.abort()
@@ -162,8 +173,16 @@ class Connection(asyncio.Protocol):
             first = self._request or (requests[0] if requests else None)
             if first is not None and first.is_complete:
                 break
+            if parser.callback_count > MAX_CALLBACKS_PER_TURN:
+                if not self._is_parsing_deferred:
+                    self._is_parsing_deferred = True
+                    self._manager.defer_parsing(self)
+                break
             parser.feed_data(data[offset : offset + PARSE_SLICE_BYTES])
             offset += PARSE_SLICE_BYTES
+        if parser.discarded_bytes > MAX_DISCARDED_BYTES:
+            self._start_lingering()
+            return
         self._unparsed = data[offset:]
         is_blocked = bool(self._unparsed or parser.failure)
         if (request := self._request) is not None:
@@ -277,6 +296,7 @@ class ConnectionManager:
         self.stall_clock = StallClock(self.loop)
         self._handle_request = handle_request
         self._refusals: deque[tuple[float, Connection, Request, Response]] = deque()
+        self._deferred_connections: deque[Connection] = deque()
         self._connection_removed = Signal()
 
     def __call__(self) -> Connection:
@@ -299,6 +319,11 @@ class ConnectionManager:
         self.connections.move_to_end(connection)
         self._handle_request(connection, request)
 
+    def defer_parsing(self, connection: Connection) -> None:
+        if not self._deferred_connections:
+            self.loop.call_soon(self._resume_parsing)
+        self._deferred_connections.append(connection)
+
     def schedule_refusal(
         self, connection: Connection, request: Request, response: Response
     ) -> None:
@@ -314,6 +339,15 @@ class ConnectionManager:
         await self._connection_removed.wait_for(lambda: not self.connections, timeout)
         for connection in list(self.connections):
             connection.abort()
+
+    def _resume_parsing(self) -> None:
+        deferred = self._deferred_connections
+        turn_count = min(len(deferred), MAX_PARSING_TURNS_PER_ITERATION)
+        resumed = [deferred.popleft() for _ in range(turn_count)]
+        if deferred:
+            self.loop.call_soon(self._resume_parsing)
+        for connection in resumed:
+            connection.resume_parsing()
 
     def _send_refusals(self) -> None:
         refusals, count, cutoff_time = self._refusals, 0, self.loop.time() - MAX_REFUSAL_DELAY

@@ -42,6 +42,8 @@ class RequestParser:
         self.failure = ""  # Why the bytes after `requests` are no valid HTTP.
         self.receiver: Request | None = None  # Of the body in progress. None discards it.
         self.is_in_message = False
+        self.callback_count = 0  # Of body parts and trailers. The connection resets it.
+        self.discarded_bytes = 0  # Of the body in progress.
         self.input_time = 0.0  # The bytes being parsed arrived no earlier.
         self._parser = httptools.HttpRequestParser(self)
         self._target = b""
@@ -79,6 +81,7 @@ class RequestParser:
 
     def on_header(self, name: bytes, value: bytes) -> None:
         if self._is_in_body:
+            self.callback_count += 1
             return  # A proxy does not check trailers, so they must not pass for headers.
         headers, name = self._headers, name.lower()
         headers[name] = b"%b,%b" % (headers[name], value) if name in headers else value
@@ -106,13 +109,16 @@ class RequestParser:
 
     def on_body(self, part: bytes) -> None:
         self._head_bytes = 0
+        self.callback_count += 1
         if self.receiver is not None:
             self.receiver.body += part
+        else:
+            self.discarded_bytes += len(part)
 
     def on_message_complete(self) -> None:
         if self.receiver is not None:
             self.receiver.is_complete, self.receiver.input_time = True, self.input_time
-        self.is_in_message = False
+        self.is_in_message, self.discarded_bytes = False, 0
         self.receiver, self._target, self._headers = None, b"", {}
         self._is_in_body, self._header_count, self._head_bytes = False, 0, 0
 

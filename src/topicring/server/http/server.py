@@ -1,6 +1,7 @@
 """The HTTP server, and the steps of every request: route, authenticate, receive, admit, answer."""
 
 import contextlib
+import functools
 import logging
 from collections.abc import Sequence
 from ssl import SSLContext
@@ -35,6 +36,7 @@ from topicring.server.http.cors import CorsPolicy
 from topicring.server.http.inspection import InspectionHandlers, list_asset_operations
 from topicring.server.http.listener import Listener
 from topicring.server.http.openapi import build_openapi
+from topicring.server.http.pacing import OperationPacer
 from topicring.server.http.parameters import get_bearer_token, parse_integer, parse_parameters
 from topicring.server.http.parsing import Request
 from topicring.server.http.reads import ReadHandlers
@@ -82,6 +84,9 @@ class HttpServer:
             *list_asset_operations(),
         ]
         self._router = Router(self._operations)
+        self._pacers = {
+            each.name: OperationPacer() for each in self._operations if not each.estimate_demand
+        }
         self._clients = ClientResolver(trusted_proxies)
         self._tasks = TaskSet(is_critical=False)
         self._listener: Listener | None = None
@@ -172,7 +177,13 @@ class HttpServer:
                 self._admit_call(call, self._runtime.get_time())
             if call.ticket is not None and call.ticket.is_queued:
                 await call.ticket.wait_for_turn(call.timeout)
-            self._finish_call(call, await call.operation.handler(call))
+            if call.claims is not None:
+                self._verify_token(call)  # It may have been revoked since the head arrived.
+            if pacer := self._pacers.get(call.operation.name):
+                response = await pacer.run_call(call, self._identify_client(call))
+            else:
+                response = await call.operation.handler(call)
+            self._finish_call(call, response)
         except Exception as error:
             self._finish_call(call, error)
 
@@ -248,10 +259,13 @@ class HttpServer:
             forwarded_for = request.get_header(b"x-forwarded-for")
         return self._clients.resolve_client(call.connection.remote_address, forwarded_for)
 
+    def _verify_token(self, call: Call) -> None:
+        token = get_bearer_token(call.connection, call.request, self._is_encrypted)
+        call.claims = self._verifier.verify_token(token, self._runtime.get_wall_time())
+
     def _authenticate_write(self, call: Call) -> None:
         request, wall_time = call.request, self._runtime.get_wall_time()
-        token = get_bearer_token(call.connection, request, self._is_encrypted)
-        call.claims = self._verifier.verify_token(token, wall_time)
+        self._verify_token(call)
         if b"idempotency-key" in request.headers:
             call.request_id = parse_request_id(request.get_header(b"idempotency-key"))
         else:
@@ -278,4 +292,8 @@ class HttpServer:
 
     async def _get_openapi(self, call: Call) -> Response:
         """Return this description."""
-        return Response(encode_json(build_openapi(self._operations, self._manifest)))
+        return Response(self._openapi_document)
+
+    @functools.cached_property
+    def _openapi_document(self) -> bytes:
+        return encode_json(build_openapi(self._operations, self._manifest))

@@ -1,0 +1,27 @@
+import errno
+
+from topicring.raft.storage.sqlite_disk import SqliteDisk
+from topicring.runtime import files
+
+
+async def test_values_are_stored_on_a_full_disk(tmp_path, monkeypatch):
+    directory, write_file = tmp_path / "data", files.write_file
+
+    def measure_usage():
+        return sum(path.stat().st_size for path in directory.iterdir())
+
+    def write_within_capacity(path, chunks):
+        if measure_usage() + sum(map(len, chunks)) > capacity_bytes:
+            raise OSError(errno.ENOSPC, "No space left on device")
+        write_file(path, chunks)
+
+    disk = SqliteDisk(directory, tmp_path / "watermark")
+    try:
+        await disk.write_value("example", b"old")
+        capacity_bytes = measure_usage()
+        monkeypatch.setattr(files, "write_file", write_within_capacity)
+        for value in (b"a fence", b"a fence and a revocation"):
+            await disk.write_value("example", value)
+            assert await disk.read_value("example") == value
+    finally:
+        await disk.close()
