@@ -6,6 +6,7 @@ and without whitespace. A reply can therefore splice it unparsed, and a filter i
 
 import re
 import reprlib
+from decimal import Context, Decimal
 
 import msgspec
 
@@ -22,6 +23,8 @@ EMPTY_METADATA = b"{}"
 
 _PUBLISHER_PATTERN = re.compile(rf"[A-Za-z0-9][A-Za-z0-9._@-]{{0,{MAX_PUBLISHER_BYTES - 1}}}")
 _CONTROL_CHARACTER_PATTERN = re.compile(r"[\x00-\x1f\x7f-\x9f]")
+_STRING_OR_FLOAT_PATTERN = re.compile(rb'"(?:[^"\\]|\\.)*+"|(\d++[.e][-+.e\d]++)')
+_MAX_NUMBER_EXPANSION = 5  # The encoder writes 1e15 with 18 bytes.
 _ID_PATTERN = re.compile(rf"[0-9a-fA-F]{{{2 * KEY_BYTES}}}")
 
 
@@ -69,11 +72,20 @@ def encode_metadata(metadata: object) -> bytes:
         raise InvalidRequestError(
             f"metadata must be encodable as JSON, got {reprlib.repr(metadata)}: {error}"
         ) from None
+    if MAX_METADATA_BYTES < len(encoded) <= _MAX_NUMBER_EXPANSION * MAX_METADATA_BYTES:
+        encoded = _STRING_OR_FLOAT_PATTERN.sub(_shorten_float, encoded)
     if len(encoded) > MAX_METADATA_BYTES:
         raise InvalidRequestError(
             f"metadata must be at most {MAX_METADATA_BYTES} bytes of JSON, got {len(encoded)} bytes"
         )
     return encoded
+
+
+def _shorten_float(match: re.Match[bytes]) -> bytes:
+    if match[1] is None:
+        return match[0]
+    _, digits, exponent = Decimal(match[1].decode()).normalize(Context(prec=20)).as_tuple()
+    return min(match[1], f"{''.join(map(str, digits))}e{exponent}".encode(), key=len)
 
 
 def parse_id(text: object, field: str = "id") -> bytes:

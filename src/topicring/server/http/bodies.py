@@ -1,6 +1,7 @@
 """Receiving and sending bodies at the client's pace, under a budget for their memory."""
 
 import contextlib
+import errno
 import mmap
 from collections.abc import Iterator
 from dataclasses import dataclass
@@ -101,7 +102,9 @@ async def receive_body(
                     mapping = mapping or mmap.mmap(-1, max_bytes, mmap.MAP_PRIVATE)
                     mapping.write(body)
                     body.clear()
-        except OSError as error:
+        except (OSError, MemoryError) as error:
+            if isinstance(error, MemoryError) or error.errno == errno.ENOMEM:
+                raise OverloadedError("this peer lacks the memory for the body") from None
             request.is_keep_alive = False
             raise InvalidRequestError(
                 f"body is incomplete after {byte_count} bytes: {str(error) or 'it stalled'}"

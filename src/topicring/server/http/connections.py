@@ -24,6 +24,7 @@ CONNECTION_DESCRIPTOR_SHARE = 1 / 4
 KEEPALIVE_TIMEOUT = 120.0
 # For a TLS handshake, and for a request or response body that makes no progress.
 STALL_TIMEOUT = 15.0
+_DELIVERY_POLL_INTERVAL = 0.1
 # Parsing stops at the first slice that completes a request, which bounds the pipelined ones.
 PARSE_SLICE_BYTES = 8 << 10
 # Each chunk or trailer costs a call. After this many, a connection waits for its turn to parse.
@@ -61,6 +62,7 @@ class Connection(asyncio.Protocol):
         self._is_closing = False  # No further request starts.
         self._is_flushing = False  # The transport closes once its write buffer is empty.
         self._is_reading_paused = False
+        self._has_received_eof = False
         self._is_parsing_deferred = False
         self._stall_timer: asyncio.TimerHandle | None = None  # Set while writing is paused.
         self._progress = Signal()
@@ -153,6 +155,14 @@ class Connection(asyncio.Protocol):
             self._unparsed += data
             self._advance_requests()
 
+    def eof_received(self) -> bool:
+        """A client that has only ended its input gets its responses. TLS has no such state."""
+        self._has_received_eof = True
+        if self._is_closing or not self.transport.can_write_eof():
+            return False
+        self._advance_requests()
+        return True
+
     def pause_writing(self) -> None:
         self._check_progress(None)
 
@@ -161,7 +171,7 @@ class Connection(asyncio.Protocol):
             self._stall_timer.cancel()
             self._stall_timer = None
         self._progress.notify()
-        self._loop.call_soon(self.transport.close if self._is_flushing else self._advance_requests)
+        self._loop.call_soon(self._close_transport if self._is_flushing else self._advance_requests)
 
     def _advance_requests(self) -> None:
         """Parse what may be parsed, and start the next request if none is in progress."""
@@ -192,6 +202,9 @@ class Connection(asyncio.Protocol):
         elif parser.failure and not requests:
             self._refuse_malformed_request()
             return
+        elif self._has_input_ended() and not requests:
+            self._close_after_flush()
+            return
         if requests or (request is not None and len(request.body) > BODY_CHUNK_BYTES):
             is_blocked = True
         if is_blocked != self._is_reading_paused:
@@ -220,7 +233,8 @@ class Connection(asyncio.Protocol):
         return not is_own_end or has_unread_input(self.transport)
 
     def _has_input_ended(self) -> bool:
-        return self._is_closing or bool(self._parser.failure)
+        is_exhausted = self._has_received_eof and not self._unparsed
+        return is_exhausted or self._is_closing or bool(self._parser.failure)
 
     def _format_head(self, request: Request, response: Response) -> bytes:
         # After `Expect`, the next bytes may be either the refused body or another request.
@@ -233,7 +247,7 @@ class Connection(asyncio.Protocol):
         if not request.is_complete:
             self._parser.receiver = None
         if request.is_keep_alive:
-            if self._is_reading_paused:
+            if self._is_reading_paused or self._has_received_eof:
                 self._loop.call_soon(self._advance_requests)
         elif request.is_complete and not self._is_reading_paused:
             self.close_after_response()
@@ -250,7 +264,9 @@ class Connection(asyncio.Protocol):
     def _start_lingering(self) -> None:
         """Closing with unread input would reset the connection, and could destroy the response."""
         self._is_closing, self._unparsed = True, b""
-        if not self.transport.is_closing():
+        if self._has_received_eof:
+            self._close_after_flush()
+        elif not self.transport.is_closing():
             self._set_reading_paused(False)
             if self.transport.can_write_eof():
                 self.transport.write_eof()
@@ -266,7 +282,24 @@ class Connection(asyncio.Protocol):
             self._is_flushing = True
             self.transport.set_write_buffer_limits(0)  # Pauses writing until the buffer is empty.
         else:
+            self._close_transport()
+
+    def _close_transport(self, previous_count: int = 0, deadline: float = math.inf) -> None:
+        """TLS hides a second buffer, which `close` discards after a fixed time. It is empty once
+        the kernel's is."""
+        is_tls = not self.transport.can_write_eof()
+        byte_count = count_unacknowledged_bytes(self.transport) if is_tls else 0
+        if byte_count != previous_count:
+            deadline = self._loop.time() + STALL_TIMEOUT
+        if not byte_count:
             self.transport.close()
+        elif self._loop.time() > deadline:
+            self.abort()
+        else:
+            self._idle_timer.cancel()
+            self._idle_timer = self._loop.call_later(
+                _DELIVERY_POLL_INTERVAL, self._close_transport, byte_count, deadline
+            )
 
     def _check_idle_time(self) -> None:
         idle_since = self._idle_since if self._request is None else math.inf

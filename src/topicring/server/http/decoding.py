@@ -21,6 +21,7 @@ SLICE_ITEM_COUNT = 256
 WINDOW_BYTES = 64 << 10
 
 _DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
+_BLANK_PATTERN = re.compile(rb"[ \t\r\n]++")
 _IS_STRUCTURAL = bytes(byte in b'"[]{},' for byte in range(256))
 _DEPTH_STEPS = np.array([(byte in b"[{") - (byte in b"]}") for byte in range(256)], np.int8)
 
@@ -54,7 +55,19 @@ class BatchDecoder(Generic[T]):
         if re.match(rb"\s{0,99}\[", body):
             raise InvalidRequestError(f'body must be {{"{self._field}": [...]}}, got an array')
         start = first_index = 0
-        for separators in _find_separators(body):
+        blank_offsets: list[int] = []
+
+        def list_spans(stop: int) -> list[range]:
+            """Return `start` to `stop`, with only the first byte of each blank window."""
+            offsets = [offset for offset in blank_offsets if start <= offset < stop]
+            starts = [start, *(offset + WINDOW_BYTES for offset in offsets)]
+            return list(map(range, starts, [*(offset + 1 for offset in offsets), stop]))
+
+        def read_text(first_item_end: int, stop: int) -> bytes:
+            self._check_item_size(sum(map(len, list_spans(first_item_end))), first_index)
+            return b"".join(body[span.start : span.stop] for span in list_spans(stop))
+
+        for separators in _find_separators(body, blank_offsets):
             if first_index + len(separators) >= MAX_BATCH_SIZE:
                 raise TooLargeError(
                     f"{self._field} must have at most {MAX_BATCH_SIZE} items, "
@@ -62,12 +75,11 @@ class BatchDecoder(Generic[T]):
                 )
             for offset in range(0, len(separators), SLICE_ITEM_COUNT):
                 item_ends = separators[offset : offset + SLICE_ITEM_COUNT]
-                self._check_item_size(item_ends[0] - start, first_index)
-                text = body[start : item_ends[-1]] + b"]}"
+                text = read_text(item_ends[0], item_ends[-1]) + b"]}"
                 yield first_index, self._decode_slice(text, first_index, len(item_ends))
                 start, first_index = item_ends[-1] + 1, first_index + len(item_ends)
-        self._check_item_size(len(body) - start, first_index)
-        yield first_index, self._decode_slice(body[start:], first_index, min(first_index, 1))
+        text = read_text(len(body), len(body))
+        yield first_index, self._decode_slice(text, first_index, min(first_index, 1))
 
     def _check_item_size(self, byte_count: int, index: int) -> None:
         if byte_count > MAX_ITEM_BYTES:
@@ -82,16 +94,21 @@ class BatchDecoder(Generic[T]):
         return request
 
 
-def _find_separators(body: Body) -> Iterator[list[int]]:
+def _find_separators(body: Body, blank_offsets: list[int]) -> Iterator[list[int]]:
     """Yield, for each window, the offsets of commas between items.
 
     Stops early after a gap that no valid item fills. The offsets need to be right only for valid
-    JSON, because every slice is then parsed in full.
+    JSON, because every slice is then parsed in full. Appends to `blank_offsets` the windows that
+    hold only whitespace outside strings.
     """
     offset = last_separator = depth = 0
     is_in_string = False
     while offset < len(body) and offset - last_separator <= MAX_ITEM_BYTES + 1:
         window = body[offset : offset + WINDOW_BYTES]
+        if not is_in_string and _BLANK_PATTERN.fullmatch(window):
+            blank_offsets.append(offset)
+            offset, last_separator = offset + len(window), last_separator + len(window)
+            continue
         if b"\\" in window:
             window = window.replace(b"\\\\", b"__").replace(b'\\"', b"__")
         positions = np.flatnonzero(np.frombuffer(window.translate(_IS_STRUCTURAL), np.bool_))

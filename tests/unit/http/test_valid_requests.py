@@ -1,0 +1,98 @@
+"""Unusual but valid requests get their whole response."""
+
+import asyncio
+import errno
+import functools
+import socket
+import ssl
+from unittest import mock
+
+import pytest
+import uvloop
+
+from tests.unit.client.test_clients import write_self_signed_certificate
+from topicring.server.http import connections
+from topicring.server.http.responses import Response
+
+ITEM = '{"vector": [0, 0, 0], "source": "%s"}'
+PADDING = " \n" * 600_000
+
+
+@pytest.mark.parametrize("request_count", [1, 3])
+def test_half_closed_connection_gets_its_responses(server, request_count):
+    request = b'POST /v1/query HTTP/1.1\r\nContent-Length: 18\r\n\r\n{"vector":[0,0,0]}'
+    listing = b"GET /v1/descriptors HTTP/1.1\r\n\r\n"
+    list_descriptors = server.coordinator.list_descriptors
+
+    async def list_late(*arguments, **options):
+        await asyncio.sleep(0.05)
+        return await list_descriptors(*arguments, **options)
+
+    server.coordinator.list_descriptors = list_late
+    with socket.create_connection(("127.0.0.1", server.port), 60) as client:
+        client.sendall((request + listing) * request_count)
+        client.shutdown(socket.SHUT_WR)
+        assert client.makefile("rb").read().count(b"HTTP/1.1 200") == 2 * request_count
+
+
+def test_tls_response_outlasts_the_shutdown_timeout(tmp_path):
+    write_self_signed_certificate(path := tmp_path / "localhost.pem")
+    server_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    server_context.load_cert_chain(path)
+    context, body = ssl.create_default_context(cafile=path), bytes(60_000)
+
+    async def read_late():
+        manager = connections.ConnectionManager(
+            lambda connection, request: connection.send_response(request, Response(body))
+        )
+        accepted, plain = socket.socketpair()
+        accepted.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4096)
+        _, client = await asyncio.gather(
+            asyncio.get_running_loop().connect_accepted_socket(
+                manager, accepted, ssl=server_context, ssl_shutdown_timeout=0.01
+            ),
+            asyncio.to_thread(
+                functools.partial(context.wrap_socket, plain, server_hostname="localhost")
+            ),
+        )
+        with client:
+            client.sendall(b"GET / HTTP/1.1\r\nConnection: close\r\n\r\n")
+            await asyncio.sleep(0.5)
+            received = await asyncio.to_thread(client.makefile("rb").read)
+        await manager.shutdown(0.01)
+        return len(received.partition(b"\r\n\r\n")[2])
+
+    assert uvloop.run(read_late()) == len(body)
+
+
+@pytest.mark.parametrize("template", ['_{"descriptors":[a,b]}', '{"descriptors":[a_,_b_]}_'])
+def test_whitespace_does_not_count_towards_the_item_limit(server, template):
+    body = template.replace("a", ITEM % "1").replace("b", ITEM % "2").replace("_", PADDING)
+    response = server.send_request("POST", "/v1/descriptors/batch", body)
+    assert (response.status, len(response.body.get("results", ()))) == (200, 2)
+
+
+def test_whitespace_in_a_string_or_a_number_is_not_skipped(server):
+    for item, status in [(ITEM % (" " * 600_000), 413), (ITEM.replace("[", f"[1{PADDING}"), 400)]:
+        body = f'{{"descriptors":[{item}]}}'
+        assert server.send_request("POST", "/v1/descriptors/batch", body).status == status
+
+
+def test_memory_shortage_is_an_overload(server):
+    body = f'{{"descriptors":[{ITEM % "1"}]}}{PADDING}'
+    with mock.patch("mmap.mmap", side_effect=OSError(errno.ENOMEM, "Cannot allocate memory")):
+        assert server.send_request("POST", "/v1/descriptors/batch", body).status == 429
+
+
+@pytest.mark.parametrize("number", ["1e9", "-25e7", "1e-5"])
+def test_metadata_limit_counts_numbers_in_their_shortest_form(server, number):
+    def send_registration(count):
+        metadata = f'{{"10000.0":[{",".join([number] * count)}]}}'
+        body = f'{{"vector":[0,0,0],"source":"s","metadata":{metadata}}}'
+        return server.send_request("POST", "/v1/descriptors", body)
+
+    count = 1000 // (len(number) + 1)
+    response = send_registration(count)
+    assert (response.status, send_registration(count + 9).status) == (200, 400)
+    stored = server.send_request("GET", f"/v1/descriptors/{response.body['id']}").body
+    assert stored["metadata"] == {"10000.0": [float(number)] * count}
