@@ -342,16 +342,25 @@ class DescriptorTable:
         )
 
     def _flush_buffer(self) -> None:
+        """Reads call this, so a failed allocation in any step must leave the rows unchanged."""
         if batches := self._buffer.list_contents():
             batch = self._merge_batches(batches, sum(map(len, batches)))
             segment = Segment.from_parts(deque([BatchColumns.view_batch(batch)]), self._bounds)
             self._delete_rows(self._searcher, batch.key_data, b"")
-            self._buffer = WriteBuffer()
-            self._add_segment(segment)
+            empty_buffer = WriteBuffer()
+            self._append_segment(segment)
+            self._buffer = empty_buffer
+            self._merge_small_segments()
 
     def _add_segment(self, segment: Segment) -> None:
-        self._segments.append(segment)
+        self._append_segment(segment)
+        self._merge_small_segments()
+
+    def _append_segment(self, segment: Segment) -> None:
         append_columns(self._columns, segment.columns)
+        self._segments.append(segment)
+
+    def _merge_small_segments(self) -> None:
         reserved = self._compaction.sources if self._compaction else ()
         small_segments = [
             segment
@@ -367,11 +376,12 @@ class DescriptorTable:
             self._set_segments(compaction.replace_sources(self._segments))
 
     def _set_segments(self, segments: list[Segment]) -> None:
-        self._segments = [segment for segment in segments if segment.live_count]
+        segments = [segment for segment in segments if segment.live_count]
         # The largest segment is searched first, and gives the others a small radius.
-        self._segments.sort(key=lambda segment: -len(segment.states))
-        self._columns = list_columns(self._segments)
-        self._searcher = create_searcher(self._columns, self._is_cosine)
+        segments.sort(key=lambda segment: -len(segment.states))
+        columns = list_columns(segments)
+        searcher = create_searcher(columns, self._is_cosine)
+        self._segments, self._columns, self._searcher = segments, columns, searcher
 
     def _merge_batches(self, batches: list[DescriptorBatch], limit: int) -> DescriptorBatch:
         """Return the first `limit` rows in key order. Of a repeated key, the last row is kept."""

@@ -66,10 +66,18 @@ def read_fresh(
         if reading is not None and reading.wall_time > deadline - MIN_LEASE_REMAINING:
             return _start_quorum_read(replica, request, attempt)
         claim = LeaseClaim(deadline, reading)
-    reply = attempt(replica, request, replica.machine.pending.values())
+    reply = _run_attempt(attempt, replica, request, replica.machine.pending.values())
     if reply is None:
         return _finish_leased_read(replica, request, attempt, claim)
     return reply if claim is None else _attach_claim(reply, claim)
+
+
+def _run_attempt(
+    attempt: ReadAttempt[Request, Reply], replica: Replica, request: Request, pending: Pending
+) -> Reply | None:
+    if replica.is_closed:
+        raise UnavailableError("the replica was closed")
+    return attempt(replica, request, pending)
 
 
 def _attach_claim(reply: Reply, claim: LeaseClaim | None) -> Reply:
@@ -93,13 +101,13 @@ def _start_quorum_read(
     """Search while the poll is in flight."""
     poll = replica.log.poll_voters()
     position = replica.log.last_position
-    early_reply = attempt(replica, request, replica.machine.pending.values())
+    early_reply = _run_attempt(attempt, replica, request, replica.machine.pending.values())
 
     async def finish_read() -> Reply:
         await poll
         reply = early_reply
         if reply is None or not rules.is_search_current(position, replica.log.last_position):
-            reply = attempt(replica, request, replica.machine.pending.values())
+            reply = _run_attempt(attempt, replica, request, replica.machine.pending.values())
         return await _read_after_commits(replica, request, attempt) if reply is None else reply
 
     return finish_read()
@@ -111,13 +119,13 @@ async def _read_after_commits(
     """Finish a read whose log is fresh, but whose `attempt` gave None."""
     reply = None
     if replica.log.apply_deferred_entries():
-        reply = attempt(replica, request, replica.machine.pending.values())
+        reply = _run_attempt(attempt, replica, request, replica.machine.pending.values())
     try:
         async with asyncio.timeout(request.timeout):
             while reply is None:
                 await replica.wait_for_committed_entries()
                 # Whatever is pending now was uncommitted when the request arrived.
-                reply = attempt(replica, request, ())
+                reply = _run_attempt(attempt, replica, request, ())
     except TimeoutError:
         raise UnavailableError(
             f"the replica could not prove freshness in {request.timeout:.3g} s"

@@ -48,11 +48,12 @@ class Replica:
             self.machine,
             context.timing,
             self.changed,
-            on_failure,
+            self._handle_log_failure,
         )
         self.read_policy = context.read_policy
         self.space = SpaceMonitor(context, self.log, self.machine, on_failure)
         self.is_closed = False
+        self._on_failure = on_failure
         self.search_meter = RateMeter(context.runtime.get_time())
         self.growth_limiter = GrowthLimiter(context.runtime)
         self.record_limiter = RecordLimiter(context.runtime)
@@ -173,6 +174,10 @@ class Replica:
             lease_mode=log.configuration.settings.lease_mode,
             absent_members=tuple(each for each in log.configuration.members if each.is_absent),
         )
+
+    def _handle_log_failure(self, error: Exception) -> None:
+        self.is_closed = True  # The state may lack a command that is no longer pending.
+        self._on_failure(error)
 
     def _record_command(self, command: DecodedCommand) -> None:
         self._compactor.record_command(command)
