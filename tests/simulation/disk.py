@@ -29,6 +29,7 @@ class DiskImage:
     values: dict = field(default_factory=dict)
     is_corrupt: bool = False
     quarantined: tuple = ()  # The replicas that were set aside, oldest first.
+    corrupt_copies: tuple = ()  # Those of them that fail their checksums.
 
     def count_bytes(self):
         """Return the size of the segments, commands and values, with the quarantined ones."""
@@ -178,10 +179,33 @@ class SimulatedDisk:
         def rename_replica():
             image = self._drive.image
             if image.replica is not None:
-                quarantined = (*image.quarantined, image.replica)
-                self._drive.update_image(replica=None, is_corrupt=False, quarantined=quarantined)
+                self._drive.update_image(
+                    replica=None,
+                    is_corrupt=False,
+                    quarantined=(*image.quarantined, image.replica),
+                    corrupt_copies=image.corrupt_copies + (image.replica,) * image.is_corrupt,
+                )
 
         await self._submit_operation("quarantine", rename_replica)
+
+    async def list_quarantined(self):
+        return list(self._get_quarantined())
+
+    async def load_quarantined(self, name):
+        if (replica := self._get_quarantined()[name]) in self._drive.image.corrupt_copies:
+            raise CorruptDataError("simulated checksum mismatch")
+        return replica
+
+    async def delete_quarantined(self, name):
+        def delete_copy():
+            kept = (each for key, each in self._get_quarantined().items() if key != name)
+            self._drive.update_image(quarantined=tuple(kept))
+
+        await self._submit_operation("delete_quarantined", delete_copy)
+
+    def _get_quarantined(self):
+        copies = enumerate(self._drive.image.quarantined, 1)
+        return {f"quarantine-{number}": replica for number, replica in copies}
 
     async def open_spool(self):
         return _Spool()

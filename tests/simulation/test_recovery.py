@@ -194,17 +194,15 @@ def test_a_group_refuses_the_reserve_of_a_fenced_group(harness):
         assert leader.replica.state.incoming is None
 
 
-async def check_highest_recovery_wins(harness, partition, sides):
+async def check_both_sides_keep_their_rows(harness, partition, sides):
     inside, outside = sides
-    winners = max(sides, key=lambda side: side[0].peer.membership.fences.fences[0].generation)
-    await harness.wait_until(lambda: all(node.is_ready for node in winners))
-    expected_ids = {node.stored_identity.group_id for node in winners}
-    expected_keys = sorted({key for node in winners for key in get_keys(node)})
+    await harness.wait_until(lambda: all(node.is_ready for node in inside + outside))
+    expected_keys = sorted({key for node in inside + outside for key in get_keys(node)})
 
     harness.exchange.fabric.remove_partition(partition)
     await harness.wait_until(
         lambda: all(
-            node.is_ready and node.stored_identity.group_id in expected_ids
+            node.is_ready and node.peer.membership.fences.fences[0].is_settlement
             for node in inside + outside
         )
     )
@@ -223,7 +221,7 @@ async def check_highest_recovery_wins(harness, partition, sides):
     [((5, 5, 0, 0), False), ((3, 2), False), ((5, 0), True)],
     ids=["whole groups", "a majority on each side", "unknown groups"],
 )
-def test_the_higher_generation_wins_if_both_sides_of_a_partition_recover(
+def test_no_row_is_lost_if_both_sides_of_a_partition_recover(
     harness, monkeypatch, inside_counts, is_record_lost
 ):
     if is_record_lost:
@@ -240,7 +238,7 @@ def test_the_higher_generation_wins_if_both_sides_of_a_partition_recover(
         partition = Partition(frozenset(node.name for node in inside))
         harness.exchange.fabric.add_partition(partition)
         assert all(await asyncio.gather(*(harness.recover_ranges(side[0]) for side in sides)))
-        await check_highest_recovery_wins(harness, partition, sides)
+        await check_both_sides_keep_their_rows(harness, partition, sides)
 
 
 def count_smallest_group(nodes):
@@ -253,7 +251,7 @@ def test_each_key_has_one_owner_after_three_recoveries(
     harness, monkeypatch, inside_counts, outside_increment
 ):
     """One side recovers twice. The other's generation is below, between or above those two."""
-    increments = iter([1_500_000, outside_increment, 1_500_000])
+    increments = itertools.chain([1_500_000, outside_increment], itertools.repeat(1_500_000))
     monkeypatch.setattr(procedure, "_draw_generation_increment", lambda _: next(increments))
 
     @harness.run_test
@@ -282,7 +280,7 @@ def test_each_key_has_one_owner_after_three_recoveries(
         assert await harness.recover_ranges(inside[0])
 
         await asyncio.sleep(LEADER_LOSS_DELAY)
-        await check_highest_recovery_wins(harness, partition, sides)
+        await check_both_sides_keep_their_rows(harness, partition, sides)
 
 
 def test_a_recovery_continues_an_earlier_one_that_its_peer_missed(harness, monkeypatch):

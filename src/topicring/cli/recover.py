@@ -32,6 +32,13 @@ from topicring.server.control import send_command
     is_flag=True,
     help="Let a range of which no copy survives restart empty.",
 )
+@click.option(
+    "--keep",
+    "kept_names",
+    metavar="PEER",
+    multiple=True,
+    help="If rival recoveries have both taken writes, keep the copy on PEER. Repeatable.",
+)
 @click.option("--json", "as_json", is_flag=True, help="Print JSON. Needs --yes or --dry-run.")
 @click.option("--timeout", type=SECONDS, default=600.0, help="In seconds.")
 def recover_ranges(
@@ -39,6 +46,7 @@ def recover_ranges(
     is_dry_run: bool,
     is_confirmed: bool,
     is_empty_allowed: bool,
+    kept_names: tuple[str, ...],
     as_json: bool,
     timeout: float,
 ) -> None:
@@ -54,7 +62,8 @@ def recover_ranges(
     """
     if as_json and not (is_confirmed or is_dry_run):
         raise click.UsageError("--json needs --yes or --dry-run")
-    reply = send_command(data_directory, "preview-recovery", timeout)
+    keep = " ".join(kept_names)
+    reply = send_command(data_directory, "preview-recovery", timeout, keep=keep)
     report = msgspec.convert(reply, RecoveryReport)
     if not report.takeovers:
         raise InvalidRequestError("nothing to recover: every range has a leader")
@@ -69,7 +78,7 @@ def recover_ranges(
             "The recovery continues in the peer, and cannot be cancelled. "
             "`topicring status` shows the result, and the peer's log any error."
         ):
-            send_command(data_directory, "recover", timeout, plan_id=report.plan_id)
+            send_command(data_directory, "recover", timeout, plan_id=report.plan_id, keep=keep)
     if as_json:
         print_json({**reply, "is_executed": not is_dry_run})
     elif is_dry_run:
@@ -108,8 +117,9 @@ def _describe_takeover(takeover: TakeoverReport) -> Iterator[str]:
             yield f"  Its latest write was issued at {time:%Y-%m-%d %H:%M:%S} UTC."
     else:
         yield f"The group of {takeover.peer} ends any blocked handoff and owns {takeover.range}."
-    for interval in takeover.restored_ranges:
-        yield f"  {interval} reverts to the copy on {takeover.peer}."
+    sources = [(interval, takeover.peer) for interval in takeover.restored_ranges]
+    for interval, name in sources + [(each.range, each.peer) for each in takeover.imports]:
+        yield f"  {interval} reverts to the copy on {name}."
         yield "  MAY BE LOST: registrations and deletions that only unreachable peers have stored."
     for interval in takeover.empty_ranges:
-        yield f"  {interval} RESTARTS EMPTY: no copy survives, and all its descriptors are lost."
+        yield f"  {interval} RESTARTS EMPTY: no running peer has a copy. Its descriptors are lost."

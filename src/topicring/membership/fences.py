@@ -1,8 +1,11 @@
 """The recoveries that this peer knows of: a grow-only set, which gossip spreads and stores.
 
-Each recovery leaves one owner for every key, so the results of two concurrent ones cannot be
-combined. The highest fence and its ancestors are active. All others are void, and so is each
-group that has taken keys over under a void fence.
+Each recovery leaves one owner for every key, so the results of two rivals, which ran without
+knowledge of each other, cannot be combined. All owners of the keys that either has assigned are
+fenced, until a recovery that knows both has chosen between their copies.
+
+Release 0.4 let the higher of two rivals win. Among its fences, the highest and its ancestors are
+active. All others are void, and so is each group that has taken keys over under a void fence.
 """
 
 import asyncio
@@ -15,8 +18,9 @@ import msgspec
 from topicring.curve.interval import Interval
 from topicring.curve.interval_set import IntervalSet
 from topicring.gossip.gossip import Gossip
+from topicring.membership.fence import Fence, find_origin, find_sides
 from topicring.membership.messages import IS_CURRENT
-from topicring.model.errors import TopicringError
+from topicring.model.errors import TopicringError, UnavailableError
 from topicring.model.ring import GroupId, Member, PeerInfo, RangeRecord
 from topicring.replica.handoff.steps import Handoff
 from topicring.replica.replica import Replica
@@ -32,33 +36,6 @@ FETCH_CONTACT_COUNT = 3
 MISSING_PEER_CALL_INTERVAL = 10.0
 
 
-class Fence(msgspec.Struct, frozen=True, array_like=True):
-    """The permanent record of one recovery."""
-
-    generation: int  # Of the new owners of `intervals`. Identifies the recovery.
-    intervals: tuple[Interval, ...]  # The keys that no live group owned.
-    dead_ids: tuple[GroupId, ...]
-    live_ids: tuple[GroupId, ...]
-    peers: tuple[PeerInfo, ...]  # May hold fenced copies, which a repeated recovery must find.
-    # Of the highest fence that the surveyed peers knew, or 0. None up to release 0.2.
-    parent_generation: int | None = None
-
-    def covers(self, group_id: GroupId, generation: int, interval: Interval | None) -> bool:
-        """The overlap test covers groups that no surveyed peer had heard of."""
-        if generation >= self.generation or group_id in self.live_ids:
-            return False
-        return group_id in self.dead_ids or (
-            interval is not None and any(map(interval.overlaps, self.intervals))
-        )
-
-    def overrides(self, other: "Fence") -> bool:
-        """Whether `other` has the lower generation, and ran without this recovery's knowledge."""
-        if self.parent_generation is not None:
-            return self.parent_generation < other.generation < self.generation
-        has_conflict = not set(self.live_ids).isdisjoint(other.dead_ids)
-        return has_conflict and self.generation > other.generation
-
-
 EXCHANGE_FENCES: Method[list[Fence], list[Fence]] = Method(60, list[Fence], list[Fence])
 
 
@@ -66,12 +43,18 @@ class FenceSet:
     def __init__(self, endpoint: Endpoint, gossip: Gossip, on_change: Callable[[], None]) -> None:
         self.fences: list[Fence] = []  # By descending generation.
         self._active_fences: list[Fence] = []  # Those that no active fence overrides.
+        self._rival_fences: list[Fence] = []  # Those that no recovery has settled yet.
+        self._flushed_fences = self.fences
         self._endpoint = endpoint
         self._gossip = gossip
         self._on_change = on_change
         self._changed = Signal()
         endpoint.register(EXCHANGE_FENCES, self._handle_exchange)
         gossip.watch_set(SET_NAME, self._merge_items)
+
+    @property
+    def has_rivals(self) -> bool:
+        return bool(self._rival_fences)
 
     def covers(self, group_id: GroupId, generation: int, interval: Interval | None) -> bool:
         return any(self._match_fences(group_id, generation, interval))
@@ -96,13 +79,22 @@ class FenceSet:
         )
         return not any(map(recovered.find_gaps, fence.intervals))
 
+    def is_pending(self, fence: Fence) -> bool:
+        """Whether another recovery may need the copies that `fence` has fenced."""
+        return fence in self._rival_fences or not self.is_finished(fence)
+
+    def find_restored_intervals(self, group_id: GroupId) -> list[Interval]:
+        """Return the keys that recoveries have restored from a copy of the group."""
+        restorations = (each for fence in self.fences for each in fence.restorations)
+        return [each.interval for each in restorations if each.group_id == group_id]
+
     def is_replaced(self, replica: Replica) -> bool:
         """Whether all keys of a fenced `replica` have other owners, so no recovery needs it."""
         fences = self.find_covering(replica)
-        if any(replica.identity.group_id in fence.live_ids for fence in fences):
+        if self.is_void(replica) and any(replica.identity.group_id in f.live_ids for f in fences):
             # That recovery left the keys with this group, so only a later one reassigns them.
             return self.fences[0] not in fences and self.is_finished(self.fences[0])
-        return all(map(self.is_finished, fences))
+        return not any(map(self.is_pending, fences))
 
     def is_void(self, replica: Replica) -> bool:
         """Whether the group of `replica` has taken keys over under a void fence."""
@@ -123,7 +115,23 @@ class FenceSet:
         return True
 
     async def wait_for_conflict(self) -> None:
-        await self._changed.wait_until(lambda: len(self._active_fences) < len(self.fences))
+        await self._changed.wait_until(
+            lambda: (
+                self.has_rivals
+                or len(self._active_fences) < len(self.fences)
+                or any(fence.is_settlement for fence in self.fences)
+            )
+        )
+
+    async def wait_for_change(self, timeout: float) -> None:
+        fences = self.fences
+        await self._changed.wait_for(lambda: self.fences is not fences, timeout)
+
+    async def flush_fences(self) -> None:
+        """Return once all fences are on disk. Raises `UnavailableError`."""
+        if (fences := self.fences) is not self._flushed_fences:
+            await self._gossip.flush_state()
+            self._flushed_fences = fences
 
     async def covers_handoff(self, handoff: Handoff) -> bool:
         """Whether either group is fenced. A handoff would pass a void generation to the other."""
@@ -136,9 +144,16 @@ class FenceSet:
         )
 
     def add_fences(self, fences: Iterable[Fence]) -> None:
-        if not (added := [fence for fence in fences if fence not in self.fences]):
+        merged = {fence.generation: fence for fence in self.fences}
+        for fence in fences:
+            # A peer of release 0.4 passes a fence on without its last fields.
+            if fence.known_generations is not None or fence.generation not in merged:
+                merged[fence.generation] = fence
+        if list(merged.values()) == self.fences:
             return
-        self.fences = sorted(self.fences + added, key=lambda fence: -fence.generation)
+        self.fences = sorted(merged.values(), key=lambda fence: -fence.generation)
+        sides = find_sides(self.fences)
+        self._rival_fences = [f for f in self.fences if any(f in side for side in sides)]
         self._active_fences = []
         for fence in self.fences:
             if not any(active.overrides(fence) for active in self._active_fences):
@@ -206,8 +221,7 @@ class FenceSet:
         return False
 
     def _find_void_origin(self, generation: int) -> Fence | None:
-        # Handoffs add far less than a recovery, so `generation` identifies the last one before it.
-        origin = next((fence for fence in self.fences if fence.generation <= generation), None)
+        origin = find_origin(self.fences, generation)
         return None if origin in self._active_fences else origin
 
     def _get_member_names(self) -> set[str]:
@@ -217,6 +231,7 @@ class FenceSet:
     def _match_fences(
         self, group_id: GroupId, generation: int, interval: Interval | None
     ) -> Iterator[Fence]:
+        yield from (fence for fence in self._rival_fences if fence.overlaps(interval))
         if origin := self._find_void_origin(generation):
             yield from (fence for fence in self._active_fences if fence.overrides(origin))
             return
@@ -226,14 +241,19 @@ class FenceSet:
             if fence.covers(group_id, generation, interval):
                 yield fence
 
-    def _handle_exchange(self, fences: list[Fence], _: Sender) -> list[Fence]:
+    async def _handle_exchange(self, fences: list[Fence], _: Sender) -> list[Fence]:
         self.add_fences(fences)
+        if len(fences) == len(self.fences):  # Otherwise the caller must not wait for this disk.
+            with contextlib.suppress(UnavailableError):
+                await self.flush_fences()
         return self.fences
 
     def _merge_items(self, items: list[bytes]) -> list[bytes]:
+        fences = []
         for item in items:
             with contextlib.suppress(msgspec.DecodeError):
-                self.add_fences(msgspec.msgpack.decode(item, type=list[Fence]))
+                fences += msgspec.msgpack.decode(item, type=list[Fence])
+        self.add_fences(fences)
         return self._encode_items()
 
     def _encode_items(self) -> list[bytes]:

@@ -5,7 +5,7 @@ import dataclasses
 import logging
 import math
 
-from topicring.curve.interval import KEY_SPACE
+from topicring.curve.interval import KEY_SPACE, Interval
 from topicring.gossip.gossip import Gossip
 from topicring.membership.elector import CopylessElector
 from topicring.membership.fences import FenceSet
@@ -73,6 +73,7 @@ class MembershipLifecycle:
         self._offer_expiry = 0.0
         self._founding: tuple[FoundRequest, MemberId] | None = None
         self._recovered_state: RangeState | None = None
+        self._recovered_intervals: list[Interval] = []  # Of the fenced copy that it last gave up.
         self._is_leaving = False
         self._has_left = False
         self._released_group_ids: set[GroupId] = set()  # They have removed this process.
@@ -96,6 +97,12 @@ class MembershipLifecycle:
     @property
     def replica(self) -> Replica | None:
         return self._service.replica
+
+    @property
+    def is_copy_inaccessible(self) -> bool:
+        """Whether the disk may have a replica that is not open: it failed, or is being changed."""
+        is_open = bool(self.replica or self.fenced_replica)
+        return bool(self.disk_error) or (self._stored_group_id is not None and not is_open)
 
     async def load_stored_replica(self) -> StoredReplica | None:
         await self.tombstones.load()
@@ -335,15 +342,28 @@ class MembershipLifecycle:
         self._stored_group_id = None
 
     async def _hold_fenced_replica(self, replica: Replica) -> None:
-        if await self.fences.confirm_replacement(replica) and not self._recovered_state:
-            logger.warning("quarantining the replica of fenced group %x", replica.identity.group_id)
+        group_id, is_empty = replica.identity.group_id, not replica.log.last_index
+        if not self.fences.find_covering(replica):  # A later recovery has found its group live.
             self.fenced_replica = None
-            await self._give_up_copy(replica.identity.group_id, is_redundant=False)
-            owners = self._gossip.range_map.get_records(replica.state.interval or KEY_SPACE)
-            smallest = min(owners, key=lambda record: len(record.members), default=None)
-            self._joiner.next_group_id = smallest.group_id if smallest else None
+            await self._open_replica(await self.load_stored_replica())
+        elif await self.fences.confirm_replacement(replica) and not self._recovered_state:
+            self.fenced_replica = None
+            if not is_empty:
+                logger.warning("quarantining the replica of fenced group %x", group_id)
+                intervals = self.fences.find_restored_intervals(group_id)
+                self._recovered_intervals = intervals or [replica.state.interval or KEY_SPACE]
+            # If the new owner is lost, the next recovery uses the quarantined copy.
+            await self._give_up_copy(group_id, is_redundant=is_empty)
+            self._joiner.next_group_id = self._find_recovered_group_id(math.inf)
         else:
             await self._changed.wait_for(lambda: self._recovered_state, RECOVERY_CHECK_PERIOD)
+
+    def _find_recovered_group_id(self, member_limit: float) -> GroupId | None:
+        """Return the smallest owner of the recovered keys, if it is below `member_limit`."""
+        range_map = self._gossip.range_map
+        owners = (r for each in self._recovered_intervals for r in range_map.get_records(each))
+        smallest = min(owners, key=lambda record: len(record.members), default=None)
+        return smallest.group_id if smallest and len(smallest.members) < member_limit else None
 
     async def _find_group(self) -> None:
         runtime = self._context.runtime
@@ -366,6 +386,14 @@ class MembershipLifecycle:
             self._joiner.next_group_id = self._find_slot_group_id()
             if self._joiner.next_group_id is None and self._released_group_ids:
                 return  # It waits only for the end of an election.
+        elif any(
+            g.overlaps(each)
+            for g in self._gossip.range_map.gaps
+            for each in self._recovered_intervals
+        ):
+            return  # Another recovery may be about to found a group on the quarantined copy.
+        elif self._joiner.next_group_id is None:
+            self._joiner.next_group_id = self._find_recovered_group_id(COPY_COUNT)
         attempt = self._tasks.spawn(self._joiner.request_admission(self.dissolved_groups))
         attempt.add_done_callback(lambda _: self._changed.notify())
         await self._changed.wait_until(lambda: attempt.done() or self._elector.invitation)

@@ -3,6 +3,11 @@
 import msgspec
 
 
+class ImportReport(msgspec.Struct):
+    range: str
+    peer: str  # The range reverts to the copy on this peer.
+
+
 class TakeoverReport(msgspec.Struct):
     peer: str
     is_new_group: bool  # False if `peer` leads a live group.
@@ -11,6 +16,7 @@ class TakeoverReport(msgspec.Struct):
     empty_ranges: list[str]  # No copy of these survives.
     descriptor_count: int  # In the whole copy on `peer`.
     last_write_time: float | None  # The latest Unix issue time of a write in that copy.
+    imports: list[ImportReport] = []
 
 
 class RecoveryReport(msgspec.Struct):

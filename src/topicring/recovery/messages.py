@@ -3,7 +3,7 @@
 import msgspec
 
 from topicring.curve.interval import Interval
-from topicring.membership.fences import Fence
+from topicring.membership.fence import Fence
 from topicring.model.ring import GroupId, PeerInfo
 from topicring.raft.core.state import Configuration, Lineage, Tombstone
 from topicring.raft.storage.disk import Identity
@@ -19,6 +19,7 @@ class StateSummary(msgspec.Struct, array_like=True):
     incoming: Incoming | None
     row_count: int
     last_write_time: float | None  # The highest issue time of a recorded request.
+    is_written: bool = True  # As in `CopyVersion`.
 
 
 class MemberReport(msgspec.Struct, array_like=True):
@@ -46,8 +47,9 @@ class SurveyReply(msgspec.Struct, array_like=True):
     fences: list[Fence]
     highest_generation: int
     wall_time: float
-    # Limit its votes in groups of which it has no copy. None if it casts none: its disk has failed.
+    # Limit its votes in groups of which it has no copy. None if it cannot read its disk.
     tombstones: dict[GroupId, Tombstone] | None
+    quarantined: MemberReport | None = None  # A copy that it has given up.
 
 
 class TakeoverRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
@@ -56,7 +58,34 @@ class TakeoverRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=Tru
     identity: Identity | None  # The receiver's membership at the survey.
 
 
+class Import(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
+    """Keys whose best copy is on another peer than their new owner."""
+
+    peer: PeerInfo
+    identity: Identity
+    interval: Interval
+
+
+class ImportRequest(TakeoverRequest):
+    """A takeover that needs more than the receiver's replica."""
+
+    copy_identity: Identity | None  # Of the receiver's own copy, which may be quarantined.
+    own_interval: Interval  # What it takes from that copy.
+    imports: list[Import]  # Each extends the interval further.
+
+
+class SegmentRequest(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    identity: Identity
+    interval: Interval
+    index: int
+
+
 SURVEY_PEER: Method[SurveyRequest, SurveyReply] = Method(61, SurveyRequest, SurveyReply)
 # Returns the state that results from applying the member's whole log.
 INSPECT_COPY: Method[Identity, StateSummary] = Method(62, Identity, StateSummary)
 TAKE_OVER: Method[TakeoverRequest, bool] = Method(63, TakeoverRequest, bool)
+# These two need protocol version 5. The second returns a snapshot's segments, and then None.
+TAKE_OVER_IMPORTS: Method[ImportRequest, bool] = Method(80, ImportRequest, bool)
+FETCH_SEGMENT: Method[SegmentRequest, bytes | None] = Method(
+    81, SegmentRequest, bytes | None, is_bulk=True
+)

@@ -1,17 +1,19 @@
 """Decides which copy takes over each key that no live group owns. Pure."""
 
-from collections.abc import Iterator, Sequence
-from typing import NamedTuple
+from collections.abc import Collection, Sequence
 
 import msgspec
 
 from topicring.curve.interval import KEY_SPACE, Interval
 from topicring.curve.interval_set import IntervalSet
 from topicring.gossip.range_map import Route
+from topicring.model.errors import UnavailableError
 from topicring.model.ring import GroupId, PeerInfo
 from topicring.raft.storage.disk import Identity
-from topicring.recovery.survey import Survey, SurveyedGroup
-from topicring.replica.handoff.steps import SourcePhase, TargetPhase
+from topicring.recovery.messages import Import
+from topicring.recovery.ranking import Choice, choose_copies, list_copies
+from topicring.recovery.survey import Survey, SurveyedCopy, SurveyedGroup
+from topicring.replica.handoff.steps import SourcePhase
 
 
 class Assignment(msgspec.Struct):
@@ -19,10 +21,20 @@ class Assignment(msgspec.Struct):
 
     peer: PeerInfo
     identity: Identity | None
+    copy_identity: Identity | None  # Differs from `identity` if the copy is quarantined.
     previous_generation: int
     interval: Interval  # All that it owns afterwards.
+    own_interval: Interval  # The part of it that comes from its own copy.
     restored: list[Interval] = []  # The unowned keys that it has a copy of.
     emptied: list[Interval] = []  # The unowned keys that it takes without a copy.
+    imports: list[Import] = []
+
+    @property
+    def needs_imports(self) -> bool:
+        return bool(self.imports) or self.copy_identity != self.identity
+
+    def list_new_intervals(self) -> list[Interval]:
+        return [*self.restored, *(source.interval for source in self.imports), *self.emptied]
 
     def extend_interval(self, part: Interval) -> bool:
         """Add `part` if it is adjacent."""
@@ -34,43 +46,50 @@ class Assignment(msgspec.Struct):
 class Plan(msgspec.Struct):
     assignments: list[Assignment]
     dead_ids: list[GroupId]
+    choices: list[Choice]
+
+    @property
+    def undecided_choices(self) -> list[Choice]:
+        return [choice for choice in self.choices if choice.rivals and choice.copy is None]
 
 
-class _Copy(NamedTuple):
-    recency: tuple[int, int]  # (generation, log index) of the owner that it was taken from.
-    interval: Interval
-    group: SurveyedGroup
-
-
-def plan_recovery(survey: Survey, routes: Sequence[Route], local: PeerInfo) -> Plan:
-    """A live group keeps every key that it owns. Each other key goes to its most recent copy."""
+def plan_recovery(
+    survey: Survey, routes: Sequence[Route], local: PeerInfo, kept_names: Collection[str] = ()
+) -> Plan:
+    """A live group keeps every key that it owns. Each other key goes to its best copy."""
     live = {group.id: group for group in survey.groups if group.is_live}
+    leaders = {id_: SurveyedCopy(g.best, g.state, is_complete=True) for id_, g in live.items()}
     owners = {
-        group.id: _create_assignment(group, group.state.interval)
-        for group in live.values()
-        if group.state.interval
+        leader.name: _create_assignment(survey, leader, leader.state.interval)
+        for leader in leaders.values()
+        if leader.state.interval
     }
-    dead_ids = _find_dead_ids(survey.groups, routes, _find_gaps(owners))
-    blocked_ids = {id_ for id_, group in live.items() if _get_awaited_partner(group) in dead_ids}
-    holders = [group for group in survey.groups if group.id in dead_ids | blocked_ids]
-    copies = [copy for group in holders for copy in _list_copies(group)]
-    for copy in sorted(copies, key=lambda copy: copy.recency, reverse=True):
-        _assign_copy(owners, copy)
+    gaps = IntervalSet(owner.interval for owner in owners.values()).find_gaps(KEY_SPACE)
+    dead_ids = _find_dead_ids(survey.groups, routes, gaps)
+    blocked = [leaders[id_] for id_ in live if _get_awaited_partner(live[id_]) in dead_ids]
+    copies = [*list_copies(blocked), *list_copies(survey.copies)]
+    choices = _merge_choices(list(choose_copies(gaps, copies, survey, kept_names)))
 
+    remaining = [each for each in choices if not _assign_to_holder(survey, live, owners, each)]
+    if remaining and not owners:
+        if any(choice.copy for choice in remaining):
+            raise UnavailableError("the peers with copies are joining a group: retry in a minute")
+        leader = next(iter(leaders.values()), None)
+        assignment = _create_assignment(survey, leader or local, KEY_SPACE)
+        assignment.emptied.append(KEY_SPACE)
+        return Plan([assignment], sorted(dead_ids), choices)
     # A new group comes first, since a live one may be busy with another handoff.
-    candidates = [owners[id_] for id_ in sorted(owners, key=lambda id_: id_ in live)]
-    if not candidates:
-        member = survey.replies[local.name].member
-        identity = member.identity if member else None
-        return Plan([Assignment(local, identity, 0, KEY_SPACE, [], [KEY_SPACE])], sorted(dead_ids))
-    for gap in _find_gaps(owners):
-        next(owner for owner in candidates if owner.extend_interval(gap)).emptied.append(gap)
+    leader_names = {leader.name for leader in leaders.values()}
+    _assign_to_neighbours(
+        sorted(owners.values(), key=lambda owner: owner.peer.name in leader_names), remaining
+    )
+    blocked_names = {leader.name for leader in blocked}
     assignments = [
         owner
-        for id_, owner in owners.items()
-        if owner.restored or owner.emptied or id_ in blocked_ids
+        for name, owner in owners.items()
+        if owner.list_new_intervals() or name in blocked_names
     ]
-    return Plan(sorted(assignments, key=lambda owner: owner.interval), sorted(dead_ids))
+    return Plan(sorted(assignments, key=lambda owner: owner.interval), sorted(dead_ids), choices)
 
 
 def _find_dead_ids(
@@ -98,33 +117,67 @@ def _get_awaited_partner(group: SurveyedGroup) -> GroupId | None:
     return incoming.handoff.source.group_id if incoming else None
 
 
-def _list_copies(group: SurveyedGroup) -> Iterator[_Copy]:
-    """Yield the owned interval, and a handoff's interval of which `group` has a frozen copy."""
-    state, outgoing, incoming = group.state, group.state.outgoing, group.state.incoming
-    if state.interval:
-        # Before its Freeze, a source ranks below the copy that its target has sealed.
-        is_copying = outgoing is not None and outgoing.phase is SourcePhase.COPYING
-        index = outgoing.begin_index - 1 if outgoing and is_copying else group.best.last_position[1]
-        yield _Copy((state.generation, index), state.interval, group)
-    if incoming and incoming.phase is TargetPhase.SEALED:
-        handoff = incoming.handoff
-        yield _Copy((handoff.source.generation, incoming.begin_index), handoff.interval, group)
-    if outgoing and outgoing.phase is SourcePhase.RELEASED:
-        yield _Copy((outgoing.handoff.generation, 0), outgoing.handoff.interval, group)
+def _merge_choices(choices: list[Choice]) -> list[Choice]:
+    merged = choices[:1]
+    for choice in choices[1:]:
+        last = merged[-1]
+        is_adjacent = last.interval.end == choice.interval.start
+        if is_adjacent and last.copy is choice.copy and last.rivals == choice.rivals:
+            merged[-1] = last._replace(
+                interval=last.interval.join(choice.interval),
+                is_contested=last.is_contested or choice.is_contested,
+                is_verified=last.is_verified and choice.is_verified,
+            )
+        else:
+            merged.append(choice)
+    return merged
 
 
-def _assign_copy(owners: dict[GroupId, Assignment], copy: _Copy) -> None:
-    for part in filter(None, map(copy.interval.intersect, _find_gaps(owners))):
-        if copy.group.id not in owners:
-            owners[copy.group.id] = _create_assignment(copy.group, part)
-        elif not owners[copy.group.id].extend_interval(part):
-            continue
-        owners[copy.group.id].restored.append(part)
+def _assign_to_holder(
+    survey: Survey, live_ids: Collection[GroupId], owners: dict[str, Assignment], choice: Choice
+) -> bool:
+    """Return False if the holder cannot own the keys: a group has one contiguous interval."""
+    if choice.copy is None:
+        return False
+    holder = choice.copy.holder
+    if (owner := owners.get(holder.name)) is None:
+        owner = _create_assignment(survey, holder, choice.interval)
+        if holder.is_quarantined and owner.identity and owner.identity.group_id in live_ids:
+            return False
+        owners[holder.name] = owner
+    elif owner.copy_identity != holder.member.identity or not owner.extend_interval(
+        choice.interval
+    ):
+        return False
+    owner.own_interval = owner.interval
+    owner.restored.append(choice.interval)
+    return True
 
 
-def _create_assignment(group: SurveyedGroup, interval: Interval) -> Assignment:
-    return Assignment(group.best.peer, group.best.identity, group.state.generation, interval)
+def _assign_to_neighbours(owners: list[Assignment], choices: list[Choice]) -> None:
+    """`choices` fill all gaps between `owners`, so one of them is always adjacent to an owner."""
+    while choices:
+        owner, choice = next(
+            (owner, choice)
+            for owner in owners
+            for choice in choices
+            if owner.extend_interval(choice.interval)
+        )
+        choices = [each for each in choices if each is not choice]
+        if choice.copy is None:
+            owner.emptied.append(choice.interval)
+        else:
+            member = choice.copy.holder.member
+            owner.imports.append(Import(member.peer, member.identity, choice.interval))
 
 
-def _find_gaps(owners: dict[GroupId, Assignment]) -> list[Interval]:
-    return IntervalSet(owner.interval for owner in owners.values()).find_gaps(KEY_SPACE)
+def _create_assignment(
+    survey: Survey, holder: SurveyedCopy | PeerInfo, interval: Interval
+) -> Assignment:
+    reply = survey.replies[holder.name]
+    identity = reply.member.identity if reply.member else None
+    assignment = Assignment(reply.peer, identity, identity, 0, interval, interval)
+    if isinstance(holder, SurveyedCopy):
+        assignment.copy_identity = holder.member.identity
+        assignment.previous_generation = holder.state.generation
+    return assignment

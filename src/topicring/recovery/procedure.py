@@ -5,36 +5,51 @@ import hashlib
 import logging
 import random
 import statistics
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
+from datetime import UTC, datetime
 
 import msgspec
 
 from topicring.curve.interval import KEY_SPACE
 from topicring.gossip.gossip import Gossip
-from topicring.membership.fences import Fence, FenceSet
+from topicring.membership.fence import CopyVersion, Fence, Restoration
+from topicring.membership.fences import FenceSet
 from topicring.model.errors import (
     ForbiddenError,
     OutcomeUnknownError,
     TopicringError,
     UnavailableError,
 )
-from topicring.model.recovery import RecoveryReport, TakeoverReport
+from topicring.model.recovery import ImportReport, RecoveryReport, TakeoverReport
 from topicring.model.request_id import ISSUE_TIME_BYTES
 from topicring.model.ring import PeerInfo
+from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.raft.core.rules import add_drift
-from topicring.recovery.messages import TAKE_OVER, SurveyRequest, TakeoverRequest
+from topicring.recovery.copies import COPY_TIMEOUT
+from topicring.recovery.messages import (
+    SURVEY_PEER,
+    TAKE_OVER,
+    TAKE_OVER_IMPORTS,
+    ImportRequest,
+    SurveyRequest,
+    TakeoverRequest,
+)
 from topicring.recovery.planner import Assignment, Plan, plan_recovery
-from topicring.recovery.survey import COPY_TIMEOUT, SURVEY_TIMEOUT, Survey, survey_peers
+from topicring.recovery.ranking import Choice
+from topicring.recovery.survey import SURVEY_TIMEOUT, Survey, SurveyedCopy, survey_peers
 from topicring.replica.commands import Takeover
 from topicring.replica.context import ReplicaContext
+from topicring.runtime.tasks import gather_results
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.hello import describe_revocation
+from topicring.transport.method import CallError
 
 logger = logging.getLogger(__name__)
 
 # More handoffs than a dead group can have completed without any surveyed peer hearing of one.
 GENERATION_INCREMENT = 1_000_000
 REFRESH_TIMEOUT = 2.0
+IMPORT_TIMEOUT = 1800.0
 
 
 class RecoveryProcedure:
@@ -43,28 +58,44 @@ class RecoveryProcedure:
         self._gossip = gossip
         self._fences = fences
 
-    async def preview_recovery(self) -> RecoveryReport:
+    async def preview_recovery(self, kept_names: Sequence[str] = ()) -> RecoveryReport:
         """Describe what `recover_ranges` would do, and change nothing."""
-        return _build_report(*await self._create_plan(None))
+        return _build_report(*await self._create_plan(None, kept_names))
 
     async def recover_if(self, is_allowed: Callable[[Survey, Plan], bool]) -> None:
         """Execute the current plan without an operator's confirmation."""
-        survey, plan = await self._create_plan(None)
-        if plan.assignments and is_allowed(survey, plan):
-            await self.recover_ranges(_compute_plan_id(plan))
+        await self._execute_plan(is_allowed, ())
 
-    async def recover_ranges(self, plan_id: str) -> None:
+    async def recover_ranges(self, plan_id: str, kept_names: Sequence[str] = ()) -> None:
         """Execute the previewed plan `plan_id`, unless the exchange has changed since."""
-        survey, _ = await self._verify_plan(plan_id, None)
+
+        def is_previewed(_: Survey, plan: Plan) -> bool:
+            return _compute_plan_id(plan) == plan_id
+
+        if not await self._execute_plan(is_previewed, kept_names):
+            raise UnavailableError(
+                "the exchange has changed since the survey, so no range was recovered; "
+                "run `topicring recover` again"
+            )
+
+    async def _execute_plan(
+        self, is_allowed: Callable[[Survey, Plan], bool], kept_names: Sequence[str]
+    ) -> bool:
+        survey, plan = await self._create_plan(None, kept_names)
+        if not is_allowed(survey, plan):
+            return False
         generation = max(
             *(reply.highest_generation for reply in survey.replies.values()),
             *(group.state.generation for group in survey.groups),
+            *(copy.state.generation for copy in survey.copies),
             0,
         ) + _draw_generation_increment(self._context.runtime.rng)
         # As in phase 1 of Paxos: this survey either sees a concurrent takeover or prevents it.
-        survey, plan = await self._verify_plan(plan_id, generation)
+        survey, plan = await self._create_plan(generation, kept_names)
+        if not is_allowed(survey, plan):
+            return False
         if not plan.assignments:
-            return
+            return True
         fence = _build_fence(survey, plan, generation)
         logger.warning("recovering %s at generation %d", list(fence.intervals), generation)
         self._fences.add_fences([fence])
@@ -76,12 +107,33 @@ class RecoveryProcedure:
         )
         # An unreachable member may still hold a lease, which no leader can renew.
         await asyncio.sleep(add_drift(self._context.timing.max_lease_duration))
+        if self._fences.has_rivals:
+            # Both runs have published. The one that holds the promises starts again.
+            is_highest = self._fences.fences[0] == fence
+            return is_highest and await self._execute_plan(is_allowed, kept_names)
+        if not all(await gather_results(*map(self._verify_copy, survey.copies))):
+            return False
         # The median, because a floor from one fast clock would refuse all writes.
         wall_time = statistics.median_low(reply.wall_time for reply in survey.replies.values())
-        for assignment in plan.assignments:
-            await self._send_takeover(assignment, fence, wall_time)
+        await self._send_takeovers(plan.assignments, fence, wall_time)
+        return True
 
-    async def _create_plan(self, generation: int | None) -> tuple[Survey, Plan]:
+    async def _verify_copy(self, copy: SurveyedCopy) -> bool:
+        """A group may have regained its majority, and taken writes, until the fence arrived."""
+        request = SurveyRequest(self._fences.fences, None)
+        try:
+            reply = await self._context.endpoint.call(
+                copy.member.peer, SURVEY_PEER, request, SURVEY_TIMEOUT
+            )
+        except CallError:
+            return True  # If the plan needs this copy, its takeover fails.
+        if reply.member is None or reply.member.identity.group_id != copy.group_id:
+            return True
+        return copy.is_quarantined or reply.member.last_position == copy.member.last_position
+
+    async def _create_plan(
+        self, generation: int | None, kept_names: Sequence[str]
+    ) -> tuple[Survey, Plan]:
         endpoint, range_map, fences = self._context.endpoint, self._gossip.range_map, self._fences
         if endpoint.ring_id is None:
             raise UnavailableError(f"peer {endpoint.local.name} belongs to no ring")
@@ -89,7 +141,7 @@ class RecoveryProcedure:
         peers = [
             endpoint.local,
             *(member.peer for record in range_map.get_records() for member in record.members),
-            *(peer for f in fences.fences if not fences.is_finished(f) for peer in f.peers),
+            *(peer for f in fences.fences if fences.is_pending(f) for peer in f.peers),
             *self._gossip.contacts,
         ]
         try:
@@ -101,27 +153,47 @@ class RecoveryProcedure:
         if endpoint.local.name not in survey.replies:
             raise UnavailableError(f"peer {endpoint.local.name} did not answer its own survey")
         reported = [fence for reply in survey.replies.values() for fence in reply.fences]
-        if any(fence not in survey.fences for fence in reported):
+        fences.add_fences(dict.fromkeys(reported))
+        if fences.fences != survey.fences:
             # Some peers have answered without knowing whether their group is fenced.
-            fences.add_fences(dict.fromkeys(reported))
-            return await self._create_plan(generation)
-        plan = plan_recovery(survey, range_map.routes, endpoint.local)
+            return await self._create_plan(generation, kept_names)
+        plan = plan_recovery(survey, range_map.routes, endpoint.local, kept_names)
         if plan.assignments:
             _check_refusals(survey.find_unaccounted_peers(range_map.get_records()), endpoint)
+            _check_disks(survey.find_uninspected_peers(range_map.get_records()))
+            _check_rivals(plan.undecided_choices)
+            _check_versions(plan.assignments)
         return survey, plan
 
-    async def _verify_plan(self, plan_id: str, generation: int | None) -> tuple[Survey, Plan]:
-        survey, plan = await self._create_plan(generation)
-        if _compute_plan_id(plan) != plan_id:
-            raise UnavailableError(
-                "the exchange has changed since the survey, so nothing was done; "
-                "run `topicring recover` again"
+    async def _send_takeovers(
+        self, assignments: list[Assignment], fence: Fence, wall_time: float
+    ) -> None:
+        """A takeover trims its peer's copy, so it follows all imports from that peer."""
+        unsent, failed, problems = list(assignments), list[Assignment](), []
+
+        def is_source(assignment: Assignment) -> bool:
+            others = (each for each in unsent + failed if each is not assignment)
+            return any(source.peer == assignment.peer for each in others for source in each.imports)
+
+        while assignment := next((each for each in unsent if not is_source(each)), None):
+            unsent.remove(assignment)
+            try:
+                await self._send_takeover(assignment, fence, wall_time)
+            except TopicringError as error:
+                failed.append(assignment)
+                problems.append(
+                    f"peer {assignment.peer.name} did not confirm its takeover of "
+                    f"{assignment.interval}: {error}"
+                )
+        problems += (f"another takeover still needs the copy on {a.peer.name}" for a in unsent)
+        if problems:
+            raise OutcomeUnknownError(
+                f"{'; '.join(problems)}; run `topicring recover` again to finish"
             )
-        return survey, plan
 
     async def _send_takeover(self, assignment: Assignment, fence: Fence, wall_time: float) -> None:
         floor = b""
-        if assignment.restored or assignment.emptied:
+        if assignment.list_new_intervals():
             # The deduplication records of lost writes are lost with them.
             floor = max(int(wall_time * 1000), 0).to_bytes(ISSUE_TIME_BYTES)
         takeover = Takeover(
@@ -131,14 +203,58 @@ class RecoveryProcedure:
             fence.dead_ids,
             floor,
         )
-        request = TakeoverRequest(fence, takeover, assignment.identity)
-        try:
-            await self._context.endpoint.call(assignment.peer, TAKE_OVER, request, COPY_TIMEOUT)
-        except TopicringError as error:
-            raise OutcomeUnknownError(
-                f"peer {assignment.peer.name} did not confirm its takeover of "
-                f"{assignment.interval}: {error}; run `topicring recover` again to finish"
-            ) from error
+        endpoint, peer, identity = self._context.endpoint, assignment.peer, assignment.identity
+        if assignment.needs_imports:
+            sources = assignment.copy_identity, assignment.own_interval, assignment.imports
+            request = ImportRequest(fence, takeover, identity, *sources)
+            await endpoint.call(peer, TAKE_OVER_IMPORTS, request, IMPORT_TIMEOUT)
+        else:
+            await endpoint.call(
+                peer, TAKE_OVER, TakeoverRequest(fence, takeover, identity), COPY_TIMEOUT
+            )
+
+
+def _check_disks(uninspected_peers: list[PeerInfo]) -> None:
+    if names := ", ".join(sorted(peer.name for peer in uninspected_peers)):
+        raise UnavailableError(
+            f"nothing was done: these peers run, but cannot read their copies now: {names}. If "
+            "`topicring status` shows a failed disk there, free or repair it; a peer retries its "
+            "disk every 20 s. Only if their data is to be given up, stop or revoke them"
+        )
+
+
+def _check_rivals(undecided_choices: list[Choice]) -> None:
+    def describe_copy(holder: SurveyedCopy) -> str:
+        description = f"{holder.name} ({holder.state.row_count:,} descriptors in its copy"
+        if (write_time := holder.state.last_write_time) is not None:
+            time = datetime.fromtimestamp(write_time, UTC)
+            description += f", latest write {time:%Y-%m-%d %H:%M:%S} UTC"
+        return description + ")"
+
+    lines = [
+        f"\n  {choice.interval}: {' or '.join(describe_copy(c.holder) for c in choice.rivals)}"
+        for choice in undecided_choices
+    ]
+    if lines:
+        raise UnavailableError(
+            "nothing was done: rival recoveries have left several copies of these ranges, and each "
+            "may have writes that the others lack. Choose one for each range with `topicring "
+            f"recover --keep PEER`; the writes that only the others have are lost.{''.join(lines)}"
+        )
+
+
+def _check_versions(assignments: list[Assignment]) -> None:
+    names = {
+        peer.name
+        for each in assignments
+        for peer in (each.peer, *(source.peer for source in each.imports))
+        if each.needs_imports and peer.version < PROTOCOL_VERSION_5
+    }
+    if names:
+        raise UnavailableError(
+            "nothing was done: a copy has to move between peers; upgrade topicring on "
+            + ", ".join(sorted(names))
+        )
 
 
 def _check_refusals(unreachable_peers: list[PeerInfo], endpoint: Endpoint) -> None:
@@ -158,16 +274,16 @@ def _draw_generation_increment(rng: random.Random) -> int:
 
 
 def _compute_plan_id(plan: Plan) -> str:
-    return hashlib.blake2b(msgspec.msgpack.encode(plan), digest_size=8).hexdigest()
+    return hashlib.blake2b(msgspec.msgpack.encode(plan.assignments), digest_size=8).hexdigest()
 
 
 def _build_fence(survey: Survey, plan: Plan, generation: int) -> Fence:
-    intervals = [part for each in plan.assignments for part in each.restored + each.emptied]
+    intervals = [part for each in plan.assignments for part in each.list_new_intervals()]
     live_ids = [group.id for group in survey.groups if group.is_live]
     survivors = [
         reply.peer
         for reply in survey.replies.values()
-        if reply.member and reply.member.identity.group_id in plan.dead_ids
+        if reply.quarantined or (reply.member and reply.member.identity.group_id in plan.dead_ids)
     ]
     peers = (*survivors, *survey.unreachable_peers)
     parent_generation = max((fence.generation for fence in survey.fences), default=0)
@@ -180,23 +296,39 @@ def _build_fence(survey: Survey, plan: Plan, generation: int) -> Fence:
         tuple(live_ids),
         peers,
         parent_generation,
+        tuple(fence.generation for fence in survey.fences),
+        tuple(map(_build_restoration, plan.choices)),
+        tuple(assignment.peer.name for assignment in plan.assignments),
+        any(choice.is_contested for choice in plan.choices),
     )
 
 
+def _build_restoration(choice: Choice) -> Restoration:
+    if (copy := choice.copy) is None or choice.rivals:
+        return Restoration(choice.interval, copy.version if copy else CopyVersion(0, 0))
+    member = copy.holder.member
+    log = copy.holder.group_id, member.last_position, member.lineage.recovery_id
+    return Restoration(choice.interval, copy.version, *log)
+
+
 def _build_report(survey: Survey, plan: Plan) -> RecoveryReport:
-    groups = {group.best.identity: group for group in survey.groups}
+    live = {group.best.identity: group.state for group in survey.groups if group.is_live}
+    states = live | {copy.member.identity: copy.state for copy in survey.copies}
     takeovers = []
     for assignment in plan.assignments:
-        group = groups.get(assignment.identity) if assignment.identity else None
+        state = states.get(assignment.copy_identity) if assignment.copy_identity else None
         takeovers.append(
             TakeoverReport(
                 peer=assignment.peer.name,
-                is_new_group=group is None or not group.is_live,
+                is_new_group=assignment.identity not in live,
                 range=str(assignment.interval),
                 restored_ranges=list(map(str, assignment.restored)),
                 empty_ranges=list(map(str, assignment.emptied)),
-                descriptor_count=group.state.row_count if group else 0,
-                last_write_time=group.state.last_write_time if group else None,
+                descriptor_count=state.row_count if state else 0,
+                last_write_time=state.last_write_time if state else None,
+                imports=[
+                    ImportReport(str(each.interval), each.peer.name) for each in assignment.imports
+                ],
             )
         )
     unreachable_names = sorted({peer.name for peer in survey.unreachable_peers})

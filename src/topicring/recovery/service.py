@@ -10,14 +10,16 @@ from topicring.model.request_id import get_issue_time
 from topicring.model.ring import PeerInfo
 from topicring.raft.storage.disk import Identity
 from topicring.recovery import messages
-from topicring.recovery.messages import MemberReport, StateSummary, SurveyReply
-from topicring.replica.commands import Takeover
+from topicring.recovery.copies import CopyReader, describe_stored_copy
+from topicring.recovery.imports import CommandSink, import_intervals
+from topicring.recovery.messages import ImportRequest, MemberReport, StateSummary, SurveyReply
+from topicring.replica.commands import Takeover, encode_command
 from topicring.replica.context import ReplicaContext
 from topicring.replica.handoff.messages import STEP_TIMEOUT
+from topicring.replica.handoff.steps import TargetStep
 from topicring.replica.machine import apply_command
 from topicring.replica.replica import Replica
 from topicring.replica.state import RangeState
-from topicring.replica.takeover import apply_takeover
 from topicring.transport.method import Sender
 
 # Covers a commit that waits out the lease of a dead member.
@@ -32,6 +34,7 @@ class RecoveryService:
         self._range_map = range_map
         self._membership = membership
         self._fences = membership.fences
+        self._copies = CopyReader(context, membership)
         self._name = context.endpoint.local.name
         # In memory only: a takeover needs an equal value, so a restart refuses them all.
         self._promised_generation = 0
@@ -39,6 +42,7 @@ class RecoveryService:
         context.endpoint.register(messages.SURVEY_PEER, self._handle_survey)
         context.endpoint.register(messages.INSPECT_COPY, self._handle_inspection)
         context.endpoint.register(messages.TAKE_OVER, self._handle_takeover)
+        context.endpoint.register(messages.TAKE_OVER_IMPORTS, self._handle_takeover)
 
     async def _handle_survey(self, request: messages.SurveyRequest, _: Sender) -> SurveyReply:
         self._fences.add_fences(request.fences)
@@ -48,7 +52,11 @@ class RecoveryService:
             if request.generation < self._promised_generation:
                 raise self._build_conflict_error()
             self._promised_generation = request.generation
-        replica = self._get_replica()
+            self._copies.cancel_exports()
+        quarantined = await self._copies.load_quarantined_copy()
+        membership, local = self._membership, self._context.endpoint.local
+        replica = self._copies.get_replica()
+        tombstones = None if membership.is_copy_inaccessible else membership.tombstones.tombstones
         highest_generation = max(
             self._promised_generation,
             replica.state.generation if replica else 0,
@@ -56,43 +64,73 @@ class RecoveryService:
             *(route.record.generation for route in self._range_map.routes),
         )
         return SurveyReply(
-            self._context.endpoint.local,
+            local,
             await self._build_member_report(replica) if replica else None,
-            self._list_known_peers(replica) if replica else [],
+            self._list_known_peers(replica),
             self._fences.fences,
             highest_generation,
             self._context.runtime.get_wall_time(),
-            None if self._membership.disk_error else self._membership.tombstones.tombstones,
+            tombstones,
+            describe_stored_copy(quarantined, local) if quarantined else None,
         )
 
     async def _handle_inspection(self, identity: Identity, _: Sender) -> StateSummary:
-        return _summarize_state(await self._replay_log(self._get_surveyed_replica(identity)))
+        return _summarize_state(await self._copies.load_state(identity))
 
     async def _handle_takeover(self, request: messages.TakeoverRequest, _: Sender) -> bool:
         async with self._takeover_lock:
             if request.fence.generation != self._promised_generation:
                 raise self._build_conflict_error()
             self._fences.add_fences([request.fence])
+            await self._fences.flush_fences()
             replica = self._get_surveyed_replica(request.identity)
             if replica and not self._fences.find_covering(replica):
-                is_applied = await replica.propose(request.takeover, STEP_TIMEOUT)
+                await self._extend_group(replica, request)
             else:
-                is_applied = await self._create_group(replica, request.takeover)
-            if not is_applied:
-                raise UnavailableError(f"the group of peer {self._name} has begun another handoff")
+                await self._create_group(replica, request)
             return True
 
-    async def _create_group(self, replica: Replica | None, takeover: Takeover) -> bool:
-        state = await self._replay_log(replica)
-        if is_applied := apply_takeover(state, takeover):
-            await self._membership.create_recovered_group(state, replica)
-        return is_applied
+    async def _extend_group(self, replica: Replica, request: messages.TakeoverRequest) -> None:
+        async def commit_command(command: Takeover | TargetStep) -> None:
+            try:
+                is_applied = await replica.propose(command, STEP_TIMEOUT)
+            except UnavailableError:
+                current = self._membership.current
+                if not (current and current.replica is replica and current.leader):
+                    raise
+                # Like a new group of one, a group with fewer than 3 voters has to do with those.
+                reconfigurator = current.leader.reconfigurator
+                is_applied = await reconfigurator.commit_on_majority(encode_command(command))
+            self._check_result(is_applied)
 
-    def _get_replica(self) -> Replica | None:
-        return self._membership.replica or self._membership.fenced_replica
+        await self._perform_takeover(request, commit_command)
+
+    async def _create_group(
+        self, replica: Replica | None, request: messages.TakeoverRequest
+    ) -> None:
+        identity = request.copy_identity if isinstance(request, ImportRequest) else request.identity
+        state = await self._copies.load_state(identity)
+
+        async def commit_command(command: Takeover | TargetStep) -> None:
+            self._check_result(apply_command(state, command, 0))
+
+        await self._perform_takeover(request, commit_command)
+        await self._membership.create_recovered_group(state, replica)
+
+    async def _perform_takeover(
+        self, request: messages.TakeoverRequest, commit_command: CommandSink
+    ) -> None:
+        if isinstance(request, ImportRequest):
+            await import_intervals(self._context.runtime, self._copies, request, commit_command)
+        else:
+            await commit_command(request.takeover)
+
+    def _check_result(self, is_applied: object) -> None:
+        if not is_applied:
+            raise UnavailableError(f"the group of peer {self._name} has begun another handoff")
 
     def _get_surveyed_replica(self, identity: Identity | None) -> Replica | None:
-        replica = self._get_replica()
+        replica = self._copies.get_replica()
         if identity != (replica.identity if replica else None):
             raise UnavailableError(f"peer {self._name} has changed its group since the survey")
         return replica
@@ -116,27 +154,17 @@ class RecoveryService:
             confirmed_state=_summarize_state(replica.state) if is_confirmed else None,
         )
 
-    def _list_known_peers(self, replica: Replica) -> list[PeerInfo]:
+    def _list_known_peers(self, replica: Replica | None) -> list[PeerInfo]:
+        # A group that owns no keys is on no range map, but its gossip keeps links open.
+        connected_peers = self._context.endpoint.get_connected_peers()
+        if replica is None:
+            return connected_peers
         members = list(replica.log.latest_configuration.members)
         if handoff := replica.state.handoff:
             members += handoff.source.members + handoff.target.members
         for record in self._range_map.get_neighbours(replica.state.interval or KEY_SPACE):
             members += record.members
-        # A group that owns no keys is on no range map, but its gossip keeps links open.
-        return [member.peer for member in members] + self._context.endpoint.get_connected_peers()
-
-    async def _replay_log(self, replica: Replica | None) -> RangeState:
-        """Return a copy of the state with all pending entries applied: any may be acknowledged."""
-        segments = replica.state.capture_snapshot() if replica else iter(())
-        pending = replica.machine.pending.copy() if replica else {}
-
-        def build_state() -> RangeState:
-            state = RangeState.decode_snapshot(self._context.manifest, segments)
-            for index, command in pending.items():
-                apply_command(state, command, index)
-            return state
-
-        return await self._context.runtime.run_in_worker(build_state)
+        return [member.peer for member in members] + connected_peers
 
 
 async def _confirm_leadership(replica: Replica) -> bool:
@@ -158,4 +186,5 @@ def _summarize_state(state: RangeState) -> StateSummary:
         state.incoming,
         state.table.count_rows(KEY_SPACE),
         get_issue_time(last_request) if last_request else None,
+        state.written_generation >= state.generation,
     )

@@ -1,18 +1,18 @@
-"""Completes conflicting recoveries without an operator.
+"""Settles rival recoveries without an operator, if that discards no acknowledged write.
 
-A group that the winning recovery found live may since have taken part in a void one, and is then
-fenced with it. Its keys have no owner, but no peer is lost: the fenced copies hold them all.
+Every group with keys that rival recoveries have assigned is fenced. So is one that has taken part
+in a void recovery. Those keys have no owner, but no peer is lost: the fenced copies hold them all.
 """
 
-import asyncio
 import functools
 import logging
 
 from topicring.gossip.range_map import RangeMap
-from topicring.membership.fences import Fence
+from topicring.membership.fence import Fence
 from topicring.membership.lifecycle import MembershipLifecycle
 from topicring.model.errors import TopicringError
 from topicring.model.ring import COPY_COUNT
+from topicring.raft.storage.disk import Identity
 from topicring.recovery.planner import Plan
 from topicring.recovery.procedure import RecoveryProcedure
 from topicring.recovery.survey import Survey
@@ -21,7 +21,7 @@ from topicring.runtime.environment import Runtime
 logger = logging.getLogger(__name__)
 
 # The delay doubles after each attempt, because each surveys the whole ring.
-MIN_DELAY = 10.0
+MIN_DELAY = 5.0  # Longer than a recovery waits between its fence and its takeovers.
 MAX_DELAY = 300.0
 
 
@@ -31,22 +31,47 @@ async def settle_conflicts(
     membership: MembershipLifecycle,
     procedure: RecoveryProcedure,
 ) -> None:
-    """Recover the ownerless keys whenever this peer keeps a copy from a void recovery."""
+    """Recover the ownerless keys whenever a conflict has fenced this peer's copy."""
     fences, delay = membership.fences, MIN_DELAY
     await fences.wait_for_conflict()
     while True:
-        replica = membership.fenced_replica
-        await asyncio.sleep(delay * runtime.rng.uniform(1, 2))
-        if not (replica and replica is membership.fenced_replica and fences.is_void(replica)):
+        replica, known_fences = membership.fenced_replica, fences.fences
+        duration = delay * runtime.rng.uniform(1, 2)
+        await fences.wait_for_change(duration)
+        if not (replica and replica is membership.fenced_replica and known_fences == fences.fences):
             delay = MIN_DELAY
             continue
         delay = min(2 * delay, MAX_DELAY)
-        winner = fences.find_covering(replica)[0]
+        if not (covering := fences.find_covering(replica)):
+            continue
+        last = covering[0]
         try:
-            if fences.is_finished(winner):
-                await procedure.recover_if(functools.partial(is_lossless, winner, range_map))
+            if fences.has_rivals or (last.is_settlement and not fences.is_finished(last)):
+                await procedure.recover_if(functools.partial(can_settle_rivals, replica.identity))
+            elif fences.is_void(replica) and fences.is_finished(last):
+                await procedure.recover_if(functools.partial(is_lossless, last, range_map))
         except TopicringError as error:
             logger.warning("cannot settle conflicting recoveries yet: %s", error)
+
+
+def can_settle_rivals(identity: Identity, survey: Survey, plan: Plan) -> bool:
+    """Whether `plan` keeps all acknowledged writes, and the member `identity` is to execute it."""
+    fenced = [r.member for r in survey.replies.values() if r.member and r.member.is_fenced]
+    fenced_ids = {member.identity.group_id for member in fenced}
+    # Concurrent runs would break each other's promises.
+    executor = max(
+        (member for member in fenced if member.last_position > (0, 0)),
+        key=lambda member: (member.peer.version, member.peer.name),
+        default=None,
+    )
+    holders = [choice.copy.holder for choice in plan.choices if choice.copy]
+    live_ids = {group.id for group in survey.groups if group.is_live}
+    return (
+        executor is not None
+        and executor.identity == identity
+        and all(choice.is_verified for choice in plan.choices)
+        and all(holder.group_id in fenced_ids | live_ids for holder in holders)
+    )
 
 
 def is_lossless(winner: Fence, range_map: RangeMap, survey: Survey, plan: Plan) -> bool:
@@ -57,7 +82,7 @@ def is_lossless(winner: Fence, range_map: RangeMap, survey: Survey, plan: Plan) 
         return False
     if any(assignment.emptied for assignment in plan.assignments):
         return False
-    restored = [part for assignment in plan.assignments for part in assignment.restored]
+    restored = [part for each in plan.assignments for part in each.list_new_intervals()]
     owners = [record for part in restored for record in range_map.get_records(part)]
     if any(record.generation >= winner.generation for record in owners):
         return False  # No void recovery has affected that group, so it is only unreachable.

@@ -1,14 +1,15 @@
 """Asks every reachable peer which copy it holds, and finds the state of each group."""
 
 import asyncio
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
-from topicring.membership.fences import Fence
+from topicring.membership.fence import Fence
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord
 from topicring.raft.core import rules
 from topicring.raft.core.state import Tombstone
+from topicring.recovery.copies import COPY_TIMEOUT
 from topicring.recovery.messages import (
     INSPECT_COPY,
     SURVEY_PEER,
@@ -17,12 +18,11 @@ from topicring.recovery.messages import (
     SurveyReply,
     SurveyRequest,
 )
+from topicring.runtime.tasks import gather_results
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.method import CallError
 
 SURVEY_TIMEOUT = 10.0
-# Covers replaying a log and writing a snapshot.
-COPY_TIMEOUT = 120.0
 MAX_CONCURRENT_CALLS = 64
 
 
@@ -41,17 +41,45 @@ class SurveyedGroup:
 
 
 @dataclass(frozen=True)
+class SurveyedCopy:
+    member: MemberReport
+    state: StateSummary
+    is_quarantined: bool = False
+    is_complete: bool = False  # It has every entry that its group has committed.
+
+    @property
+    def group_id(self) -> GroupId:
+        return self.member.identity.group_id
+
+    @property
+    def name(self) -> str:
+        return self.member.peer.name
+
+
+@dataclass(frozen=True)
 class Survey:
     replies: dict[str, SurveyReply]  # By peer name.
     unreachable_peers: list[PeerInfo]
     groups: list[SurveyedGroup]
     fences: list[Fence]  # Each peer knew these when it replied.
+    # The distinct copies outside the live groups. Those of one group are in order, best first.
+    copies: Sequence[SurveyedCopy] = ()
 
     def find_unaccounted_peers(self, records: Iterable[RangeRecord]) -> list[PeerInfo]:
         """Return the unreachable peers, except members of live groups, whose copies are known."""
+        return self._exclude_live_members(self.unreachable_peers, records)
+
+    def find_uninspected_peers(self, records: Iterable[RangeRecord]) -> list[PeerInfo]:
+        """Return the peers outside the live groups that have replied, but not read their disks."""
+        peers = [reply.peer for reply in self.replies.values() if reply.tombstones is None]
+        return self._exclude_live_members(peers, records)
+
+    def _exclude_live_members(
+        self, peers: list[PeerInfo], records: Iterable[RangeRecord]
+    ) -> list[PeerInfo]:
         live_ids = {group.id for group in self.groups if group.is_live}
         names = {m.peer.name for each in records if each.group_id in live_ids for m in each.members}
-        return [peer for peer in self.unreachable_peers if peer.name not in names]
+        return [peer for peer in peers if peer.name not in names]
 
 
 async def survey_peers(endpoint: Endpoint, peers: list[PeerInfo], request: SurveyRequest) -> Survey:
@@ -73,39 +101,76 @@ async def survey_peers(endpoint: Endpoint, peers: list[PeerInfo], request: Surve
 
     # A peer that has moved may answer under two addresses, but must count once.
     replies = {peer.name: reply for peer, reply in results.items() if reply}
-    members: dict[GroupId, list[MemberReport]] = {}
+    reports: dict[GroupId, list[MemberReport]] = {}
     for reply in replies.values():
-        if reply.member:
-            members.setdefault(reply.member.identity.group_id, []).append(reply.member)
-    groups = [
-        await _inspect_group(endpoint, members[group_id], replies) for group_id in sorted(members)
-    ]
+        for report in filter(None, (reply.member, reply.quarantined)):
+            reports.setdefault(report.identity.group_id, []).append(report)
+    groups: list[SurveyedGroup] = []
+    copies: list[SurveyedCopy] = []
+    for group_id in sorted(reports):
+        ranked = _rank_reports(reports[group_id], replies)
+        members = [each for each in ranked if replies[each.peer.name].member is each]
+        if group := _find_live_group(members, replies):
+            groups.append(group)
+            ranked = [each for each in ranked if each not in members]
+        inspected = await _inspect_copies(endpoint, ranked, members)
+        copies += inspected
+        if members and group is None:
+            groups.append(SurveyedGroup(inspected[0].member, inspected[0].state))
     unreachable_peers = [peer for peer in results if peer.name not in replies]
-    return Survey(replies, unreachable_peers, groups, request.fences)
+    return Survey(replies, unreachable_peers, groups, request.fences, copies)
 
 
-async def _inspect_group(
-    endpoint: Endpoint, members: list[MemberReport], replies: dict[str, SurveyReply]
-) -> SurveyedGroup:
-    # The term of a stale fork proves nothing.
-    members = [
-        each for each in members if not any(_is_newer(other, each) for other in members)
-    ] or members
-    members = sorted(members, key=lambda m: (m.last_position, m.peer.name), reverse=True)
+def _rank_reports(
+    reports: list[MemberReport], replies: dict[str, SurveyReply]
+) -> list[MemberReport]:
+    def get_rank(report: MemberReport) -> tuple[object, ...]:
+        name = report.peer.name
+        is_member = replies[name].member is report
+        return not _is_stale_fork(report, reports), report.last_position, is_member, name
+
+    return sorted(reports, key=get_rank, reverse=True)
+
+
+def _find_live_group(
+    members: list[MemberReport], replies: dict[str, SurveyReply]
+) -> SurveyedGroup | None:
+    """Raises if the group has no confirmed leader, but is not dead either."""
+    members = [each for each in members if not _is_stale_fork(each, members)] or members
     for member in members:
         if member.confirmed_state is not None:
             return SurveyedGroup(member, member.confirmed_state)
-    best = members[0]
     unfenced = [member for member in members if not member.is_fenced]
     if any(member.has_leader or _can_win_election(member, replies) for member in unfenced):
         names = ", ".join(sorted(member.peer.name for member in unfenced))
         raise UnavailableError(
-            f"group {best.identity.group_id:x} (reachable: {names}) has a leader or can still "
-            "elect one; check the network between its members, and retry in a few seconds"
+            f"group {members[0].identity.group_id:x} (reachable: {names}) has a leader or can "
+            "still elect one; check the network between its members, and retry in a few seconds"
         )
-    return SurveyedGroup(
-        best, await endpoint.call(best.peer, INSPECT_COPY, best.identity, COPY_TIMEOUT)
-    )
+    return None
+
+
+async def _inspect_copies(
+    endpoint: Endpoint, ranked: list[MemberReport], members: list[MemberReport]
+) -> list[SurveyedCopy]:
+    """An older member may hold keys that the group has since handed to another dead group."""
+
+    async def inspect_copy(report: MemberReport) -> SurveyedCopy:
+        state = await endpoint.call(report.peer, INSPECT_COPY, report.identity, COPY_TIMEOUT)
+        names = {member.peer.name for member in members if member.last_position > (0, 0)}
+        absent_ids = {m.id for m in report.configuration.get_slots() if m.peer.name not in names}
+        is_complete = report is ranked[0] and not rules.has_quorum(report.configuration, absent_ids)
+        return SurveyedCopy(report, state, report not in members, is_complete)
+
+    distinct: dict[object, MemberReport] = {}
+    for report in ranked:
+        distinct.setdefault((report.last_position, report.lineage.recoveries), report)
+    return await gather_results(*map(inspect_copy, distinct.values()))
+
+
+def _is_stale_fork(report: MemberReport, others: list[MemberReport]) -> bool:
+    """The term of a stale fork proves nothing."""
+    return any(_is_newer(other, report) for other in others)
 
 
 def _is_newer(member: MemberReport, other: MemberReport) -> bool:

@@ -43,6 +43,7 @@ class _Header(msgspec.Struct):
     request_floor: bytes
     request_count: int
     evicted_spans: tuple[TimeSpan, ...] = ()
+    written_generation: int | None = None  # Release 0.4 ignores it, and leaves it out.
 
 
 class RangeState:
@@ -50,6 +51,7 @@ class RangeState:
         self.manifest = manifest
         self.interval: Interval | None = None  # The keys that this group answers reads for.
         self.generation = 0
+        self.written_generation = 0  # No write was applied at a later one. Members may differ.
         self.outgoing: Outgoing | None = None
         self.incoming: Incoming | None = None
         self.table = DescriptorTable(manifest)
@@ -110,6 +112,7 @@ class RangeState:
         )
 
     def _execute_write(self, write: Write) -> bytes:
+        self.written_generation = self.generation
         if write.rows is None:
             outcomes = self.table.delete(write.keys, write.publisher)
         else:
@@ -134,6 +137,7 @@ class RangeState:
             self.history.floor,
             len(records),
             self.history.evicted_spans,
+            self.written_generation,
         )
         return itertools.chain(
             [msgspec.msgpack.encode(header)],
@@ -149,6 +153,8 @@ class RangeState:
             return state
         header = msgspec.msgpack.decode(first, type=_Header)
         state.interval, state.generation = header.interval, header.generation
+        written = header.written_generation
+        state.written_generation = header.generation if written is None else written
         state.outgoing, state.incoming = header.outgoing, header.incoming
         state.history.raise_floor(header.request_floor)
         state.history.add_evicted_spans(header.evicted_spans)

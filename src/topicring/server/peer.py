@@ -20,6 +20,7 @@ from topicring.raft.core.timing import Timing
 from topicring.raft.driver.router import LogRouter
 from topicring.raft.storage.disk import Disk
 from topicring.recovery.procedure import RecoveryProcedure
+from topicring.recovery.quarantine import QuarantineCleaner
 from topicring.recovery.service import RecoveryService
 from topicring.recovery.settlement import settle_conflicts
 from topicring.replica.context import Counters, ReplicaContext
@@ -76,6 +77,7 @@ class Peer:
         )
         self.membership = MembershipLifecycle(self._context, self.gossip, replicas)
         self.recovery = RecoveryProcedure(self._context, self.gossip, self.membership.fences)
+        self._cleaner = QuarantineCleaner(self._context, self.gossip.range_map, self.membership)
         self.doctor = Doctor(self._context, self.membership, self.get_status)
         HandoffService(self._context, replicas, self.membership.fences.covers_handoff)
         RecoveryService(self._context, self.gossip.range_map, self.membership)
@@ -91,6 +93,7 @@ class Peer:
         await self.endpoint.start()
         self.coordinator.start()
         self._tasks.spawn(self._link_maintainer.run())
+        self._tasks.spawn(self._cleaner.run())
         self._tasks.spawn(report_read_problems(self.get_status))
         self._tasks.spawn(
             settle_conflicts(self.runtime, self.gossip.range_map, self.membership, self.recovery)
@@ -163,6 +166,7 @@ class Peer:
         """Return the messages by the label of their cause."""
         messages = {cause: get_message() for cause, get_message in self.process_warnings.items()}
         messages["no_fitting_range"] = self.membership.get_capacity_warning()
+        messages["quarantined_copy"] = self._cleaner.get_warning()
         if duplicate := self.membership.get_duplicate_error():
             messages["duplicate_name"] = str(duplicate)
         if replica := self.membership.replica:
@@ -216,6 +220,10 @@ class Peer:
             return f"the disk failed: {self.membership.disk_error}"
         if self.endpoint.ring_id is None:
             return "no ring is known: waiting for bootstrap, or for a --join address to answer"
+        if self.membership.fenced_replica and self.membership.fences.has_rivals:
+            return (
+                "fenced by a recovery that has a rival: if this persists, run `topicring recover`"
+            )
         if self.membership.fenced_replica:
             return "fenced by a recovery: if this persists, run `topicring recover` again"
         if replica is None:

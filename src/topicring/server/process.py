@@ -216,8 +216,12 @@ class _PeerProcess:
         handlers: dict[str, CommandHandler] = {
             "leave": leave_exchange,
             "doctor": lambda _: peer.doctor.run_checks(),
-            "preview-recovery": lambda _: peer.recovery.preview_recovery(),
-            "recover": lambda arguments: peer.recovery.recover_ranges(arguments.get("plan_id", "")),
+            "preview-recovery": lambda arguments: peer.recovery.preview_recovery(
+                arguments.get("keep", "").split()
+            ),
+            "recover": lambda arguments: peer.recovery.recover_ranges(
+                arguments.get("plan_id", ""), arguments.get("keep", "").split()
+            ),
         }
         return ControlServer(self._settings.data_directory, handlers, {"leave", "doctor"})
 

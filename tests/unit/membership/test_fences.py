@@ -6,7 +6,8 @@ import msgspec
 
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE, Interval
 from topicring.gossip.range_map import RangeMap
-from topicring.membership.fences import Fence, FenceSet
+from topicring.membership.fence import Fence
+from topicring.membership.fences import FenceSet
 from topicring.replica.handoff.steps import Handoff, Participant
 
 MIDDLE = b"\x80".ljust(KEY_BYTES, b"\0")
@@ -56,6 +57,27 @@ def test_live_group_that_took_over_under_a_void_fence_stops_and_keeps_its_copy()
     assert not fence_set.is_replaced(replica)
     range_map.routes[0] = create_route(30, 300, LOW)
     assert fence_set.is_replaced(replica)
+
+
+def test_rivals_fence_all_owners_of_their_keys_until_a_recovery_knows_both():
+    rivals = [Fence(100, (HIGH,), (2,), (1,), (), 0), Fence(200, (HIGH,), (2,), (1,), (), 0, ())]
+    settlement = Fence(300, (HIGH,), (10, 20), (1,), (), 200, (100, 200))
+    for arrival_order in itertools.permutations(rivals):
+        fence_set = create_fence_set(arrival_order)
+        assert fence_set.has_rivals
+        assert fence_set.covers(10, 100, HIGH) and fence_set.covers(20, 200, HIGH)
+        assert not fence_set.covers(1, 1, LOW)
+    for arrival_order in itertools.permutations([*rivals, settlement]):
+        fence_set = create_fence_set(arrival_order)
+        assert fence_set.covers(10, 100, HIGH) and fence_set.covers(20, 200, HIGH)
+        assert not fence_set.covers(30, 300, HIGH)
+
+
+def test_a_fence_that_an_older_peer_has_shortened_is_the_same_fence():
+    fence = Fence(100, (HIGH,), (2,), (1,), (), 0, ())
+    shortened = msgspec.structs.replace(fence, known_generations=None)
+    for arrival_order in itertools.permutations([fence, shortened]):
+        assert create_fence_set(arrival_order).fences == [fence]
 
 
 async def test_handoff_from_a_void_group_is_refused_before_gossip_brings_its_fence():

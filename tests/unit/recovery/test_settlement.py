@@ -32,5 +32,7 @@ def test_only_fenced_groups_are_recovered_without_an_operator(change, expected):
     survey = Survey({"d": Fields(member=member)}, case.unreachable, groups, [winner])
     members = [Fields(peer=peer) for peer in case.mapped]
     record = Fields(group_id=1, generation=case.generation, members=members)
-    plan = Fields(assignments=[Fields(restored=[KEY_SPACE], emptied=case.emptied)])
+    plan = Fields(
+        assignments=[Fields(list_new_intervals=lambda: [KEY_SPACE], emptied=case.emptied)]
+    )
     assert is_lossless(winner, Fields(get_records=lambda *_: [record]), survey, plan) == expected

@@ -158,6 +158,11 @@ class Reconfigurator:
                 raise UnavailableError("a learner was promoted before its removal")
             await self._change_members([m for m in members if m.id not in removed_ids], command)
 
+    async def commit_on_majority(self, command: bytes) -> object:
+        """Return the result of `command` once it is applied, even on fewer than 3 disks."""
+        async with self._change_lock:
+            return await self._log.change_members(self._log.configuration.members, command)
+
     def send_removal_notices(
         self, removed: Sequence[Member], next_group_id: GroupId | None = None
     ) -> None:

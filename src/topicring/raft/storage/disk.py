@@ -98,6 +98,14 @@ class Disk(Protocol):
     async def quarantine(self) -> None:
         """Rename an untrusted replica, for inspection; `load` then returns None."""
 
+    async def list_quarantined(self) -> list[str]:
+        """Return the names of the quarantined copies, oldest first."""
+
+    async def load_quarantined(self, name: str) -> StoredReplica:
+        """Like `load`, but the replica stays open."""
+
+    async def delete_quarantined(self, name: str) -> None: ...
+
     async def open_spool(self) -> Spool: ...
 
     async def measure_space(self) -> DiskSpace:

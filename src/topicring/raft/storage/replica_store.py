@@ -65,8 +65,9 @@ class ReplicaStore:
         directory = self._delete_obsolete_replicas()
         # A killed process may have left changes that are visible but not yet durable.
         retry_without_descriptors(lambda: files.sync_directory(self._data_directory))
-        if directory is None:
-            return None
+        return None if directory is None else self._load_directory(directory)
+
+    def _load_directory(self, directory: Path) -> StoredReplica:
         try:
             return self._open_replica(directory, _read_replica)
         except CorruptDataError:
@@ -138,13 +139,21 @@ class ReplicaStore:
         if directory := self._delete_obsolete_replicas():
             target = self._find_next_path("quarantine")
             retry_without_descriptors(lambda: files.rename_path(directory, target))
+        for name in self.list_quarantined()[:-MAX_QUARANTINED_COPIES]:
+            self.delete_quarantined(name)
 
-        def delete_old_copies() -> None:
-            copies = files.list_numbered_paths(self._data_directory, "quarantine")
-            for copy in copies[:-MAX_QUARANTINED_COPIES]:
-                shutil.rmtree(copy)
+    def list_quarantined(self) -> list[str]:
+        paths = retry_without_descriptors(
+            lambda: files.list_numbered_paths(self._data_directory, "quarantine")
+        )
+        return [path.name for path in paths]
 
-        retry_without_descriptors(delete_old_copies)
+    def load_quarantined(self, name: str) -> StoredReplica:
+        with closing(ReplicaStore(self._data_directory)) as store:
+            return store._load_directory(self._data_directory / name)
+
+    def delete_quarantined(self, name: str) -> None:
+        retry_without_descriptors(lambda: shutil.rmtree(self._data_directory / name))
 
     def close(self) -> None:
         log, self._log = self._log, None

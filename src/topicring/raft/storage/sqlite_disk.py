@@ -128,6 +128,15 @@ class SqliteDisk:
     async def quarantine(self) -> None:
         await self._submit_exclusive(self._store.quarantine)
 
+    async def list_quarantined(self) -> list[str]:
+        return await self._submit_operation(self._store.list_quarantined)
+
+    async def load_quarantined(self, name: str) -> StoredReplica:
+        return await self._submit_operation(partial(self._store.load_quarantined, name))
+
+    async def delete_quarantined(self, name: str) -> None:
+        await self._submit_operation(partial(self._store.delete_quarantined, name))
+
     async def open_spool(self) -> Spool:
         def create_file() -> IO[bytes]:
             return tempfile.TemporaryFile(suffix=files.TEMPORARY_SUFFIX, dir=self._directory)

@@ -1,0 +1,135 @@
+"""Reads the copies that a peer offers to a recovery, and sends parts of them to other peers."""
+
+import contextlib
+from collections.abc import Iterable, Iterator
+
+from topicring.curve.interval import KEY_SPACE, Interval
+from topicring.membership.lifecycle import MembershipLifecycle
+from topicring.model.errors import UnavailableError
+from topicring.model.ring import PeerInfo
+from topicring.raft.core.log import EntryLog
+from topicring.raft.core.state import Lineage
+from topicring.raft.storage.disk import CorruptDataError, Identity, StoredReplica
+from topicring.recovery.messages import FETCH_SEGMENT, Import, MemberReport, SegmentRequest
+from topicring.replica.commands import DecodedCommand, decode_command
+from topicring.replica.context import ReplicaContext
+from topicring.replica.machine import apply_command
+from topicring.replica.replica import Replica
+from topicring.replica.state import RangeState
+from topicring.transport.method import Sender
+
+# Covers replaying a log and writing a snapshot.
+COPY_TIMEOUT = 120.0
+
+
+class CopyReader:
+    def __init__(self, context: ReplicaContext, membership: MembershipLifecycle) -> None:
+        self._context = context
+        self._membership = membership
+        self._exports: dict[SegmentRequest, Iterator[bytes]] = {}  # By the next expected request.
+        context.endpoint.register(FETCH_SEGMENT, self._handle_segment_request)
+
+    def get_replica(self) -> Replica | None:
+        return self._membership.replica or self._membership.fenced_replica
+
+    async def load_quarantined_copy(self) -> StoredReplica | None:
+        """Return the last copy that this peer gave up.
+
+        A peer that has received another since offers only one whose keys a recovery has restored.
+        """
+        disk, replica, fences = self._context.disk, self.get_replica(), self._membership.fences
+        has_copy = replica is not None and replica.log.last_index > 0
+        if (has_copy and not fences.fences) or self._membership.is_copy_inaccessible:
+            return None
+        for name in reversed(await disk.list_quarantined()):
+            with contextlib.suppress(CorruptDataError):
+                stored = await disk.load_quarantined(name)
+                if (
+                    (stored.snapshot.point.index or stored.entries)
+                    and stored.identity.ring_id == self._context.endpoint.ring_id
+                    and (not has_copy or fences.find_restored_intervals(stored.identity.group_id))
+                ):
+                    return stored
+        return None
+
+    async def load_state(self, identity: Identity | None) -> RangeState:
+        """Return a copy of the state with all entries applied: any may be acknowledged."""
+        manifest, replica = self._context.manifest, self.get_replica()
+        segments: Iterable[bytes]
+        commands: Iterable[tuple[int, DecodedCommand]]
+        if identity is None:
+            return RangeState(manifest)
+        if replica and replica.identity == identity:
+            segments, commands = (
+                replica.state.capture_snapshot(),
+                [*replica.machine.pending.items()],
+            )
+        elif (stored := await self.load_quarantined_copy()) and stored.identity == identity:
+            segments = stored.snapshot.segments
+            commands = (
+                (entry.index, decode_command(entry.command, manifest.dimensions))
+                for entry in stored.entries
+                if entry.command
+            )
+        else:
+            name = self._context.endpoint.local.name
+            raise UnavailableError(f"peer {name} has changed its group since the survey")
+
+        def build_state() -> RangeState:
+            state = RangeState.decode_snapshot(manifest, segments)
+            for index, command in commands:
+                apply_command(state, command, index)
+            return state
+
+        return await self._context.runtime.run_in_worker(build_state)
+
+    async def fetch_state(self, source: Import) -> RangeState:
+        """Return a state with the rows of `source.interval`."""
+        context = self._context
+        segments: list[bytes] = []
+        while True:
+            request = SegmentRequest(source.identity, source.interval, len(segments))
+            segment = await context.endpoint.call(source.peer, FETCH_SEGMENT, request, COPY_TIMEOUT)
+            if segment is None:
+                return await context.runtime.run_in_worker(
+                    lambda: RangeState.decode_snapshot(context.manifest, segments)
+                )
+            segments.append(segment)
+
+    def cancel_exports(self) -> None:
+        self._exports.clear()
+
+    async def _handle_segment_request(self, request: SegmentRequest, _: Sender) -> bytes | None:
+        if request.index == 0:
+            segments = await self._export_interval(request.identity, request.interval)
+        elif request in self._exports:
+            segments = self._exports.pop(request)
+        else:
+            raise UnavailableError(f"the transfer of {request.interval} was interrupted")
+        segment = await self._context.runtime.run_in_worker(lambda: next(segments, None))
+        if segment is not None:
+            successor = SegmentRequest(request.identity, request.interval, request.index + 1)
+            self._exports[successor] = segments
+        return segment
+
+    async def _export_interval(self, identity: Identity, interval: Interval) -> Iterator[bytes]:
+        state = await self.load_state(identity)
+        for part in KEY_SPACE.subtract(interval):
+            state.table.delete_interval(part)
+        return state.capture_snapshot()
+
+
+def describe_stored_copy(stored: StoredReplica, peer: PeerInfo) -> MemberReport:
+    log = EntryLog(stored.snapshot.point, stored.entries)
+    recoveries = log.configuration.settings.recoveries
+    return MemberReport(
+        identity=stored.identity,
+        peer=peer,
+        last_position=log.last_position,
+        lost_position=stored.lost_position,
+        configuration=log.configuration,
+        lineage=Lineage(recoveries, log.last_index, stored.hard_state.acknowledged_index),
+        has_leader=False,
+        is_fenced=True,
+        confirmed_state=None,
+    )

@@ -1,0 +1,146 @@
+"""Chooses the copy from which each unowned key is restored. Pure.
+
+Generations order the owners of a key only within one history. Between rival recoveries they are
+random, so there the writes decide.
+"""
+
+import itertools
+from collections.abc import Collection, Iterator, Sequence
+from typing import NamedTuple
+
+from topicring.curve.interval import Interval
+from topicring.membership.fence import CopyVersion, Fence, find_origin, find_sides
+from topicring.recovery.survey import Survey, SurveyedCopy
+from topicring.replica.handoff.steps import SourcePhase, TargetPhase
+
+
+class Copy(NamedTuple):
+    version: CopyVersion
+    interval: Interval
+    holder: SurveyedCopy
+
+
+class Choice(NamedTuple):
+    interval: Interval
+    copy: Copy | None
+    is_contested: bool  # Rival recoveries have assigned these keys.
+    is_verified: bool  # No unreachable peer can have an acknowledged write that `copy` lacks.
+    rivals: tuple[Copy, ...] = ()  # Each has writes that the others lack.
+
+
+def list_copies(holders: Sequence[SurveyedCopy]) -> Iterator[Copy]:
+    """Yield each owned interval, and each frozen copy of a handoff's interval.
+
+    The members of one group must be in descending order of their logs.
+    """
+    versions: dict[int, CopyVersion] = {}
+    for holder in holders:
+        state, outgoing, incoming = holder.state, holder.state.outgoing, holder.state.incoming
+        # Before its Freeze, a source ranks below the copy that its target has sealed.
+        is_copying = outgoing is not None and outgoing.phase is SourcePhase.COPYING
+        _, last_index = holder.member.last_position
+        index = outgoing.begin_index - 1 if outgoing and is_copying else last_index
+        version = CopyVersion(state.generation, index, state.is_written)
+        # A longer log of an earlier term has entries that never committed.
+        version = versions[holder.group_id] = min(version, versions.get(holder.group_id, version))
+        if state.interval:
+            yield Copy(version, state.interval, holder)
+        if incoming and incoming.phase is TargetPhase.SEALED:
+            version = CopyVersion(incoming.handoff.source.generation, incoming.begin_index)
+            yield Copy(version, incoming.handoff.interval, holder)
+        if outgoing and outgoing.phase is SourcePhase.RELEASED:
+            version = CopyVersion(outgoing.handoff.generation, 0)
+            yield Copy(version, outgoing.handoff.interval, holder)
+
+
+def choose_copies(
+    gaps: Sequence[Interval], copies: Sequence[Copy], survey: Survey, kept_names: Collection[str]
+) -> Iterator[Choice]:
+    """Divide `gaps` into parts with one best copy each. `kept_names` decide between rivals."""
+    intervals = [copy.interval for copy in copies]
+    for fence in survey.fences:
+        intervals += (*fence.intervals, *(each.interval for each in fence.restorations))
+    boundaries = sorted({key for each in intervals for key in (each.start, each.end)})
+    kept = (reply for name, reply in survey.replies.items() if name in kept_names)
+    kept_ids = {each.identity.group_id for r in kept for each in (r.member, r.quarantined) if each}
+    for gap in gaps:
+        inner = (key for key in boundaries if gap.start < key < gap.end)
+        for part in itertools.starmap(Interval, itertools.pairwise([gap.start, *inner, gap.end])):
+            candidates = [copy for copy in copies if copy.interval.covers(part)]
+            yield _choose_copy(part, candidates, survey, kept_ids)
+
+
+def _choose_copy(part: Interval, copies: list[Copy], survey: Survey, kept_ids: set[int]) -> Choice:
+    if not copies:
+        return Choice(part, None, is_contested=False, is_verified=False)
+    newest = max(copies, key=lambda copy: copy.version)
+    # A settlement that left no copy of these keys has not ordered their rival copies.
+    effective = [
+        fence
+        for fence in survey.fences
+        if not fence.is_settlement or fence.generation <= newest.version.generation
+    ]
+    contest, published = _Contest(part, copies, effective), _Contest(part, copies, survey.fences)
+    is_verified = contest.is_verified(survey.replies) and published.is_verified(survey.replies)
+    if not contest.sides:
+        return Choice(part, newest, False, is_verified and newest.holder.is_complete)
+    changed = contest.list_changed_copies()
+    if len({contest.resolve_version(copy).generation for copy in changed}) <= 1:
+        best = max(changed or copies, key=lambda c: (contest.resolve_version(c), c.version))
+        return Choice(part, best, True, is_verified)
+    kept = [copy for copy in changed if copy.holder.group_id in kept_ids]
+    return Choice(part, kept[0] if len(kept) == 1 else None, True, False, tuple(changed))
+
+
+class _Contest:
+    """The sides of the rival recoveries of `part`, and their copies of it."""
+
+    def __init__(self, part: Interval, copies: list[Copy], fences: list[Fence]) -> None:
+        sides = find_sides(fences)
+        self._part = part
+        self._copies = copies
+        self._fences = fences
+        self._rivals = {fence.generation: fence for side in sides for fence in side}
+        self.sides = sides if any(map(self._find_last_fence, sides)) else []
+
+    def resolve_version(self, copy: Copy) -> CopyVersion:
+        """Without a write since its takeover, a copy is as recent as the one it was made from."""
+        version = copy.version
+        while not version.is_written and (fence := self._rivals.get(version.generation)):
+            sources = [each for each in fence.restorations if each.interval.covers(self._part)]
+            if not sources:
+                break
+            version = sources[0].version
+        return version
+
+    def list_changed_copies(self) -> list[Copy]:
+        """Return the sides' newest copies that may have writes from after the sides parted."""
+        changed = []
+        for side in self.sides:
+            if (copy := self._find_newest_copy(side)) and copy not in changed:
+                is_original_owner = self._find_last_fence(side) is None
+                if is_original_owner or self._find_rival_origin(self.resolve_version(copy)):
+                    changed.append(copy)
+        return changed
+
+    def is_verified(self, surveyed_names: Collection[str]) -> bool:
+        """Whether the survey has reached each side's owner, or shows that it never took over."""
+        for side in self.sides:
+            copy, fence = self._find_newest_copy(side), self._find_last_fence(side)
+            if copy and not (fence and copy.version.generation < fence.generation):
+                if not copy.holder.is_complete:
+                    return False
+            elif not (fence and fence.owner_names and set(fence.owner_names) <= {*surveyed_names}):
+                return False
+        return True
+
+    def _find_last_fence(self, side: list[Fence]) -> Fence | None:
+        return next((f for f in side if f.overlaps(self._part)), None)
+
+    def _find_newest_copy(self, side: list[Fence]) -> Copy | None:
+        copies = [c for c in self._copies if self._find_rival_origin(c.version) in (None, *side)]
+        return max(copies, key=lambda copy: copy.version, default=None)
+
+    def _find_rival_origin(self, version: CopyVersion) -> Fence | None:
+        origin = find_origin(self._fences, version.generation)
+        return self._rivals.get(origin.generation) if origin else None

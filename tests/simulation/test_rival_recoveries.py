@@ -1,0 +1,98 @@
+"""Two survivors each recover while the other is down. Their writes decide, not the generations."""
+
+import asyncio
+
+import pytest
+
+from tests.simulation.recovery_harness import get_keys, preview_recovery
+from tests.simulation.test_recovery import harness  # noqa: F401
+from topicring.model.errors import UnavailableError
+from topicring.recovery import procedure
+
+# ruff: noqa: F811
+
+
+@pytest.fixture(autouse=True, params=[(1_100_000, 1_900_000), (1_900_000, 1_100_000)])
+def order_generations(request, monkeypatch):
+    increments, draw = iter(request.param), procedure._draw_generation_increment
+    monkeypatch.setattr(
+        procedure, "_draw_generation_increment", lambda rng: next(increments, 0) or draw(rng)
+    )
+
+
+async def create_rivals(harness, row_counts):
+    """Return the stopped nodes of each side, and its keys."""
+    [nodes] = await harness.start_groups(1)
+    harness.exchange.monitor.observe_replica = lambda _: None
+    harness.destroy_nodes(nodes)
+    sides = []
+    for founder, row_count in zip(nodes, row_counts, strict=False):
+        harness.restore_nodes(side := [founder])
+        await harness.recover_ranges(founder)
+        if row_count:
+            side += harness.add_nodes(2)
+            await harness.wait_until_settled()
+            await harness.register_rows(row_count)
+            await harness.wait_until_settled()
+        sides.append((side, get_keys(founder)))
+        harness.destroy_nodes(side)
+    return sides
+
+
+def test_the_side_with_writes_wins(harness):
+    @harness.run_test
+    async def run_steps():
+        (written, expected_keys), (unwritten, _) = await create_rivals(harness, [20, 0])
+        harness.restore_nodes(written)
+        await harness.wait_until_settled()
+        harness.restore_nodes(unwritten)
+        await harness.check_nothing_is_lost()
+        assert set(expected_keys) <= set(harness.list_stored_keys())
+
+
+def test_a_side_that_cannot_be_surveyed_does_not_lose(harness):
+    @harness.run_test
+    async def run_steps():
+        (written, expected_keys), (unwritten, _) = await create_rivals(harness, [20, 0])
+        harness.restore_nodes(written + unwritten)
+        await harness.wait_until(lambda: unwritten[0].peer)
+        await harness.wait_until(lambda: len(unwritten[0].peer.membership.fences.fences) == 2)
+        harness.destroy_nodes(written)
+        await asyncio.sleep(100)
+        assert not unwritten[0].is_ready
+        harness.restore_nodes(written)
+        await harness.wait_until_settled()
+        assert harness.list_stored_keys() == expected_keys
+
+
+def test_two_sides_with_writes_wait_for_the_operator(harness):
+    @harness.run_test
+    async def run_steps():
+        (kept, expected_keys), (other, _) = await create_rivals(harness, [20, 30])
+        harness.restore_nodes(nodes := kept + other)
+        await asyncio.sleep(100)
+        assert all("rival" in (node.peer.get_status().unready_reason or "") for node in nodes)
+        assert not any(node.drive.image.quarantined for node in nodes)
+        with pytest.raises(UnavailableError, match="--keep"):
+            await preview_recovery(other[0])
+
+        recovery, names = other[0].peer.recovery, [kept[1].name]
+        report = await other[0].process.run(recovery.preview_recovery(names))
+        await other[0].process.run(recovery.recover_ranges(report.plan_id, names))
+        await harness.wait_until_settled()
+        assert harness.list_stored_keys() == expected_keys
+
+
+def test_an_interrupted_settlement_still_keeps_the_writes(harness):
+    @harness.run_test
+    async def run_steps():
+        (written, expected_keys), (unwritten, _) = await create_rivals(harness, [20, 0])
+        harness.restore_nodes(nodes := written + unwritten)
+        await harness.wait_until(
+            lambda: all(n.peer and len(n.peer.membership.fences.fences) == 3 for n in nodes)
+        )
+        for node in nodes:
+            node.kill()
+        harness.restore_nodes(nodes)
+        await harness.wait_until_settled()
+        assert harness.list_stored_keys() == expected_keys
