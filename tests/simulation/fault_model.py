@@ -53,6 +53,7 @@ class FaultModel:
         self._nodes = nodes
         self._periods = collections.defaultdict(list)  # By group id: its applied configurations.
         self._admission_times = {}  # By member id.
+        self._group_ids = {}  # By member id.
         self._damages = []
         self._reboot_times = {}  # By peer name: the last one.
         self._destroyed_names = set()
@@ -67,6 +68,7 @@ class FaultModel:
         periods.append(_ConfigurationPeriod(configuration.index, configuration.members))
         for member in configuration.members:
             self._admission_times.setdefault(member.id, now)
+            self._group_ids[member.id] = group_id
 
     def admit_damage(self, nodes, *, copy_time=math.inf, is_loss=False, is_lasting=False):
         """Return a `Damage` for each of `nodes`, or none. End a lasting one with `end_damage`."""
@@ -197,13 +199,17 @@ class FaultModel:
     def _find_damages(self, member):
         admission_time = self._admission_times.get(member.id, self._scheduler.now)
         name = member.peer.name
-        if member.is_voter and self._lacks_copy(name):
+        if member.is_voter and self._lacks_copy(member):
             admission_time = -math.inf  # A recovery election can give a slot to an empty disk.
         return [d for d in self._damages if d.name == name and admission_time <= d.end_time]
 
-    def _lacks_copy(self, name):
-        replica = name in self._nodes and self._nodes[name].drive.image.replica
-        return not (replica and replica.snapshot.point.index)
+    def _lacks_copy(self, member):
+        node = self._nodes.get(member.peer.name)
+        replica = node and node.drive.image.replica
+        if not (replica and replica.snapshot.point.index):
+            return True
+        group_id = replica.identity.group_id
+        return self._group_ids.get(member.id, group_id) != group_id
 
     def _is_affected(self, member):
         admission_time = self._admission_times.get(member.id, self._scheduler.now)

@@ -1,3 +1,4 @@
+from dataclasses import replace
 from types import SimpleNamespace
 
 import pytest
@@ -112,3 +113,12 @@ def test_clock_faults_are_limited_to_two_institutions_or_to_wall_clocks():
     model.end_clock_fault(stop)
     assert model.admit_clock_fault(hosts, is_wall_only=True)
     assert not model.admit_clock_fault(hosts[:1], is_wall_only=False)
+
+
+def test_lost_disk_counts_while_its_peer_has_only_the_copy_of_another_group():
+    group = Group(5)
+    assert group.model.admit_damage(group.nodes[:1], is_loss=True)
+    drive = group.nodes[0].drive
+    drive.image = DiskImage(replace(drive.image.replica, identity=Identity(1, 2, 20)))
+    group.apply_configuration([10, 1, 2, 3, 4])
+    assert not group.model.admit_damage(group.nodes[1:3], is_loss=True)

@@ -30,7 +30,8 @@ async def load_replica(disk: Disk, rng: random.Random) -> StoredReplica | None:
     legacy = watermark.decode_watermark(disk.read_legacy_watermark())
     if legacy is not None and legacy.identity != stored.identity:
         legacy = None  # It may be that of another peer.
-    found = watermark.decode_watermark(disk.read_watermark()) or legacy
+    # Each start deletes the legacy watermark, so one that exists is the newer of the two.
+    found = legacy or watermark.decode_watermark(disk.read_watermark())
     mark = continue_watermark(stored, found, rng, is_legacy=found is legacy)
     watermark.write_watermark(disk, mark)
     if legacy is not None:

@@ -91,3 +91,19 @@ def test_id_is_adopted_from_the_watermark_of_release_0_3(member_id, was_recoveri
         assert bool(drive.legacy_watermarks) == (member_id != server.id)
 
     upgrade_peer()
+
+
+@run_in_simulation
+async def test_watermark_of_an_upgrade_that_was_rolled_back_is_ignored(cluster):
+    await cluster.found_group()
+    images = [server.drive.image for server in cluster.servers]
+    await cluster[1].propose(b"discarded by the rollback")
+    await asyncio.sleep(10.0)
+    for server, image in zip(cluster.servers, images, strict=True):
+        server.process.kill()
+        server.drive.restore(image)
+        legacy = [1, [1, 1, server.id], [1, None, False], [1, 1]]
+        server.drive.legacy_watermarks[server.host.boot_count] = msgspec.msgpack.encode(legacy)
+    for server in cluster.servers:
+        await server.start()
+    await cluster.wait_for_leader()
