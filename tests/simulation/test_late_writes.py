@@ -3,7 +3,9 @@
 import asyncio
 from unittest import mock
 
-from tests.simulation.script import define_script_test
+import pytest
+
+from tests.simulation.script import define_script_test, run_script
 from topicring.model.errors import InvalidRequestError, OutcomeUnknownError, UnavailableError
 from topicring.model.request_id import generate_request_id
 from topicring.replica.messages import (
@@ -57,6 +59,57 @@ async def test_leader_starts_no_write_that_the_network_delayed(controller):
         assert isinstance(await writer.delete_key(timeout=0.5), OutcomeUnknownError)
     await asyncio.sleep(5.0)
     assert not writer.is_applied()
+
+
+@pytest.mark.parametrize("is_leader_slow", [False, True])
+def test_one_wrong_clock_does_not_extend_the_deadline(is_leader_slow):
+    async def script(controller):
+        writer = Writer(controller)
+        await writer.delete_key()  # Opens the link.
+        error = -20 if is_leader_slow else 20
+        host = (writer.leader if is_leader_slow else writer.node).host
+        host.wall_clock_error = error
+        await asyncio.sleep(5.0)
+        writer.renew_request_id()
+        with controller.degrade_interface(writer.node.host, extra_delay=2.0):
+            assert isinstance(await writer.delete_key(timeout=0.5), OutcomeUnknownError)
+        await asyncio.sleep(5.0)
+        host.synchronize_wall_clock()
+        assert not writer.is_applied()
+
+    run_script(script, (5, 5))
+
+
+@define_script_test(5, 5)
+async def test_held_registration_does_not_undo_later_requests(controller):
+    client, writer = controller.client, Writer(controller)
+    vector = client.history.get_vector(client.history.keys[0])
+    held = client.create_registration("lab", [vector] * 3, ["deleted", "replaced", "untouched"])
+    deleted, replaced, _ = (write.key for write in held.writes)
+    await asyncio.sleep(20.0)
+    await controller.send_write(client.create_deletion([deleted], "lab"), writer.node)
+    await controller.update_key(replaced, writer.node)
+    assert not await client.send_write(held, node=writer.node)
+    assert [bool(write.attempt_starts) for write in held.writes] == [False, False, True]
+
+
+@define_script_test(5, 5)
+async def test_held_deletion_does_not_undo_a_later_registration(controller):
+    client, writer = controller.client, Writer(controller)
+    key = client.history.keys[0]
+    held = client.create_deletion([key], None)
+    await asyncio.sleep(20.0)
+    await controller.update_key(key, writer.node)
+    assert not await client.send_write(held, node=writer.node)
+    await controller.send_write(client.create_deletion([key], None), writer.node)
+
+
+@define_script_test(5, 5)
+async def test_cancellation_reports_an_applied_write(controller):
+    writer = Writer(controller)
+    await writer.delete_key()
+    cancellation = writer.node.peer.coordinator.cancel_request([writer.key], writer.request_id, 5.0)
+    assert await writer.node.process.run(cancellation) == [RowOutcome.CONFLICT]
 
 
 @define_script_test(5, 5)

@@ -25,13 +25,14 @@ class Portal:
         controller, client = self.controller, self.controller.client
         neighbour = controller.get_key(controller.get_interval(self.group_ids[group_index]))
         vector = client.history.get_vector(neighbour)
-        await controller.send_write(client.create_registration("lab", [vector], ["s"]), self.node)
-        self.keys.append(next(reversed(client.origins)))
+        request = client.create_registration("lab", [vector], ["s"])
+        await controller.send_write(request, self.node)
+        self.keys.append(request.writes[0].key)
         return self.keys[-1]
 
-    async def delete_source(self, request_id, kept_key=None, publisher="lab"):
+    async def delete_source(self, request_id, kept_key=None, publisher="lab", **options):
         history = self.controller.client.history
-        selector = SourceSelector(publisher, "s", kept_key)
+        selector = SourceSelector(publisher, "s", kept_key, **options)
         # The checker must allow for a deletion of each; the tests assert which took effect.
         history.begin_attempt([history.add_write(key, None) for key in self.keys])
         deletion = self.node.peer.coordinator.delete_source(selector, request_id, 6.0)

@@ -1,6 +1,7 @@
 """What all requests of one coordinator share: routing state and the retry policy."""
 
 import asyncio
+from collections.abc import Callable
 from functools import cached_property
 
 from topicring.coordinator.admission import Admission
@@ -58,6 +59,8 @@ class CoordinatorContext:
         self.admission = Admission(runtime, endpoint.overload, self.breakers.is_isolated)
         self.topology = Topology(endpoint, gossip, runtime.rng)
         self.read_policy = read_policy
+        # The seconds by which the wall clock is ahead of those of this peer's group.
+        self.get_clock_error: Callable[[], float] = lambda: 0.0
         self.witnesses = WitnessPool(runtime, endpoint, read_clock)
         self.radius_predictor = RadiusPredictor()
         self.replicas = ReplicaSelector(endpoint, self.topology)

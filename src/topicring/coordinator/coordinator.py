@@ -2,7 +2,7 @@
 
 import functools
 from collections import Counter
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import numpy as np
 from numpy.typing import NDArray
@@ -19,6 +19,7 @@ from topicring.coordinator.selection import BatchSearch
 from topicring.coordinator.source_deletion import SourceSelector, delete_source
 from topicring.coordinator.writes import (
     AbandonmentCheck,
+    CancellationResult,
     RowResult,
     cancel_request,
     delete_keys,
@@ -50,10 +51,12 @@ class Coordinator:
         gossip: Gossip,
         read_policy: ReadPolicy = DEFAULT_READ_POLICY,
         read_clock: ReadClock = lambda: None,
+        get_clock_error: Callable[[], float] = lambda: 0.0,
     ) -> None:
         self._context = CoordinatorContext(
             runtime, endpoint, manifest, gossip, read_policy, read_clock
         )
+        self._context.get_clock_error = get_clock_error
         self.start_query = functools.partial(start_search, self._context)
         self.charge_rows = QuotaEnforcer(self._context).charge_rows
         self.admission = self._context.admission
@@ -113,8 +116,8 @@ class Coordinator:
 
     async def cancel_request(
         self, keys: Sequence[bytes], request_id: bytes, timeout: float
-    ) -> list[TopicringError | None]:
-        """Keep late copies of a write from changing `keys`. Return each key's failure, or None."""
+    ) -> list[CancellationResult]:
+        """Keep late copies of a write from changing `keys`. Return each key's result."""
         return await cancel_request(self._context, keys, request_id, timeout)
 
     async def get_descriptor(self, key: bytes, timeout: float) -> DescriptorBatch:
@@ -124,10 +127,23 @@ class Coordinator:
         return rows
 
     async def list_descriptors(
-        self, start: bytes, limit: int, publisher: str | None, source: str | None, timeout: float
+        self,
+        start: bytes,
+        limit: int,
+        publisher: str | None,
+        source: str | None,
+        timeout: float,
+        needs_copies: bool = False,
     ) -> tuple[DescriptorBatch, bytes | None]:
         """Return a page of at most `limit` matches, and the `start` of the next page if any."""
-        request = ScanRequest(Interval(start, KEY_SPACE_END), limit, publisher, source, timeout)
+        request = ScanRequest(
+            Interval(start, KEY_SPACE_END),
+            limit,
+            publisher,
+            source,
+            timeout,
+            needs_copies=needs_copies,
+        )
         return await run_scan(self._context, request)
 
     async def count_descriptors(self, publisher: str | None, timeout: float) -> Counter[str]:

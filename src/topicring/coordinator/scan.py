@@ -9,20 +9,29 @@ from topicring.coordinator.fanout import Fanout
 from topicring.curve.interval import KEY_SPACE_END, Interval
 from topicring.model.batch import DescriptorBatch
 from topicring.model.errors import UnavailableError
+from topicring.model.keys import split_keys
 from topicring.model.ring import RangeRecord
-from topicring.replica.messages import SCAN, ScanReply, ScanRequest
+from topicring.replica.messages import SCAN, LogPosition, ScanReply, ScanRequest
 
 MAX_PAGE_BYTES = 2 << 20  # The event loop copies a page several times.
 
 
 async def run_scan(
-    context: CoordinatorContext, request: ScanRequest
+    context: CoordinatorContext,
+    request: ScanRequest,
+    positions: dict[bytes, LogPosition] | None = None,
 ) -> tuple[DescriptorBatch, bytes | None]:
-    """Return one page of matches and the key that follows it; None at the end of the key space."""
+    """Return one page of matches and the key that follows it; None at the end of the key space.
+
+    Add to `positions` the log position at which each match was read.
+    """
     plan = ScanPlan(context, request)
     fanout = Fanout(context, plan, context.scan_hedge_delay, request.timeout)
     if missing := await fanout.run():
         raise UnavailableError(f"range {missing[0]} is unreachable: {fanout.last_failure}")
+    for batch, position in zip(plan.batches, plan.positions, strict=True):
+        if positions is not None and position is not None:
+            positions.update(dict.fromkeys(split_keys(batch.key_data), position))
     rows = DescriptorBatch.concatenate(plan.batches, context.manifest.dimensions)
     return rows, None if plan.cursor == KEY_SPACE_END else plan.cursor
 
@@ -34,6 +43,7 @@ class ScanPlan:
 
     def __init__(self, context: CoordinatorContext, request: ScanRequest) -> None:
         self.batches: list[DescriptorBatch] = []
+        self.positions: list[LogPosition | None] = []
         self.cursor = request.interval.start
         self._context = context
         self._request = request
@@ -65,6 +75,7 @@ class ScanPlan:
             raise ValueError(f"the reply for {answered} exceeds the requested {interval}")
         rows = DescriptorBatch.decode(reply.rows, self._context.manifest.dimensions)
         self.batches.append(rows)
+        self.positions.append(reply.position)
         self.cursor = reply.end
         self._row_count += len(rows)
         self._byte_count += rows.byte_count

@@ -1,20 +1,22 @@
-"""Deletes one publisher's descriptors of one source: a listing of every range, then a deletion.
+"""Deletes one publisher's descriptors of one source, in three steps.
 
-Deduplication protects only the keys that a request has written, and a delayed copy would list
-descriptors that were registered since. So each attempt first records a digest of its listing under
-the request's *guard key*, by a deletion that can match no descriptor. The first digest wins, and an
-attempt with another deletes nothing. Every deleted key was thus listed before the first response.
+1. List every range, with the log position of each answer.
+2. Record a random attempt id under the request's *guard key* and under the kept key, by a deletion
+   that matches no descriptor. Only the first attempt of a request gets past this step.
+3. Delete each listed key, unless it was registered, or kept by a step 2, since its position.
+
+So no version that is newer than the first recorded attempt is deleted. Of overlapping updates, take
+the one whose step 2 is the last to find its kept key. Any deletion that another has yet to make was
+listed before that step, so that key remains. Neither argument involves a clock.
 """
 
 import asyncio
 import itertools
 from dataclasses import dataclass
 
-from xxhash import xxh3_128_hexdigest
-
 from topicring.coordinator.context import CoordinatorContext
 from topicring.coordinator.scan import run_scan
-from topicring.coordinator.writes import AbandonmentCheck, RowResult, delete_keys
+from topicring.coordinator.writes import AbandonmentCheck, RowResult, SupersededError, delete_keys
 from topicring.curve.interval import KEY_SPACE_END, KEY_SPACE_START, Interval, increment_key
 from topicring.curve.interval_set import IntervalSet
 from topicring.model.api import MAX_BATCH_SIZE
@@ -28,15 +30,15 @@ from topicring.model.errors import (
 )
 from topicring.model.keys import split_keys
 from topicring.model.request_id import compute_guard_key
-from topicring.replica.messages import ScanRequest
+from topicring.replica.messages import GUARD_PREFIX, LogPosition, RowOutcome, ScanRequest
 
 # Of the request's timeout. An unreachable range must leave time to delete in the others.
 LISTING_TIMEOUT_FRACTION = 1 / 3
 PAGE_SIZE = 256  # Every range may return a page at once.
 
 _REPEAT_MESSAGE = (
-    "the source's descriptors have changed since an earlier attempt with this Idempotency-Key, so "
-    "this attempt kept this one. To delete it, send a new key"
+    "an earlier attempt with this Idempotency-Key was recorded or cancelled, so this one deleted "
+    "nothing. To delete this descriptor, send a new key"
 )
 
 
@@ -45,6 +47,9 @@ class SourceSelector:
     publisher: str
     source: str
     kept_key: bytes | None = None
+    # Keep the descriptors whose registration has a later request id. Unless this peer issued the
+    # id, a proxy may have held the request.
+    is_ordered_by_issue_time: bool = False
 
     def build_scan(self, interval: Interval, limit: int, timeout: float) -> ScanRequest:
         """The response acknowledges the absence of each key that the scan omits."""
@@ -66,31 +71,58 @@ async def delete_source(
     def get_timeout() -> float:
         return deadline - context.runtime.get_time()
 
-    keys, missing = await _list_keys(context, selector, LISTING_TIMEOUT_FRACTION * timeout)
-    if keys and selector.kept_key is not None:
-        # After the listing: if a later update has replaced the kept descriptor, `keys` has its.
-        await _check_kept_key(context, selector, selector.kept_key, get_timeout())
-    guard_key = compute_guard_key(request_id, selector.kept_key)
-    digest = f"#{xxh3_128_hexdigest(b''.join(keys))}"  # No publisher has such a name.
-    [guard] = await delete_keys(
-        context, [guard_key], digest, request_id, get_timeout(), is_abandoned
+    positions: dict[bytes, LogPosition] = {}
+    keys, missing = await _list_keys(
+        context, selector, LISTING_TIMEOUT_FRACTION * timeout, positions
     )
-    results: list[RowResult] = []
-    if isinstance(guard, InvalidRequestError):
-        results = [InvalidRequestError(_REPEAT_MESSAGE)] * len(keys)
-    elif isinstance(guard, OutcomeUnknownError):
-        raise UnavailableError("nothing was deleted: the range that records this request is silent")
-    elif isinstance(guard, TopicringError):
-        raise guard
-    elif keys:
-        results = await delete_keys(
-            context, keys, selector.publisher, request_id, get_timeout(), is_abandoned
+    kept_key = selector.kept_key
+    guard_keys, is_kept_key_absent = [compute_guard_key(request_id, kept_key)], False
+    if kept_key is not None:
+        if kept_key not in positions:
+            is_kept_key_absent = not await _has_key(context, selector, kept_key, get_timeout())
+        if keys and not is_kept_key_absent:
+            guard_keys.append(kept_key)
+    attempt_name = f"{GUARD_PREFIX}{context.runtime.rng.getrandbits(64):x}"
+    guards = await delete_keys(
+        context, guard_keys, attempt_name, request_id, get_timeout(), is_abandoned
+    )
+    for guard in guards:
+        if isinstance(guard, OutcomeUnknownError):
+            raise UnavailableError(
+                "nothing was deleted: the range that records this request is silent"
+            )
+        if isinstance(guard, TopicringError) and not isinstance(guard, InvalidRequestError):
+            raise guard
+    if kept_key is not None and (is_kept_key_absent or RowOutcome.ABSENT in guards[1:]):
+        raise NotFoundError(
+            f"nothing was deleted: except must be the id of one of {selector.publisher}'s "
+            f"descriptors of this source, got {kept_key.hex()}"
         )
+    if not keys or any(isinstance(guard, InvalidRequestError) for guard in guards):
+        return dict.fromkeys(keys, InvalidRequestError(_REPEAT_MESSAGE)), missing
+    results = await delete_keys(
+        context,
+        keys,
+        selector.publisher,
+        request_id,
+        get_timeout(),
+        is_abandoned,
+        read_positions=positions,
+        is_ordered_by_issue_time=selector.is_ordered_by_issue_time,
+    )
+    # Clients continue with a new key after this error.
+    results = [
+        InvalidRequestError(str(each)) if isinstance(each, SupersededError) else each
+        for each in results
+    ]
     return dict(zip(keys, results, strict=True)), missing
 
 
 async def _list_keys(
-    context: CoordinatorContext, selector: SourceSelector, timeout: float
+    context: CoordinatorContext,
+    selector: SourceSelector,
+    timeout: float,
+    positions: dict[bytes, LogPosition],
 ) -> tuple[list[bytes], list[Interval]]:
     """Return up to MAX_BATCH_SIZE ascending keys, and the intervals that may hold more."""
     keys: list[bytes] = []
@@ -104,7 +136,7 @@ async def _list_keys(
                 return missing.add(interval)
             request = selector.build_scan(interval, PAGE_SIZE, remaining)
             try:
-                rows, next_start = await run_scan(context, request)
+                rows, next_start = await run_scan(context, request, positions)
             except (UnavailableError, OverloadedError):
                 return missing.add(interval)
             page = [key for key in split_keys(rows.key_data) if key != selector.kept_key]
@@ -120,14 +152,10 @@ async def _list_keys(
     return sorted(keys), list(missing)
 
 
-async def _check_kept_key(
+async def _has_key(
     context: CoordinatorContext, selector: SourceSelector, key: bytes, timeout: float
-) -> None:
+) -> bool:
     interval = Interval(key, increment_key(key))
     request = selector.build_scan(interval, 1, max(timeout, 0.001))
     rows, _ = await run_scan(context, request)
-    if not len(rows):
-        raise NotFoundError(
-            f"nothing was deleted: except must be the id of one of {selector.publisher}'s "
-            f"descriptors of this source, got {key.hex()}"
-        )
+    return len(rows) > 0

@@ -5,11 +5,14 @@ with a "nothing was written" error only if that holds for every attempt that con
 
 No attempt starts once the deadline has passed or the client has gone, because the client may have
 sent a later write by then. The leader checks the deadline again.
+
+A request id that is older than the request's timeout belongs to a retry, or to a request that a
+proxy has held. Its rows do not undo a request with a later id.
 """
 
 import asyncio
 from bisect import bisect_left
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterator, Mapping, Sequence
 
 from topicring.coordinator.context import IMMEDIATE_RETRY_COUNT, CoordinatorContext
 from topicring.coordinator.leader_locator import LeaderLocator
@@ -28,24 +31,30 @@ from topicring.model.errors import (
     UnavailableError,
 )
 from topicring.model.keys import sort_unique_keys, split_keys
+from topicring.model.request_id import get_issue_time
 from topicring.model.ring import PeerInfo
 from topicring.replica.messages import (
     MAX_DELETED_KEYS,
     MAX_WRITE_BYTES,
     NO_PUBLISHER,
-    WRITE,
     DeadlinePassed,
     Deletion,
+    LogPosition,
     Registration,
     RowOutcome,
+    WriteCondition,
     WriteReply,
     WriteRequest,
     WriteResult,
+    build_write_call,
     downgrade_write,
+    may_delete,
 )
 from topicring.transport.method import NoReplyError, NotSentError
 
 RowResult = RowOutcome | TopicringError
+# None if the cancelled write has had no effect on the key, and CONFLICT if it may have had one.
+CancellationResult = RowResult | None
 # Returns whether the client has stopped waiting. None if that cannot be observed.
 AbandonmentCheck = Callable[[], bool] | None
 
@@ -80,6 +89,14 @@ _CONFLICT_MESSAGE = (
     "the Idempotency-Key was already used for this descriptor with other metadata or another "
     "token, or was cancelled; nothing was written. Send a new key with each new write"
 )
+_SUPERSEDED_MESSAGE = (
+    "a later request may have written this descriptor, so nothing was written. Send a new "
+    "Idempotency-Key; if that fails too, check the clock that issues it"
+)
+
+
+class SupersededError(RequestExpiredError):
+    """The row failed its `WriteCondition`. Nothing was written."""
 
 
 async def register_rows(
@@ -116,7 +133,10 @@ async def delete_keys(
     timeout: float,
     is_abandoned: AbandonmentCheck = None,
     cancels_registration: bool = False,
+    read_positions: Mapping[bytes, LogPosition] | None = None,
+    is_ordered_by_issue_time: bool = False,
 ) -> list[RowResult]:
+    """A key of `read_positions` is deleted only if it is unchanged since that position."""
     ascending = sorted(set(keys))
 
     def encode_rows(rows: range) -> Deletion:
@@ -124,26 +144,29 @@ async def delete_keys(
         return Deletion(request_id, key_data, publisher, cancels_registration)
 
     write = _RoutedWrite(context, ascending, encode_rows, timeout, is_abandoned)
+    write.read_positions = read_positions
+    write.is_ordered_by_issue_time = is_ordered_by_issue_time
     await write.run([*range(0, len(ascending), MAX_DELETED_KEYS), len(ascending)])
     return [write.results[key] for key in keys]
 
 
 async def cancel_request(
     context: CoordinatorContext, keys: Sequence[bytes], request_id: bytes, timeout: float
-) -> list[TopicringError | None]:
-    """Return None for each key that no write with `request_id` can change any more."""
+) -> list[CancellationResult]:
+    """Without an error, no write with `request_id` can change the key any more."""
 
-    def find_error(*results: RowResult) -> TopicringError | None:
+    def merge_results(*results: RowResult) -> CancellationResult:
         # A conflict or an expired id also proves that a late copy would be refused.
-        errors = (result for result in results if isinstance(result, TopicringError))
+        errors = [result for result in results if isinstance(result, TopicringError)]
         proofs = InvalidRequestError, RequestExpiredError
-        return next((error for error in errors if not isinstance(error, proofs)), None)
+        failures = (error for error in errors if not isinstance(error, proofs))
+        return next(failures, RowOutcome.CONFLICT) if errors else None
 
     deletions, registrations = await asyncio.gather(
         delete_keys(context, keys, NO_PUBLISHER, request_id, timeout),
         delete_keys(context, keys, NO_PUBLISHER, request_id, timeout, cancels_registration=True),
     )
-    return list(map(find_error, deletions, registrations))
+    return list(map(merge_results, deletions, registrations))
 
 
 class _RoutedWrite:
@@ -162,11 +185,29 @@ class _RoutedWrite:
         self.keys = keys
         self.encode_rows = encode_rows
         self.results: dict[bytes, RowResult] = {}
+        self.read_positions: Mapping[bytes, LogPosition] | None = None
+        self.is_ordered_by_issue_time = False
+        self.timeout = timeout
+        self.wall_deadline = _get_wall_time(context) + timeout
         self.deadline = context.runtime.get_time() + timeout
         self.last_attempt_time = self.deadline - min(MIN_RETRY_TIMEOUT, max(timeout, 0) / 4)
         self.batching_period = (
             _compute_bulk_batching_period(context, len(keys)) if len(keys) > 1 else 0.0
         )
+
+    def build_condition(
+        self, message: Registration | Deletion, rows: range, remaining_time: float
+    ) -> WriteCondition | None:
+        if isinstance(message, Deletion) and not may_delete(message.publisher):
+            return None
+        position = None
+        if positions := self.read_positions:
+            keys = self.keys[rows.start : rows.stop]
+            position = _find_earliest_position({positions[key] for key in keys if key in positions})
+        wall_time = self.wall_deadline - remaining_time  # Ignores steps of the clock.
+        is_overdue = wall_time > get_issue_time(message.request_id) + self.timeout
+        is_ordered = is_overdue or self.is_ordered_by_issue_time
+        return WriteCondition(position, is_ordered) if position or is_ordered else None
 
     async def run(self, cuts: Sequence[int]) -> None:
         """Set the result of each key. The rows between consecutive `cuts` fit one message."""
@@ -251,7 +292,7 @@ class _SpanWrite:
         """Set the final result of each row, or return False if another attempt may succeed."""
         runtime = self._context.runtime
         # Read first, so that a pause between the two readings cannot extend the deadline.
-        leader_time = runtime.get_wall_time() + self._leader_clock_offset
+        leader_time = _get_wall_time(self._context) + self._leader_clock_offset
         timeout = self._get_remaining_time()
         if len(self._write.keys) < MIN_LARGE_ROWS:
             timeout = min(timeout, self._attempt_timeout)
@@ -262,13 +303,19 @@ class _SpanWrite:
             batching_period=self._write.batching_period,
             start_deadline=leader_time + LEADER_TIMEOUT_FRACTION * timeout,
         )
+        condition = self._write.build_condition(
+            request.write, self._rows, self._get_remaining_time()
+        )
+        method, request = build_write_call(request, condition, peer.version)
         try:
-            call = self._context.endpoint.call(peer, WRITE, request, timeout)
+            call = self._context.endpoint.call(peer, method, request, timeout)
             if len(self._rows) >= MIN_LARGE_ROWS and peer == self._find_leader():
                 await self._wait_while_leading(peer, call)
             reply = await call
             if isinstance(reply, WriteReply):
-                self._set_results(_decode_outcomes(reply.outcomes, len(self._rows)))
+                self._set_results(
+                    _decode_outcomes(reply.outcomes, len(self._rows), self._may_be_written)
+                )
                 return True
         except TopicringError as error:
             self._record_failure(peer, error)
@@ -353,15 +400,36 @@ class _SpanWrite:
         return max(0.0, self._write.deadline - self._context.runtime.get_time())
 
 
+def _get_wall_time(context: CoordinatorContext) -> float:
+    """A fast clock would extend the leader's deadline by its error."""
+    return context.runtime.get_wall_time() - max(context.get_clock_error(), 0.0)
+
+
 def _compute_bulk_batching_period(context: CoordinatorContext, row_count: int) -> float:
     peer_count = sum(len(route.record.members) for route in context.range_map.routes)
     return min(BATCHING_PERIOD_PER_ROW * (row_count - 1), BATCHING_PERIOD_PER_PEER * peer_count)
 
 
-def _decode_outcomes(outcomes: bytes, row_count: int) -> list[RowResult]:
+def _find_earliest_position(positions: set[LogPosition]) -> LogPosition | None:
+    """After a handoff they may be of several groups. Then return one that precedes every log."""
+    group_ids = {position.group_id for position in positions}
+    if len(group_ids) > 1:
+        return LogPosition(min(group_ids), -1)
+    return min(positions, key=lambda position: position.index, default=None)
+
+
+def _decode_outcomes(outcomes: bytes, row_count: int, may_be_written: bool) -> list[RowResult]:
     if len(outcomes) != row_count or max(outcomes) >= len(_OUTCOMES):
         raise OutcomeUnknownError(f"malformed reply: {len(outcomes)} outcomes for {row_count} rows")
-    results: Sequence[RowResult] = _OUTCOMES
+    results: list[RowResult] = list(_OUTCOMES)
     if RowOutcome.CONFLICT in outcomes:
-        results = (*_OUTCOMES[: RowOutcome.CONFLICT], InvalidRequestError(_CONFLICT_MESSAGE))
+        results[RowOutcome.CONFLICT] = InvalidRequestError(_CONFLICT_MESSAGE)
+    if RowOutcome.SUPERSEDED in outcomes:
+        results[RowOutcome.SUPERSEDED] = (
+            OutcomeUnknownError(
+                "an attempt got no reply, and the descriptor may have changed since"
+            )
+            if may_be_written
+            else SupersededError(_SUPERSEDED_MESSAGE)
+        )
     return [results[outcome] for outcome in outcomes]

@@ -223,6 +223,11 @@ def _encode_record(keys: bytes, outcomes: bytes, digests: bytes) -> bytes:
     return _VERSION + rows.tobytes()
 
 
+def join_records(records: Iterable[bytes]) -> NDArray[np.void]:
+    """Return the `key`, `outcome` and `digest` of all rows of `records`."""
+    return np.frombuffer(b"".join([record[len(_VERSION) :] for record in records]), _ROW)
+
+
 def _decode_record(record: bytes) -> NDArray[np.void]:
     return np.frombuffer(record, _ROW, offset=len(_VERSION))
 

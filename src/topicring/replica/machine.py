@@ -14,6 +14,7 @@ from topicring.replica.commands import (
     Write,
     decode_command,
 )
+from topicring.replica.conditions import RecentChanges
 from topicring.replica.directory import Directory
 from topicring.replica.handoff.steps import Release, SourceStep
 from topicring.replica.handoff.transitions import apply_source_step, apply_target_step
@@ -30,6 +31,7 @@ class RangeMachine:
         self.pending: dict[int, DecodedCommand] = {}
         # Set by a leader while it copies an interval: collects the writes that the copy may miss.
         self.captured_writes: list[Write] | None = None
+        self.recent_changes = RecentChanges()
         self._manifest = manifest
         self._directory = directory
         self._on_command = on_command
@@ -45,6 +47,7 @@ class RangeMachine:
                     self._directory.merge_records([command.target_record])
 
     def apply_entry(self, entry: Entry) -> object:
+        self.recent_changes.record_entry(entry.index, self.pending.get(entry.index))
         if not entry.command:
             return None
         command = self.pending.pop(entry.index)
@@ -70,6 +73,7 @@ class RangeMachine:
     def install_state(self, state: RangeState) -> None:
         self.state = state
         self.pending.clear()
+        self.recent_changes = RecentChanges()
 
 
 def apply_command(state: RangeState, command: DecodedCommand, index: int) -> object:

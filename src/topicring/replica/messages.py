@@ -90,10 +90,16 @@ class ScanRequest(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fiel
     needs_copies: bool = False  # A write's reply will rest on the answer, which must be on 3 disks.
 
 
+class LogPosition(msgspec.Struct, array_like=True, frozen=True, gc=False):
+    group_id: GroupId
+    index: int
+
+
 class ScanReply(msgspec.Struct, array_like=True, tag=1, gc=False):
     rows: bytes  # An encoded DescriptorBatch: every match with interval.start <= key < end.
     end: bytes
     lease: LeaseClaim | None = None
+    position: LogPosition | None = None  # Of the state that was read. None from protocol version 4.
 
 
 class CountRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
@@ -134,6 +140,14 @@ class Registration(msgspec.Struct, array_like=True, tag=0, gc=False, forbid_unkn
 # A deletion in this name removes nothing. It only leaves deduplication records, and so cancels any
 # copy of its request that has not been applied yet.
 NO_PUBLISHER = ""
+# Nor does one in a name with this prefix, but for a WriteCondition it changes its keys.
+GUARD_PREFIX = "#"
+
+
+def may_delete(publisher: str | None) -> bool:
+    return publisher is None or not (
+        publisher == NO_PUBLISHER or publisher.startswith(GUARD_PREFIX)
+    )
 
 
 class Deletion(
@@ -157,6 +171,7 @@ class RowOutcome(enum.IntEnum):
     ABSENT = 1
     FORBIDDEN = 2
     CONFLICT = 3  # The request id was used for this key with other content, or was cancelled.
+    SUPERSEDED = 4  # The row failed the WriteCondition, and this attempt omitted it. Never stored.
 
 
 # Bounds the time for which one log entry occupies a connection or the event loop.
@@ -174,6 +189,15 @@ class WriteRequest(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fie
     # By the leader's wall clock. `timeout` cannot count the time that the request spends in the
     # network, or in the socket buffer of a paused relay or leader.
     start_deadline: float = math.inf
+
+
+class WriteCondition(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=True):
+    unchanged_since: LogPosition | None  # Omit the keys that a later entry may have changed.
+    is_ordered_by_issue_time: bool  # Omit the rows that would undo a request with a later id.
+
+
+class ConditionalWriteRequest(WriteRequest, gc=False):
+    condition: WriteCondition | None = None
 
 
 class WriteReply(msgspec.Struct, array_like=True, tag=1, gc=False):
@@ -206,9 +230,29 @@ WRITE: Method[WriteRequest, WriteResult] = Method(
 BULK_WRITE: Method[WriteRequest, WriteResult] = Method(
     28, WriteRequest, WriteResult, is_bulk=True, ends_on_stall=True
 )
+CONDITIONAL_WRITE: Method[WriteRequest, WriteResult] = Method(
+    100, ConditionalWriteRequest, WriteResult, may_forward=True, ends_on_stall=True
+)
+CONDITIONAL_BULK_WRITE: Method[WriteRequest, WriteResult] = Method(
+    101, ConditionalWriteRequest, WriteResult, is_bulk=True, ends_on_stall=True
+)
 # None if the peer is in no group, or its voters' clocks contradict its own.
 READ_CLOCK: Method[None, ClockReading | None] = Method(23, None, ClockReading | None)
 GET_LANDMARKS: Method[GroupId, Landmarks] = Method(24, GroupId, Landmarks, may_forward=True)
 COUNT_ROWS: Method[CountRequest, CountReply | Redirect] = Method(
     34, CountRequest, CountReply | Redirect, may_forward=True
 )
+
+
+def get_condition(request: WriteRequest) -> WriteCondition | None:
+    return request.condition if isinstance(request, ConditionalWriteRequest) else None
+
+
+def build_write_call(
+    request: WriteRequest, condition: WriteCondition | None, version: int, is_bulk: bool = False
+) -> tuple[Method[WriteRequest, WriteResult], WriteRequest]:
+    """Add `condition` to `request`, unless the receiver's protocol `version` has no conditions."""
+    if condition is None or version < PROTOCOL_VERSION_5:
+        return BULK_WRITE if is_bulk else WRITE, request
+    conditional = ConditionalWriteRequest(**msgspec.structs.asdict(request), condition=condition)
+    return CONDITIONAL_BULK_WRITE if is_bulk else CONDITIONAL_WRITE, conditional

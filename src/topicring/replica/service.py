@@ -10,6 +10,8 @@ from topicring.replica.context import ReplicaContext
 from topicring.replica.landmarks import LandmarkBuilder
 from topicring.replica.messages import (
     BULK_WRITE,
+    CONDITIONAL_BULK_WRITE,
+    CONDITIONAL_WRITE,
     COUNT_ROWS,
     GET_LANDMARKS,
     READ_CLOCK,
@@ -20,6 +22,7 @@ from topicring.replica.messages import (
     CountReply,
     CountRequest,
     Landmarks,
+    LogPosition,
     Redirect,
     ScanReply,
     ScanRequest,
@@ -60,8 +63,8 @@ class ReplicaService:
         context.endpoint.register(SELECT, self._handle_selection)
         context.endpoint.register(SCAN, self._handle_scan)
         context.endpoint.register(READ_CLOCK, lambda *_: self.read_clock())
-        context.endpoint.register(WRITE, self._handle_write)
-        context.endpoint.register(BULK_WRITE, self._handle_write)
+        for method in (WRITE, BULK_WRITE, CONDITIONAL_WRITE, CONDITIONAL_BULK_WRITE):
+            context.endpoint.register(method, self._handle_write)
         context.endpoint.register(GET_LANDMARKS, self._handle_landmarks)
         context.endpoint.register(COUNT_ROWS, self._handle_count)
         context.endpoint.register(REPORT_LOW_SPACE, self._handle_low_space)
@@ -72,6 +75,9 @@ class ReplicaService:
 
     def read_clock(self) -> ClockReading | None:
         return None if self.replica is None else self.replica.log.read_clock()
+
+    def get_clock_error(self) -> float:
+        return 0.0 if self.replica is None else self.replica.log.clock_error or 0.0
 
     def redirect_to_leader(self, group_id: GroupId) -> Redirect:
         record = self._range_map.get_record(group_id)
@@ -141,7 +147,9 @@ class ReplicaService:
         interval = None if readable is None else readable.intersect(request.interval)
         if interval is None or interval.start != request.interval.start:
             return self._redirect_to_owners(request.interval)
-        return scan_table(replica.state, pending, request, interval)
+        if reply := scan_table(replica.state, pending, request, interval):
+            reply.position = LogPosition(replica.identity.group_id, replica.log.applied_index)
+        return reply
 
     async def _handle_count(self, request: CountRequest, _: Sender) -> CountReply | Redirect:
         replica = self.replica

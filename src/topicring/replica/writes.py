@@ -3,6 +3,9 @@
 import asyncio
 import contextlib
 
+import msgspec
+import numpy as np
+
 from topicring.curve.interval import KEY_BYTES
 from topicring.model.clocks import MAX_CLOCK_OFFSET
 from topicring.model.descriptor import MAX_PUBLISHER_BYTES
@@ -16,7 +19,7 @@ from topicring.model.errors import (
     TooLargeError,
     UnavailableError,
 )
-from topicring.model.keys import are_keys_ascending
+from topicring.model.keys import KEY_STRING, are_keys_ascending, decode_keys
 from topicring.model.request_id import (
     ISSUE_TIME_BYTES,
     REQUEST_ID_BYTES,
@@ -26,20 +29,23 @@ from topicring.model.request_id import (
 from topicring.model.ring import Member
 from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.replica.commands import Command, FloorCorrection, TimedWrite, Write, decode_write
+from topicring.replica.conditions import Mask, find_overtaken_rows
 from topicring.replica.context import ReplicaContext
 from topicring.replica.eviction import compute_eviction_time_ms, propose_eviction
 from topicring.replica.history import MAX_RECORD_ROWS, RETENTION_MS, SCOPE_OFFSET
 from topicring.replica.messages import (
-    BULK_WRITE,
-    WRITE,
     DeadlinePassed,
     Deletion,
     Redirect,
     Registration,
+    RowOutcome,
+    WriteCondition,
     WriteReply,
     WriteRequest,
     WriteResult,
+    build_write_call,
     downgrade_write,
+    get_condition,
 )
 from topicring.replica.pacing import compute_bulk_cost, compute_lag_batching_period
 from topicring.replica.record_limits import count_unmatched_keys, exceeds_share
@@ -91,10 +97,13 @@ async def commit_write(
         _check_admission(replica, request_id)
         await _check_record_limits(replica, write, deadline - runtime.get_time())
         _check_room(replica, write)
-        timeout, wall_time = deadline - runtime.get_time(), runtime.get_wall_time()
+        timeout = deadline - runtime.get_time()
+        # A slow clock would extend the deadline by its error.
+        wall_time = runtime.get_wall_time() - min(replica.log.clock_error or 0.0, 0.0)
+        wall_time = max(wall_time, replica.log.get_voter_time())
         if timeout <= 0 or wall_time > request.start_deadline:
             return DeadlinePassed(wall_time)  # The client may have sent a later write by now.
-        result = await replica.propose(_build_command(replica, request.write), timeout)
+        result = await _propose_write(replica, request, write, timeout)
         if isinstance(result, bytes):
             replica.write_meter.event_count += 1
             offset = runtime.rng.randrange(write.row_count) * KEY_BYTES
@@ -111,6 +120,42 @@ async def commit_write(
     return None
 
 
+async def _propose_write(
+    replica: Replica, request: WriteRequest, write: Write, timeout: float
+) -> object:
+    """Append the rows that meet the request's condition, with no suspension after the check."""
+    message, condition = request.write, get_condition(request)
+    if condition is None or not (is_omitted := _check_condition(replica, write, condition)).any():
+        return await replica.propose(_build_command(replica, message), timeout)
+    outcomes = np.full(write.row_count, RowOutcome.SUPERSEDED, np.uint8)
+    if len(rows := np.flatnonzero(~is_omitted)):
+        if write.rows is None:
+            message = msgspec.structs.replace(message, keys=decode_keys(write.keys)[rows].tobytes())
+        else:
+            message = Registration(message.request_id, write.rows.take(rows).encode())
+        result = await replica.propose(_build_command(replica, message), timeout)
+        if not isinstance(result, bytes):
+            return result
+        outcomes[rows] = np.frombuffer(result, np.uint8)
+    return outcomes.tobytes()
+
+
+def _check_condition(replica: Replica, write: Write, condition: WriteCondition) -> Mask:
+    """Return which rows to omit. One that has a record changes nothing, and gets its outcome."""
+    machine, is_omitted = replica.machine, np.zeros(write.row_count, np.bool_)
+    if position := condition.unchanged_since:
+        is_omitted |= position.group_id != replica.identity.group_id
+        is_omitted |= machine.recent_changes.find_changed_rows(
+            write, position.index, machine.pending
+        )
+    if condition.is_ordered_by_issue_time:
+        is_omitted |= find_overtaken_rows(write, replica.state.history, machine.pending)
+    if is_omitted.any():
+        new_keys = np.frombuffer(replica.state.find_new_keys(write), KEY_STRING)
+        is_omitted &= np.isin(np.frombuffer(write.keys, KEY_STRING), new_keys)
+    return is_omitted
+
+
 async def relay_write(
     endpoint: Endpoint, replica: Replica, leader: Member, request: WriteRequest
 ) -> WriteResult:
@@ -119,7 +164,10 @@ async def relay_write(
     is_bulk = len(write.rows if isinstance(write, Registration) else write.keys) > MAX_INLINE_BYTES
     timeout = RELAYED_TIMEOUT_FRACTION * request.timeout
     relayed = WriteRequest(write, timeout, False, request.batching_period, request.start_deadline)
-    call = endpoint.call(leader.peer, BULK_WRITE if is_bulk else WRITE, relayed, request.timeout)
+    method, relayed = build_write_call(
+        relayed, get_condition(request), leader.peer.version, is_bulk
+    )
+    call = endpoint.call(leader.peer, method, relayed, request.timeout)
     if not (await asyncio.wait([call], timeout=LEADER_CHECK_DELAY))[0]:
         # This member hears of an election long before the coordinator does.
         call.add_done_callback(lambda _: log.control_changed.notify_satisfied())

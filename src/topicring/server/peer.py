@@ -69,7 +69,13 @@ class Peer:
         )
         replicas = ReplicaService(self._context)
         self.coordinator = Coordinator(
-            runtime, endpoint, manifest, self.gossip, read_policy, replicas.read_clock
+            runtime,
+            endpoint,
+            manifest,
+            self.gossip,
+            read_policy,
+            replicas.read_clock,
+            replicas.get_clock_error,
         )
         endpoint.set_router(self.coordinator.topology.find_relay)
         self._link_maintainer = LinkMaintainer(

@@ -39,6 +39,7 @@ class FakeCoordinator:
         self.searched = [KEY_SPACE]
         self.error = None  # Raised by every call.
         self.row_errors = []  # One is consumed for each written row; None lets the row through.
+        self.durability_error = None  # Raised by a listing that needs 3 disks.
         self.request_ids = []
         self.cancelled = []
         self.charges = []
@@ -114,8 +115,10 @@ class FakeCoordinator:
         self._record_call(timeout)
         return self.rows.get(key) or DescriptorBatch.concatenate([], self.dimensions)
 
-    async def list_descriptors(self, start, limit, publisher, source, timeout):
+    async def list_descriptors(self, start, limit, publisher, source, timeout, needs_copies=False):
         self._record_call(timeout)
+        if needs_copies and self.durability_error:
+            raise self.durability_error
         payloads = {key: json.loads(get_payload(row, 0)) for key, row in self.rows.items()}
         keys = sorted(
             key

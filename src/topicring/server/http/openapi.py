@@ -29,6 +29,7 @@ _PARAMETERS: dict[str, tuple[Schema, str]] = {
     "source": (SOURCE_SCHEMA, "Only descriptors with exactly this source."),
     "except": (ID_SCHEMA, "The id of one descriptor of the source, which is kept."),
     "topic_space": ({"type": "string"}, "Refuse the request unless the exchange has this one."),
+    "durable": ({"type": "boolean"}, "Fail unless the listed state is on 3 disks."),
     "memory": ({"type": "boolean"}, "Also measure pss_bytes."),
 }
 _MULTI_STATUS_TYPES = (api.BatchResponse, api.BatchQueryResponse, api.SourceDeletionResponse)

@@ -13,7 +13,7 @@ from topicring.model.manifest import Manifest
 from topicring.server.http.bodies import Body
 from topicring.server.http.cursor import decode_cursor, encode_cursor
 from topicring.server.http.decoding import SLICE_ITEM_COUNT
-from topicring.server.http.parameters import parse_integer
+from topicring.server.http.parameters import parse_boolean, parse_integer
 from topicring.server.http.queries import QueryHandlers
 from topicring.server.http.responses import (
     Response,
@@ -56,7 +56,7 @@ class ReadHandlers:
                 self._list_descriptors,
                 "read",
                 api.DescriptorPage,
-                parameters=("limit", "cursor", "publisher", "source", "timeout_ms"),
+                parameters=("limit", "cursor", "publisher", "source", "durable", "timeout_ms"),
                 estimate_demand=_estimate_page,
             ),
             Operation(
@@ -87,7 +87,12 @@ class ReadHandlers:
         listing = self._manifest.exchange_id, publisher, source
         start = KEY_SPACE_START if cursor is None else decode_cursor(cursor, listing)
         rows, next_start = await self._coordinator.list_descriptors(
-            start, limit, publisher, source, call.get_timeout()
+            start,
+            limit,
+            publisher,
+            source,
+            call.get_timeout(),
+            parse_boolean(call.parameters, "durable"),
         )
         chunks: list[bytes] = []
         for offset in range(0, len(rows), SLICE_ITEM_COUNT):

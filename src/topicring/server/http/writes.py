@@ -10,7 +10,7 @@ from topicring.coordinator.admission import Demand, estimate_write
 from topicring.coordinator.coordinator import Coordinator
 from topicring.coordinator.quotas import Charge
 from topicring.coordinator.source_deletion import SourceSelector
-from topicring.coordinator.writes import RowResult
+from topicring.coordinator.writes import CancellationResult, RowResult
 from topicring.curve.interval import KEY_BYTES
 from topicring.model import api
 from topicring.model.batch import DescriptorBatch, build_batch, build_row
@@ -186,7 +186,10 @@ class WriteHandlers:
             validate_publisher(publisher)
         kept_key = None if kept_id is None else parse_id(kept_id, "except")
         selector = SourceSelector(
-            _resolve_publisher(call.get_claims(), publisher), source, kept_key
+            _resolve_publisher(call.get_claims(), publisher),
+            source,
+            kept_key,
+            is_ordered_by_issue_time=b"idempotency-key" in call.request.headers,
         )
         outcomes, missing = await self._coordinator.delete_source(
             selector, _build_scoped_id(call), call.get_timeout(), call.is_abandoned
@@ -214,12 +217,15 @@ class WriteHandlers:
 
     async def _cancel_request(self, call: Call) -> Response:
         """Keep the write with this Idempotency-Key from changing these descriptors from now on."""
+        if b"idempotency-key" not in call.request.headers:
+            raise InvalidRequestError(
+                "a cancellation needs the Idempotency-Key of the earlier write"
+            )
         keys = await self._decode_keys(call)
-        errors = []
+        outcomes = []
         if keys:
             timeout = call.get_timeout()
-            errors = await self._coordinator.cancel_request(keys, _build_scoped_id(call), timeout)
-        outcomes = [error or RowOutcome.APPLIED for error in errors]
+            outcomes = await self._coordinator.cancel_request(keys, _build_scoped_id(call), timeout)
         return await self._report_outcomes(b"".join(keys), outcomes, is_deletion=False)
 
     async def _register_rows(self, call: Call, batch: DescriptorBatch) -> list[RowResult]:
@@ -281,7 +287,7 @@ class WriteHandlers:
         return [forbidden if outcome == RowOutcome.FORBIDDEN else outcome for outcome in outcomes]
 
     async def _report_outcomes(
-        self, keys: bytes, outcomes: Sequence[RowResult], is_deletion: bool
+        self, keys: bytes, outcomes: Sequence[CancellationResult], is_deletion: bool
     ) -> Response:
         chunks = []
         status = 200
@@ -294,6 +300,8 @@ class WriteHandlers:
                     status = 207
                     self._metrics.record_item_error(outcome.code)
                     results.append(api.BatchResult(descriptor_id, error=describe_error(outcome)))
+                elif outcome is None:
+                    results.append(api.BatchResult(descriptor_id, prevented=True))
                 else:
                     deleted = outcome == RowOutcome.APPLIED if is_deletion else None
                     results.append(api.BatchResult(descriptor_id, deleted))

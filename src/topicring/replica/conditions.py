@@ -1,0 +1,130 @@
+"""Finds the rows of a write that a later write has superseded, which the leader then omits.
+
+A leader's log holds every entry that will precede its next one, so it checks a `WriteCondition`
+just before it appends. The log and the replicated state know nothing of conditions.
+"""
+
+import itertools
+from collections import deque
+from collections.abc import Mapping
+
+import numpy as np
+from numpy.typing import NDArray
+
+from topicring.curve.interval import KEY_BYTES
+from topicring.model.request_id import ISSUE_TIME_BYTES, REQUEST_ID_BYTES
+from topicring.replica.commands import DecodedCommand, Takeover, Write
+from topicring.replica.handoff.steps import Adopt
+from topicring.replica.history import SCOPE_OFFSET, RequestHistory, join_records
+from topicring.replica.messages import GUARD_PREFIX, NO_PUBLISHER, RowOutcome, may_delete
+
+# Each entry takes about 150 bytes, and each key 8.
+MAX_RECENT_ENTRIES = 4_096
+MAX_RECENT_KEYS = 131_072
+# Bounds the time for which one old idempotency key can hold the event loop.
+MAX_SEARCHED_RECORDS = 8_192
+MAX_SEARCHED_BYTES = 2 << 20
+
+Mask = NDArray[np.bool_]
+PendingCommands = Mapping[int, DecodedCommand]  # By log index.
+
+_HASH_BYTES = 8
+_CANCELLATION_DIGEST = Write(b"", b"", 1, None, NO_PUBLISHER).compute_digests()
+
+
+class RecentChanges:
+    """The keys that the last applied entries have registered, or kept in a deletion by source."""
+
+    def __init__(self) -> None:
+        self._first_index: int | None = None  # `_entries` has every change from this index on.
+        self._entries: deque[tuple[int, bytes]] = deque()  # The log index and the keys' hashes.
+        self._byte_count = 0
+
+    def record_entry(self, index: int, command: DecodedCommand | None) -> None:
+        if isinstance(command, Adopt | Takeover):  # Another log has the changes of the new keys.
+            self._first_index = index + 1
+        elif self._first_index is None:
+            self._first_index = index
+        if hashes := _hash_changed_keys(command):
+            entries = self._entries
+            entries.append((index, hashes))
+            self._byte_count += len(hashes)
+            max_bytes = MAX_RECENT_KEYS * _HASH_BYTES
+            while len(entries) > MAX_RECENT_ENTRIES or self._byte_count > max_bytes:
+                evicted_index, evicted_hashes = entries.popleft()
+                self._byte_count -= len(evicted_hashes)
+                self._first_index = max(self._first_index, evicted_index + 1)
+
+    def find_changed_rows(self, write: Write, read_index: int, pending: PendingCommands) -> Mask:
+        """Return, for each row, whether an entry after `read_index` may have changed its key."""
+        if self._first_index is None or self._first_index > read_index + 1:
+            return np.ones(write.row_count, np.bool_)
+        later = itertools.takewhile(lambda entry: entry[0] > read_index, reversed(self._entries))
+        hashes = [entry[1] for entry in later]
+        hashes += [
+            _hash_changed_keys(each) for index, each in pending.items() if index > read_index
+        ]
+        return _match_hashes(write, b"".join(hashes))
+
+
+def find_overtaken_rows(write: Write, history: RequestHistory, pending: PendingCommands) -> Mask:
+    """Return, for each row, whether it would undo a recent request with a later issue time."""
+    last_key = write.request_key[:ISSUE_TIME_BYTES] + b"\xff"  # Above every UUIDv7 of that time.
+    registrations: list[bytes] = []
+    deletions: list[bytes] = []
+    free_bytes = MAX_SEARCHED_BYTES
+    for key, record in itertools.islice(reversed(history.records.items()), MAX_SEARCHED_RECORDS):
+        if key > last_key and len(record) <= free_bytes and _may_share_publisher(write, key):
+            (deletions if key[REQUEST_ID_BYTES] == ord("d") else registrations).append(record)
+            free_bytes -= len(record)
+    rows = join_records(registrations)
+    if write.rows is not None:
+        # A registration does not undo an equal one.
+        keys = np.frombuffer(write.keys, rows["key"].dtype)
+        digests = np.frombuffer(write.compute_digests(), rows["digest"].dtype)
+        rows = rows[digests.take(keys.searchsorted(rows["key"]), mode="clip") != rows["digest"]]
+        deleted = join_records(deletions)
+        is_deletion = deleted["digest"] != _CANCELLATION_DIGEST
+        rows = np.concatenate(
+            [rows, deleted[is_deletion & (deleted["outcome"] != RowOutcome.FORBIDDEN)]]
+        )
+    pending_keys = [
+        each.keys
+        for each in pending.values()
+        if isinstance(each, Write)
+        and each.request_key > last_key
+        and _may_share_publisher(write, each.request_key)
+        and (each.rows is not None or (write.rows is not None and may_delete(each.publisher)))
+    ]
+    return _match_hashes(write, b"".join(map(_hash_keys, [rows["key"].tobytes(), *pending_keys])))
+
+
+def _may_share_publisher(write: Write, request_key: bytes) -> bool:
+    return not write.scope or request_key[SCOPE_OFFSET:] in (b"", write.scope)
+
+
+def _is_guard(write: Write) -> bool:
+    return write.publisher is not None and write.publisher.startswith(GUARD_PREFIX)
+
+
+def _hash_changed_keys(command: DecodedCommand | None) -> bytes:
+    if isinstance(command, Write) and (command.rows is not None or _is_guard(command)):
+        return _hash_keys(command.keys)
+    return b""
+
+
+def _hash_keys(key_data: bytes) -> bytes:
+    """A key ends with a digest. A collision would only refuse a row."""
+    if len(key_data) == KEY_BYTES:
+        return key_data[-_HASH_BYTES:]
+    step = KEY_BYTES // _HASH_BYTES
+    return np.frombuffer(key_data, np.uint64)[step - 1 :: step].tobytes()
+
+
+def _match_hashes(write: Write, hashes: bytes) -> Mask:
+    own_hashes = np.frombuffer(_hash_keys(write.keys), np.uint64)
+    if not hashes:
+        return np.zeros(len(own_hashes), np.bool_)
+    others = np.sort(np.frombuffer(hashes, np.uint64))
+    is_match: Mask = others.take(others.searchsorted(own_hashes), mode="clip") == own_hashes
+    return is_match
