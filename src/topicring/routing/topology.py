@@ -80,7 +80,7 @@ class Topology:
         paths, choose = self.get_paths(record), self._rng.choice
         partners = [each.peer for each in paths.linked if not self._endpoint.has_failed(each.peer)]
         is_partner = any(peer.name == target.name for peer in partners)
-        siblings = [] if is_relayed else self._filter_usable(self.list_linked_siblings())
+        siblings = [] if is_relayed else self._filter_relays(self.list_linked_siblings())
         if siblings and target.region == self._local.region and not is_partner:
             # The caller may be avoiding this peer's partners, which this path does not involve.
             names = [peer.name for peer in self._pair_with(record).get(target.name, ())]
@@ -88,13 +88,14 @@ class Topology:
                 return choose(relays)
         if record.load.impairments:  # Such a member answers pings, but may drop large frames.
             healthy = [each for each in paths.linked if record.load.is_healthy(each.id)]
-            if relays := self._filter_usable(healthy):
+            if relays := self._filter_relays(healthy):
                 return choose(relays)
-        if relays := self._filter_usable(paths.linked) or self._filter_usable(paths.relayed):
+        if relays := self._filter_relays(paths.linked) or self._filter_relays(paths.relayed):
             return choose(relays)
         if is_relayed and paths.linked and target.name not in paths.partner_names:
             partners = partners or [paths.linked[0].peer]
-        if partners:  # This link is missing from the topology, so it would be dialed anyway.
+        partners = [peer for peer in partners if not self._endpoint.is_avoided_as_relay(peer)]
+        if partners or is_partner:  # The topology lacks this link, so it would be dialed anyway.
             return None if is_partner else partners[0]
         if not (is_relayed or self._gossip.local_members):  # A joining peer has a link to a seed.
             peers = self._endpoint.get_connected_peers()
@@ -113,8 +114,12 @@ class Topology:
         siblings = self.list_linked_siblings()
         if target.region == self._local.region or any(m.peer.name == target.name for m in siblings):
             return None
-        voters = self._filter_usable([member for member in siblings if member.is_voter])
+        voters = self._filter_relays([member for member in siblings if member.is_voter])
         return min(voters, key=lambda peer: peer.region != self._local.region, default=None)
+
+    def _filter_relays(self, members: Sequence[Member]) -> list[PeerInfo]:
+        peers = self._filter_usable(members)
+        return [peer for peer in peers if not self._endpoint.is_avoided_as_relay(peer)]
 
     def _filter_usable(self, members: Sequence[Member]) -> list[PeerInfo]:
         endpoint = self._endpoint

@@ -200,6 +200,10 @@ class Endpoint:
             return False
         return remote.health.is_suspected(self._get_time())
 
+    def is_avoided_as_relay(self, peer: PeerInfo) -> bool:
+        remote = self._remotes.get(peer.name)
+        return remote is not None and self._get_time() < remote.health.avoided_as_relay_until
+
     def has_failed(self, peer: PeerInfo) -> bool:
         """Like `is_suspected`, but for a pinned peer it lasts until something is received."""
         remote = self._remotes.get(peer.name)

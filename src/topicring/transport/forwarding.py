@@ -66,14 +66,17 @@ class Forwarder:
         pool, timeout = self._pool, None
         if call is not None:
             timeout = RELAYED_TIMEOUT_FRACTION * (call.deadline - pool.runtime.get_time())
-            call = Call(method, call.deadline, self._finish_call, (target.name, call))
+            call = Call(method, call.deadline, self._finish_call, (target.name, relay.name, call))
         forward = Forward(target, method.number, body, timeout, relay_count + 1)
         self.forwarded_count += 1
         pool.send_request(relay, FORWARD, pool.dispatcher.encode_body(forward), call)
         return True
 
-    def _finish_call(self, argument: tuple[str, Call], result: object) -> None:
-        pool, (name, call) = self._pool, argument
+    def _finish_call(self, argument: tuple[str, str, Call], result: object) -> None:
+        pool, (name, relay_name, call) = self._pool, argument
+        if relay := pool.remotes.get(relay_name):
+            is_delivered = not isinstance(result, CallError)
+            relay.health.record_relayed_call(name, is_delivered, pool.runtime.get_time())
         if isinstance(result, CallError):
             pool.ensure_remote(name).health.record_failure(pool.runtime.get_time())
         elif name not in pool.pinned_names and (remote := pool.remotes.get(name)):

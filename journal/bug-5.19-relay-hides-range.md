@@ -1,0 +1,15 @@
+# A relay without routes hid a healthy range
+
+**Found by** a model testing regions. A peer that reached only its own region made its range unavailable there for 30 s.
+
+**Cause.** Calls took a relay while the link to it worked, and each failure was blamed on the target.
+
+**Fix.** A relay that fails for two different targets in a row is skipped for 30 s. Calls then take another member, a sibling or a new link. Dialing
+each failed target instead was rejected, because all those handshakes would start when a partition heals.
+
+**Cost.** Two dead members can make a healthy relay be skipped, which adds a hop.
+
+**Not changed.** A batch that is already on a slow relay's link stays there until its call times out. No run has shown that to exceed the limit of 10
+s.
+
+**Test.** `tests/simulation/test_relays.py`.
