@@ -39,6 +39,7 @@ def is_structural_change(old: RangeRecord | None, new: RangeRecord) -> bool:
     byte_threshold = max(BYTE_NOISE, COUNT_TOLERANCE * before.byte_count)
     return (
         before.impairments != after.impairments
+        or before.low_space_ids != after.low_space_ids
         or abs(after.descriptor_count - before.descriptor_count) > count_threshold
         or abs(after.byte_count - before.byte_count) > byte_threshold
     )

@@ -245,7 +245,7 @@ class DescriptorTable:
         self._flush_buffer()
         step = max(1, round(self.row_count / count))
         batches = [
-            segment.read_rows(step * np.flatnonzero(segment.states[::step]))
+            segment.read_rows(np.flatnonzero(segment.states)[::step].copy())
             for segment in self._segments
         ]
         return DescriptorBatch.concatenate(batches, self._dimensions).vectors.copy()
@@ -257,8 +257,7 @@ class DescriptorTable:
         batches = []
         for segment in self._segments:
             span = segment.find_span(interval)
-            first_row = span.start + step // 2
-            rows = first_row + step * np.flatnonzero(segment.states[first_row : span.stop : step])
+            rows = span.start + np.flatnonzero(segment.states[span])[step // 2 :: step]
             batches.append(segment.read_rows(rows))
         return self._merge_batches(batches, sum(map(len, batches)))
 

@@ -256,6 +256,7 @@ class RingRange(Struct, frozen=True):
     # By "host", "institution" or "region": one whose failure would stop the range's writes.
     critical_domains: dict[str, str] = {}
     institutions: list[str] = []  # Those that the members' certificates name.
+    low_space_voters: list[str] = []  # Those without room for registrations.
 
 
 class Ring(Struct, frozen=True):

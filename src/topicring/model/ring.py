@@ -74,6 +74,7 @@ class RangeLoad(msgspec.Struct, frozen=True, array_like=True, gc=False):
     byte_count: int = 0  # Of the descriptors, before compression; 0 if it was not measured.
     memory_bytes: int = 0  # Of the descriptors and their index.
     stored_bytes: int = 0  # See `StateSize`.
+    low_space_ids: tuple[MemberId, ...] = ()  # Voters within their reserve of disk or memory.
 
     def is_healthy(self, member_id: MemberId) -> bool:
         return member_id not in self.unreachable_ids and member_id not in dict(self.impairments)

@@ -90,7 +90,7 @@ class SpaceMonitor:
             member_id: expiry for member_id, expiry in self._report_expiries.items() if expiry > now
         }
         voters = self._get_voters()
-        full_names = [voter.peer.name for voter in voters if voter.id in expiries]
+        full_names = [voter.peer.name for voter in self.list_low_space_voters()]
         room_count = sum(
             voter.id not in expiries
             and self._log.get_member_health(voter.id).silence < _REPORT_LIFETIME
@@ -101,6 +101,10 @@ class SpaceMonitor:
                 f"the disks or the memory of {', '.join(full_names)} are nearly full, so their "
                 "range takes no new descriptors; delete some, or have the operators add space"
             )
+
+    def list_low_space_voters(self) -> list[Member]:
+        now, expiries = self._context.runtime.get_time(), self._report_expiries
+        return [voter for voter in self._get_voters() if expiries.get(voter.id, now) > now]
 
     def _get_voters(self) -> list[Member]:
         return [member for member in self._log.configuration.members if member.is_voter]

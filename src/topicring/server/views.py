@@ -121,6 +121,7 @@ def _describe_range(interval: Interval, record: RangeRecord, is_leaderless: bool
         lagging=list(impairments),
         impairments=impairments,
         healthy_voters=healthy_voters,
+        low_space_voters=[names[each] for each in load.low_space_ids if each in names],
         under_replicated=len(healthy_voters) < VOTER_COUNT,
         handoff=handoff,
         leaderless=is_leaderless,

@@ -142,6 +142,7 @@ class ModelGroup:
         self.changed = Signal()
         self.growth_limiter = GrowthLimiter(model.runtime)
         self.search_meter, self.write_meter = RateMeter(model.now), RateMeter(model.now)
+        self.space = SimpleNamespace(list_low_space_voters=list)
         self.next_maintenance_time = model.now
         self.last_action = None  # The last one that the balancer returned.
         self.process = None  # Of the current leader, like the next three.

@@ -68,6 +68,7 @@ class RecordPublisher:
             write_rate=replica.write_meter.rate,
             unreachable_ids=tuple(unreachable_ids),
             impairments=tuple(impairments),
+            low_space_ids=tuple(voter.id for voter in replica.space.list_low_space_voters()),
             leaderless_groups=self._liveness.leaderless_groups,
         )
         self._sequence += 1
