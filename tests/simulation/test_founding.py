@@ -75,3 +75,20 @@ def test_institution_cannot_found_a_ring():
         await exchange.run_bootstrap(nodes)
 
     run_scenario(build_plain_scenario(), script=run_command)
+
+
+def test_command_waits_for_the_reservations_of_an_interrupted_one():
+    async def run_commands(exchange):
+        exchange.has_seeds = False
+        nodes = await exchange.start_founders(3)
+        with (
+            mock.patch.object(founding, "create_group", side_effect=InvalidRequestError("Ctrl-C")),
+            pytest.raises(InvalidRequestError, match="Ctrl-C"),
+        ):
+            await exchange.run_bootstrap(nodes)
+        await nodes[0].stop()
+        nodes[0].start()
+        await exchange.wait_until(lambda: nodes[0].peer)
+        await exchange.run_bootstrap(nodes)
+
+    assert run_scenario(build_plain_scenario(), script=run_commands).range_count == 1

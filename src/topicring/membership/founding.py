@@ -41,6 +41,7 @@ T = TypeVar("T")
 CALL_TIMEOUT = 4.0
 FOUND_ATTEMPT_COUNT = 3
 RETRY_DELAY = 0.5
+_RESERVATION_TIMEOUT = 25.0  # Longer than the reservations of an interrupted command last.
 
 
 async def found_ring(runtime: Runtime, endpoint: Endpoint, addresses: Sequence[str]) -> RingId:
@@ -69,20 +70,22 @@ async def found_ring(runtime: Runtime, endpoint: Endpoint, addresses: Sequence[s
     def reserve_peer(peer: PeerInfo) -> Awaitable[list[str] | None]:
         return _retry_after_timeouts(runtime, lambda: _reserve_founder(endpoint, peer, command_id))
 
-    async def reserve_all_peers() -> list[str]:
+    async def reserve_all_peers(timeout: float) -> list[str]:
         """Return their `--join` addresses."""
-        replies = await gather_results(*map(reserve_peer, peers))
-        if None in replies:
-            raise InvalidRequestError(
-                f"another bootstrap command is founding a ring on {peers[replies.index(None)].name}"
-            )
+        deadline = runtime.get_time() + timeout
+        while None in (replies := await gather_results(*map(reserve_peer, peers))):
+            if runtime.get_time() >= deadline:
+                name = peers[replies.index(None)].name
+                raise InvalidRequestError(f"another bootstrap command is founding a ring on {name}")
+            await asyncio.sleep(RETRY_DELAY)
         return sorted({seed for seeds in replies for seed in seeds or ()})
 
     # Of two commands for the same peers, one waits here, and so reserves none of them.
     while await reserve_peer(min(peers, key=lambda peer: peer.name)) is None:
         await asyncio.sleep(RETRY_DELAY)
     founder_addresses = {*addresses, *(peer.address for peer in peers)}
-    seeds = [seed for seed in await reserve_all_peers() if seed not in founder_addresses]
+    seeds = await reserve_all_peers(_RESERVATION_TIMEOUT)
+    seeds = [seed for seed in seeds if seed not in founder_addresses]
     await gather_results(*(_check_seed(endpoint, seed) for seed in seeds))
 
     def request_offers() -> Awaitable[list[Member]]:
@@ -95,7 +98,7 @@ async def found_ring(runtime: Runtime, endpoint: Endpoint, addresses: Sequence[s
         )
 
     members = await _retry_after_timeouts(runtime, request_offers)
-    await reserve_all_peers()  # Every reservation now outlasts every offer.
+    await reserve_all_peers(0.0)  # Every reservation now outlasts every offer.
     ring_id, group_id = generate_id(runtime.rng), generate_id(runtime.rng)
     request = FoundRequest(ring_id, group_id, assign_slots(members), None)
     await _retry_after_timeouts(runtime, lambda: create_group(endpoint, request))
