@@ -6,7 +6,8 @@
  *
  * Properties: a member never appends to, or deletes, applied entries that its new leader lacks.
  * Side 0 never gives up an entry that it knows as acknowledged. If both leaders have acknowledged
- * their first different entry, side 1 stops.
+ * their first different entry, side 1 stops. That assumes that the order of the two recoveries is
+ * known; rivals.pml checks when it is.
  */
 
 typedef Log {

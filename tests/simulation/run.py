@@ -15,6 +15,7 @@ from tests.simulation.injector import FaultInjector
 from tests.simulation.invariants import check_rollback, check_stored_rows
 from tests.simulation.logs import capture_logs
 from tests.simulation.random_balancer import patch_balancer
+from tests.simulation.recovery_operator import recover_blocked_groups
 from tests.simulation.scheduler import Scheduler
 from tests.simulation.workload import Workload
 from topicring.balancing.view import compute_range_count
@@ -99,7 +100,10 @@ async def apply_load(exchange):
     yield workload
     await asyncio.gather(injector.stop(), workload.stop())
 
+    operator = asyncio.ensure_future(recover_blocked_groups(exchange))
     await exchange.wait_until_converged()
+    if not operator.cancel():
+        operator.result()
     logger.info("converged")
     if names := exchange.scenario.isolated_faults:
         isolated_injector = IsolatedInjector(exchange, workload, injector.model)

@@ -8,6 +8,7 @@ from unittest import mock
 import pytest
 
 from tests.simulation.invariants import check_stored_rows
+from tests.simulation.recovery_operator import recover_blocked_groups
 from tests.simulation.run import apply_load, run_scenario
 from tests.simulation.scenario import build_plain_scenario
 from tests.simulation.script import define_script_test, run_script
@@ -156,7 +157,7 @@ def test_peer_that_reboots_just_after_replacing_its_lost_disk(peer_count, delay)
 
 
 @pytest.mark.parametrize(
-    ("group_sizes", "lost_count"), [([5], 1), ([5], 2), ([4], 2), ([3], 2), ([4, 8], 2)]
+    ("group_sizes", "lost_count"), [([5], 1), ([5], 2), ([4], 2), ([3], 1), ([4, 8], 2)]
 )
 def test_power_cut_after_which_some_voters_return_empty(group_sizes, lost_count):
     async def lose_disks(controller):
@@ -200,7 +201,7 @@ async def test_starting_peer_does_not_vote_as_one_without_a_copy(controller):
 @define_script_test(3)
 async def test_two_lost_disks_of_three_drop_only_unacknowledged_entries(controller):
     leader, follower, survivor = get_voters(controller)
-    client, monitor = controller.client, controller.exchange.monitor
+    client, exchange = controller.client, controller.exchange
     key = await update_first_key(controller, leader)
     survivor.kill()
     applied_index = leader.replica.log.applied_index
@@ -218,11 +219,14 @@ async def test_two_lost_disks_of_three_drop_only_unacknowledged_entries(controll
         node.drive.wipe()
     assert not await attempt
     start_nodes([leader, follower, survivor])
-    await controller.exchange.wait_until(lambda: survivor.is_leader, poll_interval=0.01)
-    assert [view.state for view in monitor.groups.values()] == [survivor.replica.state]
-    await controller.exchange.wait_until_converged()
+    operator = asyncio.ensure_future(recover_blocked_groups(exchange))
+    await exchange.wait_until(lambda: survivor.is_leader, poll_interval=0.01)
+    assert [view.state for view in exchange.monitor.groups.values()] == [survivor.replica.state]
+    await exchange.wait_until(lambda: exchange.counters["operator_recoveries"])
+    operator.cancel()
+    await exchange.wait_until_converged()
     await update_first_key(controller, survivor)
-    await controller.send_write(request, survivor)
+    await client.send_write(request, node=survivor)
     assert await controller.read_replica(key, survivor, survivor)
 
 

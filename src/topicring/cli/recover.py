@@ -37,7 +37,7 @@ from topicring.server.control import send_command
     "kept_names",
     metavar="PEER",
     multiple=True,
-    help="If rival recoveries have both taken writes, keep the copy on PEER. Repeatable.",
+    help="If rival recoveries or forks both have writes, keep the copy on PEER. Repeatable.",
 )
 @click.option("--json", "as_json", is_flag=True, help="Print JSON. Needs --yes or --dry-run.")
 @click.option("--timeout", type=SECONDS, default=600.0, help="In seconds.")
@@ -100,6 +100,8 @@ def _describe_report(report: RecoveryReport) -> Iterator[str]:
     unreachable = report.unreachable_peers
     yield f"Reachable peers: {report.reachable_peer_count}"
     yield f"Unreachable peers: {', '.join(unreachable) or 'none known'}"
+    if not unreachable:
+        yield "An unreachable later member, which no remaining disk lists, may hold more writes."
     if len(unreachable) >= report.reachable_peer_count:
         yield "WARNING: at least half of the peers are unreachable. Rule out a network partition."
     for takeover in report.takeovers:

@@ -3,6 +3,7 @@
 A replica's own clock may have stopped, and so may the coordinator's. A leased reply is therefore
 used only if readings of 3 institutions, all taken after the read arrived, precede its deadline.
 The coordinator has one reading, and each leased reply brings one. *Witnesses* supply the rest.
+A host has one clock, so it gives one reading, whichever institutions its peers belong to.
 """
 
 import asyncio
@@ -102,19 +103,23 @@ class LeaseVerifier(Generic[Item]):
         self._readings: list[tuple[str, float]] = []
         self._upper_time = math.inf  # Finite once 3 institutions have been read.
         self._institutions: set[str] = set()  # Those that were read, or will be soon.
+        self._hosts: set[str] = set()  # Likewise.
+        self._read_hosts: set[str] = set()
         self._members: Sequence[Member] = ()  # Of a group that spans enough institutions.
         self._pending_witnesses: list[PeerInfo] = []
         self._expected_at = 0.0  # When the last replica or witness should have answered.
         self._withheld: list[tuple[float, Item]] = []
         self._timer: asyncio.TimerHandle | None = None
         self._is_closed = False
-        self._record_reading(pool.read_own_clock())
+        self._record_reading(pool.endpoint.local, pool.read_own_clock())
 
     def expect_reading(
         self, replica: PeerInfo, members: Sequence[Member], expected_at: float
     ) -> None:
         """Record a call to `replica`, one of `members`, whose reply is probably leased."""
-        self._institutions.add(replica.institution)
+        if replica.host not in self._hosts:
+            self._hosts.add(replica.host)
+            self._institutions.add(replica.institution)
         self._members = members
         self._expected_at = max(self._expected_at, expected_at)
 
@@ -125,6 +130,7 @@ class LeaseVerifier(Generic[Item]):
         endpoint, now = self._pool.endpoint, self._pool.runtime.get_time()
         for peer in self._iterate_candidates(now):
             self._institutions.add(peer.institution)
+            self._hosts.add(peer.host)
             self._contacted_names.add(peer.name)
             self._pending_witnesses.append(peer)
             self._expected_at = max(self._expected_at, now + (endpoint.get_round_trip(peer) or 0))
@@ -150,6 +156,7 @@ class LeaseVerifier(Generic[Item]):
         for peer in itertools.chain(self._pool.get_witnesses(now), members):
             if (
                 peer.institution not in self._institutions
+                and peer.host not in self._hosts
                 and peer.name not in self._contacted_names
                 and peer.name != self._pool.endpoint.local.name
             ):
@@ -165,16 +172,22 @@ class LeaseVerifier(Generic[Item]):
         if not self._is_closed:
             self._add_result(witness, reading)
 
-    def _record_reading(self, reading: ClockReading | None) -> None:
-        if reading is not None:
-            self._institutions.add(reading.institution)
-            self._readings.append((reading.institution, reading.wall_time))
-            if len(self._readings) >= CLOCK_QUORUM:
-                self._upper_time = min(self._upper_time, rules.get_upper_time(self._readings))
+    def _record_reading(self, peer: PeerInfo, reading: ClockReading | None) -> bool:
+        """Return whether `reading` counts, and for the institution that `peer` names."""
+        if reading is None or (host := reading.host or peer.host) in self._read_hosts:
+            return False
+        self._hosts.add(host)
+        self._read_hosts.add(host)
+        self._institutions.add(reading.institution)
+        self._readings.append((reading.institution, reading.wall_time))
+        if len(self._readings) >= CLOCK_QUORUM:
+            self._upper_time = min(self._upper_time, rules.get_upper_time(self._readings))
+        return reading.institution == peer.institution
 
     def _add_result(self, peer: PeerInfo, reading: ClockReading | None) -> None:
-        self._record_reading(reading)
-        if reading is None or reading.institution != peer.institution:
+        if not self._record_reading(peer, reading):
+            if peer.host not in self._read_hosts:
+                self._hosts.discard(peer.host)
             self._institutions.discard(peer.institution)
             self._institutions.update(institution for institution, _ in self._readings)
         self._advance_verification()
@@ -200,6 +213,7 @@ class LeaseVerifier(Generic[Item]):
         for witness in self._pending_witnesses:
             self._pool.remove_witness(witness)
         self._institutions = {institution for institution, _ in self._readings}
+        self._hosts = self._read_hosts.copy()
         self._advance_verification()
 
     def _cancel_timer(self) -> None:

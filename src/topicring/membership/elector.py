@@ -14,8 +14,10 @@ from topicring.raft.core.campaign import build_copyless_vote
 from topicring.raft.core.forks import Stamp
 from topicring.raft.core.messages import Append, VoteRequest
 from topicring.raft.core.silence import NewestCandidate
+from topicring.raft.core.state import WatermarkEvidence
 from topicring.raft.driver.messages import SEND_MESSAGE, Envelope
 from topicring.raft.driver.tombstones import TombstoneStore
+from topicring.raft.driver.watermark import decode_watermark
 from topicring.raft.storage.disk import Identity
 from topicring.replica.context import ReplicaContext
 
@@ -52,6 +54,14 @@ class CopylessElector:
         """Return the groups that have lately needed this peer's vote."""
         oldest_time = self._context.runtime.get_time() - _VOTE_LIFETIME
         return [key for key, group in self._groups.items() if group.vote_time > oldest_time]
+
+    def read_watermarks(self) -> dict[GroupId, WatermarkEvidence]:
+        """Return what the watermark says about a lost copy. One of a lost fork says nothing."""
+        mark = decode_watermark(self._context.disk.read_watermark())
+        if mark is None or self._tombstones.get_tombstone(mark.identity.group_id).winner:
+            return {}
+        position = max(mark.last_position, mark.lost_position)
+        return {mark.identity.group_id: WatermarkEvidence(mark.identity.member_id, position)}
 
     def withdraw_id(self, group_id: GroupId) -> None:
         """Call when this peer gets a copy of the group."""
@@ -95,7 +105,10 @@ class CopylessElector:
         newest.record_request(request.position, now)
         silence = min(now - group.leader_heard_at, newest.get_silence(request.position, now))
         endpoint = context.endpoint
-        vote = build_copyless_vote(request, endpoint.local, tombstone, context.timing, silence)
+        watermark = self.read_watermarks().get(group_id, WatermarkEvidence())
+        vote = build_copyless_vote(
+            request, endpoint.local, tombstone, context.timing, silence, watermark
+        )
         stamp = Stamp(stamp.recovery_id)  # Without a log, this peer has forked from no candidate.
         reply = Envelope(group_id, envelope.sender_id, group.member_id, vote, stamp)
         endpoint.send(sender, SEND_MESSAGE, reply)

@@ -15,8 +15,9 @@ from topicring.membership.membership import Membership
 from topicring.membership.messages import FoundRequest, RemovalNotice
 from topicring.model.errors import TopicringError, UnavailableError
 from topicring.model.ring import COPY_COUNT, GroupId, Member, MemberId, generate_id
-from topicring.raft.core.forks import ForkLostError
-from topicring.raft.core.state import Configuration, Lineage, Position
+from topicring.raft.core.errors import StateRollbackError
+from topicring.raft.core.forks import ForkLostError, RivalForkError
+from topicring.raft.core.state import Configuration, Lineage, Position, WatermarkEvidence
 from topicring.raft.driver.startup import (
     create_founder,
     create_learner,
@@ -41,6 +42,7 @@ MAX_JOIN_DELAY = 3.0
 DISK_RETRY_DELAY = 20.0
 DUPLICATE_REPORT_DURATION = 30.0
 RECOVERY_CHECK_PERIOD = 0.5
+RIVAL_ANNOUNCEMENT_PERIOD = 2.0
 RING_CONTACT_TIMEOUT = 5.0
 # A disk that cannot take this much more would fail again at the next write.
 DISK_PROBE_BYTES = 2 << 20
@@ -103,6 +105,15 @@ class MembershipLifecycle:
         """Whether the disk may have a replica that is not open: it failed, or is being changed."""
         is_open = bool(self.replica or self.fenced_replica)
         return bool(self.disk_error) or (self._stored_group_id is not None and not is_open)
+
+    @property
+    def has_rival_fork(self) -> bool:
+        """Whether `fenced_replica` is closed because its group has two histories."""
+        replica = self.fenced_replica
+        return replica is not None and self._find_rival(replica) is not None
+
+    def read_watermarks(self) -> dict[GroupId, WatermarkEvidence]:
+        return self._elector.read_watermarks()
 
     async def load_stored_replica(self) -> StoredReplica | None:
         await self.tombstones.load()
@@ -313,6 +324,21 @@ class MembershipLifecycle:
             notice = RemovalNotice(group_id, replica.identity.member_id, next_group_id=group_id)
             membership.is_copy_redundant, winner = False, error.winner
             self._joiner.contacts = replica.log.list_contacts()
+        except RivalForkError as error:
+            logger.error("closing the replica of group %x, and keeping it: %s", group_id, error)
+            self.fenced_replica = replica
+            await self.tombstones.record_rival(group_id, error.rival)
+        except StateRollbackError as error:
+            logger.error(
+                "quarantining the replica of group %x, and copying it anew: %s. This process has "
+                "resumed from a memory snapshot, or its disk has lost synced writes",
+                group_id,
+                error,
+            )
+            member_id = replica.identity.member_id
+            notice = RemovalNotice(group_id, member_id, group_id, position=error.position)
+            membership.is_copy_redundant = False
+            self._joiner.contacts = replica.log.list_contacts()
         finally:
             await self._close_replica()
         if self.fenced_replica:
@@ -341,9 +367,18 @@ class MembershipLifecycle:
         await (disk.delete() if is_redundant else disk.quarantine())
         self._stored_group_id = None
 
+    def _find_rival(self, replica: Replica) -> Lineage | None:
+        """Return the fork that keeps `replica` closed, until a recovery has fenced both."""
+        rival = self.tombstones.get_tombstone(replica.identity.group_id).rival
+        return None if self.fences.find_covering(replica) else rival
+
     async def _hold_fenced_replica(self, replica: Replica) -> None:
         group_id, is_empty = replica.identity.group_id, not replica.log.last_index
-        if not self.fences.find_covering(replica):  # A later recovery has found its group live.
+        if rival := self._find_rival(replica):
+            record = self._gossip.range_map.get_record(group_id)
+            replica.log.announce_rival(rival, record.members if record else ())
+            await self._changed.wait_for(lambda: self._recovered_state, RIVAL_ANNOUNCEMENT_PERIOD)
+        elif not self.fences.find_covering(replica):  # A later recovery has found its group live.
             self.fenced_replica = None
             await self._open_replica(await self.load_stored_replica())
         elif await self.fences.confirm_replacement(replica) and not self._recovered_state:
@@ -463,7 +498,7 @@ class MembershipLifecycle:
         self._context.endpoint.set_ring_id(stored.identity.ring_id)
         membership = Membership(self._context, self._gossip, self._locator, self.fences, stored)
         await membership.replica.start()
-        if membership.is_fenced:
+        if membership.is_fenced or self._find_rival(membership.replica):
             self.fenced_replica = membership.replica
             await membership.replica.close()  # Stops the log before it has sent a message.
             return

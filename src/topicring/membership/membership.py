@@ -60,6 +60,13 @@ class Membership:
         self._locator = locator
         self._tasks = TaskSet()
         self._outcome: RemovalNotice | Exception | None = None
+        group_id = stored.identity.group_id
+
+        def get_published_index() -> int:
+            record = gossip.range_map.get_record(group_id)
+            return record.configuration_index if record else 0
+
+        self.replica.log.watch_published_index(get_published_index)
 
     @property
     def is_fenced(self) -> bool:

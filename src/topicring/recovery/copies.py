@@ -7,8 +7,8 @@ from topicring.curve.interval import KEY_SPACE, Interval
 from topicring.membership.lifecycle import MembershipLifecycle
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import PeerInfo
+from topicring.raft.core.forks import build_lineage
 from topicring.raft.core.log import EntryLog
-from topicring.raft.core.state import Lineage
 from topicring.raft.storage.disk import CorruptDataError, Identity, StoredReplica
 from topicring.recovery.messages import FETCH_SEGMENT, Import, MemberReport, SegmentRequest
 from topicring.replica.commands import DecodedCommand, decode_command
@@ -121,14 +121,13 @@ class CopyReader:
 
 def describe_stored_copy(stored: StoredReplica, peer: PeerInfo) -> MemberReport:
     log = EntryLog(stored.snapshot.point, stored.entries)
-    recoveries = log.configuration.settings.recoveries
     return MemberReport(
         identity=stored.identity,
         peer=peer,
         last_position=log.last_position,
         lost_position=stored.lost_position,
         configuration=log.configuration,
-        lineage=Lineage(recoveries, log.last_index, stored.hard_state.acknowledged_index),
+        lineage=build_lineage(log, stored.hard_state.acknowledged_index),
         has_leader=False,
         is_fenced=True,
         confirmed_state=None,

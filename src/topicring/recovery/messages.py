@@ -5,7 +5,7 @@ import msgspec
 from topicring.curve.interval import Interval
 from topicring.membership.fence import Fence
 from topicring.model.ring import GroupId, PeerInfo
-from topicring.raft.core.state import Configuration, Lineage, Tombstone
+from topicring.raft.core.state import Configuration, Lineage, Tombstone, WatermarkEvidence
 from topicring.raft.storage.disk import Identity
 from topicring.replica.commands import Takeover
 from topicring.replica.handoff.steps import Incoming, Outgoing
@@ -32,6 +32,7 @@ class MemberReport(msgspec.Struct, array_like=True):
     has_leader: bool
     is_fenced: bool
     confirmed_state: StateSummary | None  # Set by a leader whose majority has confirmed it.
+    published_index: int = 0  # Of the configuration in its newest range record of the group.
 
 
 class SurveyRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
@@ -50,6 +51,7 @@ class SurveyReply(msgspec.Struct, array_like=True):
     # Limit its votes in groups of which it has no copy. None if it cannot read its disk.
     tombstones: dict[GroupId, Tombstone] | None
     quarantined: MemberReport | None = None  # A copy that it has given up.
+    watermarks: dict[GroupId, WatermarkEvidence] = {}
 
 
 class TakeoverRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True):

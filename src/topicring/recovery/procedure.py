@@ -237,9 +237,10 @@ def _check_rivals(undecided_choices: list[Choice]) -> None:
     ]
     if lines:
         raise UnavailableError(
-            "nothing was done: rival recoveries have left several copies of these ranges, and each "
-            "may have writes that the others lack. Choose one for each range with `topicring "
-            f"recover --keep PEER`; the writes that only the others have are lost.{''.join(lines)}"
+            "nothing was done: rival recoveries or forks have left several copies of these ranges, "
+            "and each may have writes that the others lack. Choose one for each range with "
+            "`topicring recover --keep PEER`; the writes that only the others have are lost."
+            + "".join(lines)
         )
 
 

@@ -10,7 +10,9 @@ from typing import NamedTuple
 
 from topicring.curve.interval import Interval
 from topicring.membership.fence import CopyVersion, Fence, find_origin, find_sides
-from topicring.recovery.survey import Survey, SurveyedCopy
+from topicring.raft.core import rules
+from topicring.recovery.messages import MemberReport
+from topicring.recovery.survey import Survey, SurveyedCopy, is_stale_fork
 from topicring.replica.handoff.steps import SourcePhase, TargetPhase
 
 
@@ -61,13 +63,40 @@ def choose_copies(
     for fence in survey.fences:
         intervals += (*fence.intervals, *(each.interval for each in fence.restorations))
     boundaries = sorted({key for each in intervals for key in (each.start, each.end)})
-    kept = (reply for name, reply in survey.replies.items() if name in kept_names)
-    kept_ids = {each.identity.group_id for r in kept for each in (r.member, r.quarantined) if each}
+    replies = (reply for name, reply in survey.replies.items() if name in kept_names)
+    kept_logs = [each for reply in replies for each in (reply.member, reply.quarantined) if each]
     for gap in gaps:
         inner = (key for key in boundaries if gap.start < key < gap.end)
         for part in itertools.starmap(Interval, itertools.pairwise([gap.start, *inner, gap.end])):
             candidates = [copy for copy in copies if copy.interval.covers(part)]
-            yield _choose_copy(part, candidates, survey, kept_ids)
+            choice = _choose_copy(
+                part, candidates, survey, {x.identity.group_id for x in kept_logs}
+            )
+            yield _choose_fork(choice, candidates, kept_logs)
+
+
+def _choose_fork(choice: Choice, copies: list[Copy], kept_logs: list[MemberReport]) -> Choice:
+    """If the chosen group has rival histories, only `kept_logs` can decide between them."""
+    if choice.copy is None:
+        return choice
+    group_id, sides = choice.copy.holder.group_id, [choice.copy]
+    copies = [copy for copy in copies if copy.holder.group_id == group_id]
+    for copy in copies:
+        report = copy.holder.member
+        if not is_stale_fork(report, [each.holder.member for each in copies]) and all(
+            rules.are_forks_rivals(report.lineage, side.holder.member.lineage) for side in sides
+        ):
+            sides.append(copy)
+    if len(sides) == 1:
+        return choice
+    lineages = [each.lineage for each in kept_logs if each.identity.group_id == group_id]
+    kept = [
+        side
+        for side in sides
+        if any(rules.find_fork_index(each, side.holder.member.lineage) is None for each in lineages)
+    ]
+    best = kept[0] if len(kept) == 1 else None
+    return choice._replace(copy=best, is_verified=False, rivals=tuple(sides))
 
 
 def _choose_copy(part: Interval, copies: list[Copy], survey: Survey, kept_ids: set[int]) -> Choice:

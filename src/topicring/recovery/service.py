@@ -72,6 +72,7 @@ class RecoveryService:
             self._context.runtime.get_wall_time(),
             tombstones,
             describe_stored_copy(quarantined, local) if quarantined else None,
+            membership.read_watermarks(),
         )
 
     async def _handle_inspection(self, identity: Identity, _: Sender) -> StateSummary:
@@ -140,7 +141,7 @@ class RecoveryService:
 
     async def _build_member_report(self, replica: Replica) -> MemberReport:
         log = replica.log
-        is_fenced = bool(self._fences.find_covering(replica))
+        is_fenced = bool(self._fences.find_covering(replica)) or self._membership.has_rival_fork
         is_confirmed = log.is_leader and not is_fenced and await _confirm_leadership(replica)
         return MemberReport(
             identity=replica.identity,
@@ -152,6 +153,7 @@ class RecoveryService:
             has_leader=log.leader is not None,
             is_fenced=is_fenced,
             confirmed_state=_summarize_state(replica.state) if is_confirmed else None,
+            published_index=log.get_published_index(),
         )
 
     def _list_known_peers(self, replica: Replica | None) -> list[PeerInfo]:

@@ -8,7 +8,7 @@ from topicring.membership.fence import Fence
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord
 from topicring.raft.core import rules
-from topicring.raft.core.state import Tombstone
+from topicring.raft.core.state import Tombstone, WatermarkEvidence
 from topicring.recovery.copies import COPY_TIMEOUT
 from topicring.recovery.messages import (
     INSPECT_COPY,
@@ -127,7 +127,7 @@ def _rank_reports(
     def get_rank(report: MemberReport) -> tuple[object, ...]:
         name = report.peer.name
         is_member = replies[name].member is report
-        return not _is_stale_fork(report, reports), report.last_position, is_member, name
+        return not is_stale_fork(report, reports), report.last_position, is_member, name
 
     return sorted(reports, key=get_rank, reverse=True)
 
@@ -136,7 +136,7 @@ def _find_live_group(
     members: list[MemberReport], replies: dict[str, SurveyReply]
 ) -> SurveyedGroup | None:
     """Raises if the group has no confirmed leader, but is not dead either."""
-    members = [each for each in members if not _is_stale_fork(each, members)] or members
+    members = [each for each in members if not is_stale_fork(each, members)] or members
     for member in members:
         if member.confirmed_state is not None:
             return SurveyedGroup(member, member.confirmed_state)
@@ -168,7 +168,7 @@ async def _inspect_copies(
     return await gather_results(*map(inspect_copy, distinct.values()))
 
 
-def _is_stale_fork(report: MemberReport, others: list[MemberReport]) -> bool:
+def is_stale_fork(report: MemberReport, others: list[MemberReport]) -> bool:
     """The term of a stale fork proves nothing."""
     return any(_is_newer(other, report) for other in others)
 
@@ -183,25 +183,28 @@ def _can_win_election(candidate: MemberReport, replies: dict[str, SurveyReply]) 
     configuration, position = candidate.configuration, candidate.last_position
     group_id = candidate.identity.group_id
     voter_ids = set()
-    lossy_by_name: dict[str, bool] = {}  # Of the peers that would vote.
+    electors: dict[str, tuple[bool, WatermarkEvidence]] = {}  # The peers that would vote.
     for name in {member.peer.name for member in configuration.get_slots()} & replies.keys():
         member, tombstones = replies[name].member, replies[name].tombstones
         if member is not None and member.identity.group_id == group_id:
             if member.last_position <= position and not member.is_fenced:
                 voter_ids.add(member.identity.member_id)
-                lossy_by_name[name] = rules.may_lack_entries(
-                    member.last_position, member.lost_position, position
+                electors[name] = (
+                    rules.may_lack_entries(member.last_position, member.lost_position, position),
+                    WatermarkEvidence(member.identity.member_id, member.lost_position),
                 )
         elif tombstones is not None:
             tombstone = tombstones.get(group_id, Tombstone())
             if rules.is_past_tombstone(position, candidate.lineage, tombstone):
-                lossy_by_name[name] = tombstone.winner is None
+                watermark = replies[name].watermarks.get(group_id, WatermarkEvidence())
+                electors[name] = tombstone.winner is None, watermark
     _, last_index = position
     is_voter = candidate.identity.member_id in configuration.get_voter_ids()
     return last_index > 0 and (
         (is_voter and rules.has_quorum(configuration, voter_ids))
         or (
-            rules.has_all_electors(configuration, lossy_by_name)
-            and rules.has_intact_copy(configuration, last_index, sum(lossy_by_name.values()))
+            rules.has_all_electors(configuration, electors)
+            and rules.has_vouching_electors(configuration, position, electors)
+            and rules.has_published_configuration(last_index, candidate.published_index)
         )
     )

@@ -226,6 +226,11 @@ class Peer:
             return f"the disk failed: {self.membership.disk_error}"
         if self.endpoint.ring_id is None:
             return "no ring is known: waiting for bootstrap, or for a --join address to answer"
+        if self.membership.has_rival_fork:
+            return (
+                "old or cloned disks have given the group two histories, and both may have writes: "
+                "choose one with `topicring recover --keep PEER`"
+            )
         if self.membership.fenced_replica and self.membership.fences.has_rivals:
             return (
                 "fenced by a recovery that has a rival: if this persists, run `topicring recover`"
@@ -234,6 +239,11 @@ class Peer:
             return "fenced by a recovery: if this persists, run `topicring recover` again"
         if replica is None:
             return self.membership.get_join_refusal() or "joining a group"
+        if replica.log.lacks_election_evidence:
+            return (
+                "most voters have lost or old disks, so an unreachable later member may hold more "
+                "writes: start all peers, and if this persists, run `topicring recover`"
+            )
         if replica.state.interval is None:
             return "receiving a range"
         if verdict := replica.log.verdict:

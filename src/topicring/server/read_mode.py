@@ -64,6 +64,11 @@ def find_quorum_read_cause(
         )
     voters = [member.peer for member in configuration.members if member.is_voter]
     count = len({peer.institution for peer in voters})
+    if count >= VOTER_COUNT:
+        return QuorumReadCause(
+            "some voters of its group share a host, and a host has only one clock",
+            f"run the peers of {VOTER_COUNT} or more institutions on separate hosts",
+        )
     return QuorumReadCause(
         f"its group spans several hosts, and its voters belong to {count} "
         f"institution{'' if count == 1 else 's'}; leases need {VOTER_COUNT}",

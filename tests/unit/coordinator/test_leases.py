@@ -179,3 +179,19 @@ async def test_coordinator_with_quorum_reads_asks_for_no_lease_and_no_clock():
     exchange = LeasedExchange(range_count=1)
     await exchange.run_query(ReadPolicy(uses_quorum_reads=True))
     assert exchange.get_quorum_flags() == [True] and not exchange.get_witness_names()
+
+
+@pytest.mark.parametrize("shared_host", ["local", "replica"])
+@run_in_virtual_time
+async def test_peers_on_one_host_give_one_reading(shared_host):
+    exchange = LeasedExchange(range_count=1, witness_count=1)
+    [record] = exchange.true_map.get_records()
+    members = tuple(
+        replace(each, peer=replace(each.peer, host="paused")) for each in record.members
+    )
+    exchange.update_group(record.group_id, members=members)
+    exchange.gossip.merge_records(exchange.true_map.get_records())
+    host = LOCAL.host if shared_host == "local" else "paused"
+    exchange.witnesses = [replace(peer, host=host) for peer in exchange.witnesses]
+    await exchange.run_query()
+    assert exchange.get_quorum_flags()[-1]

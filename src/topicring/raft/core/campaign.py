@@ -6,7 +6,7 @@ from topicring.model.ring import MemberId, PeerInfo, generate_id
 from topicring.raft.core import rules
 from topicring.raft.core.local import LocalState
 from topicring.raft.core.messages import Vote, VoteRequest
-from topicring.raft.core.state import Tombstone
+from topicring.raft.core.state import Tombstone, WatermarkEvidence
 from topicring.raft.core.timing import Timing
 
 _FIRST_RETRY_FRACTION = 0.1  # Of the heartbeat interval.
@@ -27,11 +27,17 @@ def build_vote(local: LocalState, request: VoteRequest, now: float) -> Vote:
             local.highest_deadline, local.lease.confirmed_request > 0
         ),
         wall_time=local.get_wall_time(),
+        watermark=WatermarkEvidence(local.id, local.lost_position),
     )
 
 
 def build_copyless_vote(
-    request: VoteRequest, peer: PeerInfo, tombstone: Tombstone, timing: Timing, silence: float
+    request: VoteRequest,
+    peer: PeerInfo,
+    tombstone: Tombstone,
+    timing: Timing,
+    silence: float,
+    watermark: WatermarkEvidence,
 ) -> Vote:
     """Return the vote of a peer without a copy, which may have confirmed any lease."""
     return Vote(
@@ -45,6 +51,7 @@ def build_copyless_vote(
         lease_horizon=rules.add_drift(timing.max_lease_duration),
         highest_deadline=math.inf,
         wall_time=-math.inf,
+        watermark=watermark,
     )
 
 
@@ -91,7 +98,7 @@ class Campaign:
             return False
         if not (self.is_pre_vote or self._local.is_hard_state_synced):
             return False  # The candidate's own vote is not on disk yet.
-        return self._has_quorum() or self._can_recover()
+        return self._has_quorum() or self._can_recover(now)
 
     def get_electors(self) -> dict[MemberId, Vote]:
         """Return one vote of each peer with a slot; none if an ordinary quorum has voted."""
@@ -109,18 +116,22 @@ class Campaign:
         voter_ids = {voter_id for voter_id, vote in self.votes.items() if vote.has_copy}
         return rules.has_quorum(self._local.log.configuration, voter_ids)
 
-    def _can_recover(self) -> bool:
+    def _can_recover(self, now: float) -> bool:
         log, votes = self._local.log, self.get_electors().values()
         if not rules.has_all_electors(log.configuration, {vote.peer.name for vote in votes}):
             return False
-        lossy_count = sum(vote.may_lack_entries for vote in votes)
-        if not rules.has_intact_copy(log.configuration, log.last_index, lossy_count):
+        evidence = {vote.peer.name: (vote.may_lack_entries, vote.watermark) for vote in votes}
+        if not (
+            rules.has_vouching_electors(log.configuration, log.last_position, evidence)
+            and rules.has_published_configuration(log.last_index, self._local.get_published_index())
+        ):
+            self._local.lacked_evidence_at = now
             return False
         if not rules.have_one_host_leases_expired(log, self._local.peer, votes):
             return False
         # Voters that could hold an ordinary election get the time to do so.
         is_delayed = self.is_pre_vote and (
-            self._has_voted_quorum() or rules.needs_recovery_delay(log.configuration, votes)
+            self._has_voted_quorum() or rules.needs_recovery_delay(votes)
         )
         silence = min(vote.silence for vote in self.votes.values())
         return not is_delayed or silence >= self._local.timing.recovery_delay

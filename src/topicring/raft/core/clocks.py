@@ -2,12 +2,13 @@
 
 import math
 import statistics
-from collections.abc import Iterable
+from collections.abc import Iterable, Sequence
 
+from topicring.model.ring import VOTER_COUNT
 from topicring.raft.core import rules
 from topicring.raft.core.local import LocalState
 from topicring.raft.core.messages import Status
-from topicring.raft.core.progress import Progress
+from topicring.raft.core.progress import MemberClock, Progress
 from topicring.raft.core.tracker import GroupTracker
 
 
@@ -28,20 +29,29 @@ class GroupClocks:
         """Return a wall time that a correct clock has reached; -inf if too few were read."""
         members = self._read_clocks(self._tracker.followers.values(), now)
         return rules.get_lower_time(
-            [(each.member.peer.institution, each.clock.wall_time) for each in members]
+            [(name, clock.wall_time) for name, clock in self._label_clocks(members)]
         )
 
     def get_timed_out_round(self) -> float:
         """Return a round such that all deadlines that were fixed up to it have passed."""
         members = (self._tracker.own, *self._tracker.followers.values())
         return rules.get_timed_out_round(
-            [(each.member.peer.institution, each.clock.timed_out_round) for each in members]
+            [(name, clock.timed_out_round) for name, clock in self._label_clocks(members)]
         )
 
     def get_voter_time(self, now: float) -> float:
         """Return the median of the voters' wall clocks. No lease depends on this estimate."""
         voters = self._read_clocks(self._tracker.voters, now)
         return now + statistics.median_high(each.clock.wall_offset for each in voters)
+
+    def _label_clocks(self, members: Sequence[Progress]) -> list[tuple[str, MemberClock]]:
+        """Return each clock with the institution that it counts for."""
+        voters = [each.member.peer for each in self._tracker.electors or self._tracker.voters]
+        if len({peer.host for peer in voters}) < min(len(voters), VOTER_COUNT):
+            # Such voters turn leases off, and a majority of them may lack the hosts to end them.
+            return [(each.member.peer.institution, each.clock) for each in members]
+        names = rules.map_hosts_to_institutions(voters + [each.member.peer for each in members])
+        return [(names[each.member.peer.host], each.clock) for each in members]
 
     def _read_clocks(self, members: Iterable[Progress], now: float) -> list[Progress]:
         """Return the leader, with a new reading, and those `members` that have a recent one."""

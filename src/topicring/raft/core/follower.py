@@ -5,6 +5,7 @@ import math
 from topicring.model.clocks import LeaseMode
 from topicring.model.ring import MemberId
 from topicring.raft.core import rules
+from topicring.raft.core.errors import StateRollbackError
 from topicring.raft.core.local import LocalState
 from topicring.raft.core.messages import Ack, Append, Grant, Rejection, ShortAppend, Status
 from topicring.raft.core.state import Entry
@@ -115,6 +116,8 @@ class Follower:
 
     def handle_entries(self, append: Append, now: float) -> None:
         local, log = self._local, self._local.log
+        if append.reported_index > log.last_index:
+            raise StateRollbackError((append.term, append.reported_index))
         if log.has_entry(append.previous_index, append.previous_term):
             self._append_entries(append.entries)
             matched_index = append.previous_index + len(append.entries)

@@ -12,6 +12,7 @@ import msgspec
 from topicring.model.ring import MemberId
 from topicring.raft.core import rules
 from topicring.raft.core.local import LocalState
+from topicring.raft.core.log import EntryLog
 from topicring.raft.core.messages import (
     Append,
     Message,
@@ -33,11 +34,30 @@ class ForkLostError(Exception):
         self.winner = winner
 
 
+class RivalForkError(Exception):
+    """This log and `rival` may each have writes that the other lacks. Both stop, and are kept."""
+
+    def __init__(self, index: int, rival: Lineage) -> None:
+        super().__init__(f"two histories of the group differ from index {index} on")
+        self.rival = rival
+
+
 class Stamp(msgspec.Struct, frozen=True, array_like=True, gc=False):
     """Accompanies a message. Logs with the same last recovery have the same recoveries."""
 
     recovery_id: int
     lineage: Lineage | None = None  # Omitted if the receiver last sent the same `recovery_id`.
+
+
+def build_lineage(log: EntryLog, acknowledged_index: int, member_id: MemberId = 0) -> Lineage:
+    return Lineage(
+        log.configuration.settings.recoveries,
+        log.last_index,
+        acknowledged_index,
+        log.command_position,
+        member_id,
+        tuple(member.peer.name for member in log.configuration.get_slots()),
+    )
 
 
 class ForkGuard:
@@ -46,9 +66,7 @@ class ForkGuard:
         self._known_ids: dict[MemberId, int] = {}  # The last `recovery_id` of each sender.
 
     def build_lineage(self) -> Lineage:
-        local = self._local
-        recoveries = local.log.configuration.settings.recoveries
-        return Lineage(recoveries, local.log.last_index, local.acknowledged_index)
+        return build_lineage(self._local.log, self._local.acknowledged_index, self._local.id)
 
     def build_stamp(self, receiver_id: MemberId, message: Message) -> Stamp | None:
         """Return None for `Stamp(0)`, which is the usual case."""
@@ -67,7 +85,7 @@ class ForkGuard:
     def accept_message(self, sender_id: MemberId, message: Message, stamp: Stamp | None) -> bool:
         """Return whether `message` may be handled. If not, the outbox may have a reply.
 
-        Raises `ForkLostError`.
+        Raises `ForkLostError` or `RivalForkError`.
         """
         local = self._local
         recovery_id = stamp.recovery_id if stamp else 0
@@ -99,6 +117,7 @@ class ForkGuard:
         """Return False if this log has forked from `other`, and is the newer one.
 
         Raises `ForkLostError` if `other` is the newer one, and a truncation cannot undo the fork.
+        Raises `RivalForkError` if neither may give way.
         """
         own = self.build_lineage()
         index = rules.find_fork_index(own, other)
@@ -106,7 +125,12 @@ class ForkGuard:
             return True
         if rules.is_fork_newer(own, other, index):
             return False
+        if rules.are_forks_rivals(own, other):
+            raise RivalForkError(index, other)
         if other.acknowledged_index >= index and self._get_committed_index() >= index:
+            if (recovery := own.find_recovery(index)) and rules.is_fork_stale(own, other, index):
+                # Only an elector has the proof, which the other members of this fork need too.
+                other = msgspec.structs.replace(other, stale_id=recovery.id)
             raise ForkLostError(index, other)
         return True
 

@@ -9,7 +9,7 @@ from topicring.model.ring import COPY_COUNT, Member, MemberId
 from topicring.raft.core import rules
 from topicring.raft.core.campaign import Campaign
 from topicring.raft.core.clocks import GroupClocks
-from topicring.raft.core.errors import InvariantError, NotLeaderError
+from topicring.raft.core.errors import NotLeaderError, StateRollbackError
 from topicring.raft.core.grants import GrantIssuer
 from topicring.raft.core.health import HealthEvaluator
 from topicring.raft.core.heartbeats import HeartbeatSchedule
@@ -156,6 +156,8 @@ class Leader:
 
     def handle_status(self, member_id: MemberId, status: Status, now: float) -> bool:
         """Return whether `advance` has to follow before the deadline."""
+        if status.round > self._sender.round:
+            raise StateRollbackError((status.term, status.appended_index))
         follower = self.tracker.followers.get(member_id)
         if follower is None or not rules.is_status_current(status, follower):
             return False
@@ -229,7 +231,7 @@ class Leader:
         """Return whether `reply` reports a new sync."""
         index, last_index = reply.appended_index, self._local.log.last_index
         if index > last_index:
-            raise InvariantError(f"member {follower.member.id} matches unsent index {index}")
+            raise StateRollbackError((reply.term, index))
         has_synced = reply.synced_index > follower.synced_index
         follower.record_indices(reply, now)
         if index < last_index:

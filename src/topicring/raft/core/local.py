@@ -64,6 +64,11 @@ class LocalState:
         self.leader_heard_at = now
         self.other_leader_heard_at = now  # Of one that addresses another id of this peer.
         self.newest_candidate = NewestCandidate(timing.recovery_delay)
+        # Of the configuration in the newest range record of this group that the peer has.
+        self.get_published_index: Callable[[], int] = lambda: 0
+        self.lacked_evidence_at = (
+            -math.inf
+        )  # When all electors last voted, without proving the log.
         self.is_low_latency = False
         self.heartbeat_interval = timing.heartbeat_interval
         self.trim_index = 0

@@ -22,6 +22,7 @@ class EntryLog:
         self.base_index = base.index
         self.last_index = base.index
         self.last_term = base.term
+        self.command_position = base.term, base.index  # No later entry has a command.
         self.commit_index = base.index
         self.synced_index = base.index
         self._base_term = base.term
@@ -105,6 +106,8 @@ class EntryLog:
             if entry.index != self.last_index + 1:
                 raise InvariantError(f"entry {entry.index} does not follow {self.last_index}")
             size = _ENTRY_OVERHEAD_BYTES + len(entry.command)
+            if entry.command:
+                self.command_position = entry.term, entry.index
             if entry.members is not None:
                 size += _MEMBER_BYTES * len(entry.members)
                 self.configuration = Configuration(
@@ -154,6 +157,7 @@ class EntryLog:
         del self._configurations[self._find_configuration(last_index) + 1 :]
         self.configuration = self._configurations[-1]
         self.last_index = last_index
+        self.command_position = min(self.command_position, (self.get_term(last_index), last_index))
         self.synced_index = min(self.synced_index, last_index)
         self._written_index = min(self._written_index, last_index)
         self._reported_index = min(self._reported_index, last_index)

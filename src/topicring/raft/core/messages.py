@@ -4,7 +4,7 @@ import msgspec
 
 from topicring.model.impairment import Impairment
 from topicring.model.ring import PeerInfo
-from topicring.raft.core.state import Entry, Position
+from topicring.raft.core.state import Entry, Position, WatermarkEvidence
 
 
 class Grant(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -49,6 +49,7 @@ class Append(_Message, frozen=True, tag=0):
     verdict: Impairment | None  # The receiver is not healthy, and has to release its lease.
     incarnation: int  # The receiver's incarnation that `grant` applies to.
     grant: Grant | None
+    reported_index: int = 0  # The highest that the receiver has reported as synced in this term.
 
 
 class Status(_Message, frozen=True, tag=1):
@@ -100,6 +101,7 @@ class Vote(_Message, frozen=True, tag=3):
     lease_horizon: float  # Seconds until every lease that this voter confirmed has expired.
     highest_deadline: float  # Of those leases.
     wall_time: float
+    watermark: WatermarkEvidence = WatermarkEvidence()
 
 
 class TimeoutNow(_Message, frozen=True, tag=4):

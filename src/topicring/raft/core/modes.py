@@ -20,6 +20,8 @@ def set_mode(configuration: Configuration, mode: LeaseMode) -> Configuration:
 def set_best_mode(configuration: Configuration) -> Configuration:
     """Return `configuration` with leases, if it has none and its members allow them."""
     if configuration.settings.lease_mode is not LeaseMode.QUORUM:
-        return configuration
+        # Release 0.4 chose three clocks also for voters that share a host.
+        is_valid = is_mode_valid(configuration)
+        return configuration if is_valid else set_mode(configuration, LeaseMode.QUORUM)
     mode = next(each for each in _MODES_BY_COST if rules.can_use_mode(configuration, each))
     return set_mode(configuration, mode)

@@ -65,11 +65,11 @@ class AppendStream(msgspec.Struct, gc=False):
 
 class Progress:
     __slots__ = (
-        "appended_index", "can_hold_lease", "clock", "confirmed_request", "grant", "heard_at",
-        "heartbeat_round", "heartbeat_time", "incarnation", "incarnation_round", "is_closed",
-        "is_urgent", "last_request", "lease", "leased_request", "member", "monitor",
-        "needs_heartbeat", "pending_requests", "read_rate", "round", "selected_index", "sequence",
-        "stream", "sync_index", "synced_index",
+        "appended_index", "can_hold_lease", "clock", "confirmed_request", "earlier_synced_index",
+        "grant", "heard_at", "heartbeat_round", "heartbeat_time", "incarnation",
+        "incarnation_round", "is_closed", "is_urgent", "last_request", "lease", "leased_request",
+        "member", "monitor", "needs_heartbeat", "pending_requests", "read_rate", "round",
+        "selected_index", "sequence", "stream", "sync_index", "synced_index",
     )  # fmt: skip
 
     def __init__(self, member: Member, next_index: int, lease: LeaseBound, now: float) -> None:
@@ -85,6 +85,8 @@ class Progress:
         self.needs_heartbeat = True
         self.heartbeat_round = 0  # Of the last periodic heartbeat.
         self.heartbeat_time = now
+        self.synced_index = 0
+        self.earlier_synced_index = 0  # The highest of the reports that a lower one has replaced.
         self.reset_incarnation(0, 0, next_index)
 
     def reset_incarnation(self, incarnation: int, current_round: int, target_index: int) -> None:
@@ -94,6 +96,7 @@ class Progress:
         self.sequence = 0
         self.round = 0
         self.appended_index = 0
+        self.earlier_synced_index = max(self.earlier_synced_index, self.synced_index)
         self.synced_index = 0
         self.stream.bulk_index = 0
         self.monitor = ProgressMonitor(target_index)
@@ -112,6 +115,8 @@ class Progress:
         self.heard_at = now
         self.sequence = reply.sequence
         self.appended_index = index
+        if reply.synced_index < self.synced_index:
+            self.earlier_synced_index = max(self.earlier_synced_index, self.synced_index)
         self.synced_index = reply.synced_index
         if self.monitor.append_index:
             self.monitor.record_append(index, now)

@@ -19,9 +19,11 @@ from topicring.model.ring import Member, MemberId
 from topicring.raft.core import rules
 from topicring.raft.core.local import LocalState
 from topicring.raft.core.messages import Vote
-from topicring.raft.core.state import Configuration, Recovery
+from topicring.raft.core.state import Configuration, Elector, Recovery
 
 _RANDOM_BITS = 20
+# Every configuration and vote request repeats the recoveries, so only the last keep their electors.
+_MAX_DETAILED_RECOVERIES = 16
 
 
 def begin_recovery(local: LocalState, electors: Mapping[MemberId, Vote]) -> Configuration:
@@ -40,10 +42,20 @@ def begin_recovery(local: LocalState, electors: Mapping[MemberId, Vote]) -> Conf
         for member_id, peer in holders.items()
         if current.get_member(member_id) is None
     ]
+    recovery = Recovery(
+        local.log.last_index + 1,
+        recovery_id,
+        local.log.last_term,
+        local.acknowledged_index,
+        tuple(Elector(key, vote.peer.name, vote.peer.host) for key, vote in electors.items()),
+    )
+    recoveries = [*current.settings.recoveries, recovery]
+    if (oldest := len(recoveries) - _MAX_DETAILED_RECOVERIES - 1) >= 0:
+        recoveries[oldest] = replace(recoveries[oldest], electors=())
     settings = replace(
         current.settings,
         vacant_ids=rules.get_vacated_ids(current, electors),
-        recoveries=(*current.settings.recoveries, Recovery(local.log.last_index + 1, recovery_id)),
+        recoveries=tuple(recoveries),
         lease_mode=LeaseMode.QUORUM,
     )
     return replace(current, members=(*current.members, *learners), settings=settings)

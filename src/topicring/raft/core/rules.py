@@ -4,7 +4,7 @@ Callers use `rules.name(...)`, so that a test can replace one rule and observe t
 """
 
 import math
-from collections.abc import Container, Iterable, Mapping, Sequence
+from collections.abc import Collection, Container, Iterable, Mapping, Sequence
 
 from topicring.model.clocks import CLOCK_QUORUM, MAX_CLOCK_OFFSET, LeaseMode
 from topicring.model.ring import (
@@ -18,7 +18,7 @@ from topicring.model.ring import (
 from topicring.raft.core.log import EntryLog
 from topicring.raft.core.messages import Status, Vote, VoteRequest
 from topicring.raft.core.progress import LeaseBound, Progress
-from topicring.raft.core.state import Configuration, Lineage, Position, Tombstone
+from topicring.raft.core.state import Configuration, Lineage, Position, Tombstone, WatermarkEvidence
 
 # The fault model's limit on the peers of one configuration that have lost data.
 MAX_LOSSY_ELECTORS = COPY_COUNT - 1
@@ -96,25 +96,45 @@ def may_lack_entries(position: Position, lost_position: Position, candidate: Pos
     return position == (0, 0) or lost_position > candidate
 
 
-def has_intact_copy(configuration: Configuration, last_index: int, lossy_count: int) -> bool:
-    """One of the COPY_COUNT copies of each write must remain. A new ring has no write to lose."""
-    is_new_ring = configuration.settings.is_first_group and last_index == 1
-    return lossy_count <= MAX_LOSSY_ELECTORS or is_new_ring
+def has_vouching_electors(
+    configuration: Configuration,
+    position: Position,
+    electors: Mapping[str, tuple[bool, WatermarkEvidence]],
+) -> bool:
+    """Every majority needs an elector that vouches for having synced nothing after `position`.
 
-
-def needs_recovery_delay(configuration: Configuration, electors: Iterable[Vote]) -> bool:
-    """The old disks of a small group that has since grown look like a power cut.
-
-    The delay lets the current members speak up. After the reboot of a group's only host, those
-    that ran there cannot be paused.
+    Otherwise that majority may have replaced the other voters. `electors` has `may_lack_entries`
+    and the watermark of each peer with a slot. A vacant slot may since have gone to another id.
     """
-    slots = configuration.get_slots()
-    peers = [vote.peer for vote in electors]
-    hosts = {peer.host for peer in peers} | {member.peer.host for member in slots}
-    boot_ids = {member.peer.boot_id for member in slots}
-    # Release 0.3.0 recorded no boot id.
-    is_host_reboot = len(hosts) == 1 and boot_ids.isdisjoint(["", *(p.boot_id for p in peers)])
-    return len(peers) <= COPY_COUNT and not is_host_reboot
+    is_new_ring = configuration.settings.is_first_group and position[1] == 1  # It has no write.
+    if sum(is_lossy for is_lossy, _ in electors.values()) > MAX_LOSSY_ELECTORS and not is_new_ring:
+        return False
+    vouching_ids = set()
+    for slot in configuration.get_slots():
+        is_lossy, watermark = electors.get(slot.peer.name, (True, WatermarkEvidence()))
+        if watermark.lost_position <= position and (
+            not is_lossy
+            or (watermark.member_id == slot.id and slot.id not in configuration.settings.vacant_ids)
+            or is_new_ring
+        ):
+            vouching_ids.add(slot.id)
+    return all(
+        2 * len(vouching_ids.intersection(voter_ids)) >= len(voter_ids)
+        for voter_ids in configuration.get_voter_sets()
+    )
+
+
+def has_published_configuration(last_index: int, published_index: int) -> bool:
+    """A range record has a committed configuration, so a log that ends before it is an old copy."""
+    return last_index >= published_index
+
+
+def needs_recovery_delay(electors: Collection[Vote]) -> bool:
+    """The old disks of a small group that has since grown look like a power cut, on any hosts.
+
+    The delay lets the current members speak up.
+    """
+    return len(electors) <= COPY_COUNT
 
 
 def have_one_host_leases_expired(
@@ -166,20 +186,63 @@ def get_recovered_index(electors: Iterable[Progress]) -> int:
 
 def find_fork_index(own: Lineage, other: Lineage) -> int | None:
     """Return the first index that both logs reach, and at which only one has some recovery."""
-    indices = (recovery.index for recovery in set(own.recoveries) ^ set(other.recoveries))
-    index = min(indices, default=None)
+    own_keys, other_keys = ({(each.index, each.id) for each in x.recoveries} for x in (own, other))
+    index = min((index for index, _ in own_keys ^ other_keys), default=None)
     return index if index is not None and index <= min(own.last_index, other.last_index) else None
 
 
+def has_own_commands(own: Lineage, other: Lineage, index: int) -> bool:
+    """Return whether `own` may have a write or a handoff step that `other` lacks."""
+    if own.command_position is None or own.command_position[1] >= index:
+        return True
+    term, command_index = own.command_position
+    # Raft keeps every committed entry, but a recovery may have started from a log without it.
+    recovery = other.find_recovery(index)
+    return recovery is not None and not (
+        command_index <= recovery.acknowledged_index or term == recovery.previous_term
+    )
+
+
+def is_later_election(own: Lineage, other: Lineage, index: int) -> bool:
+    """Return whether the peers that elected `own` had certainly served in `other` before."""
+    recovery, other_recovery = own.find_recovery(index), other.find_recovery(index)
+    if recovery is None or recovery.acknowledged_index >= index:
+        return False  # The configured ids have continued this log themselves.
+    if other_recovery is None or other_recovery.acknowledged_index >= index:
+        return True
+    # A peer has one id at a time on one host, so the election under its present id was the later.
+    peers = {(each.name, each.host) for each in recovery.electors if each.id == own.member_id}
+    return recovery.id == other.stale_id or any(
+        (each.name, each.host) in peers for each in other_recovery.electors
+    )
+
+
+def is_fork_stale(own: Lineage, other: Lineage, index: int) -> bool:
+    """Former members of `other` have elected `own`, while `other` has a voter that did not."""
+    recovery = own.find_recovery(index)
+    names = {elector.name for elector in recovery.electors} if recovery else set()
+    return is_later_election(own, other, index) and not names.issuperset(other.slot_names)
+
+
 def is_fork_newer(own: Lineage, other: Lineage, index: int) -> bool:
-    """If both sides have acknowledged `index`, the one that was recovered there later is stale."""
-    own_id, other_id = (
-        next((each.id for each in lineage.recoveries if each.index == index), 0)
-        for lineage in (own, other)
-    )
-    return own.acknowledged_index >= index and (
-        other.acknowledged_index < index or own_id < other_id
-    )
+    """Return whether `other` has to give way. A recovery id decides only if no write is lost."""
+    if min(own.acknowledged_index, other.acknowledged_index) < index:
+        return own.acknowledged_index >= index
+
+    def get_rank(side: Lineage, rival: Lineage) -> tuple[bool, bool, int]:
+        has_commands, recovery = has_own_commands(side, rival, index), side.find_recovery(index)
+        recovery_id = 0 if has_commands or recovery is None else recovery.id
+        return has_commands, not is_fork_stale(side, rival, index), -recovery_id
+
+    return get_rank(own, other) > get_rank(other, own)
+
+
+def are_forks_rivals(own: Lineage, other: Lineage) -> bool:
+    """Both may have acknowledged writes, and neither is known as stale: an operator must choose."""
+    index = find_fork_index(own, other)
+    if index is None or min(own.acknowledged_index, other.acknowledged_index) < index:
+        return False
+    return not (is_fork_newer(own, other, index) or is_fork_newer(other, own, index))
 
 
 # Commitment
@@ -274,14 +337,15 @@ def is_search_current(searched_position: tuple[int, int], last_position: tuple[i
 def can_use_mode(configuration: Configuration, mode: LeaseMode) -> bool:
     """On one host, a holder's clock stops only together with that of every possible leader.
 
-    With voters at VOTER_COUNT institutions, any majority has the clocks that expire a lease.
+    With voters at VOTER_COUNT institutions and hosts, any majority has the clocks to end a lease.
     """
     if mode is LeaseMode.ONE_HOST:
         clocks = {(member.peer.host, member.peer.boot_id) for member in configuration.members}
         return len(clocks) == 1 and all(boot_id for _, boot_id in clocks)
-    institutions = {member.id: member.peer.institution for member in configuration.members}
+    peers = {member.id: member.peer for member in configuration.members}
     return mode is LeaseMode.QUORUM or all(
-        len({institutions[each] for each in voter_ids}) >= VOTER_COUNT
+        len({peers[each].institution for each in voter_ids}) >= VOTER_COUNT
+        and len({peers[each].host for each in voter_ids}) >= VOTER_COUNT
         for voter_ids in configuration.get_voter_sets()
     )
 
@@ -297,6 +361,11 @@ def get_awaited_mode(log: EntryLog) -> LeaseMode:
 
 
 # Deadlines. A reading is an institution and a value of one of its clocks.
+
+
+def map_hosts_to_institutions(peers: Sequence[PeerInfo]) -> dict[str, str]:
+    """A host has one clock, so all its readings count for the institution of its first peer."""
+    return {peer.host: peer.institution for peer in reversed(peers)}
 
 
 def select_readings(readings: Iterable[tuple[str, float]]) -> list[float]:

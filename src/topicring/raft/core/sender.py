@@ -168,6 +168,7 @@ class AppendSender:
             verdict=follower.monitor.verdict,
             incarnation=follower.incarnation,
             grant=follower.grant,
+            reported_index=max(follower.synced_index, follower.earlier_synced_index),
         )
         follower.stream.next_index += len(batch.entries)
         follower.stream.sent_commit_index = log.commit_index

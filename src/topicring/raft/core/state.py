@@ -8,11 +8,21 @@ from topicring.model.ring import Member, MemberId
 Position = tuple[int, int]  # The (term, index) of an entry: the order in which logs are compared.
 
 
+class Elector(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    id: MemberId
+    name: str
+    host: str
+
+
 class Recovery(msgspec.Struct, frozen=True, array_like=True, gc=False):
-    """The first entry after a recovery election."""
+    """The first entry after a recovery election. `index` and `id` identify it."""
 
     index: int
     id: int  # The wall time, then random bits.
+    # Release 0.4 neither sets nor passes on the fields from here on. Their defaults prove nothing.
+    previous_term: int = 0  # Of the entry before this one.
+    acknowledged_index: int = 0  # As the winner knew it.
+    electors: tuple[Elector, ...] = ()
 
 
 class Lineage(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -21,10 +31,18 @@ class Lineage(msgspec.Struct, frozen=True, array_like=True, gc=False):
     recoveries: tuple[Recovery, ...]
     last_index: int
     acknowledged_index: int
+    # No later entry has a command. None from release 0.4, which lacks the fields from here on.
+    command_position: Position | None = None
+    member_id: MemberId = 0
+    slot_names: tuple[str, ...] = ()
+    stale_id: int = 0  # Of a recovery in another log, whose elector has given that log up for this.
 
     @property
     def recovery_id(self) -> int:
         return self.recoveries[-1].id if self.recoveries else 0
+
+    def find_recovery(self, min_index: int) -> Recovery | None:
+        return next((each for each in self.recoveries if each.index >= min_index), None)
 
 
 class Tombstone(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -33,6 +51,14 @@ class Tombstone(msgspec.Struct, frozen=True, array_like=True, gc=False):
     min_position: Position = (0, 0)  # Of its removal, or of its admission since then.
     is_final: bool = False  # The group has dissolved or was fenced, or the copy has lost a fork.
     winner: Lineage | None = None  # Set if the copy was given up for a fork.
+    rival: Lineage | None = None  # Set if the copy is kept, but closed, because of this fork.
+
+
+class WatermarkEvidence(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """What a peer's watermark says about one group, whether or not the peer still has a copy."""
+
+    member_id: MemberId = 0
+    lost_position: Position = (0, 0)  # The furthest that it had synced on a disk that it now lacks.
 
 
 class Settings(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -2,7 +2,7 @@
 
 import asyncio
 import math
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 
 from topicring.model.clocks import ClockReading
@@ -11,7 +11,7 @@ from topicring.model.impairment import Impairment
 from topicring.model.ring import Member, MemberId, PeerInfo
 from topicring.raft.core import rules
 from topicring.raft.core.errors import NotLeaderError
-from topicring.raft.core.forks import ForkLostError
+from topicring.raft.core.forks import ForkLostError, RivalForkError
 from topicring.raft.core.leader import Leader
 from topicring.raft.core.state import Configuration, Lineage, Position
 from topicring.raft.driver.driver import Driver
@@ -81,6 +81,20 @@ class ReplicatedLog(Driver):
         return self._local.lost_position
 
     @property
+    def lacks_election_evidence(self) -> bool:
+        """All peers with a slot vote for this log, but a later member may have a newer one."""
+        local = self._local
+        age = self._runtime.get_time() - local.lacked_evidence_at
+        return local.leader_id is None and age < 2 * local.timing.recovery_delay
+
+    def get_published_index(self) -> int:
+        return self._local.get_published_index()
+
+    def watch_published_index(self, get_index: Callable[[], int]) -> None:
+        """`get_index` returns the configuration index of the group's newest known range record."""
+        self._local.get_published_index = get_index
+
+    @property
     def applied_index(self) -> int:
         return self._applier.applied_index
 
@@ -148,11 +162,11 @@ class ReplicatedLog(Driver):
     def accept_lineage(self, other: Lineage, sender: PeerInfo | None = None) -> bool:
         """Return whether to act on the word of a log with lineage `other`.
 
-        If this log has lost a fork to that one, it fails with `ForkLostError`.
+        If this log has lost a fork to that one, or is its rival, it fails with that error.
         """
         try:
             return self._forks.accept_lineage(other)
-        except ForkLostError as error:
+        except (ForkLostError, RivalForkError) as error:
             self._last_contact = sender or self._last_contact
             self._handle_failure(error)
             return False
@@ -160,6 +174,12 @@ class ReplicatedLog(Driver):
     def announce_lineage(self, members: Iterable[Member]) -> None:
         """If `members` hold a fork of this log, one of the two sides then ends."""
         self._messenger.spread_lineage(self.build_lineage(), members)
+
+    def announce_rival(self, rival: Lineage, members: Iterable[Member]) -> None:
+        """Stop `members` and the contacts of this closed log, on whichever side they are."""
+        receivers = [*self.list_contacts(), *members]
+        for lineage in (self.build_lineage(), rival):
+            self._messenger.spread_lineage(lineage, receivers)
 
     @property
     def verdict(self) -> Impairment | None:
@@ -323,7 +343,8 @@ class ReplicatedLog(Driver):
         """Return a reading for a coordinator, unless the voters' clocks contradict this one."""
         if self.clock_error is not None:
             return None
-        return ClockReading(self._router.endpoint.local.institution, self._runtime.get_wall_time())
+        local = self._router.endpoint.local
+        return ClockReading(local.institution, self._runtime.get_wall_time(), local.host)
 
     def get_voter_time(self) -> float:
         """Return the median of the voters' wall clocks. Only the leader knows it."""

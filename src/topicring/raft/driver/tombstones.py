@@ -42,7 +42,13 @@ class TombstoneStore:
         `admission` is committed. It replaces the stored position, which may be that of a fork.
         """
         if (tombstone := self.tombstones.get(group_id)) is not None:
-            await self._save(group_id, Tombstone(admission or tombstone.min_position))
+            min_position = admission or tombstone.min_position
+            await self._save(group_id, Tombstone(min_position, rival=tombstone.rival))
+
+    async def record_rival(self, group_id: GroupId, rival: Lineage) -> None:
+        """Keep the copy closed, also after a restart, until `record_removal`."""
+        tombstone = self.get_tombstone(group_id)
+        await self._save(group_id, msgspec.structs.replace(tombstone, rival=rival))
 
     async def _save(self, group_id: GroupId, tombstone: Tombstone) -> None:
         tombstones = self.tombstones | {group_id: tombstone}

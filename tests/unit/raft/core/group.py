@@ -16,13 +16,19 @@ from topicring.model.errors import UnavailableError
 from topicring.model.ring import VOTER_COUNT, Member, PeerInfo
 from topicring.raft.core import rules
 from topicring.raft.core.campaign import build_copyless_vote
-from topicring.raft.core.forks import ForkGuard, ForkLostError, Stamp
+from topicring.raft.core.forks import ForkGuard, ForkLostError, RivalForkError, Stamp
 from topicring.raft.core.local import LocalState
 from topicring.raft.core.log import EntryLog
-from topicring.raft.core.messages import Append, ShortAppend, VoteRequest
+from topicring.raft.core.messages import Append, ShortAppend, TermAnnouncement, VoteRequest
 from topicring.raft.core.modes import set_best_mode
 from topicring.raft.core.node import Node
-from topicring.raft.core.state import Configuration, HardState, SnapshotPoint, Tombstone
+from topicring.raft.core.state import (
+    Configuration,
+    HardState,
+    SnapshotPoint,
+    Tombstone,
+    WatermarkEvidence,
+)
 from topicring.raft.core.timing import Timing
 
 TIMING = Timing()
@@ -48,6 +54,8 @@ class Server:
         self.peer = peer or group.locate_member(create_member(member_id, False)).peer
         self.tombstone = Tombstone()
         self.lost_position = (0, 0)
+        self.watermark = WatermarkEvidence()  # Of a lost copy.
+        self.rival = None  # The lineage of the fork that has stopped it.
         self.has_copy = True  # Without one, it only answers candidates, and is never down.
         group.peer_names[member_id] = self.peer.name
         self.node = None
@@ -149,7 +157,12 @@ class Server:
         self.has_copy = True
         self.start(has_watermark=False)
 
-    def lose_copy(self, tombstone=None):
+    def lose_copy(self, tombstone=None, has_watermark=False):
+        self.watermark = WatermarkEvidence()
+        if has_watermark:
+            last = (self.images[-1].base, *self.images[-1].entries)[-1]
+            position = max((last.term, last.index), self.lost_position)
+            self.watermark = WatermarkEvidence(self.member_id, position)
         self.node, self.has_copy, self.tombstone = None, False, tombstone or Tombstone()
         self._draw_id()
 
@@ -235,7 +248,9 @@ class Server:
     def _handle_without_copy(self, sender_id, message, receiver_id, stamp):
         if isinstance(message, VoteRequest):
             if rules.is_past_tombstone(message.position, stamp.lineage, self.tombstone):
-                vote = build_copyless_vote(message, self.peer, self.tombstone, TIMING, math.inf)
+                vote = build_copyless_vote(
+                    message, self.peer, self.tombstone, TIMING, math.inf, self.watermark
+                )
                 self._group.send_message(self, sender_id, vote, Stamp(stamp.recovery_id))
         elif isinstance(message, Append) and receiver_id == self.member_id:
             self.start_empty(Configuration(0, ()))
@@ -248,6 +263,11 @@ class Server:
             if self._group.checker.is_enabled:
                 raise
             self.lose_copy(Tombstone(is_final=True, winner=error.winner))
+        except RivalForkError as error:
+            if self._group.checker.is_enabled:
+                raise
+            self._send_messages([(sender_id, TermAnnouncement(0), False)])
+            self.node, self.rival = None, error.rival
         else:
             self.advance()
         return False
@@ -330,10 +350,12 @@ class Group:
         max_drift=0.0,
         get_institution=str,
         is_one_host=False,
+        get_host="host{}".format,
     ):
         """Fewer than VOTER_COUNT voters could not have leases on several hosts, so they get one."""
         self.is_one_host = is_one_host or voter_count < VOTER_COUNT
         self.get_institution = get_institution
+        self._get_host = get_host
         self.has_monotonic_faults = False
         self.rng = random.Random(seed)
         self.now = 0.0
@@ -376,7 +398,7 @@ class Group:
     def locate_member(self, member):
         if member.peer.host:
             return member
-        host = "host" if self.is_one_host else f"host{member.id}"
+        host = "host" if self.is_one_host else self._get_host(member.id)
         institution = self.get_institution(member.id)
         peer = replace(member.peer, host=host, institution=institution, boot_id=f"boot of {host}")
         return replace(member, peer=peer)

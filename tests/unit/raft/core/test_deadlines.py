@@ -303,3 +303,25 @@ def test_one_host_mode_needs_one_known_boot_and_one_host_name(change):
     if change != {"boot_id": ""}:
         members[1:] = configuration.members[1:]
     assert not rules.can_use_mode(replace(configuration, members=members), LeaseMode.ONE_HOST)
+
+
+def test_members_of_several_institutions_on_one_host_count_as_one_clock():
+    group = start_group(learner_count=7, get_host=lambda each: f"host{each if each < 7 else 1}")
+    freeze_holder(group)
+    for member_id in (1, *range(7, 13)):
+        group[member_id].wall_clock_error = 86_400
+    group[1].propose()
+    advance_leader_clock(group, 1)
+    wait_for_commit(group, 1)
+
+
+@pytest.mark.parametrize("host_count", [2, 4])
+def test_stored_lease_mode_of_voters_that_share_hosts_ends(monkeypatch, host_count):
+    with monkeypatch.context() as previous_release:
+        previous_release.setattr(rules, "can_use_mode", lambda _, mode: mode != LeaseMode.ONE_HOST)
+        group = Group(5, 1, get_host=lambda each: f"host{each % host_count}")
+    for member_id in range(1, 6):
+        group[member_id].start()
+    assert get_mode(group[1]) is LeaseMode.THREE_CLOCK
+    group.run_until(lambda: group.leader and get_mode(group.leader) is LeaseMode.QUORUM)
+    group.commit_write()

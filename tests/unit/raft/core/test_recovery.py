@@ -5,7 +5,7 @@ from msgspec.structs import replace
 
 from tests.unit.raft.core.group import TIMING, Group
 from tests.unit.raft.core.test_membership import replace_voter
-from topicring.raft.core.state import Tombstone
+from topicring.raft.core.state import Configuration, Tombstone
 
 
 def reboot_members(group, *member_ids):
@@ -71,7 +71,7 @@ def test_all_peers_elect_a_leader_after_a_majority_reboots(voter_count, rebooted
     assert len(group.leader.log.configuration.settings.recoveries) == 1
 
 
-@pytest.mark.parametrize(("voter_count", "lost_ids"), [(5, (1, 2)), (4, (1, 2)), (3, (1, 2))])
+@pytest.mark.parametrize(("voter_count", "lost_ids"), [(5, (1, 2)), (4, (1, 2)), (3, (1,))])
 def test_power_cut_with_two_lost_disks_loses_nothing(voter_count, lost_ids):
     group = Group(voter_count).start()
     write_without(group, *range(4, voter_count + 1))
@@ -80,6 +80,38 @@ def test_power_cut_with_two_lost_disks_loses_nothing(voter_count, lost_ids):
         group[member_id].lose_copy()
     group.run_until_repaired()
     group.commit_write()
+
+
+@pytest.mark.parametrize("watermark_ids", [(), (1,), (1, 2)])
+def test_two_lost_disks_of_three_need_a_watermark_that_vouches_for_the_third(watermark_ids):
+    group = Group(3).start()
+    write_without(group)
+    for member_id in (1, 2):
+        group[member_id].lose_copy(has_watermark=member_id in watermark_ids)
+    assert group.run_for(30, lambda: has_leader(group)) == bool(watermark_ids)
+    if watermark_ids:
+        group.run_until_repaired()
+        group.commit_write()
+
+
+def test_no_recovery_from_a_log_that_ends_before_a_range_record():
+    group = Group(3).start()
+    images = write_without(group)
+    published_index = group[1].log.last_index
+    for member_id, image in images.items():
+        group[member_id].restart_with_image(image)
+        group[member_id].local.get_published_index = lambda: published_index
+    assert not group.run_for(30, lambda: has_leader(group))
+
+
+def test_no_recovery_after_three_lost_disks_have_begun_to_copy():
+    group = Group().start()
+    write_without(group, 4, 5)
+    for member_id in (1, 2, 3):
+        group[member_id].lose_copy()
+        group[member_id].start_empty(Configuration(0, ()))
+    reboot_members(group, 4, 5)
+    assert not group.run_for(30, lambda: has_leader(group))
 
 
 def test_power_cut_in_a_joint_configuration():
@@ -146,6 +178,8 @@ def test_recovery_entry_vacates_the_slots_of_ids_that_did_not_vote():
 def test_small_group_waits_for_a_newer_log_before_it_recovers():
     group = Group(3).start()
     group.run_for(0.1)
+    for server in group.running:
+        server.peer = replace(server.peer, boot_id="next boot")
     reboot_members(group, 1, 2, 3)
     assert TIMING.recovery_delay < group.run_until(lambda: has_leader(group)) < 13
 
@@ -199,12 +233,13 @@ def test_group_outlives_a_fork_from_the_old_disks_of_its_founders():
 def test_member_gives_up_an_applied_entry_that_two_lost_disks_took_with_them():
     """The survivor's uncommitted entries put the recovery beyond the end of the member's log."""
     group = Group(3, 1).start()
+    old_image = group[2].images[-1]
     group.isolate_members(1)
     group[1].propose(entry_count=5)
     group.run_until(lambda: group.leader not in (None, group[1]))
     group.run_until(lambda: group[4].log.commit_index == group.leader.log.last_index)
     group.checker.is_enabled = False
-    group[2].lose_copy()
+    group[2].restart_with_image(old_image)
     group[3].lose_copy()
     group.isolate_members(4)
     group.blocked_links -= {(1, 2), (2, 1), (1, 3), (3, 1)}

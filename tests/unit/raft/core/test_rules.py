@@ -7,6 +7,7 @@ import pytest
 
 from tests.unit.raft.core import test_deadlines as deadlines
 from tests.unit.raft.core import test_elections as elections
+from tests.unit.raft.core import test_forks as forks
 from tests.unit.raft.core import test_leases as leases
 from tests.unit.raft.core import test_membership as membership
 from tests.unit.raft.core import test_recovery as recovery
@@ -28,10 +29,24 @@ MUTATIONS = {
         lambda _, names: len(names) > 3,
         recovery.test_recovery_needs_the_peer_with_the_last_intact_copy,
     ),
-    "has_intact_copy": (allow_all, recovery.test_no_recovery_after_three_disks_are_lost),
+    "has_vouching_electors": (allow_all, recovery.test_no_recovery_after_three_disks_are_lost),
+    "has_published_configuration": (
+        allow_all,
+        recovery.test_no_recovery_from_a_log_that_ends_before_a_range_record,
+    ),
+    "has_own_commands": (
+        lambda *_: False,
+        partial(
+            forks.test_clones_of_all_voters_are_rivals_if_both_have_writes, is_cold_backup=True
+        ),
+    ),
+    "is_later_election": (
+        lambda own, _, index: own.find_recovery(index) is not None,
+        forks.test_fork_to_which_the_founders_return_is_not_stale,
+    ),
     "may_lack_entries": (
         lambda *_: False,
-        recovery.test_no_recovery_after_three_watermarks_reveal_old_disks,
+        recovery.test_no_recovery_after_three_lost_disks_have_begun_to_copy,
     ),
     "needs_recovery_delay": (
         lambda *_: False,

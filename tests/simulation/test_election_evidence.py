@@ -1,0 +1,96 @@
+"""A recovery election needs electors that vouch for the log in every majority of its slots."""
+
+import asyncio
+
+import pytest
+
+from tests.simulation.recovery_harness import RecoveryHarness, get_keys
+from tests.simulation.test_disk_faults import cut_power, start_nodes
+
+
+@pytest.fixture
+def harness(monkeypatch):
+    return RecoveryHarness(0, monkeypatch)
+
+
+def damage_disks(nodes, images=None, keeps_watermarks=False):
+    for node in nodes:
+        node.kill()
+        node.drive.restore(images[node]) if images else node.drive.wipe()
+    if not keeps_watermarks:
+        cut_power(nodes)
+
+
+async def check_no_election(stale_nodes, current_nodes):
+    for node in current_nodes:
+        node.host.pause(stop_clock=False)
+    start_nodes(stale_nodes)
+    for _ in range(40):
+        await asyncio.sleep(1)
+        assert not any(node.is_leader for node in stale_nodes)
+
+
+def resume_nodes(nodes):
+    for node in nodes:
+        node.host.resume()
+
+
+@pytest.mark.parametrize(
+    ("is_restored", "keeps_watermarks"), [(False, False), (False, True), (True, True)]
+)
+def test_replaced_voter_of_three_is_not_elected(harness, is_restored, keeps_watermarks):
+    async def run_steps():
+        [[*damaged, replaced]] = await harness.start_groups(1, founder_count=3)
+        images = {node: node.drive.image for node in damaged}
+        replaced.kill()
+        [successor] = harness.add_nodes(1)
+        await asyncio.sleep(20)
+        await harness.register_rows(10)
+        expected_keys = get_keys(successor)
+        damage_disks(damaged, images if is_restored else None, keeps_watermarks)
+        await check_no_election([*damaged, replaced], [successor])
+        reason = replaced.peer.get_status().unready_reason
+        assert "topicring recover" in reason
+        assert "later member" in reason
+
+        resume_nodes([successor])
+        await harness.check_nothing_is_lost()
+        assert set(expected_keys) <= set(harness.list_stored_keys())
+
+    harness.run_test(run_steps)
+
+
+def test_learner_of_a_single_voter_is_not_elected_by_its_empty_disk(harness):
+    async def run_steps():
+        [[founder, *lost]] = await harness.start_groups(1, founder_count=3)
+        harness.destroy_nodes(lost)
+        await harness.recover_ranges(founder)
+        [learner] = harness.add_nodes(1)
+        await harness.wait_until(
+            lambda: learner.replica and learner.replica.log.applied_index, poll_interval=0.0002
+        )
+        assert len(learner.replica.log.latest_configuration.get_slots()) == 1
+        learner.kill()
+        others = harness.add_nodes(4)
+        await asyncio.sleep(30)
+        await harness.register_rows(10)
+        damage_disks([founder])
+        await check_no_election([founder, learner], others)
+        resume_nodes(others)
+        await harness.check_nothing_is_lost()
+
+    harness.run_test(run_steps)
+
+
+def test_recover_keeps_the_third_copy_after_a_power_cut_with_two_lost_disks(harness):
+    async def run_steps():
+        [nodes] = await harness.start_groups(1, founder_count=3)
+        cut_power(nodes)
+        damage_disks(nodes[:2])
+        await check_no_election(nodes, [])
+        harness.exchange.monitor.retire_group(nodes[2].stored_identity.group_id)
+        [takeover] = await harness.recover_ranges(nodes[2])
+        assert not takeover.empty_ranges
+        await harness.check_nothing_is_lost()
+
+    harness.run_test(run_steps)

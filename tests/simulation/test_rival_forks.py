@@ -1,0 +1,118 @@
+"""Two histories of one group meet, on whole peers."""
+
+import asyncio
+
+import pytest
+
+from tests.simulation.recovery_harness import RecoveryHarness, get_keys
+from tests.simulation.test_disk_faults import cut_power, start_nodes
+from tests.simulation.test_election_evidence import damage_disks, resume_nodes
+from topicring.model.errors import UnavailableError
+
+
+@pytest.fixture
+def harness(monkeypatch):
+    return RecoveryHarness(0, monkeypatch)
+
+
+async def grow_from_cold_backup(harness):
+    """Return the founders, their backup and the later voters, which have further rows."""
+    [founders] = await harness.start_groups(1, founder_count=3)
+    cut_power(founders)
+    images = {node: node.drive.image for node in founders}
+    start_nodes(founders)
+    await harness.exchange.wait_until_converged()
+    others = harness.add_nodes(2)
+    await harness.wait_until_settled()
+    await harness.register_rows(10)
+    await asyncio.sleep(2)
+    return founders, images, others
+
+
+async def form_second_group(harness, founders, images, others):
+    harness.exchange.monitor.observe_replica = lambda _: None  # It requires a single history.
+    for node in others:
+        node.host.pause(stop_clock=False)
+    damage_disks(founders, images)
+    start_nodes(founders)
+    await harness.wait_until(lambda: all(node.is_ready for node in founders))
+    assert await harness.client.send_write(harness.create_registration(1), node=founders[0])
+    await asyncio.sleep(2)
+
+
+def test_second_group_gives_way_although_its_wall_clocks_are_earlier(harness):
+    async def run_steps():
+        founders, images, others = await grow_from_cold_backup(harness)
+        expected_keys = get_keys(others[0])
+        with pytest.MonkeyPatch.context() as patch:
+            patch.setattr("topicring.raft.core.recovery._RANDOM_BITS", 1)  # Gives the lower id.
+            await form_second_group(harness, founders, images, others)
+        resume_nodes(others)
+        await harness.wait_until_settled()
+        assert all(get_keys(node) == expected_keys for node in founders + others)
+
+    harness.run_test(run_steps)
+
+
+@pytest.mark.parametrize("is_second_kept", [False, True])
+def test_rival_forks_stop_until_an_operator_chooses(harness, is_second_kept):
+    async def run_steps():
+        founders, images, others = await grow_from_cold_backup(harness)
+        await form_second_group(harness, founders, images, others)
+        nodes, kept = founders + others, founders[0] if is_second_kept else others[0]
+        expected_keys = get_keys(kept)
+        cut_power(founders)  # With new ids, they cannot tell which history they served first.
+        start_nodes(founders)
+        await harness.wait_until(lambda: all(node.is_ready for node in founders))
+        resume_nodes(others)
+        for _ in range(2):
+            await asyncio.sleep(20)
+            assert all("--keep" in node.peer.get_status().unready_reason for node in nodes)
+            assert not any(node.drive.image.quarantined for node in nodes)
+            cut_power(nodes)
+            start_nodes(nodes)
+
+        await asyncio.sleep(5)
+        run, recovery = nodes[1].process.run, nodes[1].peer.recovery
+        with pytest.raises(UnavailableError, match="--keep"):
+            await run(recovery.preview_recovery())
+        report = await run(recovery.preview_recovery([kept.name]))
+        await run(recovery.recover_ranges(report.plan_id, [kept.name]))
+        await harness.wait_until_settled()
+        assert all(get_keys(node) == expected_keys for node in nodes)
+
+    harness.run_test(run_steps)
+
+
+def test_range_record_of_another_peer_prevents_a_second_group(harness):
+    async def run_steps():
+        founders, images, others = await grow_from_cold_backup(harness)
+        others[0].host.pause(stop_clock=False)
+        others[1].drive.is_failing = True  # It closes its replica, and goes on with gossip.
+        await harness.register_rows(1)
+        await harness.wait_until(lambda: others[1].replica is None)
+        damage_disks(founders, images)
+        harness.exchange.choose_seeds = lambda _: [others[1].address]
+        start_nodes(founders)
+        for _ in range(30):
+            await asyncio.sleep(1)
+            assert not any(node.is_leader for node in founders)
+        others[1].drive.is_failing = False
+        resume_nodes(others[:1])
+        await harness.check_nothing_is_lost()
+
+    harness.run_test(run_steps)
+
+
+def test_member_behind_its_own_reports_joins_under_a_new_id(harness):
+    async def run_steps():
+        [nodes] = await harness.start_groups(1)
+        node, *_, leader = sorted(nodes, key=lambda node: node.is_leader)
+        old_id = node.replica.identity.member_id
+        progress = leader.replica.log._node.leader.tracker.followers[old_id]
+        progress.earlier_synced_index = node.replica.log.last_index + 1
+        await harness.check_nothing_is_lost()
+        assert node.replica.identity.member_id != old_id
+        assert node.drive.image.quarantined
+
+    harness.run_test(run_steps)
