@@ -1,5 +1,6 @@
 """The JavaScript example, with a client that is generated from a peer's /openapi.json."""
 
+import json
 import os
 import shutil
 import subprocess
@@ -9,10 +10,16 @@ from unittest.mock import AsyncMock
 
 import pytest
 
+from tests.unit.http.conftest import authority, server, verifier
 from tests.unit.http.fake_peer import FakePeer, create_intervals, serve_peer
-from topicring import Client, LocalCluster, OutcomeUnknownError
+from topicring import Client, LocalCluster, OutcomeUnknownError, RequestExpiredError
 from topicring.model.manifest import Manifest
+from topicring.model.request_id import compute_guard_key
+from topicring.server.http.responses import Response
+from topicring.server.http.writes import WriteHandlers
 from topicring.trust.authority import Authority
+
+__all__ = ["authority", "server", "verifier"]
 
 EXAMPLE_DIRECTORY = Path(__file__).parents[2] / "examples" / "portal"
 MODULES_DIRECTORY = EXAMPLE_DIRECTORY / "node_modules"
@@ -67,3 +74,46 @@ def test_example_retries_with_one_key_and_marks_a_partial_answer(tmp_path):
     assert first == retry != following
     partial, repeat, *_ = (call.args for call in coordinator.delete_source.call_args_list)
     assert partial[0] == repeat[0] and partial[1] != repeat[1]  # The selector and the request id.
+
+
+def publish_dataset(url, token, **fields):
+    """Return whether `publishDataset` succeeded."""
+    body = json.dumps({"source": "s", "vector": [1, 2, 3], **fields})
+    program = f'await (await import("./portal.js")).publishDataset({body})'
+    environment = {**os.environ, "TOPICRING_URL": url, "TOPICRING_TOKEN": token}
+    command = ["node", "--input-type=module", "--eval", program]
+    return (
+        subprocess.run(command, cwd=EXAMPLE_DIRECTORY, env=environment, timeout=300).returncode == 0
+    )
+
+
+@pytest.fixture
+def redirected_registrations(monkeypatch):
+    async def redirect_request(self, call):
+        return Response(b"", 301, (("Location", "/v1/descriptors"),))
+
+    monkeypatch.setattr(WriteHandlers, "_register_descriptor", redirect_request)
+
+
+def test_redirected_registration_deletes_nothing(redirected_registrations, server):
+    with Client(server.url, server.token) as client:
+        client.register_many([[0, 0, 0]], ["s"])
+    assert not publish_dataset(server.url, server.token)
+    assert len(server.coordinator.rows) == 1
+
+
+def test_administrator_updates_the_named_publisher(authority, server):
+    old_id = server.register_descriptor([0, 0, 0], "s")
+    token = authority.issue_token("root", is_administrator=True)
+    assert publish_dataset(server.url, token, publisher="alice")
+    assert [key.hex() == old_id for key in server.coordinator.rows] == [False]
+
+
+def test_failed_writes_are_cancelled(server):
+    coordinator = server.coordinator
+    coordinator.row_errors = [RequestExpiredError("final")]
+    coordinator.delete_source = AsyncMock(side_effect=RequestExpiredError("final"))
+    assert not any(publish_dataset(server.url, server.token) for _ in range(2))
+    [key] = coordinator.rows
+    (_, descriptor_id), (request_id, guard_id) = coordinator.cancelled
+    assert (descriptor_id, guard_id) == (key.hex(), compute_guard_key(request_id, key).hex())

@@ -15,12 +15,12 @@ from topicring.cli.options import (
     read_publisher,
 )
 from topicring.cli.terminal import print_json, print_line
-from topicring.client.errors import PartialDeletionError
+from topicring.client.errors import BulkWriteError, PartialDeletionError
 from topicring.client.files.field_removal import FieldRemovals, fetch_metadata
 from topicring.client.sync_client import Client
 from topicring.model import api
 from topicring.model.descriptor import parse_id
-from topicring.model.errors import ForbiddenError
+from topicring.model.errors import ForbiddenError, TopicringError
 from topicring.model.json_text import decode_object
 
 _DELETION_CHUNK_SIZE = 50_000
@@ -118,14 +118,35 @@ def delete_descriptors(
             publisher = read_publisher(click.get_current_context().params["token"])
         _delete_source(client, as_json, source, kept_id, publisher)
         return
-    ids = tuple(dict.fromkeys(parse_id(text).hex() for text in ids))
-    outcomes = dict(zip(ids, client.delete_many(ids), strict=True))
+    _delete_ids(client, as_json, list(dict.fromkeys(parse_id(text).hex() for text in ids)))
+
+
+def _delete_ids(client: Client, as_json: bool, ids: list[str]) -> None:
+    failure = None
+    try:
+        deleted = dict(enumerate(client.delete_many(ids)))
+    except BulkWriteError as error:
+        deleted, failure = error.deleted, error
+    errors = failure.refused | failure.unknown if failure else {}
     if as_json:
-        results = [{"id": key, "deleted": is_deleted} for key, is_deleted in outcomes.items()]
-        print_json({"results": results})
+        results = [
+            _describe_failure(key, errors[row])
+            if row in errors
+            else api.BatchResult(key, deleted[row])
+            for row, key in enumerate(ids)
+        ]
+        print_json(api.BatchResponse(results))
     else:
-        deleted_count = sum(outcomes.values())
-        print_line(f"Deleted: {deleted_count}. Already absent: {len(ids) - deleted_count}.")
+        deleted_count = sum(deleted.values())
+        print_line(f"Deleted: {deleted_count}. Already absent: {len(deleted) - deleted_count}.")
+        for row in sorted(errors):
+            print_line(f"{ids[row]}: {errors[row].code}")
+    if failure:
+        raise failure
+
+
+def _describe_failure(descriptor_id: str, error: TopicringError) -> api.BatchResult:
+    return api.BatchResult(descriptor_id, error=api.ErrorDetail(error.code, str(error)))
 
 
 def _delete_source(
@@ -139,8 +160,7 @@ def _delete_source(
     errors = failure.refused | failure.unknown if failure else {}
     if as_json:
         results = [api.BatchResult(key, deleted=True) for key in ids] + [
-            api.BatchResult(key, error=api.ErrorDetail(error.code, str(error)))
-            for key, error in errors.items()
+            _describe_failure(key, error) for key, error in errors.items()
         ]
         missing_ranges = failure.missing_ranges if failure else []
         print_json(api.SourceDeletionResponse(results, failure is not None, missing_ranges))
@@ -166,7 +186,9 @@ def _purge_publisher(client: Client, publisher: str, is_confirmed: bool) -> int:
     if not is_confirmed:
         count = client.count_descriptors(publisher=publisher).get(publisher, 0)
         click.confirm(f"Delete all {count:,} descriptors of {publisher}?", abort=True, err=True)
-    ids = (descriptor.id for descriptor in client.list_descriptors(publisher=publisher))
+    ids = (
+        descriptor.id for descriptor in client.list_descriptors(publisher=publisher, durable=True)
+    )
     deleted_count = 0
     while chunk := list(itertools.islice(ids, _DELETION_CHUNK_SIZE)):
         deleted_count += sum(client.delete_many(chunk))

@@ -17,9 +17,11 @@ from topicring.client.retry import Call, RunningWrite, Session
 from topicring.client.settlement import Item, send_attempts, settle_items, track_write
 from topicring.model import api
 from topicring.model.descriptor import parse_id, validate_publisher, validate_source
-from topicring.model.errors import TopicringError
+from topicring.model.errors import InvalidRequestError, TopicringError
 
 T = TypeVar("T")
+
+_DURABLE_VOTER_COUNT = 5
 
 
 class EncodedPage(msgspec.Struct):
@@ -80,6 +82,7 @@ def get_page(
     publisher: str | None,
     source: str | None,
     timeout: float | None,
+    is_durable: bool = False,
 ) -> Procedure[EncodedPage]:
     if publisher is not None:
         validate_publisher(publisher)
@@ -88,7 +91,22 @@ def get_page(
     parameters = {"limit": limit, "cursor": cursor, "publisher": publisher, "source": source}
     query = urlencode({name: value for name, value in parameters.items() if value is not None})
     call = Call(session, timeout, is_bulk=True)
-    return call.send_request("GET", f"/v1/descriptors?{query}", None, EncodedPage)
+    target = f"/v1/descriptors?{query}"
+    if is_durable:
+        try:
+            return (
+                yield from call.send_request("GET", f"{target}&durable=true", None, EncodedPage)
+            )
+        except InvalidRequestError:  # A peer of release 0.4.0 lacks the parameter.
+            ring = yield from call.send_request("GET", "/v1/ring", None, api.Ring)
+            if not is_readable_data_durable(ring):
+                raise
+    return (yield from call.send_request("GET", target, None, EncodedPage))
+
+
+def is_readable_data_durable(ring: api.Ring) -> bool:
+    """A write is readable once a majority has it, which in a smaller group is not 3 disks."""
+    return ring.complete and all(len(item.voters) >= _DURABLE_VOTER_COUNT for item in ring.ranges)
 
 
 def count_descriptors(

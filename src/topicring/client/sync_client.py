@@ -183,14 +183,20 @@ class Client:
         *,
         publisher: str | None = None,
         source: str | None = None,
+        durable: bool = False,
         page_size: int = api.MAX_PAGE_SIZE,
         timeout: float | None = None,
     ) -> Iterator[api.Descriptor]:
-        """Iterate over the matching descriptors in id order, fetching one page at a time."""
+        """Iterate over the matching descriptors in id order, fetching one page at a time.
+
+        With `durable`, raise UnavailableError unless the listed state is on 3 disks.
+        """
         cursor = None
         while True:
             page = self._run_procedure(
-                procedures.get_page(self._session, cursor, page_size, publisher, source, timeout)
+                procedures.get_page(
+                    self._session, cursor, page_size, publisher, source, timeout, durable
+                )
             )
             yield from page.decode_descriptors()
             if (cursor := page.next_cursor) is None:

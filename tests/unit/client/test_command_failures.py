@@ -10,7 +10,6 @@ from topicring import ForbiddenError, OutcomeUnknownError, RequestExpiredError
 __all__ = ["run_command"]
 
 
-@pytest.mark.xfail(strict=True, reason="delete prints no result after BulkWriteError")
 def test_deletion_prints_every_result_if_one_id_fails(run_command, server):
     ids = [server.register_descriptor([1, 2, 3]), "0" * 96, "1" * 96]
     server.coordinator.row_errors = [None, None, ForbiddenError("no")]
@@ -21,6 +20,16 @@ def test_deletion_prints_every_result_if_one_id_fails(run_command, server):
         {"id": ids[1], "deleted": False},
         {"id": ids[2], "error": {"code": "forbidden", "message": "no"}},
     ]
+
+
+@pytest.mark.parametrize("command", ["sync {path}", "delete --publisher alice --yes"])
+def test_no_write_is_skipped_for_state_on_two_disks(run_command, server, tmp_path, command):
+    (path := tmp_path / "catalog.jsonl").write_text('{"source": "s", "vector": [1, 2, 3]}\n')
+    arguments = command.format(path=path).split()
+    assert run_command(*arguments).exit_code == 0
+    server.coordinator.durability_error = ForbiddenError("not on 3 disks")  # It is not retried.
+    result = run_command(*arguments)
+    assert result.exit_code == 1 and "not on 3 disks" in result.stderr
 
 
 def test_repeated_option_is_refused(run_command, server):

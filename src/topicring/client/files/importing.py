@@ -16,6 +16,7 @@ from topicring.client.files.published import BackgroundListing
 from topicring.client.files.reader import DescriptorReader
 from topicring.client.files.rows import NO_MATCH, Indices, Row, RowTable, unpack_vector
 from topicring.client.files.writing import register_rows
+from topicring.client.procedures import is_readable_data_durable
 from topicring.client.sync_client import Client
 from topicring.client.threads import run_concurrently
 from topicring.model import api
@@ -30,7 +31,6 @@ _LISTED_ROWS_PER_QUERY = 300  # The two take about the same time.
 _MAX_LISTED_ROWS_PER_ROW = 20
 _QUERY_BATCH_ROWS = 200
 _QUERY_CONCURRENCY = 4
-_DURABLE_VOTER_COUNT = 5
 _COUNT_TIMEOUT = 5.0
 
 
@@ -135,7 +135,7 @@ class _Comparison:
             new = msgspec.json.decode(row.metadata)
             if self._records.may_end_mid_row or not has_values(new, listing.field_names):
                 self._add_replacement(row, msgspec.json.decode(published.read_row(match).metadata))
-        is_replaced = is_changed if self._is_readable_data_durable() else ~is_new
+        is_replaced = is_changed if is_readable_data_durable(self._client.get_ring()) else ~is_new
         return indices[is_replaced], indices[is_new]
 
     def _may_exceed_quota(self, row_count: int) -> bool:
@@ -146,13 +146,6 @@ class _Comparison:
         with contextlib.suppress(UnavailableError, OverloadedError):
             counts = self._client.count_descriptors(publisher=publisher, timeout=_COUNT_TIMEOUT)
         return counts.get(publisher, 0) + row_count > self._limits.quota
-
-    def _is_readable_data_durable(self) -> bool:
-        """A write is readable once a majority has it, which in a smaller group is not 3 disks."""
-        ring = self._client.get_ring()
-        return ring.complete and all(
-            len(item.voters) >= _DURABLE_VOTER_COUNT for item in ring.ranges
-        )
 
     def _start_listing(self) -> BackgroundListing:
         publisher = self._publishers.get_only_publisher()

@@ -19,7 +19,10 @@ _PROGRESS_INTERVAL = 0.1
 
 
 class BackgroundListing:
-    """Lists the descriptors of `publisher`, or of all publishers if it is None."""
+    """Lists the descriptors of `publisher`, or of all publishers if it is None.
+
+    A command skips the writes that the listing shows as done, so its state must be on 3 disks.
+    """
 
     def __init__(self, client: Client, publisher: str | None) -> None:
         self.publisher = publisher
@@ -57,7 +60,7 @@ class BackgroundListing:
 
     def _fill_table(self, client: Client) -> None:
         try:
-            descriptors = client.list_descriptors(publisher=self.publisher)
+            descriptors = client.list_descriptors(publisher=self.publisher, durable=True)
             while batch := list(itertools.islice(descriptors, _BATCH_ROW_COUNT)):
                 self.field_names.update(*[item.metadata for item in batch])
                 rows = list(map(_convert_descriptor, batch))
