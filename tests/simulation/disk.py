@@ -72,7 +72,7 @@ class Drive:
         self.image, self.has_lost_data = image, True
 
     def corrupt(self):
-        """Make the stored replica fail its checksums at the next `load`."""
+        """Make the stored replica fail its checksums at the next `load` or `verify_replica`."""
         self.restore(replace(self.image, is_corrupt=self.image.replica is not None))
 
     def update_image(self, **changes):
@@ -128,9 +128,11 @@ class SimulatedDisk:
 
         return await self._submit_operation("load", read_replica)
 
-    async def create(self, identity, hard_state, snapshot):
+    async def create(self, identity, hard_state, snapshot, entries=()):
         def write_replica():
-            replica = StoredReplica(identity, hard_state, self._consume_snapshot(snapshot), ())
+            replica = StoredReplica(
+                identity, hard_state, self._consume_snapshot(snapshot), tuple(entries)
+            )
             self._drive.update_image(replica=replica, is_corrupt=False)
             self._is_log_open = True
 
@@ -169,6 +171,10 @@ class SimulatedDisk:
             self._drive.update_image(replica=replica)
 
         await self._submit_operation("save_snapshot", write_snapshot)
+
+    async def verify_replica(self):
+        if self._drive.image.is_corrupt:
+            raise CorruptDataError("simulated checksum mismatch")
 
     async def delete(self):
         await self._submit_operation(

@@ -23,6 +23,8 @@ MIN_CHECKPOINT_COST = 8 << 20
 _THRESHOLD_FACTORS = (0.5, 1.5)
 _SIZE_CHECK_PERIOD = 10.0
 _LEADER_CHECK_PERIOD = 0.1
+_MIN_VERIFICATION_PERIOD = 60.0
+_VERIFIED_BYTES_PER_SECOND = 128 << 10
 # With its reserve in use, a member writes a checkpoint that frees this share of the margin.
 _MIN_FREED_MARGIN_SHARE = 1 / 32
 
@@ -50,6 +52,8 @@ class SnapshotManager:
         self._messenger = messenger
         self._next_size_check = -math.inf
         self._max_obsolete_bytes = math.inf
+        self._verified_at = runtime.get_time()
+        self._verification_period = _MIN_VERIFICATION_PERIOD
         self._reset_thresholds(0)
 
     async def restore_state(self, snapshot: Snapshot) -> None:
@@ -59,6 +63,8 @@ class SnapshotManager:
     def record_space(self, space: DiskSpace) -> None:
         byte_count = self._applier.machine.estimate_size().byte_count
         self._applier.stored_ratio = min(1.0, (1 + space.replica_bytes) / (1 + byte_count))
+        period = space.replica_bytes / _VERIFIED_BYTES_PER_SECOND
+        self._verification_period = max(period, _MIN_VERIFICATION_PERIOD)
         is_low = space.free_bytes < byte_count + space.margin_bytes
         self._max_obsolete_bytes = (
             _MIN_FREED_MARGIN_SHARE * space.margin_bytes if is_low else math.inf
@@ -67,13 +73,31 @@ class SnapshotManager:
     def has_job(self, now: float) -> bool:
         if now >= self._next_size_check:
             self._check_size(now)
-        return self._needs_download() or self._applier.replay_cost > self._max_replay_cost
+        return (
+            self._needs_download()
+            or self._applier.replay_cost > self._max_replay_cost
+            or self._needs_verification(now)
+        )
 
     async def run_job(self) -> None:
-        if self._needs_download():
+        if self._needs_verification(self._runtime.get_time()):
+            await self._verify_replica()
+        elif self._needs_download():
             await self._fetch_state()
         else:
             await self._save_checkpoint()
+
+    def _needs_verification(self, now: float) -> bool:
+        return now >= self._verified_at + self._factor * self._verification_period
+
+    async def _verify_replica(self) -> None:
+        """A running member reads only its memory, so nothing else would reveal damaged files."""
+        try:
+            await self._disk.verify_replica()
+        except CorruptDataError as error:
+            logger.error("rewriting the stored replica, which is corrupt: %s", error)
+            await self._writer.rewrite_replica(self._applier.capture_snapshot)
+        self._verified_at = self._runtime.get_time()
 
     def _needs_download(self) -> bool:
         return self._node.follower.needs_snapshot and self._node.local.leader_id is not None

@@ -8,7 +8,7 @@ from msgspec.structs import replace
 from topicring.raft.core.node import Node
 from topicring.raft.core.state import HardState
 from topicring.raft.driver.watermark import build_watermark, decode_watermark, write_watermark
-from topicring.raft.storage.disk import Disk, Snapshot, StoredReplica
+from topicring.raft.storage.disk import CorruptDataError, Disk, Snapshot, StoredReplica
 from topicring.runtime.tasks import Signal
 
 
@@ -64,6 +64,19 @@ class LogWriter:
         self._update_watermark(self._watermark.hard_state, position)
         self._is_replacing_log = False
 
+    async def rewrite_replica(self, capture_snapshot: Callable[[], Snapshot]) -> None:
+        """Replace a damaged replica by the applied state and the later entries, as one write."""
+        self._is_replacing_log = True
+        await self._write_finished.wait_until(lambda: not self._is_writing)
+        log, snapshot = self._node.local.log, capture_snapshot()
+        hard_state, _ = self._node.begin_write()
+        entries = list(map(log.get_entry, range(snapshot.point.index + 1, log.last_index + 1)))
+        position = log.last_position
+        await self._disk.create(self._watermark.stored_identity, hard_state, snapshot, entries)
+        self._update_watermark(hard_state, position)
+        self._node.finish_write()
+        self._is_replacing_log = False
+
     async def _sync_log(self) -> None:
         if self._node.needs_write():
             # A write in progress may lack the latest entries.
@@ -86,6 +99,9 @@ class LogWriter:
                 self.start_write()
             self._write_finished.notify_satisfied()
             self._on_written()
+        except CorruptDataError:  # `rewrite_replica` follows, and includes this write.
+            self._is_writing, self._is_replacing_log = False, True
+            self._write_finished.notify_satisfied()
         except Exception as error:
             self._on_failure(error)
 

@@ -83,14 +83,26 @@ class Disk(Protocol):
     async def load(self) -> StoredReplica | None:
         """Return the verified replica, or None if there is none. Raises `CorruptDataError`."""
 
-    async def create(self, identity: Identity, hard_state: HardState, snapshot: Snapshot) -> None:
-        """Store a new replica with an empty log, in place of any existing one."""
+    async def create(
+        self,
+        identity: Identity,
+        hard_state: HardState,
+        snapshot: Snapshot,
+        entries: Sequence[Entry] = (),
+    ) -> None:
+        """Store a new replica, in place of any existing one."""
 
     def append(self, hard_state: HardState, entries: Sequence[Entry]) -> asyncio.Future[None]:
         """Store `hard_state` and `entries`, which replace all from `entries[0].index` on."""
 
     async def save_snapshot(self, snapshot: Snapshot, *, keep_later_entries: bool) -> None:
         """Replace the snapshot, and delete the entries that it includes, or else all entries."""
+
+    async def verify_replica(self) -> None:
+        """Raise `CorruptDataError` unless a `load` would succeed. So may appends, until `create`.
+
+        Like `save_snapshot`, it does not delay an `append` for its whole duration.
+        """
 
     async def delete(self) -> None:
         """Delete the replica, whose data is committed elsewhere."""

@@ -7,7 +7,7 @@ in small steps.
 """
 
 import sqlite3
-from collections.abc import Sequence
+from collections.abc import Iterator, Sequence
 from pathlib import Path
 
 import msgspec
@@ -76,7 +76,10 @@ class LogFile:
         self._commit_rows([], [])
 
     def load_entries(self) -> list[Entry]:
-        """Verify the whole log, set `trailer` and return the entries."""
+        return list(self.iterate_entries())
+
+    def iterate_entries(self) -> Iterator[Entry]:
+        """Verify the whole log, set `trailer` and yield the entries. Read it to the end."""
         self._database.executescript(_SETTINGS)
         (check_result,) = self._database.execute("PRAGMA quick_check(1)").fetchone()
         if check_result != "ok":
@@ -94,17 +97,16 @@ class LogFile:
 
         point = self.trailer.snapshot.point
         self._terms = [point.term]
-        entries = []
         query = "SELECT position, record FROM log WHERE position > ? AND position < ? ORDER BY 1"
         for position, record in self._database.execute(query, [point.index, trailer_position]):
             if position != self._next_index:
                 raise CorruptDataError(f"the log has row {position}, expected {self._next_index}")
             payload = decode_record(self._format_next_label(), record)
-            entries.append(_decode_entry(payload))
-            self._terms.append(entries[-1].term)
+            entry = _decode_entry(payload)
+            self._terms.append(entry.term)
+            yield entry
         if (self._next_index, self._terms[-1]) != (trailer_position, self.trailer.last_term):
             raise CorruptDataError(f"entry {trailer_position - 1} is missing or outdated")
-        return entries
 
     def append_entries(self, hard_state: HardState, entries: Sequence[Entry]) -> None:
         trailer, terms = self.trailer, self._terms
@@ -153,6 +155,10 @@ class LogFile:
 
     def close(self) -> None:
         self._database.close()
+
+    @property
+    def last_index(self) -> int:
+        return self._next_index - 1
 
     @property
     def _next_index(self) -> int:

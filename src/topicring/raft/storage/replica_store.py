@@ -9,8 +9,9 @@ import shutil
 import sqlite3
 import threading
 import time
+from collections import deque
 from collections.abc import Callable, Sequence
-from contextlib import closing
+from contextlib import closing, suppress
 from pathlib import Path
 from typing import TypeVar
 
@@ -27,6 +28,7 @@ from topicring.raft.storage.log_file import LogFile
 from topicring.raft.storage.snapshot_file import (
     delete_other_snapshots,
     read_snapshot,
+    read_snapshot_payloads,
     write_snapshot,
 )
 from topicring.runtime import files
@@ -36,6 +38,7 @@ T = TypeVar("T")
 MAX_QUARANTINED_COPIES = 3
 LOG_NAME = "log.sqlite"
 _WAL_NAME = f"{LOG_NAME}-wal"
+_READ_BYTES = 1 << 20
 
 # These say nothing about the stored bytes, so they must not cause a quarantine.
 _ENVIRONMENT_ERROR_CODES = (
@@ -48,7 +51,7 @@ _ENVIRONMENT_ERROR_CODES = (
 
 
 class ReplicaStore:
-    """`append` and `check_files` may run during `save_snapshot`. Nothing else may overlap.
+    """`append` and `check_files` may overlap `save_snapshot` or `verify_files`. Nothing else may.
 
     A step that finds no free file descriptor is repeated, so each one that opens a file can be.
     """
@@ -57,6 +60,7 @@ class ReplicaStore:
         self._data_directory = data_directory
         self._log: LogFile | None = None
         self._log_lock = threading.Lock()
+        self._corruption: CorruptDataError | None = None  # Why `verify_files` has closed the log.
         self._directory = data_directory  # Of the open replica.
         self._files: dict[str, os.stat_result] = {}  # All that a restart would need.
 
@@ -76,7 +80,13 @@ class ReplicaStore:
             retry_without_descriptors(lambda: _read_log_files(directory))
         return self._open_replica(directory, _read_replica)
 
-    def create(self, identity: Identity, hard_state: HardState, snapshot: Snapshot) -> None:
+    def create(
+        self,
+        identity: Identity,
+        hard_state: HardState,
+        snapshot: Snapshot,
+        entries: Sequence[Entry] = (),
+    ) -> None:
         self.close()
         self._delete_obsolete_replicas()
         directory = self._find_next_path("replica")
@@ -91,6 +101,8 @@ class ReplicaStore:
                 path.unlink()
             with closing(LogFile(temporary_directory / LOG_NAME)) as log:
                 log.initialize(identity, hard_state, reference)
+                if entries:
+                    log.append_entries(hard_state, entries)
             files.sync_directory(temporary_directory)
 
         retry_without_descriptors(create_log, temporary_directory)
@@ -118,9 +130,41 @@ class ReplicaStore:
             time.sleep(time.monotonic() - started_at)  # The lock is not fair to waiting appends.
             started_at = time.monotonic()
 
+    def verify_files(self) -> None:
+        """Make the checks of `load`, in constant memory. Appends wait only for those of the log."""
+        directory, trailer = self._directory, self._get_log().trailer
+        self.check_files()
+
+        def read_from_device() -> None:
+            for name in (trailer.snapshot.name, LOG_NAME):
+                with (directory / name).open("rb") as file:
+                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
+                    while name == LOG_NAME and file.read(_READ_BYTES):
+                        pass  # Refills the page cache before the lock is taken.
+            deque(
+                read_snapshot_payloads(directory, trailer.identity.member_id, trailer.snapshot), 0
+            )
+
+        retry_without_descriptors(read_from_device)
+        with self._log_lock:
+            old = self._get_log()
+            self.close()  # The connection's cache would hide damaged pages.
+
+            def check_log(_: Path, log: LogFile) -> None:
+                deque(log.iterate_entries(), 0)
+                if (log.trailer, log.last_index) != (old.trailer, old.last_index):
+                    raise CorruptDataError(f"the log in {directory} has lost its last writes")
+
+            try:
+                self._open_replica(directory, check_log)
+            except CorruptDataError as error:
+                self._corruption = error
+                raise
+
     def check_files(self) -> None:
         if self._log is not None:
-            self._write_log(lambda _: None)
+            with suppress(CorruptDataError):  # `verify_files` has reported it.
+                self._write_log(lambda _: None)
 
     def count_bytes(self) -> int:
         """Return the size of the open replica, without a snapshot that is being written."""
@@ -156,7 +200,7 @@ class ReplicaStore:
         retry_without_descriptors(lambda: shutil.rmtree(self._data_directory / name))
 
     def close(self) -> None:
-        log, self._log = self._log, None
+        log, self._log, self._corruption = self._log, None, None
         if log is not None:
             log.close()
 
@@ -192,6 +236,8 @@ class ReplicaStore:
 
     def _write_log(self, operation: Callable[[LogFile], T]) -> T:
         with self._log_lock:
+            if self._corruption:
+                raise self._corruption
             try:
                 result = operation(self._get_log())
                 # The sync of a deleted file succeeds, but is no copy.

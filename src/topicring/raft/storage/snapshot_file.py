@@ -65,13 +65,19 @@ def write_snapshot(directory: Path, member_id: MemberId, snapshot: Snapshot) -> 
 
 def read_snapshot(directory: Path, member_id: MemberId, reference: SnapshotFile) -> Snapshot:
     """Verify every segment now; decompress each one when the caller iterates."""
+    payloads = deque(read_snapshot_payloads(directory, member_id, reference))
+    return Snapshot(reference.point, _decompress_segments(payloads))
+
+
+def read_snapshot_payloads(
+    directory: Path, member_id: MemberId, reference: SnapshotFile
+) -> Iterator[memoryview]:
     path = directory / reference.name
     if (status := find_status(path)) is None or status.st_size != reference.byte_count:
         raise CorruptDataError(f"{path} is missing, or does not have {reference.byte_count} bytes")
     label = _format_label(member_id, reference.point)
     with path.open("rb") as file:
-        payloads = deque(_read_payloads(label, lambda _, count: file.read(count), status.st_size))
-    return Snapshot(reference.point, _decompress_segments(payloads))
+        yield from _read_payloads(label, lambda _, count: file.read(count), status.st_size)
 
 
 def delete_other_snapshots(directory: Path, current: SnapshotFile) -> None:

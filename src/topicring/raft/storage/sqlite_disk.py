@@ -87,10 +87,17 @@ class SqliteDisk:
     async def load(self) -> StoredReplica | None:
         return await self._submit_exclusive(self._store.load)
 
-    async def create(self, identity: Identity, hard_state: HardState, snapshot: Snapshot) -> None:
+    async def create(
+        self,
+        identity: Identity,
+        hard_state: HardState,
+        snapshot: Snapshot,
+        entries: Sequence[Entry] = (),
+    ) -> None:
         def create_replica() -> None:
             self._upgrade_format(snapshot.point.configuration.members)
-            self._store.create(identity, hard_state, snapshot)
+            self._upgrade_format_for_entries(entries)
+            self._store.create(identity, hard_state, snapshot, entries)
 
         await self._submit_exclusive(create_replica)
 
@@ -98,16 +105,23 @@ class SqliteDisk:
         return self._submit_job(partial(self._append_entries, hard_state, tuple(entries)))
 
     async def save_snapshot(self, snapshot: Snapshot, *, keep_later_entries: bool) -> None:
-        future = self._create_future()
-
         def store_snapshot() -> None:
             self._upgrade_format(snapshot.point.configuration.members)
             self._store.save_snapshot(snapshot, keep_later_entries)
 
+        await self._submit_snapshot_job(store_snapshot)
+
+    async def verify_replica(self) -> None:
+        await self._submit_snapshot_job(self._store.verify_files)
+
+    async def _submit_snapshot_job(self, operation: Callable[[], None]) -> None:
+        """Run `operation` after the earlier such jobs, beside the appends."""
+        future = self._create_future()
+
         def save_after(previous: threading.Thread | None) -> None:
             if previous is not None:
                 previous.join()
-            self._run_job(store_snapshot, future)
+            self._run_job(operation, future)
 
         def start_thread() -> None:
             save = partial(save_after, self._snapshot_thread)
@@ -222,10 +236,13 @@ class SqliteDisk:
             )
 
     def _append_entries(self, hard_state: HardState, entries: Sequence[Entry]) -> None:
+        self._upgrade_format_for_entries(entries)
+        self._store.append(hard_state, entries)
+
+    def _upgrade_format_for_entries(self, entries: Sequence[Entry]) -> None:
         for entry in entries:
             if entry.members:
                 self._upgrade_format(entry.members)
-        self._store.append(hard_state, entries)
 
     def _upgrade_format(self, members: tuple[Member, ...]) -> None:
         """Call before storing `members`: once all have upgraded, 0.4.0 would misread the state."""

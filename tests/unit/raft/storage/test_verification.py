@@ -1,0 +1,62 @@
+"""The files of an open replica are verified, and rewritten if they are damaged."""
+
+import pytest
+
+from tests.unit.raft.storage.support import (
+    build_entries,
+    build_snapshot,
+    create_replica,
+    create_writer,
+    open_disk,
+    read_state,
+)
+from topicring.raft.storage.disk import CorruptDataError
+
+
+def damage_file(directory, pattern, offset):
+    [path] = directory.glob(f"data/replica-*/{pattern}")
+    with path.open("r+b") as file:
+        file.seek(offset, 0 if offset >= 0 else 2)
+        file.write(b"damaged")
+
+
+async def test_intact_replica_stays_open(tmp_path):
+    async with open_disk(tmp_path) as disk:
+        hard_state, snapshot, entries = await create_replica(disk)
+        await disk.verify_replica()
+        await disk.append(hard_state, build_entries(12, 14))
+        assert await read_state(disk) == (hard_state, snapshot, entries + build_entries(12, 14))
+
+
+@pytest.mark.parametrize(
+    ("pattern", "offset"), [("snapshot-*", 20), ("log.sqlite", 0), ("log.sqlite", -300)]
+)
+async def test_damaged_file_is_found(tmp_path, pattern, offset):
+    async with open_disk(tmp_path) as disk:
+        await create_replica(disk)
+        await disk.verify_replica()  # Moves the entries out of the WAL.
+        damage_file(tmp_path, pattern, offset)
+        with pytest.raises(CorruptDataError):
+            await disk.verify_replica()
+
+
+async def test_damaged_wal_is_found(tmp_path):
+    async with open_disk(tmp_path) as disk:
+        await create_replica(disk)
+        damage_file(tmp_path, "log.sqlite-wal", -300)
+        with pytest.raises(CorruptDataError):
+            await disk.verify_replica()
+
+
+async def test_rewrite_keeps_the_unapplied_entries(tmp_path):
+    async with open_disk(tmp_path) as disk:
+        local, writer = await create_writer(disk)
+        await disk.verify_replica()
+        damage_file(tmp_path, "log.sqlite", 0)
+        with pytest.raises(CorruptDataError):
+            await disk.verify_replica()
+        local.log.append(build_entries(2, 9))
+        writer.start_write()
+        await writer.rewrite_replica(lambda: build_snapshot(4))
+        assert local.log.synced_index == 8
+        assert await read_state(disk) == (local.hard_state, build_snapshot(4), build_entries(5, 9))
