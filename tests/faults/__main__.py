@@ -24,6 +24,7 @@ from tests.faults.exchange import fetch_json
 from tests.faults.history import Listing, Write, create_header, load_history, write_record
 from tests.faults.recorder import Recorder, create_session
 from tests.faults.report import check_files, summarize_reports
+from tests.faults.updates import UPDATE_SHARE
 from tests.faults.workload import Workload, create_topics
 
 URL_RELOAD_INTERVAL = 5
@@ -109,7 +110,10 @@ def record_history(seed, *, create_workload, load, duration, **recorder_options)
             loop.call_later(duration, workload.stop_load)
             # A cancelled write would be absent from the history, although it may take effect.
             loop.add_signal_handler(signal.SIGINT, workload.stop_load)
-            await workload.generate_load(*load)
+            update_rate = UPDATE_SHARE * load[1] if workload.has_shared_sources else 0
+            await asyncio.gather(
+                workload.generate_load(*load), workload.generate_updates(update_rate)
+            )
             return workload.skipped_count
 
     _, file_limit = resource.getrlimit(resource.RLIMIT_NOFILE)

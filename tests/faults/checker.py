@@ -1,5 +1,6 @@
 """Checks recorded HTTP calls with `topicring.oracle`, and names the promise that each breaks."""
 
+import itertools
 import math
 from bisect import bisect_left, insort
 from collections import Counter
@@ -7,7 +8,18 @@ from dataclasses import dataclass
 
 import numpy as np
 
-from tests.faults.history import PART_SEPARATOR, Call, Listing, Lookup, Query, Write
+from tests.faults.history import (
+    PART_SEPARATOR,
+    WRITE_TYPES,
+    Call,
+    Cancellation,
+    Count,
+    Listing,
+    Lookup,
+    Query,
+    SourceDeletion,
+    Write,
+)
 from topicring.oracle import reads, registers
 from topicring.oracle.distances import convert_to_stored
 from topicring.oracle.filters import matches_filter
@@ -30,7 +42,10 @@ EXPECTED_ERRORS = {
     Listing: READ_ERRORS,
     Lookup: READ_ERRORS | {"not_found": 404},
     Write: READ_ERRORS | {"outcome_unknown": 504, "request_expired": 400, "clock_skew": 400},
+    Count: READ_ERRORS,
 }
+EXPECTED_ERRORS[Cancellation] = EXPECTED_ERRORS[Write]
+EXPECTED_ERRORS[SourceDeletion] = EXPECTED_ERRORS[Write] | {"not_found": 404}
 
 
 @dataclass
@@ -68,6 +83,13 @@ class Checker:
             for call in history.calls:
                 if isinstance(call, Write):
                     self._add_write(call, history.header.clock_id)
+        self._cancelled_keys = set()
+        for history in histories:
+            for call in history.calls:
+                if isinstance(call, SourceDeletion):
+                    self._add_source_deletion(call)
+                elif isinstance(call, Cancellation):
+                    self._add_cancellation(call)
         self._baseline_registers = {
             row.id: Register(row.source, row.vector, row.id, row.version) for row in baseline_rows
         }
@@ -107,15 +129,58 @@ class Checker:
             new_register = Register(row.source, row.vector, clock_id=clock_id)
             register = self._written_registers.setdefault(row.source, new_register)
             register.id = register.id or row.id
-            if (write := self._writes.get((row.source, call.idempotency_key))) is None:
-                write = self._writes[row.source, call.idempotency_key] = registers.Write(
-                    row.version
-                )
-                register.writes.append(write)
+            write = self._get_write(row, call)
             if not call.is_refused(row):
                 insort(write.attempt_starts, call.start)
             if call.is_acknowledged(row):
                 write.acknowledged_at = min(write.acknowledged_at, call.end)
+
+    def _get_write(self, row, call):
+        if (write := self._writes.get((row.source, call.idempotency_key))) is None:
+            write = self._writes[row.source, call.idempotency_key] = registers.Write(row.version)
+            self._written_registers[row.source].writes.append(write)
+        return write
+
+    def _add_source_deletion(self, call):
+        """Only an attempt that starts before the first recorded response can delete."""
+        for row in call.rows:
+            write = self._get_write(row, call)
+            if call.start > write.seen_at:
+                continue
+            if call.error_code in (None, "outcome_unknown"):
+                insort(write.attempt_starts, call.start)
+            if call.status in (200, 207, 404):
+                write.seen_at = min(write.seen_at, call.end)
+            if call.status == 200:
+                write.acknowledged_at = write.seen_at
+
+    def _add_cancellation(self, call):
+        self._cancelled_keys.add(call.idempotency_key)
+        write = self._get_write(call.rows[0], call)
+        if call.is_prevented and write.acknowledged_at == math.inf:
+            write.attempt_starts.clear()
+        elif call.status == 200:
+            write.seen_at = min(write.seen_at, call.end)
+
+    def _check_summary(self, call, span):
+        """Check a call whose response has no descriptors."""
+        if isinstance(call, Count):
+            everything = [*self._baseline_registers.values(), *self._written_registers.values()]
+            yield from name_promises(
+                "P2", reads.check_count(call.descriptor_count, everything, span)
+            )
+        elif isinstance(call, Cancellation) and call.is_prevented:
+            write = self._get_write(call.rows[0], call)
+            if write.acknowledged_at < math.inf:
+                yield "P4", "an acknowledged write is reported as prevented"
+
+    def _check_source_listing(self, call, rows, span):
+        names = (f"{call.source}{PART_SEPARATOR}{part}" for part in itertools.count())
+        parts = list(itertools.takewhile(bool, map(self._written_registers.get, names)))
+        acknowledged = [register for register in parts if register.id]
+        yield from name_promises("P1", reads.check_omissions(rows, acknowledged, span))
+        if not rows and any(each.writes[0].acknowledged_at < call.start for each in parts):
+            yield "P1", f"overlapping updates left {call.source} no descriptor"
 
     def _convert_rows(self, call):
         return [
@@ -140,7 +205,11 @@ class Checker:
         )
 
     def _check_call(self, call, span):
-        yield from check_error(call)
+        is_cancelled = isinstance(call, Write) and call.idempotency_key in self._cancelled_keys
+        yield from check_error(call, is_cancelled)
+        if isinstance(call, SourceDeletion | Cancellation | Count):
+            yield from self._check_summary(call, span) if call.status == 200 else ()
+            return
         rows = self._convert_rows(call)
         for recorded, row in zip(call.rows, rows, strict=True):
             if row.register and row.register.name != recorded.source:
@@ -156,7 +225,9 @@ class Checker:
             yield from name_promises("P3", reads.check_hits(self._convert_query(call), rows, span))
         elif call.status == 200:
             yield from name_promises("P5", reads.check_listed_rows(rows, span))
-            if isinstance(call, Listing):
+            if isinstance(call, Listing) and call.source:
+                yield from self._check_source_listing(call, rows, span)
+            elif isinstance(call, Listing):
                 yield from name_promises("P1", reads.check_omissions(rows, self._registers, span))
             elif [row.source for row in call.rows] != [call.source]:
                 yield "P5", f"the lookup of {call.source} returned {call.rows}"
@@ -224,9 +295,11 @@ def find_neighbours(tree, find_interval, calls, radii, metric):
     return [(rows[matches], distances[matches]) for matches in groups]
 
 
-def check_error(call):
-    expected_errors = EXPECTED_ERRORS[type(call)]
-    success_statuses = (200, 207) if isinstance(call, Write) else (200,)
+def check_error(call, is_cancelled=False):
+    expected_errors = EXPECTED_ERRORS[type(call)] | (
+        {"invalid_request": 400} if is_cancelled else {}
+    )
+    success_statuses = (200, 207) if isinstance(call, WRITE_TYPES) else (200,)
     if call.status not in (None, *success_statuses, expected_errors.get(call.error_code)):
         yield "P4", f"unexpected status {call.status}, {call.error_code}: {call.error_message}"
     if call.status == 429 and not (call.retry_after or "").isdigit():

@@ -6,7 +6,7 @@ from pathlib import Path
 
 import msgspec
 
-FORMAT_VERSION = 3
+FORMAT_VERSION = 4
 PART_SEPARATOR = "#part="
 
 
@@ -92,6 +92,28 @@ class Listing(Call):
 
     rows: list[Row] = []
     digest: Digest | None = None
+    source: str | None = None  # A filter, by a source that only updates write.
+
+
+class SourceDeletion(Call):
+    idempotency_key: str
+    kept_id: str
+    rows: list[Row]  # All other descriptors that the source ever has.
+    results: list[dict] = []
+
+
+class Cancellation(Call):
+    idempotency_key: str
+    rows: list[Row]
+    is_prevented: bool = False
+
+
+class Count(Call):
+    descriptor_count: int = 0  # Of all publishers.
+    rows: list[Row] = []
+
+
+WRITE_TYPES = (Write, SourceDeletion, Cancellation)
 
 
 class History(msgspec.Struct):
@@ -129,9 +151,14 @@ def read_header(path):
 
 
 def read_calls(path, call_type=None):
-    """Yield the calls of `call_type`, or all of them, without loading the whole file."""
-    decoder = msgspec.json.Decoder(Write | Query | Lookup | Listing)
-    prefix = f'{{"type":"{call_type.__name__}"'.encode() if call_type else b""
+    """Yield the calls of `call_type`, or all of them. `Write` stands for all WRITE_TYPES."""
+    decoder = msgspec.json.Decoder(
+        Write | Query | Lookup | Listing | SourceDeletion | Cancellation | Count
+    )
+    call_types = WRITE_TYPES if call_type is Write else [call_type]
+    prefix = (
+        tuple(f'{{"type":"{each.__name__}"'.encode() for each in call_types) if call_type else b""
+    )
     with path.open("rb", buffering=1 << 20) as file:
         file.readline()
         for line in file:

@@ -10,7 +10,17 @@ import aiohttp
 import msgspec
 from msgspec.structs import replace
 
-from tests.faults.history import PART_SEPARATOR, Listing, Lookup, Query, Row, Write
+from tests.faults.history import (
+    PART_SEPARATOR,
+    Cancellation,
+    Count,
+    Listing,
+    Lookup,
+    Query,
+    Row,
+    SourceDeletion,
+    Write,
+)
 
 # Seconds to wait for a response after the request's own timeout_ms.
 RESPONSE_GRACE_PERIOD = 20
@@ -91,10 +101,7 @@ class Recorder:
     async def send_write(self, rows, idempotency_key=None, **options):
         rows = [Row(row.source, row.version, row.id, row.vector) for row in rows]
         write = Write(idempotency_key or create_idempotency_key(), rows)
-        headers = {
-            "Authorization": f"Bearer {self.token}",
-            "Idempotency-Key": write.idempotency_key,
-        }
+        headers = self._build_headers(write)
         path, body = build_write_request(rows)
         if document := await self._send_request(write, path, body, headers, **options):
             for row, result in zip(rows, document.get("results", [document]), strict=True):
@@ -103,6 +110,30 @@ class Recorder:
                 row.error_code = result.get("error", {}).get("code")
         self.record_call(write)
         return write
+
+    async def send_source_deletion(self, kept_id, rows, idempotency_key=None, **options):
+        rows = [Row(row.source, vector=row.vector) for row in rows]
+        deletion = SourceDeletion(idempotency_key or create_idempotency_key(), kept_id, rows)
+        options |= {"source": rows[0].source.partition(PART_SEPARATOR)[0], "except": kept_id}
+        options |= {"method": "DELETE", "headers": self._build_headers(deletion)}
+        if document := await self._send_request(deletion, "/v1/descriptors", **options):
+            deletion.results = document["results"]
+        self.record_call(deletion)
+        return deletion
+
+    async def send_cancellation(self, row, idempotency_key):
+        call = Cancellation(idempotency_key, [Row(row.source, id=row.id)])
+        body, headers = {"ids": [row.id]}, self._build_headers(call)
+        if document := await self._send_request(call, "/v1/descriptors/cancel", body, headers):
+            call.is_prevented = document["results"][0].get("prevented", False)
+        self.record_call(call)
+
+    async def fetch_count(self):
+        if document := await self._send_request(count := Count(), "/v1/publishers"):
+            count.descriptor_count = sum(
+                each["descriptor_count"] for each in document["publishers"]
+            )
+        self.record_call(count)
 
     async def send_query(self, vector, k=20, query_options=None, **options):
         query = Query(vector, k, options=query_options or {})
@@ -136,7 +167,7 @@ class Recorder:
         return lookup
 
     async def fetch_listing(self, page_size=10_000, **options):
-        listing = Listing()
+        listing = Listing(source=options.get("source"))
         parameters = {"limit": page_size, "cursor": ""}
         while parameters["cursor"] is not None:
             page = await self._send_request(listing, "/v1/descriptors", **options, **parameters)
@@ -146,6 +177,9 @@ class Recorder:
             parameters["cursor"] = page["next_cursor"]
         self.record_call(listing)
         return listing
+
+    def _build_headers(self, call):
+        return {"Authorization": f"Bearer {self.token}", "Idempotency-Key": call.idempotency_key}
 
     def _choose_urls(self):
         urls = self.get_urls()
@@ -157,18 +191,20 @@ class Recorder:
         parameters.setdefault("timeout_ms", self.timeout_ms)
         default_timeout = parameters["timeout_ms"] / 1000 + RESPONSE_GRACE_PERIOD
         timeout = parameters.pop("response_timeout", default_timeout)
+        method = parameters.pop("method", "GET" if body is None else "POST")
         call.start = call.start or time.monotonic()
         call.status = None
         for call.url in [url] if url else self._choose_urls():
             self._open_request_counts[call.url] += 1
             try:
                 async with self.session.request(
-                    "GET" if body is None else "POST",
+                    method,
                     call.url + path,
                     params=parameters,
                     json=body,
                     headers=headers,
                     allow_redirects=False,
+                    middlewares=(send_once,) if method == "DELETE" else (),
                     timeout=aiohttp.ClientTimeout(timeout),
                 ) as response:
                     content = await response.read()
@@ -186,6 +222,15 @@ class Recorder:
             call.error_code = "not_sent"
         call.end = time.monotonic()
         return None if call.status is None else parse_response(call, content)
+
+
+async def send_once(request, send_request):
+    try:
+        return await send_request(request)
+    except aiohttp.ClientConnectorError:
+        raise
+    except aiohttp.ClientConnectionError as error:  # aiohttp would repeat a DELETE.
+        raise aiohttp.ClientError from error
 
 
 def parse_response(call, content):

@@ -11,6 +11,7 @@ from collections import deque
 import numpy as np
 from msgspec.structs import replace
 
+from tests.faults import updates
 from tests.faults.history import PART_SEPARATOR, Query, Row
 
 WRITE_ATTEMPTS = 5
@@ -65,17 +66,28 @@ class Workload:
             tasks.create_task(self._schedule_operations(self._run_write, write_rate))
             tasks.create_task(self._generate_drift(drift_row_count))
 
+    async def generate_updates(self, rate, is_stopped=None):
+        """Run the operations of `updates` until `is_stopped` is set, or else until `stop_load`."""
+        rates = {
+            lambda _: updates.run_overlapping_updates(self): rate,
+            lambda _: updates.run_cancellation(self): rate,
+            lambda _: self.recorder.fetch_count(): min(rate, updates.COUNT_RATE),
+        }
+        await asyncio.gather(
+            *(self._schedule_operations(*each, is_stopped) for each in rates.items())
+        )
+
     def stop_load(self):
         self._is_stopped.set()
 
     def _choose_item(self, items):
         return items[self._random.integers(len(items))]
 
-    async def _schedule_operations(self, run_operation, rate):
-        in_flight = set()
+    async def _schedule_operations(self, run_operation, rate, is_stopped=None):
+        in_flight, is_stopped = set(), is_stopped or self._is_stopped
         next_time = time.monotonic()
         async with asyncio.TaskGroup() as tasks:
-            while rate and not self._is_stopped.is_set():
+            while rate and not is_stopped.is_set():
                 if len(in_flight) < max(self.max_operations_in_flight, rate):
                     task = tasks.create_task(run_operation(next_time))
                     in_flight.add(task)
@@ -85,7 +97,7 @@ class Workload:
                 next_time += self._random.exponential(1 / rate)
                 with contextlib.suppress(TimeoutError):
                     async with asyncio.timeout(next_time - time.monotonic()):
-                        await self._is_stopped.wait()
+                        await is_stopped.wait()
 
     async def _generate_drift(self, row_count):
         """Move `row_count` descriptors from topic to topic, so that range boundaries follow."""

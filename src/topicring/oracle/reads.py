@@ -194,3 +194,13 @@ def _contains_id(id_range: IdRange, descriptor_id: Any) -> bool:
     return descriptor_id is None or (
         start <= descriptor_id and (end is None or descriptor_id < end)
     )
+
+
+def check_count(count: int, registers: Iterable[Register], span: Span) -> Iterator[Violation]:
+    presences = [register.find_presences(span) for register in registers]
+    low, high = (
+        sum(False not in each for each in presences),
+        sum(True in each for each in presences),
+    )
+    if not low <= count <= high:
+        yield Violation("count", f"the count is {count} instead of {low} to {high}")

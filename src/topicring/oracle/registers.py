@@ -91,6 +91,10 @@ class Register:
             matches[0].seen_at = end
         return bool(matches)
 
+    def find_presences(self, span: Span) -> set[bool]:
+        """Return whether a read may see the descriptor present (True), and absent (False)."""
+        return {write.value is not None for write in self._find_visible(*self._convert_span(span))}
+
     def check_deletion_result(self, deletion: Write, was_present: bool) -> Iterator[Violation]:
         """The result is a read of the preceding state, and the last chance to observe its loss."""
         start = min(deletion.attempt_starts, default=math.inf)
