@@ -9,6 +9,7 @@ from tests.simulation.convergence import find_unconverged_reason
 from tests.simulation.disk import SimulatedDisk
 from tests.simulation.history import ViolationError
 from tests.simulation.host import Host
+from tests.simulation.interface import Shaper
 from tests.simulation.invariants import OwnershipMonitor
 from tests.simulation.network import Fabric, SimulatedNetwork
 from tests.simulation.node import Node
@@ -205,6 +206,8 @@ class Exchange:
             region = f"region{host_index % scenario.region_count}"
             self._newest_host = self.add_host(region, scenario.get_institution(host_index))
         node = self.nodes[f"p{index}"] = Node(self, f"p{index}", host or self._newest_host)
+        if scenario.no_vote_fraction:
+            node.avoids_voting = self._rng.random() < scenario.no_vote_fraction
         if index % 2:
             node.read_policy = ReadPolicy(radius_prediction="always")
         self.drives.append(node.drive)
@@ -215,8 +218,14 @@ class Exchange:
         drift = 0.99 * MAX_CLOCK_DRIFT * self._rng.choice((-1, 1, self._rng.uniform(-1, 1)))
         host = Host(self.scheduler, f"host{len(self.hosts)}", region, drift, institution)
         host.synchronize_wall_clock()
+        if bytes_per_second := self.scenario.link_bytes_per_second:
+            self.limit_bandwidth(host, bytes_per_second)
         self.hosts.append(host)
         return host
+
+    def limit_bandwidth(self, host, bytes_per_second):
+        uplink, downlink = (Shaper(self.scheduler, bytes_per_second) for _ in range(2))
+        self.fabric.update_interface(host, uplink=uplink, downlink=downlink)
 
     async def store_group(self, ring_id, interval, nodes, rows=None):
         """Write a group to the drives of the stopped `nodes`. The first ones are its voters."""

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 
 from tests.simulation.fault_model import FaultModel
 from tests.simulation.faults import FAULTS, HANDOFF_FAULTS, STEP_DISK_FAULTS
+from tests.simulation.resources import ResourceLimits
 from topicring.runtime.tasks import Signal, TaskSet
 
 logger = logging.getLogger(__name__)
@@ -39,6 +40,8 @@ class FaultInjector:
         scenario = self.exchange.scenario
         if names := [name for name in scenario.faults if name in FAULTS]:
             self._tasks.spawn(self._draw_faults(names, 1 / scenario.mean_fault_gap))
+        if scenario.has_resource_limits:
+            self._tasks.spawn(ResourceLimits(self).run())
         if "old_backup" in scenario.faults:
             self._tasks.spawn(self._take_backups())
         if scenario.hourly_churn:

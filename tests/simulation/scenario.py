@@ -5,6 +5,8 @@ from dataclasses import dataclass, replace
 
 from tests.simulation.faults import DEFAULT_FAULTS, ISOLATED_FAULTS
 
+MIN_BYTES_PER_SECOND = 1.25e6  # The documented minimum bandwidth.
+
 
 @dataclass(frozen=True)
 class Scenario:
@@ -28,6 +30,9 @@ class Scenario:
     is_key_set_fixed: bool = False  # Only the initial rows are updated, deleted and restored.
     uniform_fraction: float = 0.0  # Of the vectors. The others are skewed.
     metadata_bytes: int = 0  # Added to each row.
+    no_vote_fraction: float = 0.0  # Of the peers.
+    has_resource_limits: bool = False  # See resources.py.
+    link_bytes_per_second: float | None = None  # Of each host, each way.
     convergence_timeout: float = 600.0
     institution_count: int = 0  # Hosts belong to them in turn. 0 gives each host its own.
     isolated_faults: tuple = ()  # One of them runs alone, after the ring has converged.
@@ -61,8 +66,27 @@ def generate_scenario(seed, extra_faults=(), **overrides):
     )
     if "faults" in overrides:
         scenario = replace(scenario, isolated_faults=())
+    else:
+        scenario = _draw_constraints(scenario, rng)
     scenario = replace(scenario, **overrides)
     return replace(scenario, faults=(*scenario.faults, *extra_faults))
+
+
+def _draw_constraints(scenario, rng):
+    """The isolated fault's limit of 10 s assumes that the other peers have room and fast links."""
+    if rng.random() < 0.2:
+        scenario = replace(scenario, no_vote_fraction=rng.choice((0.2, 0.5)))
+    if rng.random() < 0.2:
+        scenario = replace(scenario, has_resource_limits=True, isolated_faults=())
+    if rng.random() < 0.1:
+        scenario = replace(
+            scenario,
+            link_bytes_per_second=MIN_BYTES_PER_SECOND,
+            initial_row_count=8000,
+            metadata_bytes=900,
+            isolated_faults=(),
+        )
+    return scenario
 
 
 def build_plain_scenario(**overrides):

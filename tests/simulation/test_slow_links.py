@@ -4,18 +4,16 @@ import asyncio
 
 import pytest
 
-from tests.simulation.interface import Shaper
+from tests.simulation.scenario import MIN_BYTES_PER_SECOND
 from tests.simulation.script import run_script
 from topicring.replica.handoff.steps import Stage
 
-MIN_BYTES_PER_SECOND = 1.25e6
 LARGE_RANGES = {"initial_row_count": 10_000, "metadata_bytes": 900, "uniform_fraction": 1.0}
 
 
 def limit_bandwidth(exchange, nodes):
     for node in nodes:
-        uplink, downlink = (Shaper(exchange.scheduler, MIN_BYTES_PER_SECOND) for _ in range(2))
-        exchange.fabric.update_interface(node.host, uplink=uplink, downlink=downlink)
+        exchange.limit_bandwidth(node.host, MIN_BYTES_PER_SECOND)
 
 
 async def check_handoff_commits(controller, handoff):

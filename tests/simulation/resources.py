@@ -1,0 +1,54 @@
+"""The operators' limits of disk and memory in a random run."""
+
+import asyncio
+import math
+
+from topicring.raft.driver.machine import MEMORY_MARGIN_BYTES
+
+_UPDATE_INTERVAL = 0.5
+_ROW_BYTES = 300
+# Relative to the initial rows. The lowest limits hold only a part of them.
+_LIMIT_RATIOS = (1.5, 3.0, 6.0, math.inf)
+# A range needs twice its size, and a quarter of the disk is the margin.
+_SUFFICIENT_RATIO = 3.0
+_FINAL_WRITE_BYTES = 200_000
+
+
+class ResourceLimits:
+    """Once the faults stop, a limit is raised only until all rows would just fit."""
+
+    def __init__(self, injector):
+        self._injector = injector
+        self._exchange = injector.exchange
+        self._rng = injector.exchange.scheduler.create_rng("limits")
+        self._limits = {}  # By node: of the disk, and of the memory.
+        self._min_limit = 0
+
+    async def run(self):
+        while True:
+            if self._injector.is_stopping:
+                byte_count = _FINAL_WRITE_BYTES + self._count_state_bytes()
+                self._min_limit = max(self._min_limit, _SUFFICIENT_RATIO * byte_count)
+            for node in self._exchange.nodes.values():
+                self._apply_limits(node)
+            await asyncio.sleep(_UPDATE_INTERVAL)
+
+    def _count_state_bytes(self):
+        states = self._exchange.monitor.get_owning_states()
+        parts = [part for state in states for part in (state.table, state.history)]
+        return sum(max(part.estimate_bytes()) for part in parts)
+
+    def _apply_limits(self, node):
+        scenario = self._exchange.scenario
+        if node not in self._limits:
+            size = max(300, scenario.initial_row_count) * (_ROW_BYTES + scenario.metadata_bytes)
+            self._limits[node] = [size * self._rng.choice(_LIMIT_RATIOS) for _ in range(2)]
+        limits = (int(min(max(limit, self._min_limit), 1 << 50)) for limit in self._limits[node])
+        node.drive.max_bytes, max_memory_bytes = limits
+        if node.peer:
+            used_bytes = node.replica.machine.estimate_size().memory_bytes if node.replica else 0
+            free_bytes = max_memory_bytes - used_bytes
+            # The margin would exceed any simulated range, so it counts only within the limit.
+            node.peer.runtime.available_memory = (free_bytes + MEMORY_MARGIN_BYTES) * (
+                free_bytes > 0
+            )

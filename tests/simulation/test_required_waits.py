@@ -1,0 +1,84 @@
+"""Outages that remain, because ending them could give a wrong answer or block every `leave`."""
+
+import asyncio
+
+import pytest
+
+from tests.simulation.scheduler import SimulationError
+from tests.simulation.script import define_script_test
+from topicring.replica.handoff import steps
+
+
+def mark_open_bug(reason):
+    return pytest.mark.xfail(
+        strict=True, raises=pytest.RaisesExc(SimulationError, match="open bug"), reason=reason
+    )
+
+
+async def adopt_keys(controller):
+    """Return the voters of both groups, and a key that the target has just adopted."""
+    source_id, target_id = controller.get_group_ids()
+    source, target = controller.get_voters(source_id), controller.get_voters(target_id)
+    handoff = await controller.begin_handoff("shift", source_id, target_id)
+    await controller.wait_for_step(steps.Adopt, "appended")
+    return source, target, controller.get_key(handoff.interval)
+
+
+@define_script_test(5, 5)
+async def test_cut_off_source_still_answers_for_adopted_keys(controller):
+    source, target, key = await adopt_keys(controller)
+    client = controller.client
+    with controller.partition_nodes(source, target):
+        await asyncio.sleep(60.0)
+        assert await controller.read_replica(key, source[1], source[0])
+        assert not await client.send_write(client.create_update(key), node=target[0])
+
+
+@mark_open_bug("the target cannot tell a dead source from one that is cut off")
+@define_script_test(5, 5)
+async def test_target_writes_adopted_keys_while_the_source_has_no_majority(controller):
+    source, target, key = await adopt_keys(controller)
+    for node in source[:3]:
+        node.kill()
+    await asyncio.sleep(60.0)
+    client = controller.client
+    assert await client.send_write(client.create_update(key), node=target[0]), "open bug"
+    for node in source:
+        node.start()
+
+
+@mark_open_bug("the dead voter may hold the only intact copy of a write")
+@define_script_test(5)
+async def test_four_of_five_voters_serve_after_a_power_cut(controller):
+    dead, *others = controller.get_voters(controller.get_group_ids()[0])
+    dead.kill()
+    for node in others:
+        node.reboot()
+    await asyncio.sleep(60.0)
+    assert all(node.is_ready for node in others), "open bug"
+    dead.start()
+
+
+@mark_open_bug("a peer without a disk knows its slots only from the records that it can reach")
+@define_script_test(5, 5)
+async def test_diskless_voter_that_is_cut_off_from_its_group_does_not_leave(controller):
+    exchange, (group_id, other_id) = controller.exchange, controller.get_group_ids()
+    voters, others = controller.get_voters(group_id), controller.get_voters(other_id)
+    node = exchange.create_node()
+    with controller.partition_nodes(voters, others):
+        with controller.partition_nodes([node], others):
+            voters[-1].kill()
+            while node not in controller.get_voters(group_id):
+                node.kill()
+                node.start()  # With other seeds.
+                await asyncio.sleep(30.0)
+        node.kill()
+        node.drive.wipe()
+        with controller.partition_nodes([node], voters):
+            while not node.is_ready:
+                node.kill()
+                node.start()
+                await asyncio.sleep(30.0)
+            await asyncio.wait([asyncio.create_task(node.leave())], timeout=30.0)
+            assert node.is_running, "open bug"
+    voters[-1].start()
