@@ -67,3 +67,15 @@ def test_leave_reports_success_inside_the_container_of_its_peer(init):
                 assert container.wait(60) == 0
             finally:
                 container.kill()
+
+
+def test_hangup_during_the_first_start_leaves_a_usable_directory(tmp_path):
+    script = (
+        "import signal; from topicring.cli.main import main; "
+        "from topicring.cluster.launcher import Launcher; "
+        "signal.signal(signal.SIGHUP, signal.SIG_DFL); "
+        "Launcher._found_ring = lambda *_: signal.raise_signal(signal.SIGHUP); main()"
+    )
+    command = [sys.executable, "-c", script, "cluster", "up", "--data-dir", tmp_path]
+    assert subprocess.run(command, capture_output=True).returncode == 1
+    assert list(tmp_path.iterdir()) == []

@@ -2,7 +2,6 @@
 
 import gc
 import importlib
-import signal
 import time
 from collections.abc import Iterator
 from contextlib import closing, contextmanager
@@ -11,7 +10,7 @@ from typing import Any, get_args
 
 import click
 
-from topicring.cli.interruption import report_interruption
+from topicring.cli.interruption import convert_stop_signals, report_interruption
 from topicring.cli.operator_options import (
     ADDRESS,
     DIRECTORY,
@@ -51,9 +50,8 @@ _add_timeout_option = click.option(
 
 @contextmanager
 def _open_launcher(directory: ClusterDirectory) -> Iterator[Launcher]:
-    # As an exception, SIGTERM lets the launcher record the peers that it has started.
-    signal.signal(signal.SIGTERM, signal.default_int_handler)
-    with closing(Launcher(directory, is_background=True)) as launcher:
+    # As an exception, a signal lets the launcher record the peers that it has started.
+    with convert_stop_signals(), closing(Launcher(directory, is_background=True)) as launcher:
         try:
             yield launcher
         except BaseException:

@@ -11,6 +11,16 @@ import click
 @contextmanager
 def report_interruption(consequence: str) -> Iterator[None]:
     """Print `consequence` and exit with 1 after a signal that asks for it. Also a decorator."""
+    try:
+        with convert_stop_signals():
+            yield
+    except KeyboardInterrupt:
+        raise click.ClickException(f"interrupted. {consequence}") from None
+
+
+@contextmanager
+def convert_stop_signals() -> Iterator[None]:
+    """Make every signal that asks for an exit raise `KeyboardInterrupt`."""
     is_main_thread = threading.current_thread() is threading.main_thread()
     numbers = [
         number
@@ -21,8 +31,6 @@ def report_interruption(consequence: str) -> Iterator[None]:
         signal.signal(number, signal.default_int_handler)
     try:
         yield
-    except KeyboardInterrupt:
-        raise click.ClickException(f"interrupted. {consequence}") from None
     finally:
         for number in numbers:
             signal.signal(number, signal.SIG_DFL)
