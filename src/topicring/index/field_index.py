@@ -1,7 +1,7 @@
 """Decides when a segment gets an index on a field, retains it, and applies it to filters."""
 
 from collections import deque
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import Any
 
 import numpy as np
@@ -22,7 +22,8 @@ from topicring.model.batch import DescriptorBatch
 from topicring.model.descriptor import encode_payload, encode_source_field
 from topicring.model.filters import Field, Filter, compile_filter
 
-# Of all indexes of a segment. The least recently used go first, and one always stays.
+# Of all indexes of a segment. The least recently used go first. Those of one filter always stay
+# together, or each of its searches would build them again.
 MAX_BYTES_PER_ROW = 32
 MAX_INDEX_COUNT = 16
 # Each selects one row in 256 by the segment's own hashes, which needs no index.
@@ -44,7 +45,7 @@ def build_missing_indexes(segments: Iterable[Segment]) -> None:
     """Any thread may call this."""
     for segment in segments:
         for field in segment.missing_fields:
-            _ensure_index(segment, field)
+            _ensure_index(segment, field, segment.missing_fields)
         segment.missing_fields, segment.unindexed_work = (), 0
 
 
@@ -53,7 +54,7 @@ def select_rows(segment: Segment, clauses: Filter) -> NDArray[np.bool_]:
     data, offsets, table = build_program(clauses)
     mask = np.ones(len(segment.states), np.bool_)
     for clause, (first, last, _) in zip(clauses, table.tolist(), strict=True):
-        index = _ensure_index(segment, clause.field)
+        index = _ensure_index(segment, clause.field, [each.field for each in clauses])
         strings = data, offsets[first + 2 : last + 1], clause.is_negated
         marks = np.zeros(len(mask), np.bool_)
         marks[list_rows(*index, *strings, len(index.rows))] = True
@@ -77,7 +78,7 @@ def find_candidates(segment: Segment, clauses: Filter, max_count: int) -> Rows |
             strings = data, offsets[first + 2 : last + 1], False
             rows = list_rows(*index, *strings, max_count)
             if rows is not None:
-                _retain_index(segment, clause.field, index)
+                _retain_index(segment, clause.field, index, segment.field_indexes)
                 return np.unique(rows)  # Several elements of one list may match.
     return None
 
@@ -125,13 +126,15 @@ def warm_up_field_index() -> None:
     _find_source_rows(segment, [""], 1)
 
 
-def _ensure_index(segment: Segment, field: Field) -> FieldIndex:
+def _ensure_index(segment: Segment, field: Field, kept_fields: Collection[Field]) -> FieldIndex:
     index: FieldIndex = segment.field_indexes.get(field) or build_index(segment, field)
-    _retain_index(segment, field, index)
+    _retain_index(segment, field, index, kept_fields)
     return index
 
 
-def _retain_index(segment: Segment, field: Field, index: FieldIndex) -> None:
+def _retain_index(
+    segment: Segment, field: Field, index: FieldIndex, kept_fields: Collection[Field]
+) -> None:
     """Replace the dictionary rather than change it, so that no other thread needs a lock."""
     if next(iter(segment.field_indexes), None) == field:
         return
@@ -139,7 +142,8 @@ def _retain_index(segment: Segment, field: Field, index: FieldIndex) -> None:
     free_bytes = MAX_BYTES_PER_ROW * len(segment.states)
     for name, each in {field: index, **segment.field_indexes}.items():
         byte_count = sum(array.nbytes for array in each)
-        if not retained or (byte_count <= free_bytes and len(retained) < MAX_INDEX_COUNT):
+        has_room = byte_count <= free_bytes and len(retained) < MAX_INDEX_COUNT
+        if name == field or name in kept_fields or has_room:
             retained[name] = each
             free_bytes -= byte_count
     segment.field_indexes = retained

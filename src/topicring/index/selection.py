@@ -42,7 +42,7 @@ _ABORTED = -1.0  # A radius that prunes everything.
 
 
 class Selector(Searcher):
-    """`heap` has one placeholder, whose distance is the radius."""
+    """`heap` has one placeholder: the radius, and a row of the segment that loses a tie at it."""
 
     states: list[Bytes]  # Of each segment: its own, or a copy.
     masks: list[NDArray[np.bool_]]  # The rows that may match the filter; empty for all.
@@ -153,6 +153,7 @@ def select_hits(
     reset_heap(selector.heap, radius, selector.hit_count)
     for segment, columns in enumerate(selector.segments):
         selector.segment = segment
+        reset_heap(selector.heap, selector.heap[0].distance, segment)
         selector.remaining_work -= _SEGMENT_WORK
         span = find_boundary_row(columns, start), find_boundary_row(columns, end)
         if selector.is_listed[segment]:
@@ -207,6 +208,8 @@ def _offer_row(selector: Selector, columns: Columns, row: int, distance: float) 
     ):
         return
     if count == len(hits) and not _precedes_hit(selector, columns, row, distance, count - 1):
+        # Rows are in key order, so all later ones lose the tie too.
+        selector.heap[0].row = min(selector.heap[0].row, row)
         return
     clause_count = len(selector.clauses)
     slot = min(count, len(hits) - 1)  # Its hit, if any, is displaced.
@@ -234,8 +237,8 @@ def _offer_row(selector: Selector, columns: Columns, row: int, distance: float) 
         slot -= 1
     hits[slot].distance, hits[slot].row, hits[slot].segment = distance, row, selector.segment
     hashes[slot] = columns.source_hashes[row]
-    if selector.hit_count == len(hits):
-        selector.heap[0].distance = hits[-1].distance
+    if selector.hit_count == len(hits) and hits[-1].distance < selector.heap[0].distance:
+        reset_heap(selector.heap, hits[-1].distance, selector.segment)
 
 
 @compile_kernel()

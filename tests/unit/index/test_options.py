@@ -261,3 +261,25 @@ def test_documented_semantics(condition, value, is_match):
 def test_invalid_filters_are_refused(conditions, message):
     with pytest.raises((InvalidRequestError, TooLargeError), match=message):
         compile_filter(conditions)
+
+
+def test_repeated_filter_on_several_lists_builds_no_index_again(monkeypatch):
+    table = build_table([{name: list(range(20)) for name in "abc"} for _ in range(1000)])
+    [segment], clauses = table._segments, compile_filter({f"metadata.{name}": 1 for name in "abc"})
+    field_index.select_rows(segment, clauses)
+    monkeypatch.setattr(field_index, "build_index", lambda *_: pytest.fail("an index was rebuilt"))
+    assert field_index.find_candidates(segment, clauses, 10**6) is not None
+    assert field_index.select_rows(segment, clauses).all()
+
+
+def test_duplicate_vectors_are_not_all_read():
+    manifest = Manifest(exchange_id="test", dimensions=2)
+    table = DescriptorTable(manifest)
+    for publisher, row_count in ("a", 30_000), ("b", 5_000):
+        sources = list(map(str, range(row_count)))
+        batch = build_batch(manifest, publisher, np.ones((row_count, 2)), sources)
+        table.upsert(batch.take(sort_unique_keys(batch.keys)[0]))
+    view = table.freeze_view()
+    hits = decode_hits(view.search(Query(bytes(8), 20), KEY_SPACE))
+    assert hits == table.search(bytes(8), 20, math.inf, KEY_SPACE)
+    assert view.work < 5_000
