@@ -7,6 +7,7 @@ import pytest
 
 from tests.simulation.script import define_script_test, run_script
 from topicring.curve.interval import KEY_SPACE
+from topicring.model.errors import UnavailableError
 from topicring.replica import selection
 from topicring.replica.commands import Write
 from topicring.replica.handoff import steps
@@ -19,9 +20,9 @@ def record_calls(monkeypatch):
     """Return the list that receives each request to a replica."""
     requests, select_hits = [], selection.SelectionService.select_hits
 
-    def record_and_select(service, replica, request):
+    def record_and_select(service, replica, request, *arguments):
         requests.append(request)
-        return select_hits(service, replica, request)
+        return select_hits(service, replica, request, *arguments)
 
     monkeypatch.setattr(selection.SelectionService, "select_hits", record_and_select)
     return requests
@@ -149,3 +150,30 @@ def test_replica_at_its_limit_refuses_and_opens_no_breaker(monkeypatch, attribut
         monkeypatch.undo()
 
     run_script(send_batches, [5])
+
+
+@define_script_test(5)
+async def test_only_reads_that_a_pending_write_could_change_wait_for_it(controller):
+    client, [group_id] = controller.client, controller.get_group_ids()
+    await asyncio.sleep(10.0)
+    leader, *followers = controller.get_voters(group_id)
+    key = controller.get_key(KEY_SPACE)
+    [answer] = await client.query_many([(client.history.get_vector(key), 20, {})])
+    near, far = ((client.history.get_vector(each), 1, {}) for each in (key, answer.hits[-1][1]))
+    update = client.create_update(key)
+    publisher = json.loads(update.writes[0].payload)["publisher"]
+    write = asyncio.create_task(controller.send_write(update, leader))
+    await asyncio.gather(*(controller.wait_for_step(Write, "appended", n) for n in followers))
+    with controller.partition_nodes([leader], followers, blocks_inbound=False):
+        await write  # The followers do not know that it is committed.
+        leader.kill()
+        answers, other_count, own_count = await asyncio.gather(
+            client.query_many([near, far, near, far], SHORT_TIMEOUT, followers[0]),
+            followers[0].peer.coordinator.count_descriptors("other", SHORT_TIMEOUT),
+            followers[0].peer.coordinator.count_descriptors(publisher, SHORT_TIMEOUT),
+            return_exceptions=True,
+        )
+        assert [bool(each and not each.missing) for each in answers] == [False, True] * 2
+        assert not controller.exchange.counters["selections.overloaded"]
+        assert (other_count, type(own_count)) == ({}, UnavailableError)
+    leader.start()

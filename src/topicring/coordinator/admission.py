@@ -154,9 +154,9 @@ class Admission:
         if now > queue.backlog_start + MAX_BURST_DURATION:
             limit = MAX_QUEUED_SMALL_READ_COST if request_class is _SMALL_READ else MAX_QUEUED_COST
             if flow.queued_cost > max(CLIENT_SHARE_FACTOR * (limit - queue.queued_cost), 0):
-                raise OverloadedError("this client's share of the queue for such requests is full")
+                self._shed_request("this client's share of the queue for such requests is full")
         if flow.cost > CLIENT_SHARE_FACTOR * (MAX_COST - queue.cost - cost):
-            raise OverloadedError("this client has its share of such requests in flight")
+            self._shed_request("this client has its share of such requests in flight")
 
     def _check_backlog(self, start_times: dict[Ticket, float], now: float) -> None:
         age = now - next(iter(start_times.values()))

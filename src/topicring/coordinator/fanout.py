@@ -20,7 +20,10 @@ from topicring.curve.interval import Interval
 from topicring.model.clocks import LeaseMode
 from topicring.model.errors import OverloadedError, TopicringError
 from topicring.model.ring import PeerInfo, RangeRecord
+from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.replica.messages import (
+    SELECT,
+    SELECT_OR_SKIP,
     CountReply,
     CountRequest,
     Redirect,
@@ -111,6 +114,15 @@ class Fanout(Generic[Request, Reply]):
 
     async def run(self) -> list[Interval]:
         return await run_read(self.start)
+
+    def classify_unanswered(self) -> tuple[list[Interval], list[Interval]]:
+        """Return the intervals whose last result is an `overloaded` refusal, and the others."""
+        refused = [key for key, each in self._subrequests.items() if each.refusal_count]
+        return refused, [key for key, each in self._subrequests.items() if not each.refusal_count]
+
+    @property
+    def has_outage(self) -> bool:
+        return self._failover is not None and self._failover.is_outage
 
     def close(self) -> None:
         if self._callback is None:
@@ -237,9 +249,12 @@ class Fanout(Generic[Request, Reply]):
         elif record.lease_mode is LeaseMode.THREE_CLOCK:
             expected_at = now + self._hedge_delay.seconds - self._hedge_delay.margin
             self._ensure_verifier().expect_reading(peer, record.members, expected_at)
+        method: Method[Any, Any] = self._plan.method
+        if method is SELECT and peer.version >= PROTOCOL_VERSION_5:
+            method = SELECT_OR_SKIP
         self._context.endpoint.start_call(
             peer,
-            self._plan.method,
+            method,
             request,
             max(timeout, MIN_CALL_TIMEOUT),
             self._handle_result,

@@ -17,7 +17,7 @@ from topicring.coordinator.search import QueryAnswer
 from topicring.curve.interval import Interval
 from topicring.curve.interval_set import IntervalSet
 from topicring.index.table import HITS_DECODER
-from topicring.model.errors import TooLargeError, TopicringError, UnavailableError
+from topicring.model.errors import OverloadedError, TooLargeError, TopicringError, UnavailableError
 from topicring.model.filters import Filter
 from topicring.model.query import Query
 from topicring.model.ring import RangeRecord
@@ -44,6 +44,7 @@ class _Search:
         self.hits: list[RawHit] = []
         self.radius = query.radius
         self.pending: list[Interval] = []  # Disjoint from each other and from the answers.
+        self.skipped: list[Interval] = []  # There it had to wait for a write, not for CPU.
         self.request_count = self.round_count = 0
         self.error: TopicringError | None = None
         self.is_exact = False
@@ -163,6 +164,7 @@ class BatchSearch:
     ) -> None:
         self._context = context
         self._deadline = context.runtime.get_time() + timeout
+        self._half_time = self._deadline - timeout / 2
         self._stall_delay = min(timeout / 8, MAX_STALL_DELAY)
         numbers: dict[int, int] = {}  # Queries that share a filter object send it once.
         self._searches = [
@@ -170,6 +172,8 @@ class BatchSearch:
         ]
         self._unfinished = self._searches
         self._fanouts: list[Fanout[SelectRequest, SelectReply]] = []
+        self._early_fanout_count = 0  # Of those that started before `_half_time`.
+        self._replied: list[Interval] = []
         self._tasks = TaskSet(is_critical=False)
         self._finished_targets: list[_Target] = []
         self._changed = Signal()
@@ -182,7 +186,8 @@ class BatchSearch:
                 plan = await self._plan_round()
                 remaining = self._deadline - self._context.runtime.get_time()
                 if not self._unfinished or remaining <= 0:
-                    return [await self._build_answer(search) for search in self._searches]
+                    busy = self._find_busy_intervals() if self._unfinished else IntervalSet()
+                    return [await self._build_answer(search, busy) for search in self._searches]
                 await self._wait_for_round(plan, remaining)
         finally:
             await self._tasks.close()
@@ -208,6 +213,7 @@ class BatchSearch:
         is_batch = len(self._searches) > 1
         hedge_delay = context.batch_hedge_delay if is_batch else context.selection_hedge_delay
         self._fanouts.append(Fanout(context, plan, hedge_delay, remaining))
+        self._early_fanout_count += context.runtime.get_time() < self._half_time
         self._tasks.spawn(self._run_round(plan, self._fanouts[-1]))
         await self._changed.wait_for(lambda: not plan.targets, min(self._stall_delay, remaining))
 
@@ -224,11 +230,16 @@ class BatchSearch:
         while self._finished_targets:
             target = self._finished_targets.pop(0)
             reply = target.result
+            if isinstance(reply, SelectReply):
+                self._replied.append(reply.interval)
             for index, search in enumerate(target.searches):
                 search.pending.remove(target.interval)
                 if isinstance(reply, TopicringError):
                     search.error = reply
                 elif reply is not None and index < len(reply.hits):
+                    if not reply.hits[index]:
+                        search.skipped.append(reply.interval)
+                        continue
                     search.coverage.answers.append(reply.interval)
                     if hits := HITS_DECODER.decode(reply.hits[index]):
                         self._count_bytes(len(reply.hits[index]))
@@ -243,7 +254,20 @@ class BatchSearch:
                 "send fewer queries in one batch"
             )
 
-    async def _build_answer(self, search: _Search) -> QueryAnswer | TopicringError:
+    def _find_busy_intervals(self) -> IntervalSet:
+        """Return those that have replied or refused, and since neither failed nor been silent."""
+        responsive, failed = self._replied.copy(), []
+        for index, fanout in enumerate(self._fanouts):
+            refused, unanswered = fanout.classify_unanswered()
+            responsive += refused
+            if index < self._early_fanout_count or fanout.has_outage:
+                failed += unanswered
+        failed_set = IntervalSet(failed)
+        return IntervalSet([gap for each in responsive for gap in failed_set.find_gaps(each)])
+
+    async def _build_answer(
+        self, search: _Search, busy: IntervalSet
+    ) -> QueryAnswer | TopicringError:
         if search.error is not None and not search.is_exact:
             return search.error
         missing, searched = [], search.coverage.answers
@@ -251,6 +275,12 @@ class BatchSearch:
             uncovered = search.coverage.find_uncovered(self._context.get_partition(), search.radius)
             missing = list(IntervalSet(uncovered))
             await self._charge_cost(_PLANNING_COST + _INTERVAL_COST * len(uncovered))
+        gaps = (gap for each in missing for gap in IntervalSet(search.skipped).find_gaps(each))
+        if any(list(busy.find_gaps(gap)) != [gap] for gap in gaps):
+            return OverloadedError(
+                "the ranges did not finish this query in time; raise timeout_ms, or send fewer or "
+                "cheaper queries"
+            )
         if missing and not searched:
             cause = self._fanouts[0].last_failure if self._fanouts else "the deadline passed"
             return UnavailableError(f"ranges {missing} are unreachable: {cause}")

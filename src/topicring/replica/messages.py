@@ -218,6 +218,10 @@ SEARCH: Method[SearchRequest, SearchReply | Redirect] = Method(
 SELECT: Method[SelectRequest, SelectReply | Redirect] = Method(
     36, SelectRequest, SelectReply | Redirect, may_forward=True
 )
+# From protocol version 5 on. Its reply has b"" for a query that must wait for a pending write.
+SELECT_OR_SKIP: Method[SelectRequest, SelectReply | Redirect] = Method(
+    110, SelectRequest, SelectReply | Redirect, may_forward=True
+)
 SCAN: Method[ScanRequest, ScanReply | Redirect] = Method(
     21, ScanRequest, ScanReply | Redirect, may_forward=True
 )

@@ -203,6 +203,18 @@ def _has_any_key(write: Write, key_data: bytes) -> bool:
     return bool((written.take(written.searchsorted(keys), mode="clip") == keys).any())
 
 
+def may_change_count(pending: Pending, publisher: str | None) -> bool:
+    for command in pending:
+        if publisher is None or not isinstance(command, Write):
+            return True
+        if command.rows is None:
+            if command.publisher in (None, publisher):
+                return True
+        elif command.rows.payloads.find(encode_payload_prefix(publisher)) >= 0:
+            return True
+    return False
+
+
 def scan_table(
     state: RangeState, pending: Pending, request: ScanRequest, interval: Interval
 ) -> ScanReply | None:

@@ -2,19 +2,21 @@
 
 A single query gets one slice of work in its handler. Anything longer runs on a frozen view of the
 table: in slices, or in a worker thread if one query alone exceeds a slice. A view's radii are not
-known when it is taken, so it waits for every pending write.
+known when it is taken, so it first waits briefly for every pending write. If one takes longer, the
+queries are searched without it, and only those whose hits it could change wait further.
 """
 
 import asyncio
 import functools
-from collections.abc import Awaitable
+import itertools
+from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
 
 from msgspec.structs import replace
 
 from topicring.curve.interval import Interval
 from topicring.index.table import HITS_DECODER
-from topicring.index.view import TableView
+from topicring.index.view import Selection, TableView
 from topicring.model.errors import OverloadedError
 from topicring.model.query import Query
 from topicring.replica.commands import Write
@@ -22,6 +24,7 @@ from topicring.replica.context import ReplicaContext
 from topicring.replica.messages import LeaseClaim, Redirect, SelectReply, SelectRequest
 from topicring.replica.reads import Pending, find_readable_interval, may_change_hits, read_fresh
 from topicring.replica.replica import Replica
+from topicring.runtime.tasks import cancel_tasks
 
 # In the units of `index.selection`: 0.5 to 1 ms.
 SLICE_WORK = 30_000
@@ -32,6 +35,8 @@ MAX_REPLY_BYTES = 4 << 20
 # A refusal must precede the call's expiry, which would count against this peer and its range.
 TIMEOUT_SHARE = 0.75
 LAG_POLL_INTERVAL = 0.05
+# With a live leader, waiting this long is cheaper than searching some queries twice.
+MAX_COMMIT_WAIT = 0.15
 
 
 @dataclass(slots=True)
@@ -40,6 +45,12 @@ class DeferredSelection:
     view: TableView
     interval: Interval
     lease: LeaseClaim | None = None
+    # Whether a write that was pending at the view's time could change the hits of a vector.
+    is_affected: Callable[[bytes, Selection], bool] | None = None
+
+    def add_hits(self, query: Query, selection: Selection) -> None:
+        is_skipped = self.is_affected and self.is_affected(query.vector, selection)
+        self.reply.hits.append(b"" if is_skipped else selection.encoded_hits)
 
 
 _Attempted = SelectReply | Redirect | DeferredSelection
@@ -55,16 +66,50 @@ class SelectionService:
         self._worker_lock = asyncio.Lock()  # The lag is checked just before each search.
 
     def select_hits(
-        self, replica: Replica, request: SelectRequest
+        self, replica: Replica, request: SelectRequest, may_skip: bool
     ) -> SelectReply | Redirect | Awaitable[SelectReply | Redirect]:
+        """Unless the caller `may_skip` queries, the reply ends before the first skipped one."""
         deadline = self._runtime.get_time() + TIMEOUT_SHARE * request.timeout
         result = read_fresh(replica, request, self._attempt_selection)
         if isinstance(result, (SelectReply, Redirect)):
             return result
-        return self._finish_selection(request, result, deadline)
+        if isinstance(result, DeferredSelection):
+            return self._finish_selection(request, result, deadline)
+        return self._select_after_wait(replica, request, result, deadline, may_skip)
+
+    async def _select_after_wait(
+        self,
+        replica: Replica,
+        request: SelectRequest,
+        result: Awaitable[_Attempted],
+        deadline: float,
+        may_skip: bool,
+    ) -> SelectReply | Redirect:
+        waiting = asyncio.ensure_future(result)
+        try:
+            await asyncio.wait([waiting], timeout=min(MAX_COMMIT_WAIT, request.timeout / 4))
+            if not waiting.done() and replica.machine.pending:
+                attempt = functools.partial(self._attempt_selection, waits_for_writes=False)
+                early_result = read_fresh(replica, request, attempt)
+                reply = await self._finish_selection(request, early_result, deadline)
+                if isinstance(reply, Redirect):
+                    return reply
+                if not may_skip:
+                    reply.hits = list(itertools.takewhile(bool, reply.hits))
+                if any(reply.hits):
+                    return reply
+            return await self._finish_selection(request, waiting, deadline)
+        finally:
+            await cancel_tasks([waiting])
+            if not waiting.cancelled():
+                waiting.exception()  # Marks it as retrieved.
 
     def _attempt_selection(
-        self, replica: Replica, request: SelectRequest, pending: Pending
+        self,
+        replica: Replica,
+        request: SelectRequest,
+        pending: Pending,
+        waits_for_writes: bool = True,
     ) -> _Attempted | None:
         state = replica.state
         readable = find_readable_interval(state, pending)
@@ -85,9 +130,17 @@ class SelectionService:
                     return None
                 reply.hits.append(encoded_hits)
                 return reply
-        if any(isinstance(command, Write) for command in pending):
+        writes = [command for command in pending if isinstance(command, Write)]
+        if writes and waits_for_writes:
             return None
-        return DeferredSelection(reply, state.table.freeze_view(), interval)
+        view = state.table.freeze_view()
+
+        def is_affected(vector: bytes, selection: Selection) -> bool:
+            view.work += sum(write.row_count for write in writes)
+            hits = HITS_DECODER.decode(selection.encoded_hits)
+            return may_change_hits(state, writes, vector, hits, selection.radius)
+
+        return DeferredSelection(reply, view, interval, is_affected=is_affected if writes else None)
 
     async def _finish_selection(
         self, request: SelectRequest, result: _Attempted | Awaitable[_Attempted], deadline: float
@@ -118,12 +171,11 @@ class SelectionService:
         while len(hits) < len(request.queries) and byte_count < MAX_REPLY_BYTES:
             first = len(hits)
             if len(request.queries) == 1 or not await self._search_slice(request, deferred):
-                search = functools.partial(
-                    view.search, _restore_query(request, len(hits)), interval
-                )
+                query = _restore_query(request, len(hits))
+                search = functools.partial(view.search, query, interval)
                 async with self._worker_lock:
                     await self._wait_for_spare_cpu()
-                    hits.append((await self._runtime.run_at_low_priority(search)).encoded_hits)
+                    deferred.add_hits(query, await self._runtime.run_at_low_priority(search))
             byte_count += sum(map(len, hits[first:]))
 
     async def _search_slice(self, request: SelectRequest, deferred: DeferredSelection) -> bool:
@@ -137,7 +189,7 @@ class SelectionService:
                 query = _restore_query(request, len(hits))
                 if not (selection := view.try_search(query, deferred.interval, SLICE_WORK)):
                     return False
-                hits.append(selection.encoded_hits)
+                deferred.add_hits(query, selection)
         return True
 
     async def _wait_for_spare_cpu(self) -> None:

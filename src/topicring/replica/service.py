@@ -1,5 +1,6 @@
 """Serves coordinators from whichever replica this peer holds now."""
 
+import functools
 from collections.abc import Awaitable
 
 from topicring.curve.interval import Interval
@@ -18,6 +19,7 @@ from topicring.replica.messages import (
     SCAN,
     SEARCH,
     SELECT,
+    SELECT_OR_SKIP,
     WRITE,
     CountReply,
     CountRequest,
@@ -37,6 +39,7 @@ from topicring.replica.publishers import PublisherCounter
 from topicring.replica.reads import (
     Pending,
     find_readable_interval,
+    may_change_count,
     read_acknowledged,
     read_fresh,
     scan_table,
@@ -61,6 +64,9 @@ class ReplicaService:
         self._publisher_counter = PublisherCounter(context.runtime)
         context.endpoint.register(SEARCH, self._handle_search)
         context.endpoint.register(SELECT, self._handle_selection)
+        context.endpoint.register(
+            SELECT_OR_SKIP, functools.partial(self._handle_selection, may_skip=True)
+        )
         context.endpoint.register(SCAN, self._handle_scan)
         context.endpoint.register(READ_CLOCK, lambda *_: self.read_clock())
         for method in (WRITE, BULK_WRITE, CONDITIONAL_WRITE, CONDITIONAL_BULK_WRITE):
@@ -119,7 +125,7 @@ class ReplicaService:
         return SearchReply(None, hits)
 
     def _handle_selection(
-        self, request: SelectRequest, _: Sender
+        self, request: SelectRequest, _: Sender, may_skip: bool = False
     ) -> SelectReply | Redirect | Awaitable[SelectReply | Redirect]:
         replica = self.replica
         if replica is None:
@@ -127,7 +133,7 @@ class ReplicaService:
         self._overload.admit_remote_read()
         self._counters.search_count += len(request.queries)
         replica.search_meter.event_count += 1  # The balancer follows calls, not one batch's burst.
-        return self._selections.select_hits(replica, request)
+        return self._selections.select_hits(replica, request, may_skip)
 
     def _handle_scan(
         self, request: ScanRequest, _: Sender
@@ -167,7 +173,7 @@ class ReplicaService:
         self, replica: Replica, request: CountRequest, pending: Pending
     ) -> CountReply | Redirect | None:
         """Return a reply without counts. Any later state is fresh too, so a worker can count it."""
-        if pending:
+        if may_change_count(pending, request.publisher):
             return None
         interval = replica.state.interval and replica.state.interval.intersect(request.interval)
         if interval is None or interval.start != request.interval.start:

@@ -1,5 +1,6 @@
 """Queries: one at a time or in a batch, with or without options."""
 
+import asyncio
 import functools
 import math
 from collections.abc import Awaitable, Callable, Mapping
@@ -18,7 +19,7 @@ from topicring.model.json_text import parse_exact_number
 from topicring.model.manifest import Manifest
 from topicring.model.query import Query
 from topicring.model.vectors import encode_vector
-from topicring.runtime.tasks import gather_results
+from topicring.runtime.tasks import cancel_tasks, gather_results
 from topicring.server.http.bodies import Body
 from topicring.server.http.decoding import BatchDecoder, decode_body
 from topicring.server.http.responses import (
@@ -41,6 +42,8 @@ MAX_BATCH_FILTER_BYTES = 2 * MAX_FILTER_BYTES
 # The queries, or the hits, between two yields to the event loop.
 SLICE_QUERY_COUNT = 32
 SLICE_HIT_COUNT = 1_000
+# The share of its timeout for which a batch's searches wait for its other `like` lookups.
+LOOKUP_WAIT_SHARE = 1 / 8
 
 _QUERY_DECODER = msgspec.json.Decoder(api.QueryRequest, float_hook=parse_exact_number)
 _BATCH_DECODER = BatchDecoder(api.BatchQueryRequest, "queries", parse_exact_number)
@@ -188,20 +191,9 @@ class QueryHandlers:
         """Answer up to 1,000 queries, each on its own terms."""
         admission = self._coordinator.admission
         requests = await self._decode_batch(call.body)
-        compiler, queries = _FilterCompiler(), []
-        for start in range(0, len(requests), SLICE_QUERY_COUNT):
-            part = requests[start : start + SLICE_QUERY_COUNT]
-            builders = [self._build_query(request, call, compiler) for request in part]
-            if any(request.like for request in part):
-                queries += await gather_results(*builders)
-            else:
-                queries += [await builder for builder in builders]
-            await admission.yield_to_queries()
-        valid_queries = [query for query in queries if isinstance(query, Query)]
-        results = iter(await self._coordinator.query_many(valid_queries, call.get_timeout()))
+        results = await self._search_batch(requests, call)
         parts, hit_count, status = [], 0, 200
-        for request, query in zip(requests, queries, strict=True):
-            result = next(results) if isinstance(query, Query) else query
+        for request, result in zip(requests, results, strict=True):
             if isinstance(result, TopicringError):
                 self._metrics.record_error(result.code)
                 parts.append(encode_json(api.ErrorResponse(describe_error(result))))
@@ -212,6 +204,49 @@ class QueryHandlers:
                 hit_count = 0
                 await admission.yield_to_queries()
         return Response(b'{"answers":[%b]}' % b",".join(parts), status)
+
+    async def _search_batch(
+        self, requests: list[api.QueryRequest], call: Call
+    ) -> list[QueryAnswer | TopicringError]:
+        """Search together the queries whose vectors are known. Those of slow lookups follow."""
+        compiler, wait_limit = _FilterCompiler(), LOOKUP_WAIT_SHARE * call.get_timeout()
+        results: dict[int, QueryAnswer | TopicringError] = {}
+        ready: dict[int, Query] = {}
+        lookups: list[asyncio.Task[None]] = []
+        searches: list[asyncio.Task[None]] = []
+
+        async def prepare_query(index: int) -> None:
+            query = await self._build_query(requests[index], call, compiler)
+            if isinstance(query, Query):
+                ready[index] = query
+            else:
+                results[index] = query
+
+        async def search_queries(queries: dict[int, Query]) -> None:
+            answers = await self._coordinator.query_many(list(queries.values()), call.get_timeout())
+            results.update(zip(queries, answers, strict=True))
+
+        try:
+            for start in range(0, len(requests), SLICE_QUERY_COUNT):
+                first_lookup = len(lookups)
+                for index, request in enumerate(requests[start : start + SLICE_QUERY_COUNT], start):
+                    if request.like:
+                        lookups.append(asyncio.create_task(prepare_query(index)))
+                    else:
+                        await prepare_query(index)
+                if started := lookups[first_lookup:]:  # Spreads the calls over time.
+                    await asyncio.wait(started, timeout=wait_limit * len(started) / len(requests))
+                await self._coordinator.admission.yield_to_queries()
+            while (pending := [task for task in lookups if not task.done()]) or ready:
+                if pending:
+                    await asyncio.wait(pending, timeout=wait_limit)
+                if ready:
+                    searches.append(asyncio.create_task(search_queries(ready.copy())))
+                    ready.clear()
+            await gather_results(*lookups, *searches)
+        finally:
+            await cancel_tasks([*lookups, *searches])
+        return [results[index] for index in range(len(requests))]
 
     async def _decode_batch(self, body: Body) -> list[api.QueryRequest]:
         requests: list[api.QueryRequest] = []
