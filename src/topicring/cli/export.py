@@ -54,11 +54,11 @@ def run_export(
       topicring export | head -1
       topicring export --publisher polar-institute --output catalog.csv
     """
+    if str(output) in ("/dev/stdout", "/dev/fd/1", "/proc/self/fd/1"):
+        output = STANDARD_STREAM
     file_format = file_format or infer_format(output, is_input=False)
     if file_format == "parquet" and output.suffix.lower() == ".gz":
         raise click.UsageError("Parquet is already compressed; remove .gz from --output")
-    if output == Path("/dev/stdout"):  # The summary would follow the data.
-        output = STANDARD_STREAM
     is_compressed = file_format != "parquet" and output.suffix.lower() in GZIP_SUFFIXES
     with (
         _open_output(output) as file,

@@ -219,7 +219,7 @@ class Publisher(Struct, frozen=True, gc=False):
 
 
 class PublisherList(Struct, frozen=True):
-    """The publishers that have descriptors, largest first. A count can be a few seconds old."""
+    """The publishers that have descriptors, largest first."""
 
     publishers: list[Publisher]
 

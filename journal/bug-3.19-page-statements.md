@@ -1,0 +1,11 @@
+# The page made false statements
+
+Found by a model testing the web page. Live members of a leaderless range "did not answer", descriptors were
+"sources", and nothing said that two "is" conditions are alternatives.
+
+**Cause.** Only a leader reports its members, and the page took no report for a failure.
+
+**Fix.** It says what is known, in the right unit, and explains the conditions. `True`, pairs separated by
+spaces, Back after a reload and the focus after "More like this" are fixed too.
+
+**Test.** `tests/unit/http/test_page.py`

@@ -1,0 +1,13 @@
+# An interrupted `sync` refused every repetition
+
+Found by a model testing the file commands. Each run said that the file omits 20,000 of 60,000 descriptors.
+
+**Cause.** After the registrations a source has both vectors, exactly as if a truncated file omitted its
+second topic. The exchange and the file cannot tell the two apart.
+
+**Fix.** `sync` records its checked plan in the user's state directory, and the next run counts a source's old
+or new vectors, whichever are more. Deleting in small rounds needs no state, but breaks the promise that
+nothing is deleted before every registration is acknowledged. Still open, with an expected-failure test: a
+repetition without that directory needs `--max-delete`.
+
+**Test.** `tests/unit/files/test_repetition.py`

@@ -1,0 +1,10 @@
+# `import` failed at a low write rate
+
+Found by a model testing the file commands. At 200 rows a second, it stopped at 20,000 of 30,000 rows.
+
+**Cause.** Four batches of 5,000 rows competed, each with a deadline of 60 s.
+
+**Fix.** Below 5,000 rows a second, the commands send one batch at a time, of one second of the token's rate.
+The same case now completes in about 140 s.
+
+**Test.** `tests/unit/files/test_repetition.py`

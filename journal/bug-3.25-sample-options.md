@@ -1,0 +1,9 @@
+# `init --sample` refused an importable file
+
+Found by a model testing the file commands. One long title made it advise `--truncate`, which it lacks.
+
+**Cause.** It validated metadata that it does not use, with the messages of `import`.
+
+**Fix.** A sample's metadata is not read, and its errors advise only an edit of the file.
+
+**Test.** `tests/unit/files/test_dialects.py`

@@ -1,0 +1,16 @@
+# A truncated text backup restored
+
+Found by a model testing the file commands. A gzip copy of 0 or 1 bytes, and plain text cut at a line break,
+imported with exit code 0. So did a catalog cut in its last title.
+
+**Cause.** Only failure was marked. Nothing showed that a file was whole.
+
+**Fix.** Every line but the last carries a mark that changes no value: a space before the closing brace, or an
+unquoted id before a quoted publisher. `import` refuses a file that ends in a marked line, an empty file, and
+an unterminated last row that shortens a published value. A trailer row was rejected, because other programs
+would read it as data; so was a position column, which changes the schema and survives an intended edit. Cost:
+after `head`, `grep` or `sort` an export needs `--partial-export`, and the JSON Lines export of an empty index
+is refused. No fix exists for a file without marks (an older export, or another program's) that is cut at a
+line break or in the title of a new row: the same bytes are also a valid whole file.
+
+**Test.** `tests/unit/files/test_export_completeness.py`
