@@ -2,12 +2,15 @@
 
 import asyncio
 import contextlib
+from unittest import mock
 
 import pytest
 
 from tests.simulation.script import define_script_test, run_script
-from topicring.curve.interval import Interval, increment_key
+from topicring.curve.interval import KEY_SPACE, Interval, increment_key
 from topicring.model.errors import TopicringError
+from topicring.replica.messages import ScanReply, ScanRequest
+from topicring.replica.reads import read_fresh
 
 
 async def look_up_key(controller, key, node, timeout=0.5):
@@ -83,3 +86,40 @@ async def test_any_number_of_clocks_may_stop_without_leases(controller):
     for node in voters:
         node.host.synchronize_wall_clock()
     assert await look_up_key(controller, key, voters[1], timeout=5.0)
+
+
+@define_script_test(5)
+async def test_batch_on_hosts_whose_clocks_stopped_is_refused(controller):
+    [group_id], client = controller.get_group_ids(), controller.client
+    voters, key = controller.get_voters(group_id), controller.get_key(KEY_SPACE)
+    stopped, running = voters[:2], voters[2:]
+    # A batch would wait for any pending write, and so not rely on the lease alone.
+    await controller.exchange.wait_until(
+        lambda: not any(node.replica.machine.pending for node in stopped)
+    )
+    with controller.partition_nodes(stopped, running):
+        for node in stopped:
+            node.host.pause(stop_clock=True, stop_wall_clock=True)
+        await controller.exchange.wait_until(lambda: any(node.is_leader for node in running))
+        await controller.update_key(key, running[0])
+        for node in stopped:
+            node.host.resume()
+        queries = [(client.history.get_vector(key), 1, {})] * 2
+        assert await client.query_many(queries, 1.0, stopped[0]) == [None, None]
+    for node in stopped:
+        node.host.synchronize_wall_clock()
+
+
+@define_script_test(5)
+async def test_leased_read_that_waits_for_a_commit_carries_its_claim(controller):
+    [group_id] = controller.get_group_ids()
+    reader = controller.get_voters(group_id)[1]
+
+    async def check_claim():
+        expected_deadline = reader.replica.log.get_lease_deadline()
+        attempt = mock.Mock(side_effect=[None, ScanReply(b"", b"")])
+        request = ScanRequest(KEY_SPACE, 1, None, None, 1.0)
+        reply = await read_fresh(reader.replica, request, attempt)
+        assert reply.lease and reply.lease.deadline == expected_deadline
+
+    await reader.process.run(check_claim())

@@ -214,3 +214,27 @@ def test_a_corrupt_copy_does_not_keep_its_peer_from_rejoining(harness):
         nodes[0].drive.corrupt()
         nodes[0].start()
         await harness.wait_until_settled()
+
+
+def test_a_later_term_is_preferred_to_a_longer_log(harness):
+    @harness.run_test
+    async def run_steps():
+        [nodes] = await harness.start_groups(1)
+        current, *lost, deposed = sort_leader_last(nodes)
+        with harness.refuse_connections([deposed]):
+            for _ in range(20):
+                assert not await harness.client.send_write(
+                    harness.create_registration(1), 0.02, deposed
+                )
+            _, deposed_index = get_replica(deposed).log.last_position
+            deposed.kill()
+        await harness.register_rows(50)
+        await asyncio.sleep(LEADER_LOSS_DELAY)
+        assert get_replica(current).log.last_position[1] + 5 < deposed_index
+        harness.destroy_nodes(lost)
+        await asyncio.sleep(LEADER_LOSS_DELAY)  # No leader may repair the longer log.
+        deposed.start()
+        [takeover] = await harness.recover_ranges(deposed)
+        assert takeover.peer == current.name
+        harness.add_nodes(3)
+        await harness.check_nothing_is_lost()

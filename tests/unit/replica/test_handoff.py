@@ -95,8 +95,12 @@ async def test_handoff_moves_rows_written_during_copy_and_their_request_records(
     assert not target.apply_command(steps.Reserve(7, HANDOFF, 3))
 
 
-async def test_target_refuses_requests_that_the_source_evicted(source, target):
-    source.state.history.add_evicted_spans([(5, 9)])
+@pytest.mark.parametrize("cause", ["eviction", "recovery"])
+async def test_target_refuses_requests_whose_records_the_source_lost(source, target, cause):
+    if cause == "eviction":
+        source.state.history.add_evicted_spans([(5, 9)])
+    else:
+        source.state.history.raise_floor((9).to_bytes(6))
     for step in (await copy_and_seal(source, target), steps.Adopt(7), steps.Activate(7)):
         assert target.apply_command(step)
     assert target.apply_command(build_deletion(9, ROWS.slice(50, 51))) is WriteRejection.EXPIRED

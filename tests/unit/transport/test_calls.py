@@ -1,12 +1,13 @@
 import asyncio
 
+import msgspec
 import pytest
 
-from tests.unit.transport.support import BULK_ECHO, ECHO, SLEEP, simulate
+from tests.unit.transport.support import BULK_ECHO, ECHO, SLEEP, simulate, start_node
 from topicring.model.errors import ForbiddenError, OverloadedError, TopicringError, UnavailableError
 from topicring.replica.messages import SEARCH, SearchRequest
 from topicring.transport.dispatch import MAX_RUNNING_HANDLERS
-from topicring.transport.frames import MAX_BODY_BYTES
+from topicring.transport.frames import MAX_BODY_BYTES, REPLY
 from topicring.transport.link import MAX_PENDING_CALLS
 from topicring.transport.method import Method, NoReplyError, NotSentError
 
@@ -182,3 +183,15 @@ async def test_close_fails_calls_on_both_sides(fabric, a, b):
     errors = await asyncio.gather(*calls, a.call(b), return_exceptions=True)
     assert list(map(type, errors)) == [NoReplyError, NoReplyError, NotSentError]
     assert fabric.scheduler.now < 2
+
+
+@simulate
+async def test_third_peer_cannot_answer_a_call(fabric, a, b):
+    c = await start_node(fabric, "c")
+    await asyncio.gather(a.call(b), c.call(a))
+    reply = a.call(b, SLEEP, 1.0)
+    await asyncio.sleep(0.1)
+    [call_id] = a.endpoint._pool.call_table.calls
+    link = c.endpoint.get_link("a")
+    await c.run_function(link.send_reply, REPLY, call_id, msgspec.msgpack.encode(2.0))
+    assert await reply == 1.0

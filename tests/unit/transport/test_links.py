@@ -248,6 +248,17 @@ async def test_open_link_closes_when_ring_ids_diverge(fabric, a, b):
 
 
 @simulate
+async def test_frame_in_flight_from_another_ring_is_not_delivered(fabric, a, b):
+    await a.run_function(a.endpoint.set_ring_id, 1)
+    await a.call(b)
+    b.received.clear()
+    await a.send(b, 42)
+    await b.run_function(b.endpoint.set_ring_id, 2)
+    await asyncio.sleep(1)
+    assert b.received == []
+
+
+@simulate
 async def test_revoked_peer_is_disconnected_and_refused(fabric, a, b):
     await a.call(b)
     await b.run_function(b.endpoint.set_revocations, lambda name, _: name == "a")

@@ -1,0 +1,20 @@
+# Safety mutations passed the tests
+
+**Found by** a model reviewing the code, which removed 26 safety rules one at a time. The unit, simulation and
+compatibility tests missed 6. The review described seven cases, and each now has a test.
+
+**Cause.** Each rule sits on a second path beside a tested one. The product was right, and is unchanged.
+
+| Mutation | Test that fails under it | Failure |
+|---|---|---|
+| Seal does not raise the target's request floor | `test_target_refuses_requests_whose_records_the_source_lost` | An expired deletion is applied |
+| A leased read that waited for a commit drops its claim | `test_leased_read_that_waits_for_a_commit_carries_its_claim` | No claim |
+| A batch reply drops its claim | `test_batch_on_hosts_whose_clocks_stopped_is_refused` | The oracle reports a stale value |
+| The survey ranks logs by index before term | `test_a_later_term_is_preferred_to_a_longer_log` | The deposed leader's copy is chosen |
+| The ranking of copies does the same | The same | The same |
+| A reply on another link completes a call | `test_third_peer_cannot_answer_a_call` | The third peer's value is returned |
+| A link stays open after the local ring id diverges | `test_frame_in_flight_from_another_ring_is_not_delivered` | The frame is delivered |
+| Any current root may sign a root update | `test_only_the_newest_root_can_sign_the_next_update` | The update is accepted |
+
+The review's patches were not kept, so the mutations were rebuilt from its cases. Each was applied to the source, and its test
+was seen to pass before and to fail after. The tests add about 2 s.
