@@ -10,7 +10,7 @@ import asyncio
 import itertools
 import math
 from collections import Counter
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Generic, TypeVar
 
 from topicring.model.clocks import CLOCK_QUORUM, ClockReading
@@ -22,6 +22,8 @@ from topicring.runtime.environment import Runtime
 from topicring.transport.endpoint import Endpoint
 
 WITNESS_TIMEOUT = 1.0
+# From the first late reading, until the read polls the voters instead.
+MAX_READING_DELAY = 0.15
 WITNESS_COUNT = 32  # Besides the nearest peer of each institution.
 # Choosing witnesses visits every link.
 SELECTION_INTERVAL = 60.0
@@ -107,6 +109,8 @@ class LeaseVerifier(Generic[Item]):
         self._read_hosts: set[str] = set()
         self._members: Sequence[Member] = ()  # Of a group that spans enough institutions.
         self._pending_witnesses: list[PeerInfo] = []
+        self._late_institutions: tuple[str, ...] = ()
+        self._fallback_time = math.inf
         self._expected_at = 0.0  # When the last replica or witness should have answered.
         self._withheld: list[tuple[float, Item]] = []
         self._timer: asyncio.TimerHandle | None = None
@@ -152,8 +156,13 @@ class LeaseVerifier(Generic[Item]):
         del self._handle_verdict  # Breaks the reference cycle with the caller.
 
     def _iterate_candidates(self, now: float) -> Iterator[PeerInfo]:
-        members = (member.peer for member in self._members)  # These may need a new link.
-        for peer in itertools.chain(self._pool.get_witnesses(now), members):
+        is_suspected = self._pool.endpoint.is_suspected
+        # These may need a new link.
+        members = (each.peer for each in self._members if not is_suspected(each.peer))
+        peers: Iterable[PeerInfo] = itertools.chain(self._pool.get_witnesses(now), members)
+        if self._late_institutions:  # Their other peers may share the fault.
+            peers = sorted(peers, key=lambda peer: peer.institution in self._late_institutions)
+        for peer in peers:
             if (
                 peer.institution not in self._institutions
                 and peer.host not in self._hosts
@@ -197,11 +206,18 @@ class LeaseVerifier(Generic[Item]):
             self.request_readings()
             if self._pending_witnesses or len(self._institutions) >= CLOCK_QUORUM:
                 if self._withheld and self._timer is None:
-                    remaining = max(self._expected_at - self._pool.runtime.get_time(), 0.0)
-                    self._timer = asyncio.get_running_loop().call_later(
-                        remaining + self._hedge_delay, self._handle_timer
-                    )
+                    self._arm_timer()
                 return
+        self._give_verdicts()
+
+    def _arm_timer(self) -> None:
+        now = self._pool.runtime.get_time()
+        delay = max(self._expected_at - now, 0.0) + self._hedge_delay
+        if now < self._fallback_time:
+            delay = min(delay, self._fallback_time - now)
+        self._timer = asyncio.get_running_loop().call_later(delay, self._handle_timer)
+
+    def _give_verdicts(self) -> None:
         self._cancel_timer()
         while self._withheld:
             deadline, item = self._withheld.pop(0)
@@ -212,6 +228,13 @@ class LeaseVerifier(Generic[Item]):
         self._hedge_delay *= 2
         for witness in self._pending_witnesses:
             self._pool.remove_witness(witness)
+        now = self._pool.runtime.get_time()
+        self._fallback_time = min(self._fallback_time, now + MAX_READING_DELAY)
+        # In an overload every reading is late, and polls would add to it.
+        if now >= self._fallback_time and not self._pool.endpoint.overload.is_lagging():
+            self._give_verdicts()
+            return
+        self._late_institutions += tuple(peer.institution for peer in self._pending_witnesses)
         self._institutions = {institution for institution, _ in self._readings}
         self._hosts = self._read_hosts.copy()
         self._advance_verification()

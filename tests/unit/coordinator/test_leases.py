@@ -195,3 +195,23 @@ async def test_peers_on_one_host_give_one_reading(shared_host):
     exchange.witnesses = [replace(peer, host=host) for peer in exchange.witnesses]
     await exchange.run_query()
     assert exchange.get_quorum_flags()[-1]
+
+
+@run_in_virtual_time
+async def test_read_polls_the_voters_instead_of_waiting_for_silent_witnesses():
+    exchange = LeasedExchange(range_count=1, witness_count=2)
+    exchange.wall_times = dict.fromkeys(exchange.get_names(0))
+    exchange.endpoint.faults.update({peer.name: SILENT for peer in exchange.witnesses})
+    answer = await exchange.create_coordinator().query(exchange.get_vector(0), 5, 0.5)
+    assert not answer.missing and exchange.get_quorum_flags() == [False, True]
+
+
+@run_in_virtual_time
+async def test_late_witness_is_replaced_by_one_of_another_institution():
+    exchange = LeasedExchange(range_count=1, witness_count=20)
+    *silent, distant = exchange.witnesses
+    exchange.witnesses = [replace(peer, institution="silent") for peer in silent]
+    exchange.witnesses.append(replace(distant, region="east"))
+    exchange.endpoint.faults.update({peer.name: SILENT for peer in silent})
+    await exchange.run_query()
+    assert exchange.get_witness_names()[1:] == [distant.name]
