@@ -20,6 +20,8 @@ unreachable, the request deletes nothing, even in healthy ranges.
 The guard does not stop a *first* copy that arrives late. For updates, the check that `except` still exists does, once
 the later update has finished. The Python clients also cancel the key before they register the source again.
 
+The digest proved too weak: see [2.1](bug-2.1-overlapping-updates.md) and [2.3](bug-2.3-source-deletion-repeat.md).
+
 # The OpenAPI description
 
 Schemathesis 4.32 ran against 15 real peers. It found two faults that the validator and `tsc` had not: a tuple's

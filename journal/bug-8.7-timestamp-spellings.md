@@ -1,0 +1,8 @@
+# 8.7: one timestamp had several spellings
+
+- **Found by** a model testing the clients.
+- **Symptom.** A filter with a pandas `Timestamp` missed the equal value from a Parquet file.
+- **Cause.** One path wrote `+00:00`, the other `Z`, and NumPy's depended on the unit.
+- **Fix.** Metadata and filters use the Parquet reader's format.
+- **Cost.** Values that were stored in an old spelling must be registered again to match.
+- **Tests.** `tests/unit/client/test_caller_environment.py`.
