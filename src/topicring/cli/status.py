@@ -9,6 +9,7 @@ import msgspec
 from topicring.cli.options import add_client_options
 from topicring.cli.terminal import format_range, print_json, print_line, print_table
 from topicring.client.sync_client import Client
+from topicring.curve.interval import KEY_SPACE_START
 from topicring.model.api import Ring, RingRange, Status
 from topicring.model.ring import COPY_COUNT
 
@@ -75,18 +76,28 @@ def summarize_ring(ring: Ring) -> RingSummary:
     ranges = ring.ranges
     counts = [entry.descriptor_count for entry in ranges]
     total = sum(counts)
+    gap_count = _count_gaps(ring)
     return RingSummary(
-        range_count=len(ranges),
+        range_count=len(ranges) + gap_count,
         peer_count=len({name for entry in ranges for name in entry.voters + entry.learners}),
         descriptor_count=total,
         largest_to_mean=max(counts) * len(counts) / total if total else 1.0,
         outside_bounds_share=sum(entry.outside_bounds_count for entry in ranges) / max(total, 1),
-        under_replicated_count=sum(entry.under_replicated for entry in ranges),
-        leaderless_count=sum(entry.leaderless for entry in ranges),
+        under_replicated_count=sum(entry.under_replicated for entry in ranges) + gap_count,
+        leaderless_count=sum(entry.leaderless for entry in ranges) + gap_count,
         handoff_count=len({entry.handoff.range for entry in ranges if entry.handoff}),
         query_rate=sum(entry.query_rate for entry in ranges),
         write_rate=sum(entry.write_rate for entry in ranges),
     )
+
+
+def _count_gaps(ring: Ring) -> int:
+    """Each stands for at least one range of which no running peer has a record."""
+    if ring.complete or not ring.ranges:
+        return 0
+    ends = [KEY_SPACE_START.hex(), *(entry.end for entry in ring.ranges)]
+    starts = [*(entry.start for entry in ring.ranges), None]
+    return sum(end != start for end, start in zip(ends, starts, strict=True))
 
 
 def find_unsafe_reason(peer: Status, ring: Ring) -> str | None:

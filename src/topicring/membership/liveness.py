@@ -1,4 +1,4 @@
-"""Finds the groups that have no live leader, for operators. Nothing acts on the result.
+"""Finds the groups that have no live leader, for operators and as a hint to the balancer.
 
 Such a group cannot update its own record. So each leader probes the following ranges, up to the
 first live one, and lists the others in its own record. A member of a leaderless group does the

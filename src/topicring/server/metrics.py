@@ -13,6 +13,7 @@ from prometheus_client import (
 )
 from prometheus_client.core import CounterMetricFamily, GaugeMetricFamily, InfoMetricFamily, Metric
 
+from topicring.membership.liveness import LEADERLESS_AFTER
 from topicring.model.api import QueryStats
 from topicring.model.errors import ERROR_CODES
 from topicring.runtime.overload import LEVEL_COUNT
@@ -33,6 +34,7 @@ RECENT_QUERY_COUNT = 1000
 class Metrics:
     def __init__(self, peer: Peer) -> None:
         self._peer = peer
+        self._started_at = peer.runtime.get_time()
         self.http_traffic = Traffic()  # Of the bodies.
         self._buffered_requests: list[tuple[str, int, float]] = []
         self._buffered_queries: list[tuple[int, int]] = []
@@ -122,6 +124,13 @@ class Metrics:
         self._buffered_requests.clear()
         self._buffered_queries.clear()
 
+    def _count_gaps(self) -> int:
+        """A range that is down may have no record. A starting or unjoined peer has gaps too."""
+        peer, range_map = self._peer, self._peer.gossip.range_map
+        if peer.runtime.get_time() < self._started_at + LEADERLESS_AFTER:
+            return 0
+        return len(range_map.gaps) if range_map.routes or peer.membership.replica else 0
+
     def collect(self) -> Iterator[Metric]:
         status = self._peer.get_status()
         ring = describe_ring(self._peer)
@@ -161,12 +170,12 @@ class Metrics:
             (
                 "ring_under_replicated_ranges",
                 "Ranges with fewer than 5 reachable, caught-up voters.",
-                sum(entry.under_replicated for entry in ranges),
+                sum(entry.under_replicated for entry in ranges) + self._count_gaps(),
             ),
             (
                 "ring_leaderless_ranges",
                 "Ranges that have had no live leader for longer than an election.",
-                sum(entry.leaderless for entry in ranges),
+                sum(entry.leaderless for entry in ranges) + self._count_gaps(),
             ),
         ):
             yield GaugeMetricFamily(f"topicring_{name}", description, value)
