@@ -20,7 +20,7 @@ import numpy as np
 from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
-from topicring.curve.interval import Interval
+from topicring.curve.interval import KEY_BYTES, Interval
 from topicring.model.batch import DescriptorBatch
 from topicring.model.keys import KEY_STRING
 from topicring.model.request_id import ISSUE_TIME_BYTES, REQUEST_ID_BYTES, get_issue_time_ms
@@ -61,6 +61,8 @@ _REQUEST_BYTES = (22, 200)
 class RequestHistory:
     def __init__(self) -> None:
         self.floor = b""  # A recovery may have lost the records up to this issue time.
+        self.recovery_floor = b""  # `floor` before any correction. No command depends on it.
+        self._digests: dict[int, int] | None = None  # The result of `index_digests`, while in use.
         # Covers all evicted records. With one upper bound instead, a record from a fast clock
         # would expire every request until real time caught up.
         self.evicted_spans: tuple[TimeSpan, ...] = ()
@@ -83,10 +85,24 @@ class RequestHistory:
         return request_key[:ISSUE_TIME_BYTES] <= self.floor
 
     def raise_floor(self, floor: bytes) -> None:
-        self.floor = max(self.floor, floor)
+        if floor > self.floor:
+            self.floor = self.recovery_floor = floor
+            self._digests = None
 
     def lower_floor(self, floor: bytes) -> None:
         self.floor = min(self.floor, floor)
+
+    def index_digests(self) -> dict[int, int]:
+        """Return what was written to each key above the floor, as `pair_fingerprints` gives it.
+
+        The digest is -1 for a key with different writes.
+        """
+        if self._digests is None:
+            self._digests = {}
+            for request_key, record in self.records.items():
+                if request_key[:ISSUE_TIME_BYTES] > self.floor:
+                    _add_digests(self._digests, record)
+        return self._digests
 
     def add_evicted_spans(self, spans: Iterable[TimeSpan]) -> None:
         """Merge spans across gaps up to RETENTION_MS, then across the narrowest other gaps."""
@@ -153,6 +169,11 @@ class RequestHistory:
             self._add_record(request_key, record if len(record) % 7 else _upgrade_record(record))
 
     def _add_record(self, request_key: bytes, record: bytes) -> None:
+        if self._digests is not None:
+            _add_digests(self._digests, record)
+            age_ms = get_issue_time_ms(request_key) - get_issue_time_ms(self.recovery_floor)
+            if age_ms > 2 * RETENTION_MS:
+                self._digests = None
         previous = self.records.get(request_key, b"")
         if previous:
             record = _merge_records(previous, record)
@@ -211,6 +232,26 @@ def compute_digests(rows: DescriptorBatch) -> bytes:
 
 def compute_digest(content: bytes) -> bytes:
     return xxh3_64_intdigest(content).to_bytes(8, "little")[:_DIGEST_BYTES]
+
+
+def list_fingerprints(keys: bytes) -> list[int]:
+    """Return the last 8 bytes of each key, which are part of a hash."""
+    fingerprints: list[int] = np.frombuffer(keys, "<u8").reshape(-1, KEY_BYTES // 8)[:, -1].tolist()
+    return fingerprints
+
+
+def pair_fingerprints(keys: bytes, digests: bytes) -> Iterator[tuple[int, int]]:
+    """Yield the fingerprint and the digest of each key."""
+    values = map(int.from_bytes, np.frombuffer(digests, _ROW["digest"]).tolist())
+    return zip(list_fingerprints(keys), values, strict=True)
+
+
+def _add_digests(digests: dict[int, int], record: bytes) -> None:
+    rows = _decode_record(record)
+    rows = rows[rows["outcome"] != RowOutcome.FORBIDDEN]
+    for key, digest in pair_fingerprints(rows["key"].tobytes(), rows["digest"].tobytes()):
+        if digests.setdefault(key, digest) != digest:
+            digests[key] = -1
 
 
 def _encode_record(keys: bytes, outcomes: bytes, digests: bytes) -> bytes:

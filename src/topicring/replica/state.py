@@ -44,6 +44,7 @@ class _Header(msgspec.Struct):
     request_count: int
     evicted_spans: tuple[TimeSpan, ...] = ()
     written_generation: int | None = None  # Release 0.4 ignores it, and leaves it out.
+    recovery_floor: bytes = b""  # Likewise.
 
 
 class RangeState:
@@ -138,6 +139,7 @@ class RangeState:
             len(records),
             self.history.evicted_spans,
             self.written_generation,
+            self.history.recovery_floor,
         )
         return itertools.chain(
             [msgspec.msgpack.encode(header)],
@@ -156,7 +158,8 @@ class RangeState:
         written = header.written_generation
         state.written_generation = header.generation if written is None else written
         state.outgoing, state.incoming = header.outgoing, header.incoming
-        state.history.raise_floor(header.request_floor)
+        state.history.raise_floor(max(header.recovery_floor, header.request_floor))
+        state.history.lower_floor(header.request_floor)
         state.history.add_evicted_spans(header.evicted_spans)
         while len(state.history.records) < header.request_count:
             records = msgspec.msgpack.decode(next(remaining, b""), type=dict[bytes, bytes])

@@ -33,6 +33,7 @@ from topicring.replica.conditions import Mask, find_overtaken_rows
 from topicring.replica.context import ReplicaContext
 from topicring.replica.eviction import compute_eviction_time_ms, propose_eviction
 from topicring.replica.history import MAX_RECORD_ROWS, RETENTION_MS, SCOPE_OFFSET
+from topicring.replica.lost_writes import may_undo_later_write
 from topicring.replica.messages import (
     DeadlinePassed,
     Deletion,
@@ -97,6 +98,8 @@ async def commit_write(
         _check_admission(replica, request_id)
         await _check_record_limits(replica, write, deadline - runtime.get_time())
         _check_room(replica, write)
+        if replica.state.history.floor:
+            _check_lost_write(replica, write)
         timeout = deadline - runtime.get_time()
         # A slow clock would extend the deadline by its error.
         wall_time = runtime.get_wall_time() - min(replica.log.clock_error or 0.0, 0.0)
@@ -246,6 +249,16 @@ async def _check_record_limits(replica: Replica, write: Write, timeout: float) -
         raise OverloadedError(
             "the publisher has used its share of the range's deduplication records, which are "
             f"kept for {RETENTION_MS // 1000} s"
+        )
+
+
+def _check_lost_write(replica: Replica, write: Write) -> None:
+    pending, voter_time = replica.machine.pending.values(), replica.log.get_voter_time()
+    if may_undo_later_write(replica.state, pending, write, voter_time, MAX_CLOCK_LEAD):
+        raise RequestExpiredError(
+            f"Idempotency-Key {write.request_key[:REQUEST_ID_BYTES].hex()} may be that of a write "
+            "which a recovery lost, and could undo a later one; use a key that is issued over "
+            f"{MAX_CLOCK_LEAD:.0f} s after the recovery"
         )
 
 

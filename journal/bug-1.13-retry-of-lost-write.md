@@ -1,0 +1,18 @@
+# After `recover`, a retry of a lost write undoes a later one
+
+**Found by** a model reading the documented limits, and reproduced in the simulator.
+
+**Symptom.** A deletion with a key 55 s ahead was lost in a recovery. The descriptor was registered again, and the retry deleted it. The same happened with a correct key after the voters' clocks stepped back.
+
+**Cause.** The new owner refused only keys from before the recovery's wall time, and lowered that floor for good when it lay in the voters' future.
+
+**Fix.** A key from up to 60 s after the recovery may write only descriptors that have not been written differently since. So may a key that a lowered floor admits, within 2 minutes of the recovery's time.
+The original floor applies again once the voters' clocks have passed it. Raising the floor by 60 s was rejected, because it refuses all writes for that long. Admitting keys that look fresh was
+rejected too: a retry can arrive just at its issue time.
+
+**What has no fix.** Run 1: the recovery's clocks were an hour fast, and a new write arrives with a correct key. Run 2: they were correct, the voters' clocks step back an hour, and a lost write from an hour
+before is retried. The leader sees the same floor, time and key, and must accept the write of run 1.
+
+**Cost.** For 60 s after a recovery, a second, different write of one descriptor gets `request_expired`. The leader indexes the keys written in that time.
+
+**Tests.** `tests/simulation/test_lost_write_retries.py`. The case of run 2 is expected to fail.

@@ -1,0 +1,95 @@
+"""A retry of a write that a recovery lost undoes no later write, whatever the wall clocks say."""
+
+import asyncio
+
+import pytest
+
+from tests.simulation.recovery_harness import get_keys, sort_leader_last
+from tests.simulation.scheduler import SimulationError
+from tests.simulation.test_recovery import harness  # noqa: F401
+from topicring.model.errors import RequestExpiredError
+from topicring.model.request_id import generate_request_id
+from topicring.replica.messages import RowOutcome
+
+# ruff: noqa: F811
+
+
+def create_request_id(node, lead=0.0):
+    return generate_request_id(node.host.get_wall_time() + lead, node.peer.runtime.rng)
+
+
+async def delete_key(node, key, request_id):
+    [result] = await node.process.run(node.peer.coordinator.delete([key], None, request_id, 10.0))
+    return result
+
+
+async def register_rows(node, rows):
+    registration = node.peer.coordinator.register(rows, create_request_id(node), 10.0)
+    assert await node.process.run(registration) == [RowOutcome.APPLIED]
+
+
+async def lose_deletion(harness, lead):
+    """Return the recovered nodes, a row, and the id of its deletion, which the recovery lost."""
+    [nodes] = await harness.start_groups(1)
+    stale, *lost = sort_leader_last(nodes)
+    rows = stale.replica.state.table.get_rows(get_keys(stale)[0])
+    request_id = create_request_id(stale, lead)
+    stale.kill()
+    assert not isinstance(await delete_key(lost[0], rows.get_key(0), request_id), Exception)
+    harness.destroy_nodes(lost)
+    stale.start()
+    await harness.recover_ranges(stale)
+    nodes = [stale, *harness.add_nodes(2)]
+    await harness.exchange.wait_until_converged()
+    return nodes, rows, request_id
+
+
+async def set_clock_errors(nodes, error):
+    for node in nodes:
+        node.host.wall_clock_error = error
+    await asyncio.sleep(2)
+
+
+def test_a_lost_write_from_a_fast_clock_cannot_undo_a_later_one(harness):
+    @harness.run_test
+    async def run_steps():
+        (node, *_), rows, lost_id = await lose_deletion(harness, lead=55.0)
+        await register_rows(node, rows)
+        await register_rows(node, rows)  # An equal write undoes nothing.
+        update = harness.client.create_source_deletion("alpha", "source", rows.get_key(0))
+        assert await harness.client.send_source_deletion(update)
+        for _ in range(3):
+            assert isinstance(await delete_key(node, rows.get_key(0), lost_id), RequestExpiredError)
+            await asyncio.sleep(25)
+        assert rows.get_key(0) in get_keys(node)
+        result = await delete_key(node, rows.get_key(0), create_request_id(node))
+        assert not isinstance(result, Exception)
+
+
+@pytest.mark.parametrize(
+    ("lead", "step", "is_step_undone"),
+    [
+        (0.0, -40.0, False),
+        (0.0, -86_400.0, True),
+        pytest.param(
+            -3600.0,
+            -3640.0,
+            False,
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=SimulationError,
+                reason="to clocks that show its issue time again, the retry is a new write",
+            ),
+        ),
+    ],
+)
+def test_a_step_back_of_the_voters_clocks_admits_no_lost_write(harness, lead, step, is_step_undone):
+    @harness.run_test
+    async def run_steps():
+        nodes, rows, lost_id = await lose_deletion(harness, lead)
+        await set_clock_errors(nodes, step)
+        await register_rows(nodes[0], rows)
+        if is_step_undone:
+            await set_clock_errors(nodes, 0.0)
+        result = await delete_key(nodes[0], rows.get_key(0), lost_id)
+        assert isinstance(result, RequestExpiredError)
