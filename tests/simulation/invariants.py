@@ -31,22 +31,22 @@ class OwnershipMonitor:
 
     def __init__(self):
         self.groups = {}
+        self._fenced_ids = set()
+        self._recovering_intervals = []  # Of fenced groups, until all keys have owners again.
         self.handoff_listeners = []  # Called with the group id at each step of a handoff.
         self.configuration_listeners = []  # Called with the group id and each new configuration.
         self.rollback_listeners = []  # Called with the configuration whose entries were dropped.
-        self._retired_ids = set()
 
     def retire_group(self, group_id):
-        """Let `recover` give the keys of a group to another. That needs the loss of 2 disks."""
-        if group_id in self.groups and group_id not in self._retired_ids:
+        """Let `recover` drop the group's unacknowledged entries. That needs the loss of 2 disks."""
+        if group_id in self.groups:
             for listener in self.rollback_listeners:
                 listener(self.groups[group_id].configuration)
-        self._retired_ids.add(group_id)
 
     def observe_replica(self, replica):
         log, state = replica.log, replica.state
         group_id = log.identity.group_id
-        if group_id in self._retired_ids:
+        if group_id in self._fenced_ids:
             return
         previous = self.groups.get(group_id)
         if previous is not None and (fork_index := _find_fork_index(previous, log)) is not None:
@@ -79,6 +79,12 @@ class OwnershipMonitor:
             for listener in self.handoff_listeners:
                 listener(group_id)
 
+    def fence_group(self, group_id):
+        """A recovery replaces the group. The history shows it if the group still serves."""
+        self._fenced_ids.add(group_id)
+        if (view := self.groups.pop(group_id, None)) and view.state.interval:
+            self._recovering_intervals.append(view.state.interval)
+
     def get_owning_states(self):
         return [view.state for view in self.groups.values() if view.state.interval is not None]
 
@@ -87,18 +93,19 @@ class OwnershipMonitor:
         gaps = [KEY_SPACE]
         for state in self.get_owning_states():
             gaps = [part for gap in gaps for part in gap.subtract(state.interval)]
+        if not gaps:
+            self._recovering_intervals.clear()
+        for interval in self._recovering_intervals:
+            gaps = [part for gap in gaps for part in gap.subtract(interval)]
         if gaps:
             raise ViolationError(f"no group owns {gaps}")
 
     def _check_single_writer(self, group_id, writable):
         if writable is None:
             return
-        for other_id, other in list(self.groups.items()):
-            other_interval, other_writable, _ = other.ownership
-            if other_id in self._retired_ids:
-                if other_interval is None or other_interval.overlaps(writable):
-                    del self.groups[other_id]
-            elif other_id != group_id and other_writable and other_writable.overlaps(writable):
+        for other_id, other in self.groups.items():
+            _, other_writable, _ = other.ownership
+            if other_id != group_id and other_writable and other_writable.overlaps(writable):
                 raise ViolationError(
                     f"two writable owners: group {group_id:x} has {writable}, "
                     f"group {other_id:x} has {other_writable}"

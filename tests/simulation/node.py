@@ -187,10 +187,14 @@ class Node:
 
 def _create_observer(peer, monitor):
     """Return a function that reports each advance of `peer`'s applied state to `monitor`."""
-    replica = applied_index = None
+    replica = applied_index = fences = None
 
     def observe_peer():
-        nonlocal replica, applied_index
+        nonlocal replica, applied_index, fences
+        if peer.membership.fences.fences is not fences:
+            fences = peer.membership.fences.fences
+            for group_id in (each for fence in fences for each in fence.dead_ids):
+                monitor.fence_group(group_id)
         # The previous replica comes first: one callback can both advance and replace it.
         if replica is not None and replica.log.applied_index != applied_index:
             applied_index = replica.log.applied_index

@@ -1,12 +1,16 @@
-"""The operator's part after a group has lost a majority of its disks: `topicring recover`."""
+"""The operator's part when a group can elect no leader: `topicring recover`."""
 
 import asyncio
-import contextlib
+import logging
 
 from tests.simulation.history import ViolationError
-from topicring.model.errors import TopicringError
+from topicring.model.errors import OutcomeUnknownError, UnavailableError
+
+logger = logging.getLogger(__name__)
 
 _POLL_INTERVAL = 1.0
+_RETRY_DELAY = 5.0
+_MAX_ATTEMPTS = 20
 # Every group that can elect a leader by itself has done so after this long without a fault.
 _MIN_BLOCKED_DURATION = 30.0
 
@@ -17,22 +21,38 @@ async def recover_blocked_groups(exchange):
     while True:
         await asyncio.sleep(_POLL_INTERVAL)
         now, nodes = exchange.scheduler.now, exchange.nodes.values()
-        blocked = [n for n in nodes if n.replica and n.replica.log.lacks_election_evidence]
+        members = [node for node in nodes if node.replica]
+        damaged = [node for node in members if node.replica.log.lacks_election_evidence]
+        blocked = members if _is_ring_waiting(exchange) else damaged
         blocked_since = {node: blocked_since.get(node, now) for node in blocked}
         if blocked and now - max(blocked_since.values()) > _MIN_BLOCKED_DURATION:
-            for node in blocked:
+            for node in damaged:
                 exchange.monitor.retire_group(node.replica.identity.group_id)
-            await _run_recovery(blocked[0])
+            await recover_ranges(exchange, blocked[0])
             exchange.counters["operator_recoveries"] += 1
 
 
-async def _run_recovery(node):
-    while True:
-        with contextlib.suppress(TopicringError):
+def _is_ring_waiting(exchange):
+    """Whether all peers were down together, and wait for a voter that has been destroyed."""
+    memberships = [node.peer.membership.current for node in exchange.nodes.values() if node.replica]
+    return all(each.replica.log.is_suspended for each in memberships) and any(
+        peer.name not in exchange.nodes
+        for each in memberships
+        for peer in each.fence_check.list_unheard_voters()
+    )
+
+
+async def recover_ranges(exchange, node):
+    for _ in range(_MAX_ATTEMPTS):
+        await asyncio.sleep(_RETRY_DELAY)
+        try:
             report = await node.process.run(node.peer.recovery.preview_recovery())
-            if not report.takeovers:
-                return
             if any(takeover.empty_ranges for takeover in report.takeovers):
-                raise ViolationError(f"a recovery would restart a range empty: {report}")
+                raise UnavailableError(f"no copy was found: {report}")
             await node.process.run(node.peer.recovery.recover_ranges(report.plan_id))
-        await asyncio.sleep(_POLL_INTERVAL)
+        except (UnavailableError, OutcomeUnknownError) as error:
+            logger.info("recover on %s: %s", node.name, problem := error)
+        else:
+            exchange.counters["recoveries"] += bool(report.takeovers)
+            return report.takeovers
+    raise ViolationError(f"recover failed {_MAX_ATTEMPTS} times: {problem}")

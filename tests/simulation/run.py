@@ -120,7 +120,8 @@ async def _audit_groups(monitor, history):
         await asyncio.sleep(_AUDIT_INTERVAL)
         monitor.check_coverage()
         states = monitor.get_owning_states()
-        check_stored_rows(history, states[audit_index % len(states)])
+        if states:
+            check_stored_rows(history, states[audit_index % len(states)])
 
 
 async def _measure_traffic(exchange, phase, duration):

@@ -209,3 +209,8 @@ class Controller:
         for name in (None, self.exchange.scheduler.current_process.name):
             for future in self._step_waiters.pop((type(command), event, name), ()):
                 future.set_result(result)
+
+
+def skip_fence_check():
+    """That check also stops a restarted majority, and would hide the failure of another rule."""
+    return mock.patch("topicring.raft.driver.log.ReplicatedLog.suspend_service", lambda _: None)

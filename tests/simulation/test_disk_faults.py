@@ -11,7 +11,7 @@ from tests.simulation.invariants import check_stored_rows
 from tests.simulation.recovery_operator import recover_blocked_groups
 from tests.simulation.run import apply_load, run_scenario
 from tests.simulation.scenario import build_plain_scenario
-from tests.simulation.script import define_script_test, run_script
+from tests.simulation.script import define_script_test, run_script, skip_fence_check
 from tests.simulation.workload import Workload
 from topicring.membership.messages import FoundRequest, RemovalNotice
 from topicring.model.errors import TopicringError, UnavailableError
@@ -75,7 +75,8 @@ def test_abandoned_directory_forms_no_quorum_with_lagging_voters(is_other_host):
             assert not await controller.read_replica(key, moved, node)
         start_nodes([leader, current])
 
-    run_script(move_directory, [5])
+    with skip_fence_check():
+        run_script(move_directory, [5])
 
 
 @pytest.mark.parametrize("role_index", [0, 1], ids=["leader", "follower"])

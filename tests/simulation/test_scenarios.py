@@ -7,7 +7,7 @@ import asyncio
 
 import pytest
 
-from tests.simulation.script import define_script_test, run_script
+from tests.simulation.script import define_script_test, run_script, skip_fence_check
 from topicring.curve.interval import KEY_SPACE
 from topicring.model.ring import VOTER_COUNT
 from topicring.replica.commands import Write
@@ -248,7 +248,8 @@ def test_rolled_back_voter_forms_no_quorum_with_lagging_voters(has_watermark):
         for node in voters[:2]:
             node.start()
 
-    run_script(roll_back_voter, [5])
+    with skip_fence_check():
+        run_script(roll_back_voter, [5])
 
 
 @define_script_test(5)

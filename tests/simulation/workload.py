@@ -43,6 +43,10 @@ class Workload:
 
     def start(self):
         self._initial_load = self._start_operation(self._load_initial_rows)
+        self.resume()
+
+    def resume(self):
+        self._is_stopping = False
         if self._exchange.scenario.request_rate:
             self._tasks.spawn(self._generate_operations())
 

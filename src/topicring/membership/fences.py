@@ -21,7 +21,7 @@ from topicring.gossip.gossip import Gossip
 from topicring.membership.fence import Fence, find_origin, find_sides
 from topicring.membership.messages import IS_CURRENT
 from topicring.model.errors import TopicringError, UnavailableError
-from topicring.model.ring import GroupId, Member, PeerInfo, RangeRecord
+from topicring.model.ring import COPY_COUNT, GroupId, Member, PeerInfo, RangeRecord
 from topicring.replica.handoff.steps import Handoff
 from topicring.replica.replica import Replica
 from topicring.runtime.tasks import Signal, TaskSet, gather_results
@@ -178,6 +178,8 @@ class FenceSet:
         contacts = [peer for peer in self._gossip.contacts if peer.name not in member_names]
         pending = [m.peer for m in members if m.peer.name != self._endpoint.local.name]
         pending += contacts[:FETCH_CONTACT_COUNT]
+        if self.fences and len(members) < COPY_COUNT:  # The others may have run a rival recovery.
+            pending += (peer for peer in self.fences[0].peers if peer.name not in member_names)
         tasks, changed = TaskSet(), Signal()
 
         async def ask_peer(peer: PeerInfo) -> None:

@@ -78,6 +78,7 @@ class MembershipLifecycle:
         self._recovered_intervals: list[Interval] = []  # Of the fenced copy that it last gave up.
         self._is_leaving = False
         self._has_left = False
+        self._may_have_missed_recovery = False  # Between memberships. `FenceCheck` explains it.
         self._released_group_ids: set[GroupId] = set()  # They have removed this process.
         self._has_been_member = False  # In an earlier membership of this process.
         self._duplicate: DuplicateNameError | None = None
@@ -126,6 +127,7 @@ class MembershipLifecycle:
     async def start(self, stored: StoredReplica | None) -> None:
         """Call after gossip has loaded its contacts and fences."""
         if stored:
+            self._may_have_missed_recovery = True
             changes = (entry.members for entry in reversed(stored.entries) if entry.members)
             await self.fences.fetch_fences(
                 next(changes, stored.snapshot.point.configuration.members)
@@ -497,6 +499,8 @@ class MembershipLifecycle:
         stored = dataclasses.replace(stored, min_position=min_position)
         self._context.endpoint.set_ring_id(stored.identity.ring_id)
         membership = Membership(self._context, self._gossip, self._locator, self.fences, stored)
+        if self._may_have_missed_recovery:
+            membership.replica.log.suspend_service()
         await membership.replica.start()
         if membership.is_fenced or self._find_rival(membership.replica):
             self.fenced_replica = membership.replica
@@ -509,5 +513,6 @@ class MembershipLifecycle:
     async def _close_replica(self) -> None:
         membership, self.current, self._service.replica = self.current, None, None
         if membership:
+            self._may_have_missed_recovery = membership.replica.log.is_suspended
             self._has_been_member |= membership.replica.log.is_admitted
             await membership.close()

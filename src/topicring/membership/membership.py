@@ -5,6 +5,7 @@ import contextlib
 import logging
 
 from topicring.gossip.gossip import Gossip
+from topicring.membership.fence_check import FenceCheck
 from topicring.membership.fences import FenceSet
 from topicring.membership.health import HealthMonitor
 from topicring.membership.leadership.tasks import LeaderTasks
@@ -51,6 +52,7 @@ class Membership:
     ) -> None:
         self.replica = Replica(context, stored, self._end_membership)
         self.liveness = LivenessMonitor(context, gossip.range_map, self.replica)
+        self.fence_check = FenceCheck(context, gossip, fences, self.replica)
         self._health = HealthMonitor(context, self.replica)
         self.leader: LeaderTasks | None = None  # Set while this member leads.
         self.is_copy_redundant = True  # False if the membership ended without proof of that.
@@ -76,6 +78,7 @@ class Membership:
         """Follow the started replica until the membership ends. Raises if the replica fails."""
         self._tasks.spawn(self._watch_leader_silence())
         self._tasks.spawn(self._request_admission())
+        self._tasks.spawn(self.fence_check.run())
         self._tasks.spawn(self.liveness.run())
         self._tasks.spawn(self._health.check_links_periodically())
         self._tasks.spawn(self._health.log_verdicts())

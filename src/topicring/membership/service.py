@@ -3,6 +3,8 @@
 import itertools
 
 from topicring.membership import messages
+from topicring.membership.fence import Fence
+from topicring.membership.fence_check import GET_CHECKED_FENCES
 from topicring.membership.health import measure_cpu, probe_peer
 from topicring.membership.leadership.tasks import LeaderTasks
 from topicring.membership.lifecycle import MembershipLifecycle
@@ -37,6 +39,7 @@ class MembershipService:
         endpoint.register(messages.NOTIFY_REMOVAL, self._handle_removal_notice)
         endpoint.register(messages.GET_FRESH_RECORD, self._handle_record)
         endpoint.register(messages.CLAIM_EDGE, self._handle_claim)
+        endpoint.register(GET_CHECKED_FENCES, self._handle_fence_check)
         endpoint.register(messages.IS_CURRENT, self._handle_liveness_probe)
         endpoint.register(messages.DIAL_BACK, lambda _, sender: probe_peer(endpoint, sender.peer))
         endpoint.register(messages.CHECK_LINKS, self._handle_link_check)
@@ -109,6 +112,12 @@ class MembershipService:
             receivers += itertools.islice(filter(endpoint.is_connected, others), 1)
         for receiver in filter(endpoint.is_connected, receivers):
             endpoint.send(receiver, messages.CHECK_LINKS, peer)
+
+    def _handle_fence_check(self, _request: None, _: Sender) -> list[Fence] | None:
+        if (replica := self._replicas.replica) is None:
+            return None
+        replica.log.detect_stall()
+        return None if replica.log.is_suspended else self._membership.fences.fences
 
     def _handle_liveness_probe(self, group_id: GroupId, _: Sender) -> bool:
         replica = self._replicas.get_replica(group_id)

@@ -32,6 +32,7 @@ class MemberReport(msgspec.Struct, array_like=True):
     has_leader: bool
     is_fenced: bool
     confirmed_state: StateSummary | None  # Set by a leader whose majority has confirmed it.
+    is_suspended: bool = False  # It has not passed its `FenceCheck`.
     published_index: int = 0  # Of the configuration in its newest range record of the group.
 
 

@@ -153,6 +153,7 @@ class RecoveryService:
             has_leader=log.leader is not None,
             is_fenced=is_fenced,
             confirmed_state=_summarize_state(replica.state) if is_confirmed else None,
+            is_suspended=log.is_suspended,
             published_index=log.get_published_index(),
         )
 

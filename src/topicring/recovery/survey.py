@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from topicring.membership.fence import Fence
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord
+from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.raft.core import rules
 from topicring.raft.core.state import Tombstone, WatermarkEvidence
 from topicring.recovery.copies import COPY_TIMEOUT
@@ -178,10 +179,20 @@ def _is_newer(member: MemberReport, other: MemberReport) -> bool:
     return index is not None and rules.is_fork_newer(member.lineage, other.lineage, index)
 
 
+def _can_pass_fence_check(member: MemberReport, replies: dict[str, SurveyReply]) -> bool:
+    return rules.has_all_electors(member.configuration, replies) or any(
+        not (other.is_suspended or other.is_fenced) and other.peer.version >= PROTOCOL_VERSION_5
+        for reply in replies.values()
+        if (other := reply.member)
+    )
+
+
 def _can_win_election(candidate: MemberReport, replies: dict[str, SurveyReply]) -> bool:
     """Return whether the surveyed peers would elect `candidate`, if they reached each other."""
     configuration, position = candidate.configuration, candidate.last_position
     group_id = candidate.identity.group_id
+    if candidate.is_suspended and not _can_pass_fence_check(candidate, replies):
+        return False
     voter_ids = set()
     electors: dict[str, tuple[bool, WatermarkEvidence]] = {}  # The peers that would vote.
     for name in {member.peer.name for member in configuration.get_slots()} & replies.keys():

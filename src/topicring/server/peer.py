@@ -248,6 +248,12 @@ class Peer:
             return "receiving a range"
         if verdict := replica.log.verdict:
             return verdict.describe()
+        if (current := self.membership.current) and replica.log.is_suspended:
+            names = ", ".join(sorted({p.name for p in current.fence_check.list_unheard_voters()}))
+            return (
+                "the group has no leader, and may have been recovered while this peer was down: "
+                f"waiting for {names or 'a running group'}; if lost, run `topicring recover`"
+            )
         if not replica.log.is_current():
             return "catching up, or the group has no leader"
         if not self.gossip.range_map.is_complete:

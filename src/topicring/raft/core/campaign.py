@@ -94,7 +94,7 @@ class Campaign:
             self.retry_deadline = self._deferred_until
 
     def is_won(self, now: float) -> bool:
-        if now < self._deferred_until:
+        if now < self._deferred_until or self._local.is_suspended:
             return False
         if not (self.is_pre_vote or self._local.is_hard_state_synced):
             return False  # The candidate's own vote is not on disk yet.

@@ -80,6 +80,7 @@ class LocalState:
         self.verdict: Impairment | None = None  # The last leader's, on this member.
         self.reported_impairment: Impairment | None = None  # What this member has found itself.
         self.is_lagging = False
+        self.is_suspended = False  # It follows and votes, but neither leads nor polls for reads.
         # When the disk write in progress was first observed: inf before that, None without one.
         self.write_observed_at: float | None = None
         self._allowance = DecayingValue(_ALLOWANCE_HALF_LIFE)

@@ -118,6 +118,11 @@ class Node:
         if self.leader is not None:
             self.leader.tracker.discount_silence(duration, now)
 
+    def suspend_service(self, now: float) -> None:
+        self.local.is_suspended = True
+        if self.leader is not None:
+            self._step_down(now)
+
     def advance(self, now: float) -> list[OutgoingMessage]:
         local = self.local
         if self.leader is None:

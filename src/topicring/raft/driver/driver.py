@@ -108,6 +108,7 @@ class Driver:
         self._notified_control: tuple[object, ...] = ()
         # Like `changed`, but not for applied commands, unless the state machine notifies it.
         self.control_changed = Signal()
+        self.on_stall: Callable[[float], None] = lambda _: None  # Gets a late timer's delay.
 
     async def start(self) -> None:
         snapshot, self._stored_snapshot = self._stored_snapshot, None
@@ -314,6 +315,7 @@ class Driver:
     def _expire_timer(self, now: float) -> None:
         if now - self._timer_deadline > _MIN_STALL:
             self._node.handle_stall(now - self._timer_deadline, now)
+            self.on_stall(now - self._timer_deadline)
         if self._timer is not None:
             self._timer.cancel()
             self._timer = None

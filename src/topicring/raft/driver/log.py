@@ -317,6 +317,20 @@ class ReplicatedLog(Driver):
             if successor is None or not self._messenger.endpoint.is_connected(successor):
                 return  # For example, because the whole group is stopping.
 
+    @property
+    def is_suspended(self) -> bool:
+        return self._local.is_suspended
+
+    def suspend_service(self) -> None:
+        """Neither lead nor serve quorum reads until `resume_service`."""
+        self._node.suspend_service(self._runtime.get_time())
+        self.control_changed.notify_satisfied()
+
+    def resume_service(self) -> None:
+        self._local.is_suspended = False
+        self.control_changed.notify_satisfied()
+        self._schedule_flush()
+
     def is_current(self) -> bool:
         """Return whether a confirmed leader found this member caught up in the last seconds."""
         return self._runtime.get_time() < self._local.lease.expiry
@@ -354,7 +368,15 @@ class ReplicatedLog(Driver):
         """Like `confirm_read`, but in one round trip to a voter majority, and with no leader."""
         if not self._is_running or self._node.follower.needs_snapshot:
             raise UnavailableError("the replica is closed, or waits for a snapshot")
+        self.detect_stall()
+        if self._local.is_suspended:
+            raise UnavailableError("the replica was stopped, and may have missed a recovery")
         return self._poller.request_poll()
+
+    def detect_stall(self) -> None:
+        """After a pause, requests may be handled before the timer that reveals it."""
+        if (delay := self._runtime.get_time() - self._timer_deadline) > 0:
+            self.on_stall(delay)
 
     def request_commit_index(self) -> None:
         """Have each entry that is now in the log applied as soon as it has committed."""

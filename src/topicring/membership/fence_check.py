@@ -1,0 +1,114 @@
+"""Keeps a majority that was down together from serving a range that was recovered meanwhile.
+
+A recovery tells every running peer of its fence. So a member that was stopped or paused neither
+wins an election nor answers a quorum read, until it has the fences of
+
+- an *informed* peer: a member of any group that has passed this check, and has run since; or
+- all peers with a slot in its group, of which any survivor took part in the recovery.
+
+A leader that confirms the member has passed the check itself.
+"""
+
+import contextlib
+import functools
+from collections.abc import Iterator
+
+from topicring.gossip.gossip import Gossip
+from topicring.membership.fence import Fence
+from topicring.membership.fences import FenceSet
+from topicring.model.errors import TopicringError
+from topicring.model.ring import PeerInfo
+from topicring.model.versions import PROTOCOL_VERSION_5
+from topicring.replica.context import ReplicaContext
+from topicring.replica.replica import Replica
+from topicring.runtime.tasks import TaskSet
+from topicring.transport.method import Method
+
+# The receiver's fences if it is informed, and otherwise None. Needs protocol version 5.
+GET_CHECKED_FENCES: Method[None, list[Fence] | None] = Method(82, None, list[Fence] | None)
+# A recovery waits longer than this for a paused peer, before it takes the peer for lost.
+MAX_UNCHECKED_PAUSE = 5.0
+CALL_TIMEOUT = 5.0
+FIRST_RETRY_DELAY = 0.1
+MAX_RETRY_DELAY = 1.0
+
+
+class FenceCheck:
+    def __init__(
+        self, context: ReplicaContext, gossip: Gossip, fences: FenceSet, replica: Replica
+    ) -> None:
+        self._endpoint = context.endpoint
+        self._rng = context.runtime.rng
+        self._gossip = gossip
+        self._fences = fences
+        self._replica = replica
+        self._log = replica.log
+        self._heard_names: set[str] = set()  # A new set for each check.
+        self._log.on_stall = self._handle_stall
+
+    def list_unheard_voters(self) -> list[PeerInfo]:
+        peers = (member.peer for member in self._log.latest_configuration.get_slots())
+        heard_names = {self._endpoint.local.name, *self._heard_names}
+        return [peer for peer in peers if peer.name not in heard_names]
+
+    async def run(self) -> None:
+        log = self._log
+        while True:
+            await log.control_changed.wait_until(lambda: log.is_suspended)
+            tasks = TaskSet()
+            try:
+                await self._ask_until_resumed(tasks)
+            finally:
+                await tasks.close()
+
+    def _handle_stall(self, duration: float) -> None:
+        if duration > MAX_UNCHECKED_PAUSE:
+            self._heard_names = set()
+            self._log.suspend_service()
+
+    async def _ask_until_resumed(self, tasks: TaskSet) -> None:
+        log, delay, pending = self._log, FIRST_RETRY_DELAY, dict[PeerInfo, None]()
+        while log.is_suspended:
+            if log.is_current() or self._has_heard_all_voters():
+                self._resume_unless_fenced()
+            if not log.is_suspended:
+                return
+            for peer in self._choose_peers() if log.leader is None else [log.leader.peer]:
+                if peer not in pending:
+                    pending[peer] = None
+                    task = tasks.spawn(self._ask_peer(peer))
+                    task.add_done_callback(functools.partial(pending.pop, peer))
+            await log.control_changed.wait_for(lambda: not log.is_suspended, delay)
+            delay = min(2 * delay, MAX_RETRY_DELAY)
+
+    def _choose_peers(self) -> Iterator[PeerInfo]:
+        yield from self.list_unheard_voters()
+        records = self._gossip.range_map.get_records()
+        members = [
+            *self._log.latest_configuration.members,
+            *(m for r in records for m in r.members),
+        ]
+        known_peers = [*self._gossip.contacts, *(member.peer for member in members)]
+        for peers in filter(None, (self._endpoint.get_connected_peers(), known_peers)):
+            yield self._rng.choice(peers)
+
+    async def _ask_peer(self, peer: PeerInfo) -> None:
+        heard_names, fences = self._heard_names, None
+        if not await self._fences.exchange_fences(peer, CALL_TIMEOUT):
+            return
+        heard_names.add(peer.name)
+        link = self._endpoint.get_link(peer.name)
+        if not self._has_heard_all_voters() and link and link.peer.version >= PROTOCOL_VERSION_5:
+            with contextlib.suppress(TopicringError):
+                fences = await self._endpoint.call(peer, GET_CHECKED_FENCES, None, CALL_TIMEOUT)
+                self._fences.add_fences(fences or ())
+        is_informed = fences is not None or self._has_heard_all_voters()
+        if is_informed and heard_names is self._heard_names:
+            self._resume_unless_fenced()
+
+    def _has_heard_all_voters(self) -> bool:
+        return self._log.last_index > 0 and not self.list_unheard_voters()
+
+    def _resume_unless_fenced(self) -> None:
+        if not self._fences.find_covering(self._replica):
+            self._log.resume_service()
