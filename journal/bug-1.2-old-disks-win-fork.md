@@ -11,6 +11,8 @@
     and then corrects the mount (`WITHOUT_ELECTOR_ID` in `formal/rivals.pml`).
   - "The earlier side wins" lets one returning learner discard all that a deliberately restored group has acknowledged since (`WITHOUT_OTHER_VOTER`).
   - Stopping a side as a whole before it loses needs a protocol. Instead each member compares its own log and stops in the same step, and one with a write never gives way for lack of writes.
+- **Failed fix.** At first, both sides stopped at their first contact. On real processes that contact was with a founder that had rejoined under a new id, and had no proof.
+  Each side's electors now get 3 s to see the other's lineage.
 - **Cost.** Rival forks are unavailable until an operator chooses. That includes a second group from a cold backup that has taken writes and has rebooted since, and one that 0.4.0 formed.
   A recovery lists its electors, about 50 bytes each. The writes of a stale side still end in quarantine ([1.3](bug-1.3-old-disks-form-second-group.md)).
 - **Tests.** `tests/unit/raft/core/test_forks.py`, `tests/simulation/test_rival_forks.py`.

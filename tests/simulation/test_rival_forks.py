@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from tests.simulation.recovery_harness import RecoveryHarness, get_keys
+from tests.simulation.script import Controller
 from tests.simulation.test_disk_faults import cut_power, start_nodes
 from tests.simulation.test_election_evidence import damage_disks, resume_nodes
 from topicring.model.errors import UnavailableError
@@ -48,6 +49,23 @@ def test_second_group_gives_way_although_its_wall_clocks_are_earlier(harness):
             patch.setattr("topicring.raft.core.recovery._RANDOM_BITS", 1)  # Gives the lower id.
             await form_second_group(harness, founders, images, others)
         resume_nodes(others)
+        await harness.wait_until_settled()
+        assert all(get_keys(node) == expected_keys for node in founders + others)
+
+    harness.run_test(run_steps)
+
+
+def test_second_group_gives_way_although_a_member_without_proof_has_the_first_contact(harness):
+    async def run_steps():
+        founders, images, others = await grow_from_cold_backup(harness)
+        expected_keys = get_keys(others[0])
+        await form_second_group(harness, founders, images, others)
+        *electors, rebooted = founders
+        rebooted.reboot()
+        await asyncio.sleep(15)
+        with Controller(harness.exchange).partition_nodes(electors, others):
+            resume_nodes(others)
+            await asyncio.sleep(20)
         await harness.wait_until_settled()
         assert all(get_keys(node) == expected_keys for node in founders + others)
 

@@ -11,7 +11,7 @@ from collections.abc import Callable
 from typing import Any
 
 from topicring.model.ring import MemberId, PeerInfo
-from topicring.raft.core.forks import ForkGuard, ForkLostError
+from topicring.raft.core.forks import ForkGuard, ForkLostError, RivalForkError
 from topicring.raft.core.local import LocalState
 from topicring.raft.core.log import EntryLog
 from topicring.raft.core.messages import Append, Message, ShortAppend
@@ -22,6 +22,7 @@ from topicring.raft.driver.machine import StateMachine
 from topicring.raft.driver.messages import Envelope
 from topicring.raft.driver.messenger import Messenger
 from topicring.raft.driver.polls import VoterPoller
+from topicring.raft.driver.rivalry import RivalryCheck
 from topicring.raft.driver.router import LogRouter
 from topicring.raft.driver.snapshots import SnapshotManager
 from topicring.raft.driver.transfer import SnapshotSource
@@ -84,6 +85,7 @@ class Driver:
         # Spoke for the group, although the log may not list it.
         self._last_contact: PeerInfo | None = None
         self._messenger = Messenger(router.endpoint, stored.identity, self._log, self._forks)
+        self._rivalry = RivalryCheck(self._forks, self._messenger)
         self._poller = VoterPoller(runtime, self._local, self._messenger)
         self._applier = Applier(machine, self._log, stored.snapshot.point)
         self._writer = LogWriter(disk, stored, self._node, self._finish_write, self._handle_failure)
@@ -339,6 +341,10 @@ class Driver:
 
     def _handle_failure(self, error: Exception) -> None:
         if self._is_running:
+            if isinstance(error, RivalForkError) and not self._rivalry.confirm_rival(
+                error.rival, self._last_contact, self._runtime.get_time()
+            ):
+                return
             if isinstance(error, ForkLostError):
                 self._messenger.spread_lineage(error.winner)
             self._stop_member()
