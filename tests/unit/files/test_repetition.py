@@ -104,6 +104,8 @@ def test_replacements_near_quota_are_completed(
     result = run_command(*command, *token, content=create_catalog(25).replace("Title", "New"))
     assert result.stderr == ""
     assert [row["metadata"]["title"] for row in export_rows(run_command)] == ["New"] * 25
+    result = run_command(*command, *token, content=create_catalog(25).replace("Title", "New"))
+    assert result.stderr == ""
 
 
 @pytest.mark.parametrize("command", ["import", "sync"])
