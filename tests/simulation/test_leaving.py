@@ -133,3 +133,30 @@ async def test_empty_peer_whose_promotion_is_not_in_the_record_stays_for_the_ele
     # If `replaced` now joins the other group, only a donation can replace `promoted`.
     controller.is_balancer_enabled = True
     await asyncio.wait_for(leave, 60)
+
+
+@define_script_test(5, 5)
+async def test_cancelled_leave_does_not_end_another_one(controller):
+    node = controller.get_voters(controller.get_group_ids()[0])[1]
+
+    async def leave_with_timeout():
+        with pytest.raises(TimeoutError):
+            await asyncio.wait_for(node.peer.leave(), 2.0)
+
+    second_leave = asyncio.create_task(node.leave())
+    await node.process.run(leave_with_timeout())
+    controller.is_balancer_enabled = True
+    await asyncio.wait_for(second_leave, 60)
+    assert not node.is_running
+
+
+@define_script_test(5)
+async def test_peer_that_no_range_fits_can_leave(controller):
+    node = controller.exchange.create_node()
+    node.drive.max_bytes = 1000
+    await asyncio.sleep(5.0)  # The leader publishes the range's size.
+    node.start()
+    await asyncio.sleep(5.0)
+    assert node.peer.membership.get_capacity_warning()
+    await asyncio.wait_for(node.leave(), 60)
+    assert not node.is_running

@@ -76,7 +76,7 @@ class MembershipLifecycle:
         self._founding: tuple[FoundRequest, MemberId] | None = None
         self._recovered_state: RangeState | None = None
         self._recovered_intervals: list[Interval] = []  # Of the fenced copy that it last gave up.
-        self._is_leaving = False
+        self._leave_count = 0  # Of the `leave` calls in progress.
         self._has_left = False
         self._may_have_missed_recovery = False  # Between memberships. `FenceCheck` explains it.
         self._released_group_ids: set[GroupId] = set()  # They have removed this process.
@@ -146,7 +146,7 @@ class MembershipLifecycle:
         """Return once no group gives this peer a slot, and its replica is deleted."""
         runtime, endpoint = self._context.runtime, self._context.endpoint
         contact_deadline = runtime.get_time() + RING_CONTACT_TIMEOUT
-        self._is_leaving = True
+        self._leave_count += 1
         self._changed.notify()
         try:
             while not self._has_left:
@@ -166,7 +166,7 @@ class MembershipLifecycle:
             if not self._has_left:  # Otherwise the main loop has ended, and the peer must stop.
                 raise
         finally:
-            self._is_leaving = False
+            self._leave_count -= 1
 
     async def wait_for_fatal_error(self) -> TopicringError:
         """Return an error that only the operator, or a restart, can resolve."""
@@ -245,10 +245,17 @@ class MembershipLifecycle:
         return (
             self._is_leaving
             and self._is_unassigned()
-            and bool(self._released_group_ids)
+            and (bool(self._released_group_ids) or self._fits_no_range())
             and not self._elector.list_campaigning_groups()
             and self._find_slot_group_id() is None
         )
+
+    @property
+    def _is_leaving(self) -> bool:
+        return self._leave_count > 0
+
+    def _fits_no_range(self) -> bool:
+        return self._gossip.range_map.is_complete and self.get_capacity_warning() is not None
 
     def _find_slot_group_id(self) -> GroupId | None:
         """Return a group whose record lists this peer, and that has not removed it.

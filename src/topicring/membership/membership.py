@@ -8,6 +8,8 @@ from topicring.gossip.gossip import Gossip
 from topicring.membership.fence_check import FenceCheck
 from topicring.membership.fences import FenceSet
 from topicring.membership.health import HealthMonitor
+from topicring.membership.leadership.reconfigurator import Reconfigurator
+from topicring.membership.leadership.resigner import Resigner
 from topicring.membership.leadership.tasks import LeaderTasks
 from topicring.membership.liveness import LivenessMonitor
 from topicring.membership.locator import MemberLocator
@@ -83,6 +85,7 @@ class Membership:
         self._tasks.spawn(self._health.check_links_periodically())
         self._tasks.spawn(self._health.log_verdicts())
         self._tasks.spawn(self._health.report_lag())
+        self._tasks.spawn(self._resign_if_starved())
         self._tasks.spawn(self._leave_when_over_limit())
         self._tasks.spawn(self._leave_if_copy_does_not_fit())
         while self._outcome is None:
@@ -118,6 +121,12 @@ class Membership:
             refusal_count = refusal_count + 1 if status is MemberStatus.IRREPLACEABLE else 0
             await asyncio.sleep(LEAVE_REQUEST_PERIOD)
         return self._outcome is not None
+
+    async def _resign_if_starved(self) -> None:
+        """`LeaderTasks` start only after the first commit of a term."""
+        context, replica = self._context, self.replica
+        reconfigurator = Reconfigurator(context, self._gossip.range_map, replica)
+        await Resigner(context, replica, reconfigurator, self._health).watch_elections()
 
     async def _leave_when_over_limit(self) -> None:
         """Afterwards, the peer joins a range that fits."""

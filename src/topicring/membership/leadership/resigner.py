@@ -78,6 +78,7 @@ class Resigner:
         self._endpoint = context.endpoint
         self._replica = replica
         self._copied_at = -math.inf
+        self._lag = 0.0  # Of the last timer.
         self._log = replica.log
         self._own_id = replica.identity.member_id
         self._reconfigurator = reconfigurator
@@ -87,14 +88,20 @@ class Resigner:
 
     async def run(self) -> None:
         while True:
-            impairment = await self._wait_for_impairment()
-            if impairment.affects_only_leaders:
-                self._health.report_leader_impairment(impairment)
-            if successor_ids := self._list_successors(impairment):
-                logger.info("handing over the leadership: %s", impairment.label)
-                self._endpoint.close_bulk_links()  # No successor needs the queued entries.
-                self._log.resign(successor_ids)
+            self._hand_over(await self._wait_for_impairment())
             await asyncio.sleep(CHECK_PERIOD)
+
+    async def watch_elections(self) -> None:
+        """A starved winner's heartbeats prevent an election, although it commits nothing."""
+        log = self._log
+
+        def awaits_first_commit() -> bool:
+            return not log.is_leader and log.leader is not None and log.leader.id == self._own_id
+
+        while True:
+            await log.control_changed.wait_until(awaits_first_commit)
+            if await self._is_unresponsive(LAG_SAMPLE_INTERVAL):
+                self._hand_over(Impairment.CPU_STARVED)
 
     async def report_saturation(self) -> None:
         """If the leader's host is full as well as a member's, the overload is general."""
@@ -108,6 +115,14 @@ class Resigner:
                 )
                 if spare_cpu < SATURATED_SPARE_CPU:
                     log.assume_general_overload(runtime.get_time() + SATURATION_DURATION)
+
+    def _hand_over(self, impairment: Impairment) -> None:
+        if impairment.affects_only_leaders:
+            self._health.report_leader_impairment(impairment)
+        if successor_ids := self._list_successors(impairment):
+            logger.info("handing over the leadership: %s", impairment.label)
+            self._endpoint.close_bulk_links()  # No successor needs the queued entries.
+            self._log.resign(successor_ids)
 
     async def _wait_for_impairment(self) -> Impairment:
         """The urgent symptoms are watched during the slow measurements too."""
@@ -126,20 +141,22 @@ class Resigner:
         return verdict
 
     async def _wait_until_unresponsive(self) -> Impairment:
-        runtime, lag = self._runtime, 0.0
-        readings = runtime.get_time(), runtime.get_cpu_time(), runtime.get_cpu_wait_time()
         while True:
             # A later timer would queue behind all that arrives meanwhile.
-            delay = LAG_SAMPLE_INTERVAL if lag > BUSY_LAG else self._get_check_delay()
-            await asyncio.sleep(delay)
-            previous = readings
-            readings = runtime.get_time(), runtime.get_cpu_time(), runtime.get_cpu_wait_time()
-            duration, cpu_time, wait_time = map(operator.sub, readings, previous)
-            lag = min(duration - delay, wait_time)  # A paused process does not wait.
-            limit = max(UNRESPONSIVE_LAG_PER_SHARE * cpu_time / duration, MIN_UNRESPONSIVE_LAG)
-            is_general = readings[0] < self._voters_starved_until
-            if lag > limit and not (is_general or self._have_others_resigned()):
+            delay = LAG_SAMPLE_INTERVAL if self._lag > BUSY_LAG else self._get_check_delay()
+            if await self._is_unresponsive(delay):
                 return Impairment.CPU_STARVED
+
+    async def _is_unresponsive(self, delay: float) -> bool:
+        runtime = self._runtime
+        previous = runtime.get_time(), runtime.get_cpu_time(), runtime.get_cpu_wait_time()
+        await asyncio.sleep(delay)
+        readings = runtime.get_time(), runtime.get_cpu_time(), runtime.get_cpu_wait_time()
+        duration, cpu_time, wait_time = map(operator.sub, readings, previous)
+        self._lag = min(duration - delay, wait_time)  # A paused process does not wait.
+        limit = max(UNRESPONSIVE_LAG_PER_SHARE * cpu_time / duration, MIN_UNRESPONSIVE_LAG)
+        is_general = readings[0] < self._voters_starved_until
+        return self._lag > limit and not (is_general or self._have_others_resigned())
 
     async def _wait_until_slowest(self) -> Impairment:
         while not await self._is_slower_than_voters(impairment := await self._wait_for_symptom()):
