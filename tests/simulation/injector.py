@@ -7,7 +7,7 @@ from dataclasses import dataclass
 
 from tests.simulation.fault_model import FaultModel
 from tests.simulation.faults import FAULTS, HANDOFF_FAULTS, STEP_DISK_FAULTS
-from tests.simulation.resources import ResourceLimits
+from tests.simulation.resources import ResourceLimits, wait_for_free_reserves
 from topicring.runtime.tasks import Signal, TaskSet
 
 logger = logging.getLogger(__name__)
@@ -63,6 +63,8 @@ class FaultInjector:
             lambda: f"{active[0]} has not returned" if active else None
         )
         self.exchange.replace_stale_seeds()
+        if self.exchange.scenario.has_resource_limits:
+            await wait_for_free_reserves(self.exchange)
 
     def inject(self, name, nodes):
         """Start the fault `name`. A fault with a single target takes the first of `nodes`."""

@@ -4,6 +4,7 @@ import asyncio
 import math
 
 from topicring.raft.driver.machine import MEMORY_MARGIN_BYTES
+from topicring.replica.space import IDLE_CHECK_PERIOD
 
 _UPDATE_INTERVAL = 0.5
 _ROW_BYTES = 300
@@ -12,6 +13,19 @@ _LIMIT_RATIOS = (1.5, 3.0, 6.0, math.inf)
 # A range needs twice its size, and a quarter of the disk is the margin.
 _SUFFICIENT_RATIO = 3.0
 _FINAL_WRITE_BYTES = 200_000
+
+
+async def wait_for_free_reserves(exchange):
+    """Fails unless every peer notices its raised limit, and frees its obsolete files."""
+
+    def find_warning():
+        spaces = [node.replica.space for node in exchange.nodes.values() if node.replica]
+        messages = (space.warning.message or space.memory_warning.message for space in spaces)
+        return next(filter(None, messages), None)
+
+    await asyncio.sleep(IDLE_CHECK_PERIOD)
+    await exchange.wait_until_resolved(find_warning)
+    await asyncio.sleep(IDLE_CHECK_PERIOD)  # The leaders' reports of low space expire.
 
 
 class ResourceLimits:
