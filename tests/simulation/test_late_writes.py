@@ -61,20 +61,35 @@ async def test_leader_starts_no_write_that_the_network_delayed(controller):
     assert not writer.is_applied()
 
 
-@pytest.mark.parametrize("is_leader_slow", [False, True])
-def test_one_wrong_clock_does_not_extend_the_deadline(is_leader_slow):
+@pytest.mark.parametrize(
+    "fault",
+    [
+        "fast entry peer",
+        "slow leader",
+        "slow voters that have replied",
+        pytest.param(
+            "slow voters",
+            marks=pytest.mark.xfail(strict=True, reason="no peer knows the offset yet"),
+        ),
+    ],
+)
+def test_wrong_clocks_do_not_extend_the_deadline(fault):
     async def script(controller):
         writer = Writer(controller)
         await writer.delete_key()  # Opens the link.
-        error = -20 if is_leader_slow else 20
-        host = (writer.leader if is_leader_slow else writer.node).host
-        host.wall_clock_error = error
+        voters = controller.get_voters(controller.get_group_ids()[0])
+        nodes = {"fast entry peer": [writer.node], "slow leader": voters[:1]}.get(fault, voters)
+        for node in nodes:
+            node.host.wall_clock_error = 20 if node is writer.node else -20
         await asyncio.sleep(5.0)
+        if fault.endswith("replied"):
+            await writer.delete_key()
         writer.renew_request_id()
         with controller.degrade_interface(writer.node.host, extra_delay=2.0):
             assert isinstance(await writer.delete_key(timeout=0.5), OutcomeUnknownError)
         await asyncio.sleep(5.0)
-        host.synchronize_wall_clock()
+        for node in nodes:
+            node.host.synchronize_wall_clock()
         assert not writer.is_applied()
 
     run_script(script, (5, 5))
@@ -91,6 +106,18 @@ async def test_held_registration_does_not_undo_later_requests(controller):
     await controller.update_key(replaced, writer.node)
     assert not await client.send_write(held, node=writer.node)
     assert [bool(write.attempt_starts) for write in held.writes] == [False, False, True]
+
+
+@pytest.mark.xfail(
+    strict=True, reason="a key within its timeout cannot be told from a slow clock's"
+)
+@define_script_test(5, 5)
+async def test_briefly_held_deletion_does_not_undo_a_later_registration(controller):
+    client, writer = controller.client, Writer(controller)
+    held = client.create_deletion(client.history.keys[:1], None)
+    await asyncio.sleep(5.0)
+    await controller.update_key(client.history.keys[0], writer.node)
+    assert not await client.send_write(held, node=writer.node)
 
 
 @define_script_test(5, 5)
@@ -142,3 +169,13 @@ async def test_cancelled_request_is_refused(controller):
         )
         assert await writer.node.process.run(cancellation) == [None]
     assert isinstance(await writer.delete_key(), InvalidRequestError)
+
+
+@define_script_test(5, 5)
+async def test_write_succeeds_between_two_fast_clocks(controller):
+    writer = Writer(controller)
+    writer.node.host.wall_clock_error, writer.leader.host.wall_clock_error = 1000, 30
+    await asyncio.sleep(5.0)
+    assert await writer.delete_key() == RowOutcome.ABSENT
+    for node in (writer.node, writer.leader):
+        node.host.synchronize_wall_clock()

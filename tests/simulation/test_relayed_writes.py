@@ -5,7 +5,7 @@ from tests.simulation.script import define_script_test
 from topicring.coordinator.leader_locator import LeaderLocator
 from topicring.model.clocks import LEASE_DURATION
 from topicring.model.errors import InvalidRequestError, OutcomeUnknownError, TopicringError
-from topicring.replica.messages import WRITE, Deletion, RowOutcome, WriteReply, WriteRequest
+from topicring.replica.messages import WRITE, Deletion, RowOutcome, WriteRequest
 
 
 async def delete_absent_key(controller, node, may_relay, key=None):
@@ -30,7 +30,7 @@ async def test_follower_relays_a_write_only_on_request(controller):
     leader, follower, *_ = controller.get_voters(controller.get_group_ids()[0])
     assert (await delete_absent_key(controller, follower, may_relay=False)).leader == leader.info
     reply = await delete_absent_key(controller, follower, may_relay=True)
-    assert reply == WriteReply(bytes([RowOutcome.ABSENT]))
+    assert (reply).outcomes == bytes([RowOutcome.ABSENT])
 
 
 @define_script_test(5, 5)

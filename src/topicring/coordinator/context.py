@@ -15,7 +15,7 @@ from topicring.gossip.gossip import Gossip
 from topicring.membership.messages import CHECK_LINKS
 from topicring.model.manifest import Manifest
 from topicring.model.read_policy import ReadPolicy
-from topicring.model.ring import PeerInfo
+from topicring.model.ring import GroupId, PeerInfo
 from topicring.routing.breaker import BreakerTable
 from topicring.routing.hedging import HedgeDelay, RetryBudget
 from topicring.routing.replicas import ReplicaSelector
@@ -61,6 +61,8 @@ class CoordinatorContext:
         self.read_policy = read_policy
         # The seconds by which the wall clock is ahead of those of this peer's group.
         self.get_clock_error: Callable[[], float] = lambda: 0.0
+        # The negative offsets of the groups whose last reply came from a slower clock.
+        self.slow_clock_offsets: dict[GroupId, float] = {}
         self.witnesses = WitnessPool(runtime, endpoint, read_clock)
         self.radius_predictor = RadiusPredictor()
         self.replicas = ReplicaSelector(endpoint, self.topology)

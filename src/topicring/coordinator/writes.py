@@ -19,6 +19,7 @@ from topicring.coordinator.leader_locator import LeaderLocator
 from topicring.curve.interval import Interval, increment_key
 from topicring.gossip.range_map import Route
 from topicring.model.batch import DescriptorBatch
+from topicring.model.clocks import MAX_CLOCK_OFFSET
 from topicring.model.errors import (
     ClockSkewError,
     InsufficientStorageError,
@@ -32,7 +33,7 @@ from topicring.model.errors import (
 )
 from topicring.model.keys import sort_unique_keys, split_keys
 from topicring.model.request_id import get_issue_time
-from topicring.model.ring import PeerInfo
+from topicring.model.ring import GroupId, PeerInfo
 from topicring.replica.messages import (
     MAX_DELETED_KEYS,
     MAX_WRITE_BYTES,
@@ -262,7 +263,7 @@ class _SpanWrite:
                     self._locator.record_redirect(peer, peer)
                     await asyncio.sleep(BACKLOG_POLL_INTERVAL)
                     continue
-                if await self._send_attempt(peer):
+                if await self._send_attempt(peer, route.record.group_id):
                     return
                 if self._locator.is_group_down(route.record):
                     await self._wait_for_refresh()
@@ -288,11 +289,13 @@ class _SpanWrite:
             retry_count <= IMMEDIATE_RETRY_COUNT and self._error_type is not OverloadedError
         )
 
-    async def _send_attempt(self, peer: PeerInfo) -> bool:
+    async def _send_attempt(self, peer: PeerInfo, group_id: GroupId) -> bool:
         """Set the final result of each row, or return False if another attempt may succeed."""
-        runtime = self._context.runtime
+        clock_offset = self._leader_clock_offset or self._context.slow_clock_offsets.get(
+            group_id, 0
+        )
         # Read first, so that a pause between the two readings cannot extend the deadline.
-        leader_time = _get_wall_time(self._context) + self._leader_clock_offset
+        leader_time = _get_wall_time(self._context) + clock_offset
         timeout = self._get_remaining_time()
         if len(self._write.keys) < MIN_LARGE_ROWS:
             timeout = min(timeout, self._attempt_timeout)
@@ -313,6 +316,7 @@ class _SpanWrite:
                 await self._wait_while_leading(peer, call)
             reply = await call
             if isinstance(reply, WriteReply):
+                self._record_leader_time(group_id, reply.wall_time)
                 self._set_results(
                     _decode_outcomes(reply.outcomes, len(self._rows), self._may_be_written)
                 )
@@ -323,7 +327,7 @@ class _SpanWrite:
                 self._fail_rows()
             return is_final
         if isinstance(reply, DeadlinePassed):
-            self._leader_clock_offset = reply.wall_time - runtime.get_wall_time()
+            self._leader_clock_offset = reply.wall_time - _get_wall_time(self._context)
             self._failure = f"{peer.name}: the write reached the leader after its deadline"
             self._locator.record_redirect(peer, peer)
         else:
@@ -331,6 +335,12 @@ class _SpanWrite:
             self._locator.record_redirect(peer, reply.leader)
         self._error_type = UnavailableError
         return False
+
+    def _record_leader_time(self, group_id: GroupId, wall_time: float) -> None:
+        if (offset := wall_time - _get_wall_time(self._context)) < -2 * MAX_CLOCK_OFFSET:
+            self._context.slow_clock_offsets[group_id] = offset
+        else:
+            self._context.slow_clock_offsets.pop(group_id, None)
 
     async def _wait_while_leading(self, peer: PeerInfo, call: asyncio.Future[WriteResult]) -> None:
         """Abandon `call` once `peer` has a successor: a slow link never counts as stalled."""

@@ -202,6 +202,7 @@ class ConditionalWriteRequest(WriteRequest, gc=False):
 
 class WriteReply(msgspec.Struct, array_like=True, tag=1, gc=False):
     outcomes: bytes  # One RowOutcome for each row, in key order.
+    wall_time: float = math.inf  # As in DeadlinePassed. Protocol version 4 omits it.
 
 
 class DeadlinePassed(msgspec.Struct, array_like=True, tag=2, gc=False):

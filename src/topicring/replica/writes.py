@@ -101,9 +101,7 @@ async def commit_write(
         if replica.state.history.floor:
             _check_lost_write(replica, write)
         timeout = deadline - runtime.get_time()
-        # A slow clock would extend the deadline by its error.
-        wall_time = runtime.get_wall_time() - min(replica.log.clock_error or 0.0, 0.0)
-        wall_time = max(wall_time, replica.log.get_voter_time())
+        wall_time = _get_wall_time(context, replica)
         if timeout <= 0 or wall_time > request.start_deadline:
             return DeadlinePassed(wall_time)  # The client may have sent a later write by now.
         result = await _propose_write(replica, request, write, timeout)
@@ -111,7 +109,7 @@ async def commit_write(
             replica.write_meter.event_count += 1
             offset = runtime.rng.randrange(write.row_count) * KEY_BYTES
             replica.written_key_sample.append(write.keys[offset : offset + KEY_BYTES])
-            return WriteReply(result)
+            return WriteReply(result, wall_time + runtime.get_time() - (deadline - timeout))
         if result is WriteRejection.EXPIRED and not await _correct_floor(
             context, replica, deadline
         ):
@@ -121,6 +119,12 @@ async def commit_write(
             )
         # Otherwise the floor was corrected, or an entry just ahead of the write changed a check.
     return None
+
+
+def _get_wall_time(context: ReplicaContext, replica: Replica) -> float:
+    """A slow clock would extend the deadline by its error."""
+    own_time = context.runtime.get_wall_time() - min(replica.log.clock_error or 0.0, 0.0)
+    return max(own_time, replica.log.get_voter_time())
 
 
 async def _propose_write(
