@@ -15,6 +15,7 @@ from tests.simulation.injector import FaultInjector
 from tests.simulation.invariants import check_rollback, check_stored_rows
 from tests.simulation.logs import capture_logs
 from tests.simulation.random_balancer import patch_balancer
+from tests.simulation.recoveries import run_recovery_fault
 from tests.simulation.recovery_operator import recover_blocked_groups
 from tests.simulation.scheduler import Scheduler
 from tests.simulation.workload import Workload
@@ -110,6 +111,8 @@ async def apply_load(exchange):
         await isolated_injector.run_fault(injector.rng.choice(names))
         exchange.replace_stale_seeds()
         await exchange.wait_until_converged()
+    if exchange.scenario.recovery_fault:
+        await run_recovery_fault(exchange, workload)
     await workload.check_service()
     for state in exchange.monitor.get_owning_states():
         check_stored_rows(history, state)

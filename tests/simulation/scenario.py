@@ -4,6 +4,7 @@ import random
 from dataclasses import dataclass, replace
 
 from tests.simulation.faults import DEFAULT_FAULTS, ISOLATED_FAULTS
+from tests.simulation.recoveries import RECOVERY_FAULTS
 
 MIN_BYTES_PER_SECOND = 1.25e6  # The documented minimum bandwidth.
 
@@ -36,6 +37,7 @@ class Scenario:
     convergence_timeout: float = 600.0
     institution_count: int = 0  # Hosts belong to them in turn. 0 gives each host its own.
     isolated_faults: tuple = ()  # One of them runs alone, after the ring has converged.
+    recovery_fault: str | None = None  # Runs last.
 
     def get_institution(self, host_index):
         if self.institution_count == 1:
@@ -63,9 +65,10 @@ def generate_scenario(seed, extra_faults=(), **overrides):
         mean_fault_gap=rng.choice((1.0, 3.0, 8.0)),
         institution_count=rng.choice((0, 0, 0, 6, 3, 1)),
         isolated_faults=ISOLATED_FAULTS,
+        recovery_fault=random.Random(f"{seed}/recovery").choice((*RECOVERY_FAULTS, *[None] * 8)),
     )
     if "faults" in overrides:
-        scenario = replace(scenario, isolated_faults=())
+        scenario = replace(scenario, isolated_faults=(), recovery_fault=None)
     else:
         scenario = _draw_constraints(scenario, rng)
     scenario = replace(scenario, **overrides)
@@ -77,7 +80,9 @@ def _draw_constraints(scenario, rng):
     if rng.random() < 0.2:
         scenario = replace(scenario, no_vote_fraction=rng.choice((0.2, 0.5)))
     if rng.random() < 0.2:
-        scenario = replace(scenario, has_resource_limits=True, isolated_faults=())
+        scenario = replace(
+            scenario, has_resource_limits=True, isolated_faults=(), recovery_fault=None
+        )
     if rng.random() < 0.1:
         scenario = replace(
             scenario,
