@@ -60,6 +60,7 @@ class Exchange:
         self.drives = []  # With those of decommissioned nodes.
         self.watermarks = {}  # By peer name and host, for the nodes whose drives were copied.
         self.has_seeds = True  # Whether the nodes that start from now on get `--join` addresses.
+        self.older_names = set()  # Of the nodes that are created with the previous version.
         self._clones = []
         self._newest_host = None
         self._node_indices = itertools.count()
@@ -208,6 +209,7 @@ class Exchange:
         node = self.nodes[f"p{index}"] = Node(self, f"p{index}", host or self._newest_host)
         if scenario.no_vote_fraction:
             node.avoids_voting = self._rng.random() < scenario.no_vote_fraction
+        node.version -= node.name in self.older_names
         if index % 2:
             node.read_policy = ReadPolicy(radius_prediction="always")
         self.drives.append(node.drive)

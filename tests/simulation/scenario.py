@@ -90,6 +90,7 @@ def _draw_constraints(scenario, rng):
             initial_row_count=8000,
             metadata_bytes=900,
             isolated_faults=(),
+            recovery_fault=None,
         )
     return scenario
 

@@ -23,11 +23,12 @@ _STEP_TIMEOUT = 60.0
 _LEASE_RENEWAL_DELAY = 2.0
 
 
-def run_script(script, group_sizes, log_stream=None, **options):
+def run_script(script, group_sizes, log_stream=None, older_names=(), **options):
     """Run `script(controller)` on a ring with `group_sizes`, followed by the final checks."""
 
     async def run_phases(exchange):
         controller = Controller(exchange)
+        exchange.older_names.update(older_names)
         with controller.install_hooks():
             await exchange.restore_ring(group_sizes)
             async with apply_load(exchange) as workload:

@@ -111,11 +111,6 @@ async def test_leader_is_demoted_if_only_that_improves_the_spread(controller):
 def test_repair_during_an_upgrade_leaves_no_peer_without_a_group(old_size, dead_index):
     async def kill_voter(controller):
         exchange, group_ids = controller.exchange, controller.get_group_ids()
-        for node in exchange.get_group_nodes(group_ids[1]):
-            await node.stop()
-            node.version -= 1
-            node.start()
-            await exchange.wait_until_converged()
         voter = controller.get_voters(group_ids[dead_index])[1]
         voter.kill()
         controller.is_balancer_enabled = True
@@ -125,4 +120,5 @@ def test_repair_during_an_upgrade_leaves_no_peer_without_a_group(old_size, dead_
         assert all(node.is_ready for node in exchange.nodes.values() if node is not voter)
         voter.start()
 
-    run_script(kill_voter, (5, old_size), **TIMEOUT)
+    older_names = [f"p{5 + index}" for index in range(old_size)]
+    run_script(kill_voter, (5, old_size), older_names=older_names, **TIMEOUT)

@@ -128,7 +128,9 @@ def _rank_reports(
     def get_rank(report: MemberReport) -> tuple[object, ...]:
         name = report.peer.name
         is_member = replies[name].member is report
-        return not is_stale_fork(report, reports), report.last_position, is_member, name
+        # Of equal copies, the oldest release founds the group, which then admits all survivors.
+        preference = is_member, -report.peer.version, name
+        return not is_stale_fork(report, reports), report.last_position, preference
 
     return sorted(reports, key=get_rank, reverse=True)
 
@@ -196,6 +198,8 @@ def _can_win_election(candidate: MemberReport, replies: dict[str, SurveyReply]) 
     voter_ids = set()
     electors: dict[str, tuple[bool, WatermarkEvidence]] = {}  # The peers that would vote.
     for name in {member.peer.name for member in configuration.get_slots()} & replies.keys():
+        if not configuration.admits_version(replies[name].peer):
+            continue
         member, tombstones = replies[name].member, replies[name].tombstones
         if member is not None and member.identity.group_id == group_id:
             if member.last_position <= position and not member.is_fenced:

@@ -321,4 +321,5 @@ def _estimate_size(load: RangeLoad, share: float) -> StateSize:
 
 
 def _build_participant(record: RangeRecord) -> Participant:
-    return Participant(record.group_id, record.generation, record.members)
+    """The absent members count for the version of the data that the group can receive."""
+    return Participant(record.group_id, record.generation, record.members + record.absent_members)

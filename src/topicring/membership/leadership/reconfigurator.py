@@ -116,8 +116,8 @@ class Reconfigurator:
 
     async def admit_member(self, request: JoinRequest) -> Configuration:
         member = request.member
+        self._check_version(member)
         if self._log.configuration.get_member(member.id) is None:
-            self._check_version(member)
             if request.verify_address:
                 self._check_capacity()
                 self._begin_admission(member.id)
@@ -246,12 +246,18 @@ class Reconfigurator:
     def _add_requested_changes(self, members: tuple[Member, ...]) -> tuple[Member, ...]:
         joiners, self._joiners = self._joiners, {}
         configuration = self._log.configuration
-        admitted = [m for m in joiners.values() if configuration.get_member(m.id) is None]
+        admitted = [
+            m
+            for m in joiners.values()
+            if configuration.get_member(m.id) is None and configuration.admits_version(m.peer)
+        ]
         return assign_slots([*map(self._update_address, members), *admitted])
 
     def _update_address(self, member: Member) -> Member:
         peer = self._log.get_member_health(member.id).peer
-        return msgspec.structs.replace(member, peer=peer or member.peer)
+        if peer is None or not self._log.configuration.admits_version(peer):
+            return member
+        return msgspec.structs.replace(member, peer=peer)
 
     async def _change_members(self, members: Sequence[Member], command: bytes = b"") -> None:
         """Return once `members` is applied, and any removed member's copy is redundant."""
@@ -307,10 +313,8 @@ class Reconfigurator:
         return state.interval == KEY_SPACE and state.handoff is None
 
     def _check_version(self, member: Member) -> None:
-        """The log may need the group's version. A peer that is listed already keeps its slot."""
         configuration, peer = self._log.configuration, member.peer
-        is_listed = any(each.peer.name == peer.name for each in configuration.members)
-        if peer.version < configuration.version and not is_listed:
+        if not configuration.admits_version(peer):
             raise UnavailableError(
                 f"all members have protocol version {configuration.version}, and {peer.name} has "
                 f"{peer.version}: upgrade topicring"

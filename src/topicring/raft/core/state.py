@@ -3,7 +3,7 @@
 import msgspec
 
 from topicring.model.clocks import LeaseMode
-from topicring.model.ring import Member, MemberId
+from topicring.model.ring import Member, MemberId, PeerInfo
 
 Position = tuple[int, int]  # The (term, index) of an entry: the order in which logs are compared.
 
@@ -102,6 +102,10 @@ class Configuration(msgspec.Struct, frozen=True, array_like=True, gc=False):
     def is_recovery(self) -> bool:
         recoveries = self.settings.recoveries
         return bool(recoveries) and recoveries[-1].index == self.index
+
+    def admits_version(self, peer: PeerInfo) -> bool:
+        """`version` never falls: an older release would misread the state, and diverge."""
+        return peer.version >= self.version
 
     def get_member(self, member_id: MemberId | None) -> Member | None:
         return next((member for member in self.members if member.id == member_id), None)

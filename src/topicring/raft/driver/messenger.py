@@ -54,9 +54,11 @@ class Messenger:
         )
 
     def accept_sender(self, member_id: MemberId, peer: PeerInfo) -> bool:
-        """Record where `member_id` runs. Return False if it is another peer's membership."""
+        """Record where `member_id` runs. Return False if `peer` may not speak for it."""
         if self._accepted_peers.get(member_id) is peer:
             return True
+        if not self._admits_version(member_id, peer):
+            return False
         listed = self._listed_peers.get(member_id)
         if listed is None:
             self._unlisted_peers[member_id] = peer
@@ -69,6 +71,13 @@ class Messenger:
         if peer != self._moved_peers.get(member_id, listed):
             self._moved_peers[member_id] = peer
         return True
+
+    def _admits_version(self, member_id: MemberId, peer: PeerInfo) -> bool:
+        """A member whose upgrade or removal is uncommitted may still become the leader."""
+        return self._log.configuration.admits_version(peer) or any(
+            each.admits_version(peer) and each.get_member(member_id)
+            for each in self._log.get_active_configurations()
+        )
 
     def send_messages(self, messages: Iterable[OutgoingMessage]) -> None:
         identity, own_name = self.identity, self.endpoint.local.name

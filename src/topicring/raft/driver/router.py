@@ -65,6 +65,7 @@ class LogRouter:
 
     def _route_chunk_request(self, request: ChunkRequest, sender: Sender) -> Awaitable[Chunk]:
         receiver = self._get_receiver(request.group_id, request.receiver_id)
+        receiver.snapshot_source.check_receiver(sender.peer)
         return receiver.snapshot_source.serve_chunk(request)
 
     def _route_source_request(self, request: SourceRequest, _: Sender) -> SourceReply:

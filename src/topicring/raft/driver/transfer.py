@@ -122,6 +122,10 @@ class SnapshotSource:
         self._throttled_until = -math.inf
         self._next_paced_start = -math.inf
 
+    def check_receiver(self, peer: PeerInfo) -> None:
+        if not self._local.log.configuration.admits_version(peer):
+            raise UnavailableError("the group's state needs a later release: upgrade topicring")
+
     def choose_source(self, request: SourceRequest) -> SourceReply:
         """Prefer a follower in the receiver's region. Only the leader knows who is caught up."""
         local, leader, now = self._local, self._node.leader, self._runtime.get_time()

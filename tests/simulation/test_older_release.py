@@ -1,0 +1,76 @@
+"""Once all members have upgraded, no peer of the previous release gets the group's state again."""
+
+import asyncio
+
+import pytest
+
+from tests.simulation.recovery_harness import get_keys, sort_leader_last
+from tests.simulation.test_recovery import harness  # noqa: F401
+from topicring.replica.history import SCOPE_OFFSET
+from topicring.transport.frames import PROTOCOL_VERSION
+
+# ruff: noqa: F811
+
+
+@pytest.mark.parametrize("way", ["readmission", "same id", "recovery election"])
+def test_the_version_of_a_group_never_falls(harness, way):
+    @harness.run_test
+    async def run_steps():
+        [nodes] = await harness.start_groups(1)
+        old, *others = sort_leader_last(nodes)
+        old.kill()
+        old.version -= 1
+        if way != "same id":
+            old.drive.wipe()
+        for node in nodes if way == "recovery election" else ():
+            node.reboot()
+        old.start()
+        await asyncio.sleep(30)
+        if way == "recovery election":
+            await harness.recover_ranges(others[0])
+            await asyncio.sleep(30)
+        assert {n.replica.log.latest_configuration.version for n in others} == {PROTOCOL_VERSION}
+        assert not old.is_ready
+        await harness.register_rows(5)
+
+        old.kill()
+        old.version += 1
+        old.start()
+        await harness.check_nothing_is_lost()
+
+
+def test_a_recovery_in_a_mixed_group_lets_the_older_survivors_rejoin(harness):
+    harness.exchange.older_names = {"p0"}
+
+    @harness.run_test
+    async def run_steps():
+        [nodes] = await harness.start_groups(1)
+        harness.destroy_nodes(nodes[2:])
+        await harness.recover_ranges(nodes[1])
+        harness.add_nodes(1)
+        await harness.check_nothing_is_lost()
+
+
+def test_a_handoff_respects_the_version_of_an_absent_member(harness):
+    harness.exchange.older_names = {f"p{index}" for index in range(11)}
+
+    @harness.run_test
+    async def run_steps():
+        await harness.start_groups(2)
+        [absent] = harness.add_nodes(1)
+        await harness.wait_until_settled()
+        source, target = sorted(harness.get_groups(), key=len)
+        target.remove(absent)
+        absent.decommission()
+        for node in source + target:
+            await node.stop()
+            node.version += 1
+            node.start()
+            await harness.wait_until_settled()
+        assert target[0].replica.build_record().absent_members
+        await harness.register_rows(100)
+        harness.request_handoff(source, target)
+        row_count = len(get_keys(target[0]))
+        await harness.wait_until_settled()
+        assert len(get_keys(target[0])) > row_count
+        assert set(map(len, target[0].replica.state.history.records)) == {SCOPE_OFFSET}
