@@ -48,8 +48,10 @@ class QuarantineCleaner:
     async def run(self) -> None:
         delay = MIN_DELAY
         while True:
-            is_idle = self._membership.replica is not None and not self._lacks_space()
-            await asyncio.sleep(MAX_DELAY if is_idle else delay)
+            if (replica := self._membership.replica) and not self._lacks_space():
+                await replica.space.limit_reached.wait_for(self._lacks_space, MAX_DELAY)
+            else:
+                await asyncio.sleep(delay)
             if not self._lacks_space():
                 delay = MIN_DELAY
                 continue
