@@ -5,7 +5,12 @@ import pytest
 
 from tests.simulation.script import define_script_test
 from topicring.coordinator.quotas import BURST_SECONDS, Charge
-from topicring.model.errors import OverloadedError, QuotaExceededError, UnavailableError
+from topicring.model.errors import (
+    OverloadedError,
+    QuotaExceededError,
+    TooLargeError,
+    UnavailableError,
+)
 
 
 def list_nodes(controller):
@@ -70,3 +75,45 @@ async def test_lost_range_fails_a_count_but_no_charge(controller):
         await coordinator.charge_rows(Charge(publisher, 5, 10, 10), 5)
     for node in lost_nodes:
         node.start()
+
+
+@define_script_test(5)
+async def test_short_timeout_does_not_disable_the_quota(controller):
+    nodes = list_nodes(controller)
+    await register_rows(controller, nodes[0], 10)
+    for timeout in (-1.0, 0.0, 1e-6, 1e-3):
+        with pytest.raises((QuotaExceededError, UnavailableError)):
+            await nodes[-1].peer.coordinator.charge_rows(Charge("lab", 5, 10, 0), timeout)
+
+
+@define_script_test(5, 5)
+async def test_limits_have_a_bounded_allowance_while_a_range_is_lost(controller):
+    lost_id, other_id = controller.get_group_ids()
+    coordinator = controller.get_voters(other_id)[-1].peer.coordinator
+    for node in (lost_nodes := controller.get_voters(lost_id)):
+        node.kill()
+    for publisher in "abcdefgh":
+        await coordinator.charge_rows(Charge(publisher, 100, 0, 10), 15)
+        with pytest.raises(OverloadedError, match="write rate"):
+            await charge_repeatedly(coordinator, Charge(publisher, 100, 0, 10), 3)
+        with pytest.raises(OverloadedError, match="cannot be counted"):
+            await charge_repeatedly(coordinator, Charge(publisher, 5000, 100_000, 0), 8)
+    for node in lost_nodes:
+        node.start()
+
+
+async def charge_repeatedly(coordinator, charge, count):
+    for _ in range(count):
+        await coordinator.charge_rows(charge, 15)
+
+
+@define_script_test(5)
+async def test_no_batch_exceeds_the_burst_or_delays_a_new_token(controller):
+    coordinator = list_nodes(controller)[-1].peer.coordinator
+    with pytest.raises(TooLargeError, match="at most 100 descriptors"):
+        await coordinator.charge_rows(Charge("lab", 10_000, 0, 10), 5)
+    await coordinator.charge_rows(Charge("lab", 99, 0, 10), 5)
+    with pytest.raises(OverloadedError, match="retry in 10 s"):
+        await coordinator.charge_rows(Charge("lab", 100, 0, 10), 5)
+    await asyncio.sleep(1)
+    await coordinator.charge_rows(Charge("lab", 5000, 0, 5000), 5)

@@ -1,6 +1,7 @@
 """Publisher and administrator tokens, which any peer verifies without asking another."""
 
 import functools
+from typing import Annotated
 
 import msgspec
 
@@ -14,6 +15,9 @@ from topicring.trust.signing import sign_document
 MAX_TOKEN_LENGTH = 4096
 _CACHED_TOKEN_COUNT = 1024
 
+MAX_LIMIT = (1 << 63) - 1  # Peers send limits to each other as 64-bit integers.
+_Limit = Annotated[int, msgspec.Meta(ge=0, le=MAX_LIMIT)]
+
 
 class Claims(msgspec.Struct, frozen=True, omit_defaults=True):
     publisher: str = msgspec.field(name="sub")
@@ -22,8 +26,8 @@ class Claims(msgspec.Struct, frozen=True, omit_defaults=True):
     is_administrator: bool = msgspec.field(name="admin", default=False)
     institution: str = msgspec.field(name="iss", default="")  # "" if the administrator issued it.
     # Limits on all of the publisher's registrations. 0 means none.
-    quota: int = 0  # Descriptors.
-    write_rate: int = msgspec.field(name="rate", default=0)  # Descriptors per second.
+    quota: _Limit = 0  # Descriptors.
+    write_rate: _Limit = msgspec.field(name="rate", default=0)  # Descriptors per second.
 
 
 def decode_token(token: str, roots: RootHistory, *, accepts_retired: bool = False) -> Claims:
