@@ -42,6 +42,7 @@ _VERSIONED_TYPES = [
     "trust.authority:AuthorityFile",
     "trust.credentials:Credentials",
     "trust.issuances:Issuance",
+    "trust.issuances:Subject",
     "trust.revocation:RevocationList",
     "trust.roots:RootUpdate",
 ]

@@ -1,5 +1,4 @@
 import asyncio
-from unittest import mock
 
 import pytest
 
@@ -24,7 +23,6 @@ async def register_rows(controller, node, count):
     await controller.send_write(request, node)
 
 
-@mock.patch("topicring.replica.publishers.ROWS_PER_SECOND", 0.01)  # As in a large range.
 @define_script_test(5, 5)
 async def test_quota_counts_descriptors_over_all_ranges_and_coordinators(controller):
     nodes = list_nodes(controller)

@@ -42,3 +42,15 @@ async def test_set_that_arrives_on_a_full_disk_is_stored_once_there_is_room(cont
     node.drive.capacity_bytes = capacity_bytes
     await asyncio.sleep(2 * WRITE_RETRY_INTERVAL)
     assert b"new item" in node.drive.image.values[STATE_NAME]
+
+
+@define_script_test(5)
+async def test_restarted_peer_has_the_sets_only_once_a_voter_has_sent_them(controller):
+    [group_id] = controller.get_group_ids()
+    *others, node = controller.get_voters(group_id)
+    with controller.partition_nodes([node], others):
+        node.kill()
+        node.start()
+        await asyncio.sleep(10.0)
+        assert not await node.process.run(node.peer.gossip.wait_for_shared_sets(5.0))
+    assert await node.process.run(node.peer.gossip.wait_for_shared_sets(30.0))

@@ -1,5 +1,6 @@
 """The offline commands `init`, `issue-peer` and `issue-token`."""
 
+import contextlib
 from datetime import UTC, datetime
 from pathlib import Path
 from typing import Any
@@ -21,6 +22,7 @@ from topicring.trust.authority import (
     TOKEN_LIFETIME_DAYS,
     Authority,
 )
+from topicring.trust.credentials import Credentials
 
 # journal/quotas.md has the reasons for both values.
 DEFAULT_QUOTA = 2_000_000
@@ -60,8 +62,8 @@ def create_exchange(exchange_directory: Path, **manifest_options: Any) -> None:
 @click.option("--name", required=True, help="The peer's name, unique in the exchange.")
 @click.option(
     "--institution",
-    default="",
-    help="The peer's operator. Peers without one count as one institution.",
+    help="The peer's operator; by default, the one that this name had before. Peers without one "
+    "count as one institution.",
 )
 @click.option("--output", type=OUTPUT_FILE, help="[default: NAME.credentials.json]")
 @click.option("--days", type=_DAYS, default=PEER_LIFETIME_DAYS, help="Certificate lifetime.")
@@ -69,7 +71,7 @@ def create_exchange(exchange_directory: Path, **manifest_options: Any) -> None:
 def issue_peer(
     exchange_directory: Path,
     name: str,
-    institution: str,
+    institution: str | None,
     output: Path | None,
     days: int,
     overwrite: bool,
@@ -87,7 +89,9 @@ def issue_peer(
     output = output or Path(f"{name}.credentials.json")
     if path_exists(output) and not overwrite:
         raise InvalidRequestError(f"{output} exists; pass --overwrite to replace it")
-    credentials = Authority.load(exchange_directory).issue_peer(
+    authority = Authority.load(exchange_directory)
+    institution = _resolve_institution(authority, name, institution, output)
+    credentials = authority.issue_peer(
         name, institution=institution, lifetime=days * SECONDS_PER_DAY
     )
     output.parent.mkdir(mode=0o700, parents=True, exist_ok=True)
@@ -96,6 +100,32 @@ def issue_peer(
         f"Wrote {output} for peer {credentials.name}, valid until "
         f"{_format_date(credentials.expires_at)}. It holds a private key."
     )
+
+
+def _resolve_institution(authority: Authority, name: str, given: str | None, output: Path) -> str:
+    """A peer that lost its institution, or had another spelling, would escape its revocation."""
+    if authority.institution:
+        return given or ""
+    issuances = authority.read_issuances()
+    institutions = {each.peer_name: each.institution for each in authority.read_subjects()}
+    is_issued = any(each.is_peer and each.name == name for each in issuances)
+    previous = institutions.get(name) if is_issued else ""
+    if previous is None and path_exists(output):
+        with contextlib.suppress(InvalidRequestError):
+            credentials = Credentials.load(output)
+            previous = credentials.institution if credentials.name == name else None
+    if given is None:
+        if previous is None:
+            raise InvalidRequestError(
+                f"an earlier release issued peer {name}, and did not record its institution; pass "
+                "--institution, or --institution '' if it has none"
+            )
+        return previous
+    known_names = {each.name for each in issuances if each.institution_digest}
+    known_names |= authority.read_revocations().institutions
+    if given not in (previous, given.lower()) and given.lower() in known_names:
+        raise InvalidRequestError(f"--institution must be spelled {given.lower()}, got {given!r}")
+    return given
 
 
 @click.command("issue-token")

@@ -10,12 +10,12 @@ import click
 from topicring.cli.interruption import report_interruption
 from topicring.cli.operator_options import ADDRESS, SECONDS, add_exchange_directory_option
 from topicring.cli.peer_connection import open_endpoint
+from topicring.cli.trust_session import connect_session
 from topicring.model.ring import COPY_COUNT, RingId
 from topicring.runtime.environment import SystemRuntime
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.method import NotSentError
 from topicring.trust.authority import Authority
-from topicring.trust.credentials import Credentials
 
 _CONNECT_TIMEOUT = 10.0
 _RETRY_DELAY = 0.5
@@ -45,17 +45,19 @@ def bootstrap_ring(addresses: tuple[str, ...], exchange_directory: Path, timeout
         )
     authority = Authority.load(exchange_directory)
     authority.check_administrator("found the ring")
-    credentials = authority.issue_command_credentials()
-    ring_id = asyncio.run(_found_ring(credentials, addresses, timeout))
+    ring_id = asyncio.run(_found_ring(authority, addresses, timeout))
     click.echo(f"Founded ring {ring_id:016x} on {len(addresses)} peers.")
 
 
-async def _found_ring(credentials: Credentials, addresses: Sequence[str], timeout: float) -> RingId:
+async def _found_ring(authority: Authority, addresses: Sequence[str], timeout: float) -> RingId:
     from topicring.membership.founding import found_ring  # Loads numba; `--help` should not.
 
-    async with open_endpoint(credentials, timeout) as endpoint:
+    async with open_endpoint(authority.issue_command_credentials(), timeout) as endpoint:
         for address in addresses:
             await _wait_for_listener(endpoint, address)
+            if authority.read_signed_revocations():  # The new ring replaces an earlier one.
+                session = await connect_session(authority, endpoint, address)
+                await session.exchange_revocations()
         return await found_ring(SystemRuntime(), endpoint, addresses)
 
 

@@ -10,6 +10,7 @@ from topicring.cli.interruption import report_interruption
 from topicring.cli.operator_options import ADDRESS, add_exchange_directory_option
 from topicring.cli.trust_session import RenewalReport, open_session
 from topicring.model.errors import InvalidRequestError, UnavailableError
+from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.trust import replacement
 from topicring.trust.authority import Authority
 
@@ -53,7 +54,7 @@ def renew_certificates(
 @add_exchange_directory_option
 @_add_via_option
 @click.option("--finish", is_flag=True, help="Retire the old keys.")
-@click.option("--force", is_flag=True, help="Finish even if peers or publishers still need them.")
+@click.option("--force", is_flag=True, help="Go on even if it may lock out peers or tokens.")
 @report_interruption(_INTERRUPTION_MESSAGE)
 def replace_root(
     exchange_directory: Path, addresses: tuple[str, ...], finish: bool, force: bool
@@ -75,7 +76,7 @@ def replace_root(
         asyncio.run(_finish_replacement(authority, addresses, force))
         click.echo("The old keys are retired. Back up the exchange directory again.")
         return
-    report = asyncio.run(_start_replacement(authority, addresses))
+    report = asyncio.run(_start_replacement(authority, addresses, force))
     click.echo("Peers trust the old and the new keys. Back up the exchange directory again.")
     if publishers := replacement.list_outdated_publishers(authority):
         click.echo(f"Before --finish, issue new tokens to: {', '.join(publishers)}")
@@ -89,39 +90,81 @@ async def _renew_peers(
         return await session.renew_peers(is_forced)
 
 
-async def _start_replacement(authority: Authority, addresses: Sequence[str]) -> RenewalReport:
+async def _start_replacement(
+    authority: Authority, addresses: Sequence[str], force: bool
+) -> RenewalReport:
     async with open_session(authority, addresses) as session:
+        if not force and replacement.needs_reissued_root(authority):
+            replacement.allow_intermediates(authority)
+            _check_dependents(await session.renew_peers(is_forced=True), [])
         replacement.introduce_root(authority)
         await session.exchange_roots(session.peer)
         return await session.renew_peers(is_forced=False)
 
 
 async def _finish_replacement(authority: Authority, addresses: Sequence[str], force: bool) -> None:
+    was_in_progress = authority.stored.previous_ca_key is not None
     async with open_session(authority, addresses) as session:
-        if not authority.stored.previous_ca_key:
-            if authority.roots.newest_root.number:
-                return  # The session has delivered the retirement that an earlier run signed.
-            raise InvalidRequestError("no replacement is in progress; run without --finish first")
-        report = await session.renew_peers(is_forced=False)
-        _print_report(report)
-        dependents = [*report.failures, *replacement.list_outdated_publishers(authority)]
-        if dependents and not force:
-            raise InvalidRequestError(
-                f"{len(dependents)} peers or publishers may still need the old keys: "
-                f"{', '.join(dependents[:_MAX_LISTED_NAMES])}. Start the peers and issue new "
-                "tokens to the publishers, or pass --force to exclude them"
-            )
-        replacement.retire_root(authority)
-        await session.exchange_roots(session.peer)
+        if authority.stored.previous_ca_key:  # Otherwise another copy may have finished it.
+            report = await session.renew_peers(is_forced=False)
+            _print_report(report)
+            if not force:
+                _check_dependents(report, replacement.list_outdated_publishers(authority))
+            await session.exchange_revocations()  # The retirement replaces the old key's lists.
+            replacement.retire_root(authority, report.version)
+            if report.version < PROTOCOL_VERSION_5:
+                click.echo(
+                    "The old keys can still sign revocations, because some peers have release "
+                    "0.4.0. Replace the root again once they are upgraded.",
+                    err=True,
+                )
+            await session.exchange_roots(session.peer)
+        await session.exchange_revocations()
+    if not was_in_progress:
+        raise InvalidRequestError(
+            f"no replacement is in progress ({authority.roots.newest_root.number} are finished), "
+            "so the current keys stay valid; to replace them, run without --finish first"
+        )
+
+
+def _check_dependents(report: RenewalReport, publishers: Sequence[str]) -> None:
+    if report.map_problem:
+        raise UnavailableError(
+            f"the keys are unchanged: {report.map_problem}, so not all peers could be checked. "
+            "Use another --via, or pass --force"
+        )
+    are_links_reported = report.version >= PROTOCOL_VERSION_5
+    peer_names = [*report.failures, *([] if are_links_reported else report.missing_names)]
+    if dependents := [*publishers, *peer_names, *report.outdated_institutions]:
+        raise InvalidRequestError(
+            f"{len(dependents)} publishers, peers or institutions may still need the old keys: "
+            f"{_join_names(dependents)}. Issue new tokens to the publishers, start or revoke the "
+            "peers, and admit the institutions again, or pass --force to exclude them"
+        )
+
+
+def _join_names(names: Sequence[str]) -> str:
+    return ", ".join(names[:_MAX_LISTED_NAMES])
 
 
 def _print_report(report: RenewalReport) -> None:
     click.echo(f"Renewed {len(report.renewed_names):,} of {report.peer_count:,} peers.")
     for name, reason in sorted(report.failures.items()):
         click.echo(f"Peer {name}: {reason}", err=True)
+    if report.missing_names:
+        click.echo(f"Issued, but not in the ring: {_join_names(report.missing_names)}", err=True)
 
 
 def _check_report(report: RenewalReport) -> None:
     _print_report(report)
+    if report.map_problem:
+        raise UnavailableError(f"not all peers could be checked: {report.map_problem}")
     if report.failures:
         raise UnavailableError(f"{len(report.failures):,} peers could not be checked or renewed")
+    if report.outdated_institutions:
+        raise UnavailableError(
+            "these institutions have no certificate of the new root: "
+            f"{_join_names(report.outdated_institutions)}. Once each has run `renew`, the "
+            "administrator repeats `replace-root` through a peer of this release, or else "
+            "`admit-institution`"
+        )

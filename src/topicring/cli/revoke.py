@@ -1,18 +1,23 @@
 """The `revoke` command."""
 
 import asyncio
-from collections.abc import Sequence
+import contextlib
+import itertools
+from collections.abc import Iterable, Sequence
 from pathlib import Path
 
 import click
+from msgspec.structs import replace
 
 from topicring.cli.interruption import report_interruption
 from topicring.cli.operator_options import ADDRESS, add_exchange_directory_option
-from topicring.cli.trust_session import open_session
+from topicring.cli.trust_session import TrustSession, open_session
+from topicring.model.descriptor import validate_publisher
 from topicring.model.errors import InvalidRequestError, TopicringError, UnavailableError
 from topicring.model.ring import COPY_COUNT
 from topicring.trust.authority import Authority
 from topicring.trust.names import qualify_name, validate_name
+from topicring.trust.revocation import RevocationList, unite_lists
 
 
 @click.command("revoke")
@@ -30,7 +35,7 @@ from topicring.trust.names import qualify_name, validate_name
 @click.option(
     "--force",
     is_flag=True,
-    help="Accept a name or id with no issue record, and an --institution that ranges depend on.",
+    help="Accept a name or id with no issue record, and peers that ranges may depend on.",
 )
 @click.option("--via", "address", type=ADDRESS, help="Any peer's advertised address.")
 @report_interruption(
@@ -69,20 +74,32 @@ def revoke_access(
         validate_name(institution, "institution")
     issuances = authority.read_issuances()
     publisher_by_id = {entry.token_id: entry.name for entry in issuances if entry.token_id}
-    _check_issued("--publisher", publishers, set(publisher_by_id.values()))
+    for publisher in publishers:
+        validate_publisher(publisher)
+    if any(token_id.startswith("eyJ") for token_id in token_ids):
+        raise click.UsageError("--token-id got a whole token; pass that with --token")
     if not force:
+        _check_issued("--publisher", publishers, set(publisher_by_id.values()))
         _check_issued("--token-id", token_ids, set(publisher_by_id))
         _check_issued("--peer", peer_names, {entry.name for entry in issuances if entry.is_peer})
-        if institutions:
-            if address is None:
-                raise click.UsageError("--institution needs --via, to check the ranges, or --force")
-            asyncio.run(_check_institutions(authority, address, institutions))
-    revoked_ids = [
-        *token_ids,
-        *(authority.decode_token(token).token_id for token in tokens),
-        *(token_id for token_id, name in publisher_by_id.items() if name in publishers),
-    ]
-    authority.revoke(token_ids=revoked_ids, peer_names=peer_names, institutions=institutions)
+        if (institutions or peer_names) and address is None:
+            raise click.UsageError(
+                f"{'--institution' if institutions else '--peer'} needs --via, to check the "
+                "ranges, or --force"
+            )
+    revoked_ids = [*token_ids, *(authority.decode_token(token).token_id for token in tokens)]
+    spellings = _add_spellings(
+        institutions, (each.institution for each in authority.read_subjects())
+    )
+    added = RevocationList(peer_names=frozenset(peer_names), institutions=spellings)
+    if address and (institutions or peer_names):
+        added = asyncio.run(_inspect_ring(authority, address, added, force))
+    authority.revoke(
+        token_ids=revoked_ids,
+        peer_names=peer_names,
+        institutions=added.institutions,
+        publishers=publishers,
+    )
     if address is None:
         outcome = "Not in force yet: run `topicring revoke --via ADDRESS` to send it to a peer."
     else:
@@ -95,8 +112,9 @@ def revoke_access(
             ) from error
         outcome = f"Peer {peer_name} enforces it, and spreads it to the others."
     revocations = authority.read_revocations()
+    token_count = sum(":" not in token_id for token_id in revocations.token_ids)
     click.echo(
-        f"Revocation list version {revocations.version} (tokens: {len(revocations.token_ids)}, "
+        f"Revocation list version {revocations.version} (tokens: {token_count}, "
         f"peers: {len(revocations.peer_names)}, institutions: {len(revocations.institutions)}).\n"
         f"{outcome}"
     )
@@ -107,34 +125,80 @@ def _check_issued(option: str, values: Sequence[str], issued_values: set[str]) -
     for value in values:
         if value not in issued_values:
             raise InvalidRequestError(
-                f"{option} {value!r} was never issued from this exchange directory"
-                f"{'' if option == '--publisher' else '; pass --force if it is correct'}"
+                f"{option} {value!r} was never issued from this exchange directory; "
+                "pass --force if it is correct"
             )
 
 
-async def _check_institutions(
-    authority: Authority, address: str, institutions: Sequence[str]
-) -> None:
-    async with open_session(authority, [address]) as session:
-        records = await session.fetch_records()
-    known_names = {entry.name for entry in authority.read_issuances() if entry.institution_digest}
-    known_names |= {member.peer.institution for record in records for member in record.members}
-    _check_issued("--institution", institutions, known_names)
-    stopped_count = 0
-    for record in records:
+def _add_spellings(institutions: Iterable[str], known_names: Iterable[str]) -> frozenset[str]:
+    """An admitted institution's name is in lower case, but a peer's certificate may differ."""
+    names = frozenset(institutions)
+    return names.union(name for name in known_names if name.lower() in names)
+
+
+async def _inspect_ring(
+    authority: Authority, address: str, added: RevocationList, force: bool
+) -> RevocationList:
+    """Return `added` with the spellings that members use. Unless `force`, raise if it is unsafe."""
+    with contextlib.suppress(*([UnavailableError] if force else [])):
+        async with open_session(authority, [address]) as session:
+            names = {
+                member.peer.institution
+                for record in session.records
+                for member in record.members + record.absent_members
+            }
+            added = replace(added, institutions=_add_spellings(added.institutions, names))
+            if not force:
+                _check_map(session, added)
+                issuances = authority.read_issuances()
+                names.update(each.name for each in issuances if each.institution_digest)
+                names.update(each.institution for each in authority.read_subjects())
+                _check_issued("--institution", sorted(added.institutions), names)
+                await _check_ranges(authority, session, added)
+    return added
+
+
+def _check_map(session: TrustSession, added: RevocationList) -> None:
+    problem, records = session.find_map_problem(), session.records
+    partner_ids = {record.load.handoff.partner_id for record in records if record.load.handoff}
+    listed_names = {member.peer.name for record in records for member in record.members}
+    if partner_ids.difference(record.group_id for record in records) and (
+        added.institutions or not added.peer_names <= listed_names
+    ):
+        problem = problem or "a range is being handed to a group whose members are not known yet"
+    if problem:
+        raise UnavailableError(
+            f"nothing is revoked, because not all ranges could be checked: {problem}. Try again, "
+            "use another --via, or pass --force"
+        )
+
+
+async def _check_ranges(authority: Authority, session: TrustSession, added: RevocationList) -> None:
+    earlier = await session.fetch_revocations()
+    revoked = unite_lists([added, earlier, authority.read_revocations()])
+    survivor_lists = []
+    for record in session.records:
         voters = [member for member in record.members if member.is_voter]
-        survivors = [
-            voter
-            for voter in voters
-            if voter.peer.institution not in institutions
-            and voter.id not in record.load.unreachable_ids
-        ]
-        is_affected = any(voter.peer.institution in institutions for voter in voters)
-        stopped_count += is_affected and len(survivors) < COPY_COUNT
-    if stopped_count:
+        identities = {voter: (voter.peer.name, voter.peer.institution) for voter in voters}
+        if any(
+            added.covers_peer(*identity) and not earlier.covers_peer(*identity)
+            for identity in identities.values()
+        ):
+            survivor_lists.append(
+                [
+                    voter.peer
+                    for voter, identity in identities.items()
+                    if not revoked.covers_peer(*identity)
+                    and voter.id not in record.load.unreachable_ids
+                ]
+            )
+    running_names = await session.find_running_names(itertools.chain(*survivor_lists))
+    running_counts = (sum(peer.name in running_names for peer in each) for each in survivor_lists)
+    if stopped_count := sum(count < COPY_COUNT for count in running_counts):
+        names = " and ".join(sorted(added.institutions | added.peer_names))
         raise InvalidRequestError(
-            f"nothing is revoked: without {' and '.join(institutions)}, {stopped_count} of "
-            f"{len(records)} ranges would have under {COPY_COUNT} running voters, and could lose "
+            f"nothing is revoked: without {names}, {stopped_count} of {len(session.records)} "
+            f"ranges would have under {COPY_COUNT} running voters, and could lose "
             "acknowledged writes. Add peers at other institutions first, or pass --force"
         )
 
@@ -143,4 +207,6 @@ async def _deliver_revocations(authority: Authority, address: str) -> str:
     """Exchange lists with the peer at `address`, and return the peer's name."""
     async with open_session(authority, [address]) as session:
         await session.exchange_revocations()
+        if not session.has_ring:
+            raise UnavailableError(f"{session.find_map_problem()}, so it alone enforces the list")
         return session.peer.name

@@ -1,21 +1,33 @@
 """What `revoke`, `renew` and `replace-root` do over the peer protocol."""
 
 import asyncio
-import ssl
-from collections.abc import AsyncIterator, Iterable
-from contextlib import asynccontextmanager
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
 
 import msgspec
 
 from topicring.cli.peer_connection import open_endpoint
 from topicring.curve.interval import KEY_SPACE
+from topicring.curve.interval_set import IntervalSet
 from topicring.gossip.messages import FETCH, FetchRequest
-from topicring.model.errors import InvalidRequestError, TopicringError, UnavailableError
+from topicring.model.errors import (
+    InvalidRequestError,
+    TopicringError,
+    UnauthenticatedError,
+    UnavailableError,
+)
 from topicring.model.ring import PeerInfo, RangeRecord
-from topicring.server.renewals import INSTALL_CERTIFICATE, OFFER_ROOTS, TrustState
+from topicring.model.versions import PROTOCOL_VERSION_5
+from topicring.server.renewals import (
+    INSTALL_CERTIFICATE,
+    OFFER_INSTITUTIONS,
+    OFFER_ROOTS,
+    TrustState,
+)
 from topicring.server.revocations import OFFER_REVOCATIONS
 from topicring.transport.endpoint import Endpoint
+from topicring.transport.method import CallError
 from topicring.trust.authority import Authority
 from topicring.trust.renewal import Renewer
 from topicring.trust.revocation import RevocationList, unite_lists, verify_revocations
@@ -23,6 +35,7 @@ from topicring.trust.revocation import RevocationList, unite_lists, verify_revoc
 _CALL_TIMEOUT = 10.0
 _SESSION_TIMEOUT = 7200.0  # Each call has a timeout of its own.
 _CONCURRENT_PEER_COUNT = 32
+_CERTIFICATES_PER_CALL = 256  # The peer verifies them on its event loop.
 
 
 @dataclass
@@ -30,11 +43,18 @@ class RenewalReport:
     peer_count: int = 0
     renewed_names: list[str] = field(default_factory=list)
     failures: dict[str, str] = field(default_factory=dict)  # By peer name.
+    # Due, but in no record and linked to no peer: stopped, never started, or gone for good.
+    missing_names: list[str] = field(default_factory=list)
+    version: int = PROTOCOL_VERSION_5  # The lowest of any peer.
+    outdated_institutions: list[str] = field(default_factory=list)
+    map_problem: str | None = None
 
 
 class TrustSession:
     def __init__(self, authority: Authority, endpoint: Endpoint, peer: PeerInfo) -> None:
         self.peer = peer  # The one at --via.
+        self.has_ring = False
+        self.records: list[RangeRecord] = []  # Its map of the ring.
         self._authority = authority
         self._endpoint = endpoint
         self._renewer = Renewer(authority)
@@ -45,52 +65,106 @@ class TrustSession:
         self._renewer.adopt_state(state.root_updates, state.certificate)
         return state
 
+    async def fetch_revocations(self, offer: Iterable[bytes] = ()) -> RevocationList:
+        """Return all revocations that the peer enforces once it has `offer`."""
+        roots, peer = self._authority.roots, self.peer
+        signed_lists = await self._endpoint.call(peer, OFFER_REVOCATIONS, [*offer], _CALL_TIMEOUT)
+        lists = [roots.last_retirement.revocations or RevocationList()]
+        for signed_list in signed_lists:
+            with suppress(UnauthenticatedError):  # The peer has it from before a retirement.
+                lists.append(verify_revocations(signed_list, roots))
+        return unite_lists(lists)
+
     async def exchange_revocations(self) -> RevocationList:
         """Deliver the directory's list, and return all revocations that the peer enforces."""
         authority, peer = self._authority, self.peer
-        self._check_not_revoked(offered := authority.read_revocations())
-        offer = list(filter(None, [authority.read_signed_revocations()]))
-        signed_lists = await self._endpoint.call(peer, OFFER_REVOCATIONS, offer, _CALL_TIMEOUT)
-        enforced = unite_lists(verify_revocations(each, authority.roots) for each in signed_lists)
+        self.check_not_revoked(offered := authority.read_revocations())
+        enforced = await self.fetch_revocations(authority.export_revocations())
         # A directory that was restored from a backup regains the revocations made since.
         authority.merge_revocations(enforced)
-        self._check_not_revoked(enforced)
+        self.check_not_revoked(enforced)
         if not enforced.includes(offered):
             raise UnavailableError(f"peer {peer.name} rejected the list's signature or format")
         return enforced
 
-    async def fetch_records(self) -> list[RangeRecord]:
+    async def fetch_records(self) -> None:
         request = FetchRequest([], [KEY_SPACE])
-        return await self._endpoint.call(self.peer, FETCH, request, _CALL_TIMEOUT)
+        self.records = await self._endpoint.call(self.peer, FETCH, request, _CALL_TIMEOUT)
+
+    def find_map_problem(self) -> str | None:
+        """Return why `records` may omit some of the ring's members, or None."""
+        name, records = self.peer.name, self.records
+        if not self.has_ring:
+            return f"peer {name} has not joined the ring"
+        if gaps := IntervalSet(record.interval for record in records).find_gaps(KEY_SPACE):
+            return f"peer {name} knows no owner of {len(gaps)} intervals, such as {gaps[0]}"
+        return None
+
+    async def find_running_names(self, peers: Iterable[PeerInfo]) -> set[str]:
+        """A range record reports a failure only after seconds."""
+        names = set()
+
+        async def probe_peer(peer: PeerInfo) -> None:
+            with suppress(TopicringError):
+                names.add((await self._endpoint.identify(peer.address, _CALL_TIMEOUT)).peer.name)
+
+        await _visit_peers(peers, probe_peer)
+        return names
 
     async def renew_peers(self, is_forced: bool) -> RenewalReport:
         revocations, renewer = await self.exchange_revocations(), self._renewer
-        known_peers = {
-            member.peer.name: member.peer
-            for record in await self.fetch_records()
-            for member in record.absent_members + record.members
-        } | {self.peer.name: self.peer}
-        peers = [
-            peer
-            for name, peer in known_peers.items()
-            if renewer.is_responsible(name) and not revocations.covers_peer(name, peer.institution)
-        ]
-        report = RenewalReport(len(peers))
-        remaining = iter(peers)
+        is_replacing_root = len(self._authority.roots.current.roots) > 1
+        if is_replacing_root and self._authority.institution:
+            await self._exchange_institutions()  # Its peers need its new certificate.
+        members = (
+            each for record in self.records for each in record.absent_members + record.members
+        )
+        known_peers = {member.peer.name: member.peer for member in members}
+        known_peers[self.peer.name] = self.peer
+        due_names = renewer.list_outdated_peers(revocations, is_forced)
+        report, visited_names = RenewalReport(map_problem=self.find_map_problem()), set()
 
-        async def renew_remaining() -> None:
-            for peer in remaining:
-                try:
-                    if await self._renew_peer(peer, is_forced):
-                        report.renewed_names.append(peer.name)
-                except TopicringError as error:
+        async def visit_peer(peer: PeerInfo) -> None:
+            visited_names.add(peer.name)
+            is_responsible = renewer.is_responsible(peer.name)
+            report.peer_count += is_responsible
+            try:
+                state = await self.exchange_roots(peer)
+                for unlisted_peer in state.unlisted_peers:
+                    known_peers.setdefault(unlisted_peer.name, unlisted_peer)
+                if is_responsible and await self._renew_peer(peer, state, is_forced):
+                    report.renewed_names.append(peer.name)
+            except TopicringError as error:
+                if is_responsible:
                     report.failures[peer.name] = str(error)
 
-        await asyncio.gather(*(renew_remaining() for _ in range(_CONCURRENT_PEER_COUNT)))
+        # A peer without a group is known only to those that it has links to.
+        while peers := [
+            peer
+            for name, peer in known_peers.items()
+            if name not in visited_names
+            and not revocations.covers_peer(name, peer.institution)
+            and (renewer.is_responsible(name) or not due_names <= known_peers.keys())
+        ]:
+            await _visit_peers(peers, visit_peer)
+        report.version = min(peer.version for peer in known_peers.values())
+        report.missing_names = sorted(due_names.difference(known_peers))
+        if is_replacing_root:
+            report.outdated_institutions = await self._exchange_institutions()
         return report
 
-    async def _renew_peer(self, peer: PeerInfo, is_forced: bool) -> bool:
-        state = await self.exchange_roots(peer)
+    async def _exchange_institutions(self) -> list[str]:
+        """Move institutions to the new root. Return those that are not moved."""
+        endpoint, peer, held_pems = self._endpoint, self.peer, []
+        if peer.version >= PROTOCOL_VERSION_5:
+            held_pems = await endpoint.call(peer, OFFER_INSTITUTIONS, [], _CALL_TIMEOUT)
+            offers = self._renewer.list_institution_offers(held_pems)
+            for start in range(0, len(offers), _CERTIFICATES_PER_CALL):
+                part = offers[start : start + _CERTIFICATES_PER_CALL]
+                held_pems = await endpoint.call(peer, OFFER_INSTITUTIONS, part, _CALL_TIMEOUT)
+        return sorted(self._renewer.list_outdated_institutions(held_pems))
+
+    async def _renew_peer(self, peer: PeerInfo, state: TrustState, is_forced: bool) -> bool:
         if (link := self._endpoint.get_link(peer.name)) is None:
             raise UnavailableError("the link closed")
         # Unlike a range record, a link proves the peer's institution.
@@ -99,36 +173,63 @@ class TrustSession:
             await self._endpoint.call(peer, INSTALL_CERTIFICATE, chain, _CALL_TIMEOUT)
         return chain is not None
 
-    def _check_not_revoked(self, revocations: RevocationList) -> None:
+    def check_not_revoked(self, revocations: RevocationList) -> None:
         peer = self.peer
         if revocations.covers_peer(peer.name, peer.institution):
             raise InvalidRequestError(f"peer {peer.name} at {peer.address} is itself revoked")
+
+
+async def _visit_peers(
+    peers: Iterable[PeerInfo], visit_peer: Callable[[PeerInfo], Awaitable[None]]
+) -> None:
+    remaining = iter(peers)
+
+    async def visit_remaining() -> None:
+        for peer in remaining:
+            await visit_peer(peer)
+
+    await asyncio.gather(*(visit_remaining() for _ in range(_CONCURRENT_PEER_COUNT)))
 
 
 @asynccontextmanager
 async def open_session(
     authority: Authority, addresses: Iterable[str]
 ) -> AsyncIterator[TrustSession]:
-    """Connect to the first of `addresses` that answers, and exchange root updates with it."""
+    """Use the first of `addresses` whose peer knows the whole ring, or else any that answers."""
     async with open_endpoint(authority.issue_command_credentials(), _SESSION_TIMEOUT) as endpoint:
-        failures = []
+        failures, sessions = [], []
         for address in addresses:
             try:
-                hello = await endpoint.identify(address, _CALL_TIMEOUT)
-                break
-            except TopicringError as error:
-                if endpoint.is_revoked:
-                    message = f"institution {authority.institution} is revoked"
-                    raise InvalidRequestError(message) from error
+                session = await connect_session(authority, endpoint, address)
+            except (UnavailableError, CallError) as error:
                 failures.append(str(error))
-                if isinstance(error.__cause__, ssl.SSLCertVerificationError):
-                    failures.append(
-                        "the peer is of another exchange, or its root has been replaced; an "
-                        "institution then needs a new admission file for its first request"
-                    )
-        else:
+                continue
+            if session.find_map_problem() is None:
+                sessions = [session]
+                break
+            sessions.append(session)
+        if not sessions:
             raise UnavailableError("; ".join(failures))
-        peer = msgspec.structs.replace(hello.peer, address=address)
-        session = TrustSession(authority, endpoint, peer)
-        await session.exchange_roots(peer)
-        yield session
+        yield max(sessions, key=lambda each: len(each.records))
+
+
+async def connect_session(authority: Authority, endpoint: Endpoint, address: str) -> TrustSession:
+    """Exchange root updates with the peer at `address`, and fetch its map."""
+    try:
+        hello = await endpoint.identify(address, _CALL_TIMEOUT)
+    except TopicringError as error:
+        if endpoint.is_revoked:
+            raise InvalidRequestError(f"institution {authority.institution} is revoked") from error
+        # Either side may be the one that rejects the other's certificate.
+        if "certificate" in str(error).lower() or "unknown ca" in str(error):
+            raise UnavailableError(
+                f"{error}; the peer is of another exchange, or its root has been replaced; an "
+                "institution then needs a new admission file for its first request"
+            ) from error
+        raise UnavailableError(str(error)) from error
+    peer = msgspec.structs.replace(hello.peer, address=address)
+    session = TrustSession(authority, endpoint, peer)
+    session.has_ring = hello.ring_id is not None
+    await session.exchange_roots(peer)
+    await session.fetch_records()
+    return session

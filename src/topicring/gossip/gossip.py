@@ -56,7 +56,7 @@ class Gossip:
         self._dial_times: dict[str, float] = {}  # By address, of the dials in progress.
         self._seed_names: dict[str, str] = {}  # By address.
         self._seed_errors: dict[str, str] = {}
-        self._next_contact_check = -math.inf
+        self._next_contact_check = self._next_set_request = -math.inf
         self._refresh_intervals: dict[Interval, None] = {}
         self._started_refresh_count = 0
         self._finished_refresh_count = 0
@@ -130,6 +130,24 @@ class Gossip:
     def watch_set(self, name: str, merge: SetMerger) -> None:
         """Call `merge` with the items that `start` loads, and with unknown received ones."""
         self._store.watch_set(name, merge)
+
+    @property
+    def has_shared_sets(self) -> bool:
+        """Whether this process has compared its sets with those of one of the ring's voters."""
+        return self._protocol.has_shared_sets
+
+    async def wait_for_shared_sets(self, timeout: float) -> bool:
+        """Ask voters for their sets, for up to `timeout`. Return `has_shared_sets`."""
+        deadline = self._runtime.get_time() + timeout
+        while not self.has_shared_sets and (now := self._runtime.get_time()) < deadline:
+            if now >= self._next_set_request and (voters := self._protocol.list_other_voters()):
+                self._next_set_request = now + REFRESH_INTERVAL
+                for voter in self._runtime.rng.sample(voters, min(len(voters), 3)):
+                    task = self._tasks.spawn(self._protocol.reconcile_with(voter))
+                    task.add_done_callback(lambda _: self._changed.notify())
+            delay = min(deadline - now, REFRESH_INTERVAL)
+            await self._changed.wait_for(lambda: self.has_shared_sets, delay)
+        return self.has_shared_sets
 
     async def flush_state(self) -> None:
         """Return once the shared sets are on disk. Raises `UnavailableError`."""

@@ -47,6 +47,7 @@ class GossipProtocol:
     ) -> None:
         # The last peer of a ring that addressed this one while it had no ring id.
         self.last_announcer: PeerInfo | None = None
+        self.has_shared_sets = False  # Since this process started, a voter has sent its sets.
         self._endpoint = endpoint
         self._range_map = range_map
         self._store = store
@@ -102,12 +103,19 @@ class GossipProtocol:
                 await self._fetch_records(peer, FetchRequest(group_ids, gaps), timeout)
         except TopicringError:
             return False
+        if not self.has_shared_sets:
+            self.has_shared_sets = any(each.name == peer.name for each in self.list_other_voters())
         # Of the records that `peer` does not have, those that are still in the map are newer.
         records = map(self._get_fingerprints().get, split_fingerprints(difference.unknown))
         announcement = self._build_announcement(filter(None, records), difference.unknown)
         if announcement.updates or announcement.items:
             self._endpoint.send(peer, ANNOUNCE, announcement)
         return True
+
+    def list_other_voters(self) -> list[PeerInfo]:
+        members = [member for record in self._range_map.get_records() for member in record.members]
+        own_name = self._endpoint.local.name
+        return [each.peer for each in members if each.is_voter and each.peer.name != own_name]
 
     def _get_fingerprints(self) -> dict[bytes, RangeRecord]:
         if self._fingerprints_revision != self._range_map.revision:

@@ -110,10 +110,10 @@ class GossipStore:
     def merge_items(self, items: list[SharedItem]) -> list[SharedItem]:
         """Pass the unknown `items` to their sets' mergers, and return the new items."""
         added = []
-        for name in dict.fromkeys(item.set_name for item in items):
+        for name, merge in self._mergers.items():  # A merger may depend on those watched earlier.
             values = {item.value for item in items if item.set_name == name}
             unknown = sorted(values.difference(self._sets.get(name, ())))
-            if unknown and (merge := self._mergers.get(name)):
+            if unknown:
                 added += self.replace_set(name, merge(unknown))
         return added
 

@@ -123,10 +123,17 @@ def write_file(path: Path, chunks: Iterable[bytes]) -> None:
                 unsynced_bytes = 0
 
 
-def write_private_file(path: Path, content: bytes, *, overwrite: bool = True) -> None:
-    """Write `path` with mode 0600. Raises `FileExistsError` if it exists and not `overwrite`."""
+def write_private_file(
+    path: Path, content: bytes, *, overwrite: bool = True, owner_path: Path | None = None
+) -> None:
+    """Write `path` with mode 0600. Raises `FileExistsError` if it exists and not `overwrite`.
+
+    Root gives the file to the owner of `owner_path`.
+    """
     temporary_path = path.with_name(f".{path.name}.{secrets.token_hex(8)}")
     with open_replacement(path, temporary_path, 0o600, overwrite=overwrite) as file:
+        if owner_path and os.geteuid() == 0 and (status := owner_path.stat()).st_uid:
+            os.fchown(file.fileno(), status.st_uid, status.st_gid)
         file.write(content)
     sync_directory(path.parent)
 

@@ -7,10 +7,12 @@ import msgspec
 
 from topicring.gossip.gossip import Gossip
 from topicring.model.errors import ForbiddenError, UnavailableError
+from topicring.model.ring import PeerInfo
 from topicring.server.tls_contexts import PeerContexts
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.method import Method, Sender
 from topicring.transport.tls import TlsNetwork
+from topicring.trust.institution_certificates import InstitutionCertificate, select_certificates
 from topicring.trust.tokens import TokenVerifier
 
 logger = logging.getLogger(__name__)
@@ -19,13 +21,18 @@ logger = logging.getLogger(__name__)
 class TrustState(msgspec.Struct, array_like=True):
     root_updates: list[str]
     certificate: str  # The peer's chain.
+    unlisted_peers: list[PeerInfo] = []  # Linked to this peer, and in no range record.
 
 
 # Offers signed root updates. Both calls reply once the peer's new state is on disk.
 OFFER_ROOTS: Method[list[str], TrustState] = Method(71, list[str], TrustState)
 INSTALL_CERTIFICATE: Method[str, bool] = Method(72, str, bool)
+# From protocol version 5. Offers institutions' certificates, and returns all that the peer holds.
+OFFER_INSTITUTIONS: Method[list[bytes], list[bytes]] = Method(115, list[bytes], list[bytes])
 
 SET_NAME = "roots"
+INSTITUTION_SET_NAME = "institution-certificates"
+SAVE_RETRY_INTERVAL = 5.0
 # The links that a retired root authenticated close over this many seconds, not in one burst.
 RETIREMENT_PERIOD = 300.0
 
@@ -45,11 +52,15 @@ class RenewalService:
         self._verifier = verifier
         self._network = network
         self._institution = endpoint.local.institution
+        self._endpoint = endpoint
         self._gossip = gossip
+        self._institution_certificates: dict[str, InstitutionCertificate] = {}
         self._is_changed = asyncio.Event()
         self._is_changed.set()  # The credentials file may have updates that other peers lack.
         contexts.change_callbacks.append(self._apply_credentials)
         gossip.watch_set(SET_NAME, self._merge_updates)
+        gossip.watch_set(INSTITUTION_SET_NAME, self._merge_institutions)
+        endpoint.register(OFFER_INSTITUTIONS, self._handle_institutions)
         endpoint.register(OFFER_ROOTS, self._handle_offer)
         endpoint.register(INSTALL_CERTIFICATE, self._handle_certificate)
 
@@ -58,16 +69,37 @@ class RenewalService:
             self._is_changed.clear()
             if updates := self._contexts.credentials.root_updates:
                 self._gossip.share_set(SET_NAME, map(str.encode, updates))
-                try:
-                    await self._contexts.save_renewal()
-                except UnavailableError as error:
-                    logger.warning("%s", error)
+                self._gossip.share_set(INSTITUTION_SET_NAME, self._merge_institutions([]))
+            try:
+                await self._contexts.save_renewal()
+            except UnavailableError as error:
+                logger.warning("%s", error)
+                await asyncio.sleep(SAVE_RETRY_INTERVAL)
+                self._is_changed.set()
 
     async def _handle_offer(self, signed_updates: list[str], sender: Sender) -> TrustState:
-        if self._contexts.add_root_updates(signed_updates):
-            await self._contexts.save_renewal()
+        self._contexts.add_root_updates(signed_updates)
+        await self._contexts.save_renewal()
         credentials = self._contexts.credentials
-        return TrustState(list(credentials.root_updates), credentials.certificate)
+        records = self._gossip.range_map.get_records()
+        names = {member.peer.name for record in records for member in record.members}
+        unlisted = [peer for peer in self._endpoint.get_connected_peers() if peer.name not in names]
+        return TrustState(list(credentials.root_updates), credentials.certificate, unlisted)
+
+    async def _handle_institutions(self, pems: list[bytes], sender: Sender) -> list[bytes]:
+        merged = self._merge_institutions(pems)
+        self._gossip.share_set(INSTITUTION_SET_NAME, merged)
+        await self._gossip.flush_state()
+        return merged
+
+    def _merge_institutions(self, pems: list[bytes]) -> list[bytes]:
+        roots, known = self._verifier.roots, self._institution_certificates
+        for digest, found in select_certificates(pems, roots).items():
+            known[digest] = max(found, known.get(digest, found))
+        if len(roots.current.roots) == 1:
+            known.clear()
+        first_number = roots.current.roots[0].number
+        return [each.pem for each in known.values() if each.root_number >= first_number]
 
     async def _handle_certificate(self, chain: str, sender: Sender) -> bool:
         if sender.peer.institution not in ("", self._institution):

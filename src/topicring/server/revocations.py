@@ -6,7 +6,7 @@ from topicring.gossip.gossip import Gossip
 from topicring.model.errors import UnauthenticatedError
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.method import Method, Sender
-from topicring.trust.revocation import RevocationSet, verify_revocations
+from topicring.trust.revocation import RevocationSet, unite_lists, verify_revocations
 from topicring.trust.tokens import TokenVerifier
 
 logger = logging.getLogger(__name__)
@@ -27,6 +27,7 @@ class RevocationEnforcer:
         self._set = RevocationSet()
         gossip.watch_set(SET_NAME, self._merge_lists)
         endpoint.register(OFFER_REVOCATIONS, self._handle_offer)
+        self._merge_lists([])
 
     async def _handle_offer(self, signed_lists: list[bytes], sender: Sender) -> list[bytes]:
         enforced_lists = self._merge_lists(signed_lists)
@@ -42,7 +43,9 @@ class RevocationEnforcer:
                 )
             except UnauthenticatedError as error:
                 logger.warning("ignored a revocation list: %s", error)
-        union = self._set.compute_union()
+        retired_union = self._verifier.roots.last_retirement.revocations
+        known = [self._verifier.revocations, self._set.compute_union(), retired_union]
+        union = unite_lists(each for each in known if each is not None)
         if not self._verifier.revocations.includes(union):
             self._verifier.revocations = union
             self._endpoint.set_revocations(union.covers_peer)

@@ -81,6 +81,7 @@ class PeerContexts(_ExpiringContext):
         self._save_lock = asyncio.Lock()
         self._set_credentials(self._apply_stored_renewal(credentials))
         self._check_expiry(self.expires_at)
+        self._saved_renewal = self._build_renewal()
 
     def reload_certificate(self) -> None:
         issued = Credentials.load(self._credentials_path)
@@ -104,13 +105,18 @@ class PeerContexts(_ExpiringContext):
 
     async def save_renewal(self) -> None:
         async with self._save_lock:
-            current = self.credentials
-            renewal = _Renewal(self._issued_certificate, current.certificate, current.root_updates)
+            if (renewal := self._build_renewal()) == self._saved_renewal:
+                return
             content = msgspec.json.encode(renewal)
             try:
                 await asyncio.to_thread(write_private_file, self._renewal_path, content)
             except OSError as error:
                 raise UnavailableError(f"cannot write {self._renewal_path}: {error}") from error
+            self._saved_renewal = renewal
+
+    def _build_renewal(self) -> _Renewal:
+        current = self.credentials
+        return _Renewal(self._issued_certificate, current.certificate, current.root_updates)
 
     def _apply_stored_renewal(self, credentials: Credentials) -> Credentials:
         try:

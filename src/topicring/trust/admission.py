@@ -14,7 +14,7 @@ from topicring.model.manifest import Manifest
 from topicring.runtime.files import create_directory, path_exists, write_private_file
 from topicring.trust import certificates
 from topicring.trust.authority import AUTHORITY_FILE, Authority, AuthorityFile, write_authority_file
-from topicring.trust.issuances import Issuance
+from topicring.trust.issuances import Issuance, Subject
 from topicring.trust.names import validate_admitted_name
 from topicring.trust.replacement import allow_intermediates
 from topicring.trust.roots import Root, RootHistory
@@ -77,10 +77,12 @@ def admit_institution(
     allow_intermediates(authority)
     certificate = certificates.create_institution_certificate(authority.issuer, institution, key)
     expires_at = certificates.read_expiry(certificate)
+    pem = certificates.encode_chain(certificate)
     authority.record_issuance(Issuance(institution, expires_at, institution_digest=digest))
+    authority.record_subject(Subject(institution, certificate=pem))
     admission = Admission(
         authority.manifest,
-        certificates.encode_chain(certificate),
+        pem,
         authority.roots.updates[0].roots[0],
         authority.roots.signed_updates,
     )

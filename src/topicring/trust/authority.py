@@ -9,22 +9,28 @@ import fcntl
 import os
 import secrets
 import time
-from collections.abc import Iterable, Iterator
+from collections.abc import Collection, Iterable, Iterator
 from pathlib import Path
 from typing import Any, Literal
 
 import msgspec
 
 from topicring.model.descriptor import validate_publisher
-from topicring.model.errors import InvalidRequestError
+from topicring.model.errors import InvalidRequestError, UnauthenticatedError
 from topicring.model.manifest import Manifest
 from topicring.runtime.files import create_directory, path_exists, write_private_file
 from topicring.trust import certificates
 from topicring.trust.certificates import Issuer
 from topicring.trust.credentials import Credentials
-from topicring.trust.issuances import Issuance, append_issuance, read_issuances
+from topicring.trust.issuances import Issuance, Subject, append_issuance, read_issuances
 from topicring.trust.names import is_own_publisher, qualify_name
-from topicring.trust.revocation import RevocationList, unite_lists, verify_revocations
+from topicring.trust.revocation import (
+    RevocationList,
+    compute_publisher_epochs,
+    create_publisher_entry,
+    unite_lists,
+    verify_revocations,
+)
 from topicring.trust.roots import Root, RootHistory
 from topicring.trust.signing import DocumentKind, sign_document
 from topicring.trust.tokens import Claims, decode_token
@@ -60,6 +66,7 @@ class Authority:
         self.manifest = stored.manifest
         self._revocations_path = directory / "revocations.jwt"
         self._issuances_path = directory / "issued.jsonl"
+        self._subjects_path = directory / "subjects.jsonl"
         self._set_stored(stored)
 
     @classmethod
@@ -131,9 +138,10 @@ class Authority:
     ) -> Credentials:
         """Return credentials with a new key, valid for `lifetime` seconds."""
         key = certificates.generate_key()
-        return self._build_credentials(
-            key, self.certify_peer(name, institution, key.public_key(), int(lifetime))
-        )
+        chain = self.certify_peer(name, institution, key.public_key(), int(lifetime))
+        if not self.institution:
+            self.record_subject(Subject(institution, name))
+        return self._build_credentials(key, chain)
 
     def certify_peer(
         self, name: str, institution: str, key: certificates.PublicKey, lifetime: int
@@ -148,18 +156,15 @@ class Authority:
         if institution in revocations.institutions:
             raise InvalidRequestError(f"institution {institution} is revoked")
         expires_at = int(time.time() + lifetime)
-        chain = self._create_chain(self.issuer, name, institution, key, expires_at)
+        chain = self._create_chain(name, institution, key, expires_at)
         self.record_issuance(Issuance(name, expires_at, lifetime=lifetime))
         return chain
 
     def issue_command_credentials(self) -> Credentials:
         """Return credentials for one administrative command, which keeps them in memory."""
-        issuer, key = self.issuer, certificates.generate_key()
-        if previous_key := self.stored.previous_ca_key:  # Peers may not know the new root yet.
-            previous_root = self.roots.current.roots[0].decode_certificate()
-            issuer = Issuer(certificates.decode_private_key(previous_key), previous_root)
+        key = certificates.generate_key()
         name, expires_at = f"administrator-{secrets.token_hex(4)}", time.time() + SECONDS_PER_DAY
-        chain = self._create_chain(issuer, name, "", key.public_key(), int(expires_at))
+        chain = self._create_chain(name, "", key.public_key(), int(expires_at))
         return self._build_credentials(key, chain)
 
     def issue_token(
@@ -182,8 +187,10 @@ class Authority:
             )
         token_id, expires_at = secrets.token_hex(8), int(time.time() + lifetime)
         token_id = qualify_name(token_id, institution)
+        epochs = compute_publisher_epochs(self.read_revocations())
+        epoch = epochs.get((publisher, institution), (0, ""))
         claims = Claims(
-            publisher, token_id, expires_at, is_administrator, institution, quota, write_rate
+            publisher, token_id, expires_at, is_administrator, institution, quota, write_rate, epoch
         )
         self.record_issuance(Issuance(publisher, expires_at, token_id))
         return self.sign_document(claims, "token")
@@ -198,7 +205,13 @@ class Authority:
         return sign_document(document, kind, exchange_id, self.stored.signing_key, certificate)
 
     def read_issuances(self) -> list[Issuance]:
-        return read_issuances(self._issuances_path)
+        return read_issuances(self._issuances_path, Issuance)
+
+    def read_subjects(self) -> list[Subject]:
+        return read_issuances(self._subjects_path, Subject)
+
+    def record_subject(self, subject: Subject) -> None:
+        append_issuance(self._subjects_path, subject)
 
     def record_issuance(self, issuance: Issuance) -> None:
         issuance = msgspec.structs.replace(issuance, root_number=self.roots.newest_root.number)
@@ -208,7 +221,16 @@ class Authority:
         return self._revocations_path.read_bytes() if path_exists(self._revocations_path) else b""
 
     def read_revocations(self) -> RevocationList:
-        return verify_revocations(self.read_signed_revocations(), self.roots)
+        return verify_revocations(self.read_signed_revocations(), self.roots, is_local=True)
+
+    def export_revocations(self) -> list[bytes]:
+        """Return the stored list, if any, with a signature that peers accept."""
+        signed_list = self.read_signed_revocations()
+        try:
+            verify_revocations(signed_list, self.roots)
+        except UnauthenticatedError:
+            signed_list = self.sign_document(self.read_revocations(), "revocation-list").encode()
+        return [signed_list] if signed_list else []
 
     def revoke(
         self,
@@ -216,8 +238,16 @@ class Authority:
         token_ids: Iterable[str] = (),
         peer_names: Iterable[str] = (),
         institutions: Iterable[str] = (),
+        publishers: Collection[str] = (),
     ) -> RevocationList:
         """Add to the stored revocation list, and return it."""
+        issuances = self.read_issuances() if publishers else []
+        token_ids = [
+            *token_ids,
+            *(create_publisher_entry(publisher, self.institution) for publisher in publishers),
+            # Peers of release 0.4.0 enforce only these.
+            *(each.token_id for each in issuances if each.token_id and each.name in publishers),
+        ]
         added = RevocationList(
             0, frozenset(token_ids), frozenset(peer_names), frozenset(institutions)
         )
@@ -235,7 +265,11 @@ class Authority:
             union = unite_lists([current, other])
             merged = msgspec.structs.replace(union, version=union.version + 1)
             signed_list = self.sign_document(merged, "revocation-list")
-            write_private_file(self._revocations_path, signed_list.encode())
+            write_private_file(
+                self._revocations_path,
+                signed_list.encode(),
+                owner_path=self.directory / AUTHORITY_FILE,
+            )
             return merged
 
     def _set_stored(self, stored: AuthorityFile) -> None:
@@ -252,13 +286,12 @@ class Authority:
 
     def _create_chain(
         self,
-        issuer: Issuer,
         name: str,
         institution: str,
         key: certificates.PublicKey,
         expires_at: int,
     ) -> str:
-        leaf = certificates.create_peer_certificate(issuer, name, institution, key, expires_at)
+        leaf = certificates.create_peer_certificate(self.issuer, name, institution, key, expires_at)
         return certificates.encode_chain(leaf) + (self.stored.institution_certificate or "")
 
     def _build_credentials(self, key: certificates.PrivateKey, chain: str) -> Credentials:
@@ -278,4 +311,6 @@ class Authority:
 
 def write_authority_file(directory: Path, stored: AuthorityFile, *, overwrite: bool) -> None:
     content = msgspec.json.format(msgspec.json.encode(stored))
-    write_private_file(directory / AUTHORITY_FILE, content, overwrite=overwrite)
+    path = directory / AUTHORITY_FILE
+    owner_path = path if path_exists(path) else None
+    write_private_file(path, content, overwrite=overwrite, owner_path=owner_path)

@@ -3,7 +3,7 @@
 import fcntl
 import os
 from pathlib import Path
-from typing import Literal
+from typing import Literal, TypeVar
 
 import msgspec
 
@@ -25,16 +25,28 @@ class Issuance(msgspec.Struct, frozen=True):
         return self.token_id is None and self.institution_digest is None
 
 
-def read_issuances(path: Path) -> list[Issuance]:
+class Subject(msgspec.Struct, frozen=True):
+    """A line of `subjects.jsonl`. It is a separate file so that 0.4.0 can use the directory."""
+
+    institution: str
+    peer_name: str | None = None
+    certificate: str | None = None  # The institution's, for an admission.
+    format_version: Literal[1] = 1
+
+
+_Line = TypeVar("_Line", Issuance, Subject)
+
+
+def read_issuances(path: Path, line_type: type[_Line]) -> list[_Line]:
     try:
-        return msgspec.json.Decoder(Issuance).decode_lines(_remove_torn_line(path.read_bytes()))
+        return msgspec.json.Decoder(line_type).decode_lines(_remove_torn_line(path.read_bytes()))
     except FileNotFoundError:
         return []
     except ValueError as error:
         raise InvalidRequestError(f"cannot read {path}: {error}") from error
 
 
-def append_issuance(path: Path, issuance: Issuance) -> None:
+def append_issuance(path: Path, issuance: Issuance | Subject) -> None:
     """Without its record, a token would escape the revocation of its publisher."""
     with path.open("a+b") as file:
         fcntl.flock(file, fcntl.LOCK_EX)

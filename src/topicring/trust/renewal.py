@@ -6,7 +6,9 @@ from topicring.model.errors import InvalidRequestError
 from topicring.trust import certificates
 from topicring.trust.authority import PEER_LIFETIME_DAYS, SECONDS_PER_DAY, Authority
 from topicring.trust.certificates import Certificate
+from topicring.trust.institution_certificates import select_certificates
 from topicring.trust.names import is_within
+from topicring.trust.revocation import RevocationList
 
 # A certificate is renewed in this last part of its lifetime.
 RENEWAL_FRACTION = 1 / 3
@@ -22,6 +24,55 @@ class Renewer:
             if issuance.is_peer
         }
         self._institution_digests = {issuance.institution_digest for issuance in issuances}
+        self._peer_issuances = {each.name: each for each in issuances if each.is_peer}
+        self._admissions = {each.name: each for each in issuances if each.institution_digest}
+        self._institution_pems = {
+            each.certificate.encode() for each in authority.read_subjects() if each.certificate
+        }
+
+    def list_outdated_peers(self, revocations: RevocationList, is_forced: bool) -> set[str]:
+        """Return the names whose last certificate from this directory is valid, and due."""
+        now, root_number = time.time(), self._authority.roots.newest_root.number
+        subjects = self._authority.read_subjects()
+        institutions = {each.peer_name: each.institution for each in subjects}
+        return {
+            name
+            for name, each in self._peer_issuances.items()
+            if each.expires_at > now
+            and not revocations.covers_peer(name, institutions.get(name, ""))
+            and (is_forced or each.root_number < root_number or self._is_due(name, each.expires_at))
+        }
+
+    def list_institution_offers(self, held_pems: list[bytes]) -> list[bytes]:
+        """Return the certificates that a peer with `held_pems` lacks in a root replacement."""
+        authority, newest_number = self._authority, self._authority.roots.newest_root.number
+        if authority.institution:
+            for pem in held_pems:
+                self.adopt_state([], pem.decode(errors="replace"))
+            own = authority.issuer.certificate
+            return [] if self._has_newest_root(own) else [certificates.encode_chain(own).encode()]
+        offers, revoked = [], authority.read_revocations().institutions
+        known = select_certificates([*held_pems, *self._institution_pems], authority.roots)
+        for digest, each in known.items():
+            if digest not in self._institution_digests or each.institution in revoked:
+                continue
+            if each.root_number == newest_number:
+                offers.append(each.pem)
+            else:
+                renewed = self._certify_institution(_decode_chain(each.pem.decode())[0])
+                offers.append(certificates.encode_chain(renewed).encode())
+        return sorted(set(offers).difference(held_pems))
+
+    def list_outdated_institutions(self, held_pems: list[bytes]) -> set[str]:
+        """Return the directory's institutions that have no certificate of the new root."""
+        authority, newest_number = self._authority, self._authority.roots.newest_root.number
+        if authority.institution:
+            is_current = self._has_newest_root(authority.issuer.certificate)
+            return set() if is_current else {authority.institution}
+        held = select_certificates(held_pems, authority.roots).values()
+        names = {*self._admissions, *(each.institution for each in held)}
+        current_names = {each.institution for each in held if each.root_number == newest_number}
+        return names - current_names - authority.read_revocations().institutions
 
     def is_responsible(self, name: str) -> bool:
         """The administrator also renews institutions' certificates, but only for a new root."""
@@ -64,7 +115,7 @@ class Renewer:
         # A record shows that this directory issued the name, and not a thief of its keys.
         if (lifetime := self._lifetimes.get(name)) is None:
             raise InvalidRequestError(f"{authority.directory} has no record of it")
-        is_due = certificates.read_expiry(leaf) - time.time() < lifetime * RENEWAL_FRACTION
+        is_due = self._is_due(name, certificates.read_expiry(leaf))
         is_outdated = not certificates.is_issued_by(leaf, authority.issuer.certificate) or (
             not self._has_newest_root([leaf, *intermediates][-1])
             and self._has_newest_root(authority.issuer.certificate)
@@ -77,14 +128,21 @@ class Renewer:
     def _renew_institution(
         self, leaf: Certificate, intermediate: Certificate, institution: str
     ) -> str | None:
+        self._institution_pems.add(certificates.encode_chain(intermediate).encode())
         if self._has_newest_root(intermediate):
             return None
         authority, key = self._authority, certificates.get_public_key(intermediate)
         digest = certificates.compute_institution_digest(institution, key)
         if digest not in self._institution_digests:
             raise InvalidRequestError(f"{authority.directory} has no record of its institution")
-        renewed = certificates.create_institution_certificate(authority.issuer, institution, key)
-        return certificates.encode_chain(leaf, renewed)
+        return certificates.encode_chain(leaf, self._certify_institution(intermediate))
+
+    def _certify_institution(self, previous: Certificate) -> Certificate:
+        name, key = certificates.read_institution(previous), certificates.get_public_key(previous)
+        return certificates.create_institution_certificate(self._authority.issuer, name, key)
+
+    def _is_due(self, name: str, expires_at: int) -> bool:
+        return expires_at - time.time() < self._lifetimes[name] * RENEWAL_FRACTION
 
     def _has_newest_root(self, certificate: Certificate) -> bool:
         root = self._authority.roots.newest_root.decode_certificate()

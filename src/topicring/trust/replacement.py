@@ -6,8 +6,10 @@ from collections.abc import Sequence
 import msgspec
 
 from topicring.model.errors import InvalidRequestError
+from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.trust import certificates
 from topicring.trust.authority import Authority
+from topicring.trust.revocation import RevocationList
 from topicring.trust.roots import Root, RootUpdate
 
 
@@ -19,6 +21,12 @@ def allow_intermediates(authority: Authority) -> None:
         root = authority.roots.newest_root
         reissued = _create_root(authority, authority.issuer.key, root.verification_key, root.number)
         authority.save_changes(root_updates=_append_update(authority, [reissued], frozenset()))
+
+
+def needs_reissued_root(authority: Authority) -> bool:
+    """Return whether a peer that missed `allow_intermediates` would reject the next root."""
+    first_root = authority.roots.updates[0].roots[0].decode_certificate()
+    return not (authority.roots.newest_root.number or certificates.allows_intermediates(first_root))
 
 
 def introduce_root(authority: Authority) -> None:
@@ -42,17 +50,22 @@ def introduce_root(authority: Authority) -> None:
         )
 
 
-def retire_root(authority: Authority) -> None:
+def retire_root(authority: Authority, version: int = PROTOCOL_VERSION_5) -> None:
+    """`version` is the lowest protocol version of the ring's peers."""
+    # With this entry, a list of the new key displaces all that peers hold of the old one.
+    authority.revoke(token_ids=[f"root:{authority.roots.current.roots[0].number}"])
     with authority.lock_directory():
         if not authority.stored.previous_ca_key:
             raise InvalidRequestError("no replacement of the root is in progress")
-        revoked = authority.read_revocations().institutions
+        revocations = authority.read_revocations()
+        revoked = revocations.institutions
         digests = frozenset(
             issuance.institution_digest
             for issuance in authority.read_issuances()
             if issuance.institution_digest and issuance.name not in revoked
         )
-        updates = _append_update(authority, [authority.roots.newest_root], digests)
+        included = revocations if version >= PROTOCOL_VERSION_5 else None
+        updates = _append_update(authority, [authority.roots.newest_root], digests, included)
         authority.save_changes(root_updates=updates, previous_ca_key=None)
 
 
@@ -76,7 +89,16 @@ def _create_root(
 
 
 def _append_update(
-    authority: Authority, roots: Sequence[Root], institution_digests: frozenset[str]
+    authority: Authority,
+    roots: Sequence[Root],
+    institution_digests: frozenset[str],
+    revocations: RevocationList | None = None,
 ) -> tuple[str, ...]:
-    update = RootUpdate(len(authority.roots.updates), tuple(roots), institution_digests)
+    update = RootUpdate(
+        len(authority.roots.updates),
+        tuple(roots),
+        institution_digests,
+        1 if revocations is None else 2,
+        revocations,
+    )
     return *authority.roots.signed_updates, authority.sign_document(update, "root-update")

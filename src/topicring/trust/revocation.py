@@ -3,17 +3,26 @@
 Institutions and copies of an exchange directory sign independently, so versions do not order lists.
 """
 
+import hashlib
+import secrets
+from collections import defaultdict
 from collections.abc import Iterable
-from typing import Literal
+from typing import TYPE_CHECKING, Literal
 
 import msgspec
 
-from topicring.trust.names import is_within
-from topicring.trust.roots import RootHistory
+from topicring.trust.names import is_within, qualify_name
+
+if TYPE_CHECKING:
+    from topicring.trust.roots import RootHistory
+
+# The number of a publisher's revocations, and a digest of them.
+PublisherEpoch = tuple[int, str]
 
 
 class RevocationList(msgspec.Struct, frozen=True):
     version: int = 0
+    # Also the entries of `create_publisher_entry`, which release 0.4.0 thus stores and forwards.
     token_ids: frozenset[str] = frozenset()
     peer_names: frozenset[str] = frozenset()
     # Each covers the tokens that it issued, and every peer whose certificate names it.
@@ -70,6 +79,26 @@ class RevocationSet:
         return unite_lists(self._lists.values())
 
 
+def create_publisher_entry(publisher: str, issuer: str) -> str:
+    """Return an entry of `token_ids` that revokes all of `issuer`'s earlier tokens for `publisher`.
+
+    Earlier are those whose directory lacked the entry, so neither a clock nor a log is needed.
+    """
+    return qualify_name(f"{secrets.token_hex(8)}:{publisher}:", issuer)
+
+
+def compute_publisher_epochs(revocations: RevocationList) -> dict[tuple[str, str], PublisherEpoch]:
+    """Return the epoch that a token needs, by its publisher and its issuer."""
+    entries = defaultdict(list)
+    for entry in revocations.token_ids:
+        if len(parts := entry.split(":")) == 3:
+            entries[parts[1], parts[2].removeprefix("@")].append(entry)
+    return {
+        key: (len(values), hashlib.sha256(" ".join(sorted(values)).encode()).hexdigest()[:16])
+        for key, values in entries.items()
+    }
+
+
 def unite_lists(revocation_lists: Iterable[RevocationList]) -> RevocationList:
     lists = list(revocation_lists)
     return RevocationList(
@@ -80,14 +109,17 @@ def unite_lists(revocation_lists: Iterable[RevocationList]) -> RevocationList:
     )
 
 
-def verify_revocations(signed_list: bytes, roots: RootHistory) -> RevocationList:
+def verify_revocations(
+    signed_list: bytes, roots: "RootHistory", *, is_local: bool = False
+) -> RevocationList:
     """Decode `signed_list`; empty bytes stand for version 0. Raises `UnauthenticatedError`.
 
-    A list stays valid after its key is retired. Only an admitted peer can deliver a new one.
+    Only a directory's own file stays valid once an update has replaced the lists of its key.
     """
     if not signed_list:
         return RevocationList()
+    first_sequence = 0 if is_local else roots.last_retirement.sequence
     revocations, signer = roots.verify_document(
-        signed_list, RevocationList, "revocation-list", accepts_retired=True
+        signed_list, RevocationList, "revocation-list", first_sequence
     )
     return revocations.restrict_to(signer)

@@ -14,6 +14,7 @@ import msgspec
 
 from topicring.model.errors import UnauthenticatedError
 from topicring.trust import certificates
+from topicring.trust.revocation import RevocationList
 from topicring.trust.signing import (
     DECODE_ERRORS,
     Document,
@@ -40,7 +41,9 @@ class RootUpdate(msgspec.Struct, frozen=True):
     roots: tuple[Root, ...]  # All that are trusted from now on, oldest first.
     # The institutions that a retired root admitted. Their tokens carry its signature.
     institution_digests: frozenset[str] = frozenset()
-    format_version: Literal[1] = 1
+    format_version: Literal[1, 2] = 1  # 2 with `revocations`. Release 0.4.0 refuses it.
+    # In a retirement, all that was revoked until then. It replaces the lists of the retired keys.
+    revocations: RevocationList | None = None
 
 
 @dataclass(frozen=True)
@@ -61,6 +64,12 @@ class RootHistory:
     def newest_root(self) -> Root:
         return self.current.roots[-1]
 
+    @property
+    def last_retirement(self) -> RootUpdate:
+        """The newest update with `revocations`, or else the first. Release 0.4.0 signed none."""
+        retirements = (update for update in self.updates[::-1] if update.revocations is not None)
+        return next(retirements, self.updates[0])
+
     def add_updates(self, signed_updates: Iterable[str]) -> "RootHistory":
         """Return the history with those of `signed_updates` that continue it, in any order."""
         unknown = sorted(set(signed_updates).difference(self.signed_updates))
@@ -79,11 +88,13 @@ class RootHistory:
         signed_document: str | bytes,
         document_type: type[Document],
         kind: DocumentKind,
-        *,
-        accepts_retired: bool = False,
+        first_sequence: int = -1,
     ) -> tuple[Document, str]:
-        """Return the document, and the institution that signed it; "" for the administrator."""
-        updates = self.updates if accepts_retired else [self.current]
+        """Return the document, and the institution that signed it; "" for the administrator.
+
+        Valid are the roots of the updates from `first_sequence` on; by default, the current ones.
+        """
+        updates = self.updates[first_sequence:]
         roots = {root.number: root for update in reversed(updates) for root in update.roots[::-1]}
         institution, keys = "", []
         with suppress(*DECODE_ERRORS):

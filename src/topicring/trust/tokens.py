@@ -8,7 +8,7 @@ import msgspec
 from topicring.model.errors import UnauthenticatedError
 from topicring.trust import certificates
 from topicring.trust.names import is_own_publisher, is_within
-from topicring.trust.revocation import RevocationList
+from topicring.trust.revocation import PublisherEpoch, RevocationList, compute_publisher_epochs
 from topicring.trust.roots import Root, RootHistory
 from topicring.trust.signing import sign_document
 
@@ -28,11 +28,12 @@ class Claims(msgspec.Struct, frozen=True, omit_defaults=True):
     # Limits on all of the publisher's registrations. 0 means none.
     quota: _Limit = 0  # Descriptors.
     write_rate: _Limit = msgspec.field(name="rate", default=0)  # Descriptors per second.
+    epoch: PublisherEpoch = (0, "")  # As its issuer knew it.
 
 
 def decode_token(token: str, roots: RootHistory, *, accepts_retired: bool = False) -> Claims:
     """Check the signature, and that its signer may issue the claims. Raises if not."""
-    claims, signer = roots.verify_document(token, Claims, "token", accepts_retired=accepts_retired)
+    claims, signer = roots.verify_document(token, Claims, "token", 0 if accepts_retired else -1)
     if signer and not (
         claims.institution == signer
         and is_own_publisher(claims.publisher, signer)
@@ -51,6 +52,14 @@ class TokenVerifier:
         self.revocations = RevocationList()
         self.set_roots(roots)
 
+    @property
+    def revocations(self) -> RevocationList:
+        return self._revocations
+
+    @revocations.setter
+    def revocations(self, revocations: RevocationList) -> None:
+        self._revocations, self._epochs = revocations, compute_publisher_epochs(revocations)
+
     def set_roots(self, roots: RootHistory) -> None:
         self.roots = roots
         # Only the signature check is cached. A failure raises, so forgeries evict nothing.
@@ -68,6 +77,14 @@ class TokenVerifier:
         if claims.token_id in self.revocations.token_ids:
             raise UnauthenticatedError(
                 f"token {claims.token_id} of publisher {claims.publisher!r} is revoked"
+            )
+        epoch = self._epochs.get((claims.publisher, claims.institution))
+        # A higher count is from a revocation that has not reached this peer yet.
+        if epoch and claims.epoch != epoch and claims.epoch[0] <= epoch[0]:
+            raise UnauthenticatedError(
+                f"token {claims.token_id} is revoked, with all earlier tokens of publisher "
+                f"{claims.publisher!r}. If it is new, its directory lacked that revocation: run "
+                "`topicring revoke --via ADDRESS` there, and issue another"
             )
         if claims.institution in self.revocations.institutions:
             raise UnauthenticatedError(

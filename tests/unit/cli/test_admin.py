@@ -85,11 +85,29 @@ def test_revoke_selects_by_token_id_publisher_and_peer(authority):
     token_ids = [authority.decode_token(token).token_id for token in tokens]
     authority.issue_peer("oslo")
     result = run_command(
-        f"revoke --token {tokens[0]} --token-id {token_ids[1]} --publisher c --peer oslo"
+        f"revoke --token {tokens[0]} --token-id {token_ids[1]} --publisher c --peer oslo --force"
     )
     assert "Not in force yet" in result.stdout
     revocations = authority.read_revocations()
-    assert (revocations.token_ids, revocations.peer_names) == (set(token_ids[:4]), {"oslo"})
+    [publisher_entry] = revocations.token_ids.symmetric_difference(token_ids[:4])
+    assert (publisher_entry[-3:], revocations.peer_names) == (":c:", {"oslo"})
+
+
+def test_reissued_peer_keeps_its_institution():
+    run_command("issue-peer --name oslo --institution polar")
+    run_command("issue-peer --name oslo --output again.json")
+    assert Credentials.load(Path("again.json")).institution == "polar"
+    Path("exchange/subjects.jsonl").unlink()  # As in 0.4.0.
+    assert "pass --institution" in run_command("issue-peer --name oslo --output new", 1).stderr
+    run_command("issue-peer --name oslo --overwrite")
+    assert Credentials.load(Path("oslo.credentials.json")).institution == "polar"
+
+
+def test_other_spelling_does_not_escape_the_revocation_of_an_institution(authority):
+    run_command("issue-peer --name oslo --institution Polar")
+    run_command("revoke --institution polar --force")
+    assert authority.read_revocations().covers_peer("oslo", "Polar")
+    assert "spelled polar" in run_command("issue-peer --name alta --institution POLAR", 1).stderr
 
 
 SERVE = "serve --data-dir data --credentials exchange/authority.json"

@@ -178,7 +178,7 @@ class FakePeer:
         range_map = RangeMap()
         for record in records:
             range_map.merge_record(record)
-        self.gossip = SimpleNamespace(range_map=range_map)
+        self.gossip = SimpleNamespace(range_map=range_map, has_shared_sets=True)
 
     def find_leaderless_ids(self):
         return self.leaderless_ids

@@ -1,6 +1,7 @@
 import base64
 import json
 import socket
+from unittest import mock
 
 import pytest
 from cryptography.hazmat.primitives.serialization import Encoding
@@ -40,3 +41,11 @@ def test_token_with_a_malformed_certificate_is_unauthenticated(server, authority
     descriptor = {"vector": [0, 0, 0], "source": "s"}
     assert server.send_request("POST", "/v1/descriptors", descriptor, token).status == 401
     assert server.send_request("POST", "/v1/query", {"vector": [0, 0, 0]}, token).status == 200
+
+
+def test_peer_without_the_revocations_of_its_ring_takes_no_write(server):
+    server.peer.gossip.has_shared_sets = False
+    server.peer.gossip.wait_for_shared_sets = mock.AsyncMock(side_effect=[False, True])
+    descriptor = {"vector": [0, 0, 0], "source": "s"}
+    statuses = [server.send_request("POST", "/v1/descriptors", descriptor).status for _ in range(2)]
+    assert statuses == [503, 200]

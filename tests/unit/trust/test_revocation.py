@@ -1,11 +1,16 @@
 import itertools
+import os
+import shutil
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 import pytest
 
+from tests.unit.trust.test_institutions import create_institution
 from topicring.model.errors import InvalidRequestError, UnauthenticatedError, UnavailableError
 from topicring.server.revocations import RevocationEnforcer
+from topicring.trust import replacement
+from topicring.trust.authority import Authority
 from topicring.trust.revocation import RevocationList, RevocationSet
 
 
@@ -76,3 +81,49 @@ def test_set_keeps_every_revocation_in_any_order():
             revocations.add_list(signed_list, lists[signed_list])
         assert revocations.get_signed_lists() == [b"restored, extended", b"same entries"]
         assert revocations.compute_union() == RevocationList(2, frozenset("ab"), frozenset("c"))
+
+
+@pytest.mark.parametrize("is_institution", [False, True])
+def test_publisher_is_revoked_from_a_copy_that_lacks_its_token(authority, tmp_path, is_institution):
+    credentials = authority.issue_peer("oslo")
+    verifier = credentials.create_token_verifier()
+    other_issuer = create_institution(authority, tmp_path / "lab", "lab")
+    issuer, other_issuer = (
+        (other_issuer, authority) if is_institution else (authority, other_issuer)
+    )
+    backup = Authority.load(shutil.copytree(issuer.directory, tmp_path / "backup"))
+    token = issuer.issue_token("lab")
+    unaffected_tokens = [issuer.issue_token("ice@lab"), other_issuer.issue_token("lab")]
+    for _ in range(2):
+        backup.revoke(publishers=["lab"])
+        later_token = backup.issue_token("lab")
+        (backup.directory / "issued.jsonl").unlink()
+        verifier.verify_token(later_token, 0)  # Before the list arrives.
+        verifier.revocations = credentials.verify_revocations(backup.read_signed_revocations())
+        with pytest.raises(UnauthenticatedError, match="revoked"):
+            verifier.verify_token(token, 0)
+        for valid_token in (later_token, *unaffected_tokens):
+            verifier.verify_token(valid_token, 0)
+        token = later_token
+
+
+def test_retired_key_revokes_nothing_new_and_its_revocations_stay(authority, tmp_path):
+    authority.revoke(peer_names=["earlier"])
+    stolen = Authority.load(shutil.copytree(authority.directory, tmp_path / "stolen"))
+    replacement.introduce_root(authority)
+    replacement.retire_root(authority)
+    stolen.revoke(peer_names=["later"])
+    verifier, gossip = authority.issue_peer("oslo").create_token_verifier(), mock.Mock()
+    RevocationEnforcer(verifier, mock.Mock(), gossip)
+    _, merge_lists = gossip.watch_set.call_args.args
+    assert merge_lists([stolen.read_signed_revocations()]) == []
+    assert verifier.revocations.peer_names == {"earlier"}
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can change a file's owner")
+def test_root_keeps_the_owner_of_the_directory_files(authority):
+    os.chown(authority.directory / "authority.json", 65534, 65534)
+    replacement.introduce_root(authority)
+    authority.revoke(token_ids=["a"])
+    for name in ("authority.json", "revocations.jwt"):
+        assert (authority.directory / name).stat().st_uid == 65534

@@ -19,6 +19,7 @@ from topicring.model.errors import (
     OverloadedError,
     TopicringError,
     UnauthenticatedError,
+    UnavailableError,
 )
 from topicring.model.request_id import generate_request_id, parse_request_id
 from topicring.runtime.tasks import TaskSet
@@ -69,6 +70,7 @@ class HttpServer:
         self._runtime = peer.runtime
         self._admission = peer.coordinator.admission
         self._verifier = verifier
+        self._gossip = peer.gossip
         self._manifest = peer.manifest
         self._cors = CorsPolicy(cors_origins) if cors_origins else None
         self._host, self.port = parse_address(listen_address)
@@ -178,6 +180,7 @@ class HttpServer:
             if call.ticket is not None and call.ticket.is_queued:
                 await call.ticket.wait_for_turn(call.timeout)
             if call.claims is not None:
+                await self._wait_for_revocations(call)
                 self._verify_token(call)  # It may have been revoked since the head arrived.
             if pacer := self._pacers.get(call.operation.name):
                 response = await pacer.run_call(call, self._identify_client(call))
@@ -258,6 +261,14 @@ class HttpServer:
         if b"x-forwarded-for" in request.headers:
             forwarded_for = request.get_header(b"x-forwarded-for")
         return self._clients.resolve_client(call.connection.remote_address, forwarded_for)
+
+    async def _wait_for_revocations(self, call: Call) -> None:
+        gossip = self._gossip
+        if not (gossip.has_shared_sets or await gossip.wait_for_shared_sets(call.get_timeout())):
+            raise UnavailableError(
+                "nothing was written: this peer has reached no voter since it started, so it may "
+                "lack the ring's revocations"
+            )
 
     def _verify_token(self, call: Call) -> None:
         token = get_bearer_token(call.connection, call.request, self._is_encrypted)

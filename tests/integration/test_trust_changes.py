@@ -1,0 +1,138 @@
+"""A revocation, renewal or root replacement that succeeds has happened, and locks nobody out."""
+
+import shutil
+from pathlib import Path
+
+import msgspec
+from click.testing import CliRunner
+
+from tests.integration.test_cluster_commands import (
+    is_ready,
+    is_token_refused,
+    wait_until,
+)
+from tests.unit.trust.test_institutions import create_institution
+from topicring import LocalCluster
+from topicring.cli.main import main
+from topicring.cli.trust_session import TrustSession
+from topicring.trust import replacement
+from topicring.trust.authority import Authority
+
+
+def run_command(directory, peer, *arguments, expected_exit_code=0):
+    options = ["--exchange-dir", str(directory), "--via", peer.address]
+    result = CliRunner().invoke(main, [*arguments, *options], catch_exceptions=False)
+    assert result.exit_code == expected_exit_code, result.output
+    return result.output
+
+
+def test_revocation_counts_no_revoked_or_stopped_voter():
+    with LocalCluster(peers=5) as cluster:
+        first, *others = cluster.peers
+
+        def revoke_peers(peers, expected_exit_code):
+            arguments = ["revoke", *(f"--peer={peer.name}" for peer in peers)]
+            return run_command(
+                cluster.exchange_dir, first, *arguments, expected_exit_code=expected_exit_code
+            )
+
+        assert "under 3 running voters" in revoke_peers(others[:3], 1)
+        revoke_peers(others[:1], 0)
+        cluster.kill_peer(others[1].name)
+        assert "under 3 running voters" in revoke_peers(others[2:3], 1)
+        revoked_names = Authority.load(cluster.exchange_dir).read_revocations().peer_names
+        assert revoked_names == {others[0].name}
+
+
+def test_root_replacement_locks_out_no_peer_institution_or_backup(tmp_path):
+    with LocalCluster(peers=3) as cluster:
+        directory, peer = cluster.exchange_dir, cluster.peers[0]
+        authority, log_path = Authority.load(directory), directory / "issued.jsonl"
+        polar = create_institution(authority, tmp_path / "polar", "polar")
+        authority.issue_peer("absent")
+        log = log_path.read_bytes()
+        unrecorded = create_institution(authority, tmp_path / "unrecorded", "unrecorded")
+        log_path.write_bytes(log)  # As after restoring a backup.
+        token = polar.issue_token("polar")
+
+        assert "not in the ring: absent" in run_command(directory, peer, "replace-root")
+        new_token = Authority.load(directory).issue_token("local")
+        backup = shutil.copytree(directory, tmp_path / "backup")
+        run_command(polar.directory, peer, "renew")
+        run_command(unrecorded.directory, peer, "renew", expected_exit_code=1)
+        finish = directory, peer, "replace-root", "--finish"
+        assert "old keys: unrecorded." in run_command(*finish, expected_exit_code=1)
+        run_command(*finish, "--force")
+        assert "no replacement is in progress" in run_command(*finish, expected_exit_code=1)
+
+        run_command(polar.directory, peer, "revoke", "--publisher", "polar")
+        run_command(backup, peer, "revoke", "--publisher", "local")
+        assert is_token_refused(peer, token) and is_token_refused(peer, new_token)
+
+
+def test_peer_that_no_record_lists_is_renewed(monkeypatch):
+    """The command's map omits one peer, and the peer at --via reports it as linked."""
+    fetch_records, exchange_roots, hidden = (
+        TrustSession.fetch_records,
+        TrustSession.exchange_roots,
+        [],
+    )
+
+    async def hide_member(session):
+        await fetch_records(session)
+        [record] = session.records
+        *members, last = sorted(record.members, key=lambda member: member.peer.name)
+        session.records = [msgspec.structs.replace(record, members=tuple(members))]
+        hidden.append(last.peer)
+
+    async def report_link(session, peer):
+        return msgspec.structs.replace(await exchange_roots(session, peer), unlisted_peers=hidden)
+
+    with LocalCluster(peers=3) as cluster:
+        monkeypatch.setattr(TrustSession, "fetch_records", hide_member)
+        monkeypatch.setattr(TrustSession, "exchange_roots", report_link)
+        output = run_command(cluster.exchange_dir, cluster.peers[0], "renew", "--all")
+        assert "Renewed 3 of 3" in output
+
+
+def test_unsaved_renewal_fails_until_it_is_saved():
+    with LocalCluster(peers=3) as cluster:
+        directory, (first, second, _) = cluster.exchange_dir, cluster.peers
+        path = Path(second.data_dir) / "renewal.json"
+        path.mkdir()
+        run_command(directory, first, "renew", "--all", expected_exit_code=1)
+        run_command(directory, first, "renew", expected_exit_code=1)
+        path.rmdir()
+        run_command(directory, first, "renew")
+        assert path.is_file()
+
+
+def test_root_of_release_0_3_is_not_replaced_while_a_peer_is_stopped(monkeypatch):
+    with LocalCluster(peers=3) as cluster:
+        monkeypatch.setattr(replacement.certificates, "allows_intermediates", lambda _: False)
+        cluster.stop_peer(cluster.peers[2].name)
+        run_command(cluster.exchange_dir, cluster.peers[0], "replace-root", expected_exit_code=1)
+        assert Authority.load(cluster.exchange_dir).roots.newest_root.number == 0
+
+
+def test_unjoined_peer_confirms_nothing_and_a_new_ring_has_the_revocations():
+    with LocalCluster(peers=3) as cluster:
+        directory, peers = cluster.exchange_dir, cluster.peers
+        exchange_id = Authority.load(directory).manifest.exchange_id
+        for peer in peers:
+            cluster.stop_peer(peer.name)
+        for peer in peers:
+            shutil.rmtree(peer.data_dir)
+            for path in Path("/dev/shm").glob(f"*{exchange_id}-{peer.name}.watermark"):
+                path.unlink()
+            cluster.start_peer(peer.name)
+        for arguments in (["revoke"], ["renew"], ["replace-root"], ["replace-root", "--finish"]):
+            output = run_command(directory, peers[0], *arguments, expected_exit_code=1)
+            assert "has not joined the ring" in output
+        token = Authority.load(directory).issue_token("lab")
+        Authority.load(directory).revoke(publishers=["lab"])
+        arguments = ["bootstrap", "--exchange-dir", str(directory), *(p.address for p in peers)]
+        result = CliRunner().invoke(main, arguments)
+        assert result.exit_code == 0, result.output
+        assert all(is_token_refused(peer, token) for peer in peers)
+        wait_until(lambda: all(map(is_ready, peers)))
