@@ -49,12 +49,16 @@ class IsolatedInjector(FaultInjector):
         self.longest_stall = None  # None unless the check has run.
         self._name = None
         self._faulty_names = set()  # Of processes and hosts.
-        self._voter_sets = {}  # By group id: the voters' names when the group was first seen.
+        self._voter_sets = []  # Of names, before the fault.
 
     async def run_fault(self, name):
         exchange = self.exchange
         self._name = name
-        self._record_new_groups()
+        self._voter_sets = [
+            {member.peer.name for member in view.members if member.is_voter}
+            for view in exchange.monitor.groups.values()
+            if view.state.interval is not None
+        ]
         nodes = list(exchange.nodes.values())
         leaders = [node for node in nodes if node.is_leader]
         await FAULTS[name](self, [self.rng.choice(self.rng.choice((leaders or nodes, nodes)))])
@@ -67,14 +71,14 @@ class IsolatedInjector(FaultInjector):
         if duration is not None:
             await asyncio.sleep(duration)
             return
-        self._record_new_groups()  # A split may have made voters of the faulty learners.
         nodes = self.exchange.nodes.values()
         healthy = [
             node for node in nodes if self._faulty_names.isdisjoint((node.name, node.host.name))
         ]
         healthy_names = {node.name for node in healthy}
-        if any(len(voters & healthy_names) < COPY_COUNT for voters in self._voter_sets.values()):
-            return  # No write can reach enough disks.
+        if any(len(voters & healthy_names) < COPY_COUNT for voters in self._voter_sets):
+            self.exchange.counters["isolated.skipped"] += 1  # No write can reach enough disks.
+            return
         try:
             self.longest_stall = await check_writes_resume(self._workload, healthy, self.rng)
         except ViolationError as error:
@@ -82,9 +86,3 @@ class IsolatedInjector(FaultInjector):
             raise ViolationError(f"with only {self._name} on {faulty_names}: {error}") from error
         self.exchange.counters[f"isolated.{self._name}"] += 1
         self.exchange.counters[f"stalls.up_to_{math.ceil(self.longest_stall):02}s"] += 1
-
-    def _record_new_groups(self):
-        for group_id, view in self.exchange.monitor.groups.items():
-            if view.state.interval is not None:
-                names = {member.peer.name for member in view.members if member.is_voter}
-                self._voter_sets.setdefault(group_id, names)

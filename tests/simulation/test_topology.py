@@ -1,27 +1,30 @@
 """The links of a settled ring of 4 groups in 2 regions."""
 
 import asyncio
+import functools
 from unittest import mock
 
 from tests.simulation.load.ring import Layout, restore_balanced_ring
 from tests.simulation.load.traffic import Traffic
 from tests.simulation.network import Partition
 from tests.simulation.run import run_scenario
+from topicring.gossip.gossip import SEED_PROBABILITY
 from topicring.replica.messages import GET_LANDMARKS
 from topicring.transport.pool import IDLE_TIMEOUT, SWEEP_INTERVAL
 
 LAYOUT = Layout(region_count=2, group_count=4, hosts_per_region=8, rows_per_range=200)
 
 
-def run_on_settled_ring(test):
+def run_on_settled_ring(test, seed_probability=0.0):
+    """With a positive `seed_probability`, a leader sometimes has a link to a seed as well."""
+
     async def run_script(exchange):
         await restore_balanced_ring(exchange, LAYOUT)
         await asyncio.sleep(IDLE_TIMEOUT + 3 * SWEEP_INTERVAL)
         await test(exchange)
 
     def run_test():
-        # Otherwise a leader sometimes has a link to a seed as well.
-        with mock.patch("topicring.gossip.gossip.SEED_PROBABILITY", 0.0):
+        with mock.patch("topicring.gossip.gossip.SEED_PROBABILITY", seed_probability):
             run_scenario(LAYOUT.build_scenario(0), None, run_script)
 
     return run_test
@@ -62,6 +65,20 @@ async def test_requests_and_an_election_open_no_link(exchange):
         names = {peer.name for partners in get_partners(node).values() for peer in partners}
         names.update(member.peer.name for member in node.peer.gossip.local_members)
         assert names.issuperset(peer.name for peer in node.peer.endpoint.get_connected_peers())
+    new_links, _ = await run_requests_and_election(exchange)
+    assert not new_links
+
+
+@functools.partial(run_on_settled_ring, seed_probability=SEED_PROBABILITY)
+async def test_only_leaders_open_links_when_they_gossip_with_seeds(exchange):
+    check_links(exchange)
+    new_links, leader_names = await run_requests_and_election(exchange)
+    assert all(leader_names.intersection(link) for link in new_links)
+    assert len(new_links) <= 4  # One round dials a seed and a contact. Each link is listed twice.
+
+
+async def run_requests_and_election(exchange):
+    """Return the new links, and the names of the old and new leaders."""
     links, traffic = list_links(exchange), Traffic(exchange)
     traffic.start()
     await asyncio.sleep(5)
@@ -74,7 +91,8 @@ async def test_requests_and_an_election_open_no_link(exchange):
     await asyncio.sleep(2)
     assert not leader.is_leader
     assert traffic.writes and not any(each.miss for each in traffic.queries + traffic.writes)
-    assert list_links(exchange) <= links
+    leader_names = {node.name for node in exchange.nodes.values() if node.is_leader}
+    return list_links(exchange) - links, leader_names | {leader.name}
 
 
 @run_on_settled_ring
