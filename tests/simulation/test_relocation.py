@@ -1,9 +1,11 @@
 """A group that merges its range away, and then takes a part of another."""
 
 import asyncio
+from unittest import mock
 
 from tests.simulation.script import define_script_test
-from topicring.balancing.balancer import Relocate
+from topicring.balancing.balancer import Balancer, Relocate
+from topicring.balancing.history import STALL_DURATION
 from topicring.replica.handoff.steps import Finish, Release
 
 
@@ -43,3 +45,17 @@ async def test_group_dissolves_if_its_leader_changes_before_the_claim(controller
 
     await controller.exchange.wait_until(lambda: all(map(has_moved, nodes)))
     assert group_id not in controller.get_group_ids()
+
+
+@define_script_test(6, 5, 5, initial_row_count=3000, uniform_fraction=1.0, seed=1)
+async def test_range_that_awaited_a_dissolved_group_is_not_left_out_of_the_plan(controller):
+    controller.is_balancer_enabled = True
+    await asyncio.sleep(30)  # Each leader's history now has all groups.
+    controller.is_balancer_enabled = False
+    with mock.patch.object(Balancer, "choose_claim", return_value=None):
+        await begin_relocation(controller)
+        controller.is_balancer_enabled = True
+        await controller.wait_for_step(Finish)
+    assert len(controller.get_group_ids()) == 2
+    async with asyncio.timeout(STALL_DURATION):
+        await controller.exchange.wait_until(lambda: len(controller.get_group_ids()) == 3)

@@ -66,6 +66,7 @@ class RingHistory:
         self._samples: deque[_Sample] = deque()
         # Seconds that a group has had a part in the plan, by (id, generation, configuration index).
         self._waiting_times: dict[tuple[GroupId, int, int], float] = {}
+        self._awaiting_ids: set[GroupId] = set()  # Timed only for awaiting a spare group.
         self._last_seen_times: dict[GroupId, float] = {}
         self._handoff_start_times: dict[tuple[GroupId, HandoffSummary], float] = {}
         self._member_counts: dict[GroupId, int] = {}
@@ -135,9 +136,14 @@ class RingHistory:
         actors.update(donor for donor, _ in donations)
         recipients = {recipient for _, recipient in donations}
         actors.update(target for target, _ in plan.shifts.values())
-        if plan.awaited_counts and view.has_spare_groups:
+        if not view.has_spare_groups:
+            self._awaiting_ids.clear()
+        elif plan.awaited_counts:
             # The spare groups may all prefer this range, so only its failure to split is a stall.
-            actors.add(max(plan.awaited_counts, key=view.sizes.__getitem__))
+            awaiting = max(plan.awaited_counts, key=view.sizes.__getitem__)
+            if awaiting not in actors and plan.piece_counts[awaiting] == 1:
+                self._awaiting_ids.add(view.records[awaiting].group_id)
+            actors.add(awaiting)
         previous, self._waiting_times = self._waiting_times, {}
         for index, record in enumerate(view.records):
             key = record.group_id, record.generation, record.configuration_index
@@ -158,6 +164,13 @@ class RingHistory:
         self._last_seen_times = {
             key: time for key, time in times.items() if time > now - SPARE_WINDOW
         }
+        if len(self._last_seen_times) < len(times):
+            # A spare group has dissolved or died, which is no failure of the range that awaited it.
+            self._waiting_times = {
+                key: seconds
+                for key, seconds in self._waiting_times.items()
+                if key[0] not in self._awaiting_ids
+            }
         owner_ids = (record.group_id for record in view.records)
         return set(self._last_seen_times).difference(owner_ids, view.split_target_ids.values())
 
