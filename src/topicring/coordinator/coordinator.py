@@ -66,7 +66,8 @@ class Coordinator:
 
     def start(self) -> None:
         context = self._context
-        context.tasks.spawn(context.landmarks.maintain_entries())
+        is_restart = context.endpoint.ring_id is not None  # Only the disk can have set it yet.
+        context.tasks.spawn(context.landmarks.maintain_entries(is_restart))
 
     async def close(self) -> None:
         await self._context.tasks.close()

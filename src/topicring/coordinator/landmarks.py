@@ -21,6 +21,7 @@ from topicring.transport.endpoint import Endpoint
 # With a shorter round trip, the additional calls cost more than the round that they save.
 MIN_ROUND_TRIP = 0.008
 CHECK_DELAY = 5.0
+RESTART_CHECK_DELAY = 0.02  # It doubles up to CHECK_DELAY, while the links open.
 RECHECK_INTERVAL = 60.0
 MAX_FETCHES_PER_CHECK = 50
 # A ring whose size changes by more between two checks is being founded or loaded. Partners and
@@ -67,18 +68,23 @@ class LandmarkCache:
             self._is_check_due = True
             self._range_map.structure_changed.notify_satisfied()
 
-    async def maintain_entries(self) -> None:
+    async def maintain_entries(self, is_restart: bool) -> None:
         """Fetch when the map changes, so that the first queries of a burst are predicted too."""
         range_map, revision = self._range_map, -1
 
         def needs_check() -> bool:
             return self._is_check_due or range_map.structure_revision != revision
 
+        delay = CHECK_DELAY
+        if is_restart:  # Its clients may return at once, so it counts as having queries.
+            await range_map.structure_changed.wait_for(lambda: range_map.is_complete, CHECK_DELAY)
+            delay, self._query_time = RESTART_CHECK_DELAY, self._runtime.get_time()
         while self._mode != "never":
             await range_map.structure_changed.wait_until(needs_check)
-            await asyncio.sleep(CHECK_DELAY * self._runtime.rng.uniform(0.8, 1.2))
+            await asyncio.sleep(delay * self._runtime.rng.uniform(0.8, 1.2))
             revision, self._check_time = range_map.structure_revision, self._runtime.get_time()
-            self._is_check_due = not await self._update_entries()
+            delay = min(2 * delay, CHECK_DELAY)
+            self._is_check_due = not await self._update_entries() or delay < CHECK_DELAY
 
     async def _update_entries(self) -> bool:
         """Return whether nothing is left to do."""

@@ -96,14 +96,15 @@ class RangeMap:
             self._gaps = None
             self.layout_version += 1
         known = self.get_record(record.group_id)
+        self._routes[first:stop] = new_routes
+        self._index_routes(old_routes, new_routes)
+        self.revision += 1
+        # Last, because the waiters' conditions read the map.
         if is_member_change(known, record):
             self.mark_member_change()
         elif is_structural_change(known, record):
             self.structure_revision += 1
             self.structure_changed.notify_satisfied()
-        self._routes[first:stop] = new_routes
-        self._index_routes(old_routes, new_routes)
-        self.revision += 1
         return True
 
     def exclude_records(self, is_excluded: Callable[[RangeRecord], bool]) -> None:

@@ -83,6 +83,7 @@ def build_peers(prefix, count, region="west"):
 class FakeEndpoint:
     def __init__(self, handle_call=None, local=LOCAL):
         self.local = local
+        self.ring_id = None
         self.calls = []
         self.faults = {}  # Peer name -> the error or reply of every call.
         self.scripts = collections.defaultdict(list)  # Peer name -> those of its next calls.
