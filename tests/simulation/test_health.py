@@ -101,6 +101,25 @@ def test_leader_and_voter_with_hanging_disks_are_replaced():
 
 
 @define_script_test(5)
+async def test_each_of_a_majority_of_hanging_disks_is_named_by_its_peer(controller):
+    voters = get_voters(controller)
+    faulty = voters[:3]
+
+    def find_reporting_nodes():
+        return [node for node in voters if "slow_disk" in node.peer.get_status().faults]
+
+    for node in faulty:
+        node.drive.hang_writes()
+    assert not await register_batch(controller, voters[3], 1)
+    await asyncio.sleep(25)
+    assert find_reporting_nodes() == faulty
+    for node in faulty:
+        node.drive.resume_writes()
+    await controller.exchange.wait_until_converged()
+    assert find_reporting_nodes() == []
+
+
+@define_script_test(5)
 async def test_hanging_disk_of_an_idle_group_is_found(controller):
     faulty = get_voters(controller)[1]
     await asyncio.sleep(10)

@@ -176,6 +176,7 @@ class Peer:
         if duplicate := self.membership.get_duplicate_error():
             messages["duplicate_name"] = str(duplicate)
         if replica := self.membership.replica:
+            messages["slow_disk"] = replica.log.hang_warning.message
             if impairment := replica.log.verdict or replica.log.reported_impairment:
                 messages[impairment.label] = f"this peer is impaired: {impairment.describe()}"
             messages["low_disk"] = replica.space.warning.message

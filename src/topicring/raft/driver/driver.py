@@ -93,6 +93,7 @@ class Driver:
         self._snapshots = SnapshotManager(
             runtime, disk, self._node, self._forks, self._applier, self._writer, self._messenger
         )
+        self.hang_warning = self._writer.hang_warning
         self.download_warning = self._snapshots.downloader.warning
 
         self._tasks = TaskSet()

@@ -1,6 +1,7 @@
 """Makes the core's state durable, and keeps the watermark consistent with the disk."""
 
 import asyncio
+import logging
 from collections.abc import Callable
 
 from msgspec.structs import replace
@@ -9,7 +10,12 @@ from topicring.raft.core.node import Node
 from topicring.raft.core.state import HardState
 from topicring.raft.driver.watermark import build_watermark, decode_watermark, write_watermark
 from topicring.raft.storage.disk import CorruptDataError, Disk, Snapshot, StoredReplica
+from topicring.runtime.diagnostics import ActiveWarning
 from topicring.runtime.tasks import Signal
+
+logger = logging.getLogger(__name__)
+
+HANG_CHECK_PERIOD = 10.0
 
 
 class LogWriter:
@@ -21,6 +27,9 @@ class LogWriter:
         on_written: Callable[[], None],
         on_failure: Callable[[Exception], None],
     ) -> None:
+        # A leader's verdicts are relative to the majority, so they miss a hang of most disks.
+        self.hang_warning = ActiveWarning(logger)
+        self._hang_timer: asyncio.TimerHandle | None = None
         self._disk = disk
         self._node = node
         self._on_written = on_written
@@ -44,10 +53,14 @@ class LogWriter:
         self._written_state = hard_state, position
         self._lower_watermark(position)
         self._disk.append(hard_state, entries).add_done_callback(self._finish_write)
+        if self._hang_timer is None:
+            self._schedule_hang_check()
 
     def close(self) -> None:
         """Write no more watermarks: the disk may pass to another membership."""
         self._is_closed = True
+        if self._hang_timer is not None:
+            self._hang_timer.cancel()
 
     async def save_checkpoint(self, snapshot: Snapshot) -> None:
         await self._sync_log()  # A snapshot must not be ahead of the stored term or entries.
@@ -86,7 +99,23 @@ class LogWriter:
                 lambda: self._finished_count >= self._awaited_count
             )
 
+    def _schedule_hang_check(self) -> None:
+        self._hang_timer = asyncio.get_running_loop().call_later(
+            HANG_CHECK_PERIOD, self._check_for_hang, self._finished_count
+        )
+
+    def _check_for_hang(self, finished_count: int) -> None:
+        self._hang_timer = None
+        if self._is_writing and finished_count == self._finished_count:
+            self.hang_warning.set(
+                f"a disk write has not completed in {HANG_CHECK_PERIOD:.0f} s; check or replace "
+                "the disk under --data-dir"
+            )
+        elif self._is_writing:
+            self._schedule_hang_check()
+
     def _finish_write(self, write: asyncio.Future[None]) -> None:
+        self.hang_warning.clear()
         try:
             write.result()
             if self._is_closed:
