@@ -44,6 +44,7 @@ class WriteRequest:
     send: object  # Takes a coordinator and a timeout, and returns the coroutine of one attempt.
     creation_time: float
     has_acknowledgement: bool = False
+    may_be_cancelled: bool = False
 
 
 class CheckedClient:
@@ -107,6 +108,8 @@ class CheckedClient:
             body_bytes=_BODY_BYTES_PER_ROW * len(request.writes),
         )
         results = [reply] * len(request.writes) if isinstance(reply, Exception) else reply
+        if request.may_be_cancelled:
+            results = list(map(_convert_conflict, results))
         acknowledged = self._record_results(label, tick, request.writes, results)
         if acknowledged and not request.has_acknowledgement:
             request.has_acknowledgement = True
@@ -141,16 +144,48 @@ class CheckedClient:
             return False
         results, missing = reply
         writes = request.finish_attempt(history, tick, results.keys(), missing)
-        # A repeat with another listing refuses each key.
-        outcomes = [
-            errors.UnavailableError(str(each))
-            if isinstance(each, errors.InvalidRequestError)
-            else each
-            for each in results.values()
-        ]
+        outcomes = list(map(_convert_conflict, results.values()))
+        if request.recorded_at < tick and any(isinstance(each, RowOutcome) for each in outcomes):
+            raise ViolationError(f"{label} deleted in a repeat after its first response")
+        request.recorded_at = min(request.recorded_at, history.take_tick())
         is_complete = self._record_results(label, tick, writes, outcomes) == writes and not missing
         self._exchange.counters[f"source_deletions.{'complete' if is_complete else 'partial'}"] += 1
+        for write in () if request.attempts else request.writes.values():
+            history.close_write(write)
         return is_complete
+
+    async def cancel_write(self, request, publisher):
+        """Cancel a request of one row, which has no attempt in flight."""
+        [write], request.may_be_cancelled = request.writes, True
+        request_id = add_request_scope(request.id, publisher)
+        reply = await self._call_coordinator(
+            f"cancellation {request.id[-4:].hex()}",
+            self.history.take_tick(),
+            None,
+            lambda target: target.cancel_request([write.key], request_id, WRITE_TIMEOUT),
+            body_bytes=_BODY_BYTES_PER_ROW,
+        )
+        if reply == [None]:
+            self._exchange.counters["cancellations.prevented"] += 1
+            if write.acknowledged_at < math.inf:
+                raise ViolationError(
+                    f"an acknowledged write of {format_key(write.key)} was prevented"
+                )
+            for tick in write.attempt_starts.copy():
+                self.history.end_attempt(write, tick, Outcome.REFUSED)
+        elif reply == [RowOutcome.CONFLICT]:
+            self.history.close_write(write)
+        return reply == [None]
+
+    async def count_descriptors(self, publisher):
+        tick = self.history.take_tick()
+        counts = await self._call_coordinator(
+            "count", tick, None, lambda target: target.count_descriptors(publisher, READ_TIMEOUT)
+        )
+        if not isinstance(counts, Exception):
+            self._exchange.counters["counts"] += 1
+            keys = [key for key, (name, _) in self.origins.items() if publisher in (None, name)]
+            self.history.check_count(counts.total(), keys, tick)
 
     async def delete_as_other_publisher(self, key):
         """Send a deletion that must have no effect; the history therefore omits it."""
@@ -199,6 +234,7 @@ class CheckedClient:
         return [None if isinstance(result, Exception) else result for result in results]
 
     async def get_descriptor(self, key, node=None):
+        """Return whether the descriptor is present, or None after an error."""
         tick = self.history.take_tick()
         rows = await self._call_coordinator(
             "get", tick, node, lambda target: target.get_descriptor(key, READ_TIMEOUT)
@@ -206,6 +242,8 @@ class CheckedClient:
         if not isinstance(rows, Exception):
             self._exchange.counters["lookups"] += 1
             self.history.check_value(key, get_payload(rows, 0) if len(rows) else None, tick)
+            return len(rows) > 0
+        return None
 
     async def list_page(self, start, limit, publisher=None, source=None, timeout=READ_TIMEOUT):
         """Return the start of the next page: None after the last, and `start` after an error."""
@@ -303,6 +341,12 @@ def _compile_query(vector, k, options):
     radius, clauses = options.get("max_distance", math.inf), options.get("filter", {})
     is_distinct, after = "distinct" in options, options.get("after")
     return Query(vector.tobytes(), k, radius, is_distinct, after, compile_filter(clauses))
+
+
+def _convert_conflict(result):
+    """A repeated or cancelled request refuses its keys as invalid."""
+    is_conflict = isinstance(result, errors.InvalidRequestError)
+    return errors.UnavailableError(str(result)) if is_conflict else result
 
 
 def _classify_result(write, result):

@@ -98,6 +98,18 @@ class History:
             raise ViolationError(f"key {format_key(key)} was never written")
         _raise_first(self._registers[key].check_value(payload, Span(start_tick, self.take_tick())))
 
+    def get_writes(self, key):
+        return self._registers[key].writes
+
+    def close_write(self, write):
+        """Record that `write`, which has no attempt in flight, cannot undo a later write."""
+        if write.attempt_starts:
+            write.seen_at = min(write.seen_at, self.take_tick())
+
+    def check_count(self, count, keys, start_tick):
+        span = Span(start_tick, self.take_tick())
+        _raise_first(reads.check_count(count, map(self._registers.get, keys), span))
+
     def check_deletion_result(self, deletion, was_present):
         _raise_first(self._registers[deletion.key].check_deletion_result(deletion, was_present))
 

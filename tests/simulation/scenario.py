@@ -38,6 +38,7 @@ class Scenario:
     institution_count: int = 0  # Hosts belong to them in turn. 0 gives each host its own.
     isolated_faults: tuple = ()  # One of them runs alone, after the ring has converged.
     recovery_fault: str | None = None  # Runs last.
+    update_share: float = 0.0  # The rate of the operations in `updates`, over `request_rate`.
 
     def get_institution(self, host_index):
         if self.institution_count == 1:
@@ -65,6 +66,7 @@ def generate_scenario(seed, extra_faults=(), **overrides):
         mean_fault_gap=rng.choice((1.0, 3.0, 8.0)),
         institution_count=rng.choice((0, 0, 0, 6, 3, 1)),
         isolated_faults=ISOLATED_FAULTS,
+        update_share=0.1,
         recovery_fault=random.Random(f"{seed}/recovery").choice((*RECOVERY_FAULTS, *[None] * 8)),
     )
     if "faults" in overrides:

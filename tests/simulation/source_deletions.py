@@ -1,5 +1,6 @@
 """The record of a deletion by source, whose keys are known only from its reply."""
 
+import math
 from dataclasses import dataclass, field
 
 from tests.simulation.history import Outcome, ViolationError, format_key
@@ -14,6 +15,7 @@ class SourceDeletion:
     selector: SourceSelector
     writes: dict = field(default_factory=dict)  # By key.
     attempts: dict = field(default_factory=dict)  # The writes of each one in flight, by start tick.
+    recorded_at: float = math.inf  # The tick of the first response that shows a recorded attempt.
 
     def add_key(self, history, key, origin):
         """Add `key` to the attempts in flight, if its (publisher, source) `origin` is selected."""

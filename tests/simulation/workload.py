@@ -9,6 +9,7 @@ import math
 from tests.simulation.client import WRITE_TIMEOUT, CheckedClient
 from tests.simulation.history import ViolationError
 from tests.simulation.options import OptionSource
+from tests.simulation.updates import UpdateSource
 from tests.simulation.vectors import VectorSource
 from topicring.curve.interval import KEY_SPACE_START
 from topicring.runtime.tasks import TaskSet
@@ -49,6 +50,7 @@ class Workload:
         self._is_stopping = False
         if self._exchange.scenario.request_rate:
             self._tasks.spawn(self._generate_operations())
+            self._tasks.spawn(self._generate_updates())
 
     async def wait_for_initial_rows(self):
         """A row of unknown outcome may take effect at any time, and would excuse a stale read."""
@@ -104,6 +106,14 @@ class Workload:
                 return
             [operation] = self._rng.choices(list(weights), list(weights.values()))
             self._start_operation(operation if self._recent_keys else self._register_row)
+
+    async def _generate_updates(self):
+        scenario = self._exchange.scenario
+        rate = 0 if scenario.is_key_set_fixed else scenario.update_share * scenario.request_rate
+        updates = UpdateSource(self._exchange, self.client, self._vectors)
+        while rate and not self._is_stopping:
+            self._start_operation(updates.run_operation)
+            await asyncio.sleep(updates.rng.expovariate(rate))
 
     def _start_operation(self, operation):
         async def run_operation():
