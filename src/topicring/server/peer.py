@@ -249,7 +249,9 @@ class Peer:
             return "receiving a range"
         if verdict := replica.log.verdict:
             return verdict.describe()
-        if (current := self.membership.current) and replica.log.is_suspended:
+        current = self.membership.current
+        # Peers that refuse a link are not lost, so the advice would be wrong.
+        if current and replica.log.is_suspended and not self.endpoint.get_refusals():
             names = ", ".join(sorted({p.name for p in current.fence_check.list_unheard_voters()}))
             return (
                 "the group has no leader, and may have been recovered while this peer was down: "
