@@ -15,7 +15,7 @@ from tests.simulation.script import define_script_test, run_script
 from topicring.index.table import DescriptorTable
 from topicring.membership.leadership.reconfigurator import Reconfigurator
 from topicring.membership.messages import JoinRequest
-from topicring.model.errors import UnavailableError
+from topicring.model.errors import InvalidRequestError
 from topicring.model.ring import Member
 from topicring.transport.method import NotSentError
 
@@ -119,5 +119,5 @@ async def test_upgraded_group_admits_no_peer_of_an_earlier_version(controller):
     leader = controller.get_voters(group_id)[0]
     peer = msgspec.structs.replace(leader.info, name="old", version=leader.info.version - 1)
     request = JoinRequest(group_id, Member(1, peer, is_voter=False), verify_address=False)
-    with pytest.raises(UnavailableError, match="upgrade topicring"):
+    with pytest.raises(InvalidRequestError, match="upgrade topicring"):
         await leader.peer.membership.current.leader.reconfigurator.admit_member(request)

@@ -315,7 +315,10 @@ class Reconfigurator:
     def _check_version(self, member: Member) -> None:
         configuration, peer = self._log.configuration, member.peer
         if not configuration.admits_version(peer):
-            raise UnavailableError(
+            # The peer reports an invalid request and exits, but otherwise tries another group.
+            versions = (record.protocol_version for record in self._range_map.get_records())
+            is_final = self._range_map.is_complete and all(each > peer.version for each in versions)
+            raise (InvalidRequestError if is_final else UnavailableError)(
                 f"all members have protocol version {configuration.version}, and {peer.name} has "
                 f"{peer.version}: upgrade topicring"
             )
