@@ -142,3 +142,25 @@ async def test_only_its_publisher_or_an_administrator_cancels_a_write(controller
         request = writer.generate_keys(2), writer.generate_id()
         await canceller.cancel_request(*request)
         assert await writer.delete_keys(*request) == {expected}
+
+
+@define_script_test(3)
+async def test_full_range_takes_repeats_and_deletions_by_source(controller):
+    [group_id] = controller.get_group_ids()
+    client, publisher = controller.client, Publisher(controller, "lab")
+    vector = client.history.get_vector(controller.get_key(controller.get_interval(group_id)))
+    sources = list(map(str, range(60)))
+    await controller.send_write(
+        client.create_registration("lab", [vector] * len(sources), sources), publisher.node
+    )
+    await fill_disks(controller.get_voters(group_id))
+    with mock.patch.object(record_limits, "_MARGIN_BYTES_PER_ID", 32 << 10):  # 26 ids.
+        request = publisher.generate_keys(20), publisher.generate_id()
+        for _ in range(3):
+            assert await publisher.delete_keys(*request) == {RowOutcome.ABSENT}
+        for source in sources:
+            await client.send_source_deletion(client.create_source_deletion("lab", source))
+    assert not await publisher.node.peer.coordinator.count_descriptors("lab", 5)
+    for node in controller.get_voters(group_id):
+        node.drive.capacity_bytes *= 2
+    await asyncio.sleep(5.0)

@@ -9,6 +9,7 @@ from numpy.typing import NDArray
 
 from topicring.coordinator.context import CoordinatorContext
 from topicring.coordinator.coverage import build_partition
+from topicring.coordinator.fair_queue import Ticket
 from topicring.coordinator.fanout import run_read
 from topicring.coordinator.leases import ReadClock
 from topicring.coordinator.publishers import count_descriptors
@@ -79,10 +80,11 @@ class Coordinator:
         return await run_read(functools.partial(self.start_query, bytes(vector), k, timeout))
 
     async def query_many(
-        self, queries: Sequence[Query], timeout: float
+        self, queries: Sequence[Query], timeout: float, ticket: Ticket | None = None
     ) -> list[QueryAnswer | TopicringError]:
         """Return the result of each query, in order. Only this method applies options."""
-        return await BatchSearch(self._context, queries, timeout).run()
+        slots = ticket.flow.wide_search_slots if ticket else None
+        return await BatchSearch(self._context, queries, timeout, slots).run()
 
     async def register(
         self,

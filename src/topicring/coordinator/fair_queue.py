@@ -13,6 +13,7 @@ import math
 from topicring.model.errors import OverloadedError
 from topicring.runtime.environment import Runtime
 from topicring.runtime.overload import OverloadMonitor
+from topicring.runtime.tasks import Signal
 
 WINDOW_COST = 8_000
 # A request that waits for other peers needs no CPU, so it leaves the window after this multiple of
@@ -20,18 +21,44 @@ WINDOW_COST = 8_000
 HOLD_FACTOR = 1.5
 ITERATIONS_PER_REQUEST = 8
 TIMER_RESOLUTION = 0.001
+# A search that keeps widening may read every row of the ring, and a replica runs one such scan at a
+# time. More of them only queue there until they time out. See journal/query-options.md.
+MAX_WIDE_SEARCHES_PER_FLOW = 4
+
+
+class WideSearchSlots:
+    """A FIFO semaphore whose waiters keep running. Each is identified, and woken, by its signal."""
+
+    def __init__(self) -> None:
+        self._signals: list[Signal] = []
+
+    def has_waiters(self) -> bool:
+        return len(self._signals) > MAX_WIDE_SEARCHES_PER_FLOW
+
+    def try_acquire_slot(self, signal: Signal) -> bool:
+        """Keep a position in the queue until `release_slot`, even if this returns False."""
+        if signal not in self._signals:
+            self._signals.append(signal)
+        return signal in self._signals[:MAX_WIDE_SEARCHES_PER_FLOW]
+
+    def release_slot(self, signal: Signal) -> None:
+        if signal in self._signals:
+            self._signals.remove(signal)
+            for holder in self._signals[:MAX_WIDE_SEARCHES_PER_FLOW]:
+                holder.notify()
 
 
 class Flow:
     """The requests of one client in one class."""
 
-    __slots__ = ("cost", "finish_tag", "offered_cost", "queued_cost")
+    __slots__ = ("cost", "finish_tag", "offered_cost", "queued_cost", "wide_search_slots")
 
     def __init__(self) -> None:
         self.cost = 0  # Queued or running.
         self.queued_cost = 0
         self.offered_cost = 0  # Of recent requests, refused ones included.
         self.finish_tag = 0
+        self.wide_search_slots = WideSearchSlots()
 
 
 class Ticket:

@@ -2,19 +2,23 @@
 
 Each query has its own hits, radius and coverage proof. A *round* sends each range one request, with
 all queries that need it. Radii are neither predicted nor recorded, because options change them.
+
+A query is *wide* while it lacks k hits and needs WIDENING_FACTOR more ranges. Admission cannot tell
+how selective a filter is, so a wide round waits for one of its client's slots.
 """
 
 import bisect
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
 from topicring.coordinator.context import CoordinatorContext
 from topicring.coordinator.coverage import Coverage
+from topicring.coordinator.fair_queue import WideSearchSlots
 from topicring.coordinator.fanout import MAX_STALL_DELAY, MAX_UNANSWERED_RANGES, Fanout
 from topicring.coordinator.search import QueryAnswer
-from topicring.curve.interval import Interval
+from topicring.curve.interval import KEY_SPACE, Interval
 from topicring.curve.interval_set import IntervalSet
 from topicring.index.table import HITS_DECODER
 from topicring.model.errors import OverloadedError, TooLargeError, TopicringError, UnavailableError
@@ -48,11 +52,14 @@ class _Search:
         self.request_count = self.round_count = 0
         self.error: TopicringError | None = None
         self.is_exact = False
+        self.is_withheld = self.was_withheld = False  # For lack of a slot.
         self._batch_size = 1
 
-    def select_batch(self, context: CoordinatorContext) -> list[Interval] | None:
+    def select_batch(
+        self, context: CoordinatorContext, try_acquire_slot: Callable[[], bool]
+    ) -> list[Interval] | None:
         """Return the intervals to request now, or None once the answer is proved exact."""
-        has_k_hits = len(self.hits) == self.query.k
+        has_k_hits, self.is_withheld = len(self.hits) == self.query.k, False
         limit = None if has_k_hits else self._batch_size + len(self.pending)
         batch = self.coverage.find_uncovered(context.get_partition(), self.radius, limit)
         if not batch:
@@ -62,12 +69,18 @@ class _Search:
                 return []
             pending = IntervalSet(self.pending)
             batch = [part for interval in batch for part in pending.find_gaps(interval)]
+        if batch and self.is_wide(len(batch)) and not try_acquire_slot():
+            self.is_withheld = self.was_withheld = True
+            return []
         if batch:
             self._batch_size *= WIDENING_FACTOR
             self.pending += batch
             self.request_count += len(batch)
             self.round_count += 1
         return batch
+
+    def is_wide(self, added_count: int = 0) -> bool:
+        return len(self.pending) + added_count >= WIDENING_FACTOR and len(self.hits) < self.query.k
 
     def merge_hits(self, hits: list[RawHit]) -> None:
         hits += self.hits
@@ -160,9 +173,16 @@ class _RoundPlan:
 
 class BatchSearch:
     def __init__(
-        self, context: CoordinatorContext, queries: Sequence[Query], timeout: float
+        self,
+        context: CoordinatorContext,
+        queries: Sequence[Query],
+        timeout: float,
+        slots: WideSearchSlots | None = None,
     ) -> None:
         self._context = context
+        self._slots = slots or WideSearchSlots()
+        self._plans: list[_RoundPlan] = []
+        self._requested: set[Interval] = set()
         self._deadline = context.runtime.get_time() + timeout
         self._half_time = self._deadline - timeout / 2
         self._stall_delay = min(timeout / 8, MAX_STALL_DELAY)
@@ -190,13 +210,19 @@ class BatchSearch:
                     return [await self._build_answer(search, busy) for search in self._searches]
                 await self._wait_for_round(plan, remaining)
         finally:
+            self._slots.release_slot(self._changed)
             await self._tasks.close()
 
     async def _plan_round(self) -> _RoundPlan:
         plan, unfinished = _RoundPlan(self._context, self._finished_targets, self._changed), []
+        is_late = self._context.runtime.get_time() >= self._half_time
         for search in self._unfinished:
-            if (batch := search.select_batch(self._context)) is None:
+            if (batch := search.select_batch(self._context, self._try_acquire_slot)) is None:
                 search.is_exact = True
+            elif search.is_withheld and is_late and not search.pending:
+                search.error = OverloadedError(
+                    "this client has its share of queries in flight that need most ranges"
+                )
             elif search.error is None:
                 unfinished.append(search)
                 plan.add_search(search, batch)
@@ -206,8 +232,25 @@ class BatchSearch:
 
     async def _wait_for_round(self, plan: _RoundPlan, remaining: float) -> None:
         """A round that stalls continues beside the later ones, and each of its replies counts."""
-        if not plan.targets:
-            await self._changed.wait_for(lambda: self._finished_targets, remaining)
+        self._plans = [each for each in (*self._plans, plan) if each.targets]
+        self._requested.update(plan.targets)
+        is_withheld = any(search.is_withheld for search in self._unfinished)
+        if not (is_withheld or any(search.is_wide() for search in self._unfinished)):
+            self._slots.release_slot(self._changed)
+
+        def can_continue() -> bool:
+            if is_withheld and self._try_acquire_slot():
+                return True
+            if not is_withheld and self._has_only_stragglers():
+                self._slots.release_slot(self._changed)
+            if not target_count:
+                return bool(self._finished_targets)
+            # While others need the slot, a round does not wait for its last ranges.
+            return len(plan.targets) <= (target_count // 4 if self._slots.has_waiters() else 0)
+
+        if not (target_count := len(plan.targets)):
+            timeout = min(self._stall_delay, remaining) if is_withheld else remaining
+            await self._changed.wait_for(can_continue, timeout)
             return
         context = self._context
         is_batch = len(self._searches) > 1
@@ -215,7 +258,16 @@ class BatchSearch:
         self._fanouts.append(Fanout(context, plan, hedge_delay, remaining))
         self._early_fanout_count += context.runtime.get_time() < self._half_time
         self._tasks.spawn(self._run_round(plan, self._fanouts[-1]))
-        await self._changed.wait_for(lambda: not plan.targets, min(self._stall_delay, remaining))
+        await self._changed.wait_for(can_continue, min(self._stall_delay, remaining))
+
+    def _try_acquire_slot(self) -> bool:
+        return self._slots.try_acquire_slot(self._changed)
+
+    def _has_only_stragglers(self) -> bool:
+        """Unavailable ranges must not keep a slot until the deadline."""
+        range_count = len(self._context.get_partition().intervals)
+        open_count = sum(len(plan.targets) for plan in self._plans)
+        return len(self._requested) >= range_count and open_count <= range_count // 4
 
     async def _run_round(
         self, plan: _RoundPlan, fanout: Fanout[SelectRequest, SelectReply]
@@ -257,6 +309,8 @@ class BatchSearch:
     def _find_busy_intervals(self) -> IntervalSet:
         """Return those that have replied or refused, and since neither failed nor been silent."""
         responsive, failed = self._replied.copy(), []
+        if any(search.was_withheld for search in self._unfinished):
+            responsive.append(KEY_SPACE)  # The wait may have left a range no time to reply.
         for index, fanout in enumerate(self._fanouts):
             refused, unanswered = fanout.classify_unanswered()
             responsive += refused

@@ -1,7 +1,7 @@
 """Decides when a segment gets an index on a field, retains it, and applies it to filters."""
 
 from collections import deque
-from collections.abc import Collection, Iterable
+from collections.abc import Callable, Collection, Iterable
 from typing import Any
 
 import numpy as np
@@ -49,11 +49,14 @@ def build_missing_indexes(segments: Iterable[Segment]) -> None:
         segment.missing_fields, segment.unindexed_work = (), 0
 
 
-def select_rows(segment: Segment, clauses: Filter) -> NDArray[np.bool_]:
+def select_rows(
+    segment: Segment, clauses: Filter, check_cancelled: Callable[[], None] = lambda: None
+) -> NDArray[np.bool_]:
     """Return whether each row may match. This builds missing indexes. Any thread may call it."""
     data, offsets, table = build_program(clauses)
     mask = np.ones(len(segment.states), np.bool_)
     for clause, (first, last, _) in zip(clauses, table.tolist(), strict=True):
+        check_cancelled()
         index = _ensure_index(segment, clause.field, [each.field for each in clauses])
         strings = data, offsets[first + 2 : last + 1], clause.is_negated
         marks = np.zeros(len(mask), np.bool_)

@@ -52,6 +52,7 @@ class TableView:
         is_frozen: bool,
     ) -> None:
         self.work = 0  # Of all searches so far, in the units of `index.selection`.
+        self.is_cancelled = False  # Another thread may set it to end `search` early.
         self._vector_bytes = 4 * dimensions
         self._segments = list(segments)
         self._selector = _create_selector(columns, is_cosine, is_frozen)
@@ -97,15 +98,20 @@ class TableView:
         if self._mask_due_work < sys.maxsize:
             for index, segment in enumerate(self._segments):
                 if len(segment.states) >= MIN_INDEXED_ROWS and index not in self._listed_segments:
-                    mask = select_rows(segment, query.filter)
+                    mask = select_rows(segment, query.filter, self._check_cancelled)
                     selection.set_mask(self._selector, index, mask)
                     if np.count_nonzero(mask) <= len(mask) // SPARSE_DIVISOR:
                         _set_rows(self._selector, index, np.flatnonzero(mask))
             self._mask_due_work, self._missing_fields = sys.maxsize, []
+        self._check_cancelled()
         result = self.try_search(query, interval, sys.maxsize)
         if result is None:
             raise RuntimeError("a search without a limit exceeded its limit")
         return result
+
+    def _check_cancelled(self) -> None:
+        if self.is_cancelled:
+            raise TimeoutError("the search was cancelled")
 
     def _use_filter(self, clauses: Filter) -> None:
         if clauses is self._filter or clauses == self._filter:

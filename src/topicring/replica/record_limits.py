@@ -29,6 +29,12 @@ PACED_ROWS_PER_SECOND = 4_500
 _MARGIN_BYTES_PER_ID = 1024
 _PUBLISHERS_PER_ALLOWANCE = 3
 _ALLOWANCE_PERIOD = 2 * RETENTION_MS / 1000  # An idle group has evicted the records by then.
+# A deleted descriptor frees more than the two guard keys of its deletion by source take.
+_REFUNDED_KEYS_PER_MATCH = 2
+# Up to this share of its own allowance, a publisher is not refused for what others have used.
+_GUARANTEED_ALLOWANCE_SHARE = 0.01
+# A repeat grows only the log, which checkpoints trim at this rate.
+_REPEATED_KEYS_PER_SECOND = 20_000
 
 
 def exceeds_share(records: RequestHistory, scope: bytes) -> bool:
@@ -44,11 +50,11 @@ def _exceeds_ratio(own_count: int, total_count: int, limit: int, ratio: float) -
     return own_count > max(GUARANTEED_SHARE * limit, ratio * (limit - total_count))
 
 
-def count_unmatched_keys(
-    state: RangeState, pending: Iterable[DecodedCommand], deletion: Write
+def count_matched_keys(
+    state: RangeState, pending: Iterable[DecodedCommand], deletion: Write, new_keys: bytes
 ) -> int:
-    """Return how many keys of `deletion` would remove no descriptor."""
-    rows = state.table.get_rows(state.find_new_keys(deletion))
+    """Return how many descriptors the `new_keys` of `deletion` would remove."""
+    rows = state.table.get_rows(new_keys)
     matched_keys = {
         key
         for key, offset in zip(split_keys(rows.key_data), rows.offsets.tolist(), strict=False)
@@ -62,13 +68,13 @@ def count_unmatched_keys(
             and each.get_span().overlaps(span)
         ):
             matched_keys.difference_update(split_keys(each.keys))
-    return deletion.row_count - len(matched_keys)
+    return len(matched_keys)
 
 
 class RecordLimiter:
     def __init__(self, runtime: Runtime) -> None:
         self._runtime = runtime
-        self._paced_until = -math.inf
+        self._paced_until = self._repeats_paced_until = -math.inf
         # When each scope's allowance is whole again. None is the range's.
         self._refill_times: dict[bytes | None, float] = {}
 
@@ -89,16 +95,27 @@ class RecordLimiter:
         self._paced_until = now + delay + write.row_count / PACED_ROWS_PER_SECOND
         return delay
 
-    def acquire_unmatched_keys(self, scope: bytes, key_count: int, margin_bytes: int) -> bool:
-        """Return whether a full range may log `key_count` keys that free no space."""
-        if not key_count:
-            return True
+    def admit_repeated_keys(self, key_count: int) -> None:
+        """Limit the rate at which a full range logs keys that have a record already."""
+        now = self._runtime.get_time()
+        start_time = max(self._repeats_paced_until, now - 1)
+        if key_count and start_time > now:
+            raise OverloadedError("the range is nearly full, and takes repeated deletions slowly")
+        self._repeats_paced_until = start_time + key_count / _REPEATED_KEYS_PER_SECOND
+
+    def acquire_unmatched_keys(
+        self, scope: bytes, key_count: int, matched_count: int, margin_bytes: int
+    ) -> bool:
+        """Return whether a full range may record `key_count` keys that free no space."""
         now = self._runtime.get_time()
         times = {each: time for each, time in self._refill_times.items() if time > now}
-        duration = _ALLOWANCE_PERIOD * key_count * _MARGIN_BYTES_PER_ID / max(margin_bytes, 1)
+        net_count = key_count - _REFUNDED_KEYS_PER_MATCH * matched_count
+        duration = _ALLOWANCE_PERIOD * net_count * _MARGIN_BYTES_PER_ID / max(margin_bytes, 1)
         times[None] = times.get(None, now) + duration
         times[scope] = times.get(scope, now) + _PUBLISHERS_PER_ALLOWANCE * duration
-        if max(times[None], times[scope]) > now + _ALLOWANCE_PERIOD:
+        is_guaranteed = times[scope] <= now + _GUARANTEED_ALLOWANCE_SHARE * _ALLOWANCE_PERIOD
+        is_exceeded = max(times[None], times[scope]) > now + _ALLOWANCE_PERIOD
+        if net_count > 0 and is_exceeded and not is_guaranteed:
             return False
         self._refill_times = times
         return True

@@ -162,6 +162,7 @@ class SelectionService:
                 ) from None
         finally:
             self._view_count -= 1
+            result.view.is_cancelled = True
         result.reply.lease = result.lease
         return result.reply
 

@@ -49,7 +49,7 @@ from topicring.replica.messages import (
     get_condition,
 )
 from topicring.replica.pacing import compute_bulk_cost, compute_lag_batching_period
-from topicring.replica.record_limits import count_unmatched_keys, exceeds_share
+from topicring.replica.record_limits import count_matched_keys, exceeds_share
 from topicring.replica.replica import Replica
 from topicring.replica.state import WriteRejection
 from topicring.transport.endpoint import Endpoint
@@ -273,9 +273,12 @@ def _check_room(replica: Replica, write: Write) -> None:
     except InsufficientStorageError as error:
         if write.rows is not None:
             raise
-        key_count = count_unmatched_keys(replica.state, replica.machine.pending.values(), write)
+        new_keys, pending = replica.state.find_new_keys(write), replica.machine.pending.values()
+        matched_count = count_matched_keys(replica.state, pending, write, new_keys)
+        key_count = len(new_keys) // KEY_BYTES - matched_count
         limiter, margin_bytes = replica.record_limiter, replica.space.margin_bytes
-        if not limiter.acquire_unmatched_keys(write.scope, key_count, margin_bytes):
+        limiter.admit_repeated_keys(write.row_count - key_count - matched_count)
+        if not limiter.acquire_unmatched_keys(write.scope, key_count, matched_count, margin_bytes):
             raise InsufficientStorageError(
                 f"{key_count} of these ids would delete nothing, which also takes space; send only "
                 f"ids of your stored descriptors, or retry later: {error}"

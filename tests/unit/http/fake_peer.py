@@ -74,8 +74,9 @@ class FakeCoordinator:
 
         self.tasks.spawn(run_query())
 
-    async def query_many(self, queries, timeout):
+    async def query_many(self, queries, timeout, ticket):
         """Record the filters, which are tested on real peers, and apply only `is_distinct`."""
+        assert ticket is not None
         answers = []
         for query in queries:
             self.filters.append(query.filter)

@@ -11,9 +11,13 @@ from tests.unit.replica.support import (
 )
 from topicring.curve.interval import KEY_SPACE
 from topicring.model.request_id import add_request_scope
+from topicring.model.ring import Member, PeerInfo, RangeLoad, RangeRecord
 from topicring.replica import history
 from topicring.replica.commands import StrictEviction, TimedWrite
+from topicring.replica.handoff.copier import Copier
+from topicring.replica.handoff.steps import Handoff, Participant
 from topicring.replica.history import filter_records, group_records
+from topicring.runtime.environment import SystemRuntime
 
 ROWS = generate_rows(10)
 
@@ -73,3 +77,19 @@ def test_history_above_the_hard_limit_keeps_retained_records(monkeypatch):
     group.reload_snapshot()
     assert group.state.history.evicted_spans == ((10, 10),)
     assert group.state.history.get_usage(b"alice") == (2, 20)
+
+
+async def test_target_with_an_absent_member_of_version_4_receives_no_scope():
+    source, stages = Group(), []
+    source.apply_command(build_scoped_write(build_registration(1, ROWS)))
+    new, old = (Member(each, PeerInfo("peer", "", "", "", version=each), True) for each in (5, 4))
+    record = RangeRecord(2, KEY_SPACE, 1, 1, (new,), 1, 1, 5, RangeLoad(), absent_members=(old,))
+    handoff = Handoff(1, KEY_SPACE, Participant(1, 1, ()), Participant(2, 1, record.members))
+
+    async def send_stage(stage, *_):
+        stages.append(stage)
+
+    await Copier(
+        SystemRuntime(), source.state, handoff, send_stage, target_record=record
+    ).copy_interval()
+    assert [len(key) for stage in stages for key in stage.requests] == [history.SCOPE_OFFSET]

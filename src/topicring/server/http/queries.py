@@ -182,7 +182,7 @@ class QueryHandlers:
         query = await self._build_query(request, call, _FilterCompiler())
         if isinstance(query, TopicringError):
             raise query
-        [result] = await self._coordinator.query_many([query], call.get_timeout())
+        [result] = await self._coordinator.query_many([query], call.get_timeout(), call.ticket)
         if isinstance(result, TopicringError):
             raise result
         return Response(self._encode_answer(request, result, is_plain=False))
@@ -223,7 +223,9 @@ class QueryHandlers:
                 results[index] = query
 
         async def search_queries(queries: dict[int, Query]) -> None:
-            answers = await self._coordinator.query_many(list(queries.values()), call.get_timeout())
+            answers = await self._coordinator.query_many(
+                list(queries.values()), call.get_timeout(), call.ticket
+            )
             results.update(zip(queries, answers, strict=True))
 
         try:
