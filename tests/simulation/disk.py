@@ -46,7 +46,7 @@ class Drive:
         self.image = DiskImage()
         self.mean_latency = mean_latency
         self.is_failing = False  # Writes raise DiskFailedError, and may still take effect.
-        self.has_lost_data = False  # It was ever wiped, restored or corrupted.
+        self.loss_time = None  # When it was last wiped, restored or corrupted.
         self.capacity_bytes = math.inf  # A write that would grow the image beyond this fails.
         self.max_bytes = math.inf  # As --max-disk, which fails no write.
         self.stalled_completions = None  # While writes hang: the callbacks that complete them.
@@ -69,7 +69,7 @@ class Drive:
 
     def restore(self, image):
         """Roll back to an earlier value of `image`."""
-        self.image, self.has_lost_data = image, True
+        self.image, self.loss_time = image, self.host.scheduler.now
 
     def corrupt(self):
         """Make the stored replica fail its checksums at the next `load` or `verify_replica`."""

@@ -8,7 +8,8 @@
 | Clock stopped, drifting or wrong | 2 institutions, or any wall clocks alone. |
 
 Service needs a majority of voters unaffected, or all running. Every run must end in service, so a
-group with a destroyed peer keeps an unaffected majority.
+group with a destroyed peer keeps an unaffected majority. Without `requires_service`, it need not,
+and an empty disk counts as repaired once it has a slot. A range may then stay unavailable.
 """
 
 import collections
@@ -49,6 +50,7 @@ class FaultModel:
     """Each `admit_` method records a fault and returns a true value, unless it exceeds a limit."""
 
     def __init__(self, scheduler, nodes):
+        self.requires_service = True
         self._scheduler = scheduler
         self._nodes = nodes
         self._periods = collections.defaultdict(list)  # By group id: its applied configurations.
@@ -117,6 +119,12 @@ class FaultModel:
         group_ids = self._find_group_ids(nodes)
         return all(self._is_data_safe(key) and self._can_serve(key) for key in group_ids)
 
+    def get_admission_time(self, member):
+        """Return the time from which a fault of its directory affects `member`."""
+        if member.is_voter and self._lacks_copy(member):
+            return -math.inf  # A recovery election can give a slot to an empty disk.
+        return self._admission_times.get(member.id, self._scheduler.now)
+
     def _find_group_ids(self, nodes):
         names = {node.name for node in nodes}
         stored = [node.stored_identity for node in self._nodes.values()]
@@ -170,6 +178,8 @@ class FaultModel:
         return replica.snapshot.point.index + len(replica.entries) >= periods[0].index
 
     def _can_serve(self, group_id):
+        if not self.requires_service:
+            return True
         for period in self._get_current_periods(group_id):
             if self._destroyed_names.isdisjoint(member.peer.name for member in period.members):
                 continue
@@ -197,10 +207,9 @@ class FaultModel:
         return [m for m in period.members if not m.is_voter and not m.is_absent]
 
     def _find_damages(self, member):
-        admission_time = self._admission_times.get(member.id, self._scheduler.now)
-        name = member.peer.name
-        if member.is_voter and self._lacks_copy(member):
-            admission_time = -math.inf  # A recovery election can give a slot to an empty disk.
+        name, admission_time = member.peer.name, self.get_admission_time(member)
+        if not self.requires_service:
+            admission_time = self._admission_times.get(member.id, self._scheduler.now)
         return [d for d in self._damages if d.name == name and admission_time <= d.end_time]
 
     def _lacks_copy(self, member):

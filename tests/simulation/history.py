@@ -85,11 +85,11 @@ class History:
         elif outcome is Outcome.REFUSED:
             _raise_first(self._registers[write.key].refuse_attempt(write, start_tick))
 
-    def forget_unacknowledged_reads(self):
+    def forget_unacknowledged_reads(self, interval):
         """Call after a rollback: a retry may apply a write again that was read and then lost."""
         for register in self._registers.values():
             for write in register.writes:
-                if write.acknowledged_at == math.inf:
+                if write.acknowledged_at == math.inf and write.key in interval:
                     write.seen_at = math.inf
 
     def check_value(self, key, payload, start_tick):

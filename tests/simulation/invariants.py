@@ -35,13 +35,13 @@ class OwnershipMonitor:
         self._recovering_intervals = []  # Of fenced groups, until all keys have owners again.
         self.handoff_listeners = []  # Called with the group id at each step of a handoff.
         self.configuration_listeners = []  # Called with the group id and each new configuration.
-        self.rollback_listeners = []  # Called with the configuration whose entries were dropped.
+        self.rollback_listeners = []  # Called with the `GroupView` whose entries were dropped.
 
     def retire_group(self, group_id):
         """Let `recover` drop the group's unacknowledged entries. That needs the loss of 2 disks."""
         if group_id in self.groups:
             for listener in self.rollback_listeners:
-                listener(self.groups[group_id].configuration)
+                listener(self.groups[group_id])
 
     def observe_replica(self, replica):
         log, state = replica.log, replica.state
@@ -53,7 +53,7 @@ class OwnershipMonitor:
             if not _replaces_fork(log, previous, fork_index):
                 return
             for listener in self.rollback_listeners:
-                listener(previous.configuration)
+                listener(previous)
             previous = None
         if previous is not None and log.applied_index < previous.applied_index:
             return
@@ -136,10 +136,17 @@ def _replaces_fork(log, view, fork_index):
     return True
 
 
-def check_rollback(configuration, nodes):
+def check_rollback(configuration, nodes, get_admission_time):
     """Entries that were applied in `configuration` may vanish only with 2 disks of its voters."""
-    names = {member.peer.name for member in configuration.get_slots()}
-    damaged_names = [name for name in names if name not in nodes or nodes[name].drive.has_lost_data]
+
+    def has_lost_data(member):
+        """A loss before the admission of its id has been repaired."""
+        if (node := nodes.get(member.peer.name)) is None:
+            return True
+        loss_time = node.drive.loss_time
+        return loss_time is not None and loss_time >= get_admission_time(member)
+
+    damaged_names = sorted({m.peer.name for m in configuration.get_slots() if has_lost_data(m)})
     if len(damaged_names) < 2:
         raise ViolationError(
             f"a recovery dropped applied entries, although only {damaged_names} lost data"

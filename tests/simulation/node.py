@@ -118,7 +118,7 @@ class Node:
     def copy_drive(self, host=None):
         """Return a copy of the data directory as it is now, on `host` or else the same host."""
         drive = Drive(host or self.host)
-        drive.image, drive.has_lost_data = self.drive.image, self.drive.has_lost_data
+        drive.image, drive.loss_time = self.drive.image, self.drive.loss_time
         # All copies belong to one peer: they count once toward a write's durable copies, and
         # share one watermark on each host.
         drive.sync_records = self.drive.sync_records

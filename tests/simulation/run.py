@@ -27,6 +27,7 @@ logger = logging.getLogger(__name__)
 _MAX_FOUNDERS = 40
 _AUDIT_INTERVAL = 5.0
 _IDLE_DURATION = 10.0
+_REPAIR_DURATION = 90.0
 
 
 @dataclass(frozen=True)
@@ -89,16 +90,25 @@ async def apply_load(exchange):
     """Run the workload and the scenario's faults during the block, then check the final state."""
     workload, injector = Workload(exchange), FaultInjector(exchange)
     history = workload.client.history
+    injector.model.requires_service = "excess_damage" not in exchange.scenario.faults
 
-    def handle_rollback(configuration):
-        check_rollback(configuration, exchange.nodes)
-        history.forget_unacknowledged_reads()
+    def handle_rollback(view):
+        check_rollback(view.configuration, exchange.nodes, injector.model.get_admission_time)
+        exchange.counters["rollbacks"] += 1
+        if (interval := view.ownership[0]) is not None:
+            history.forget_unacknowledged_reads(interval)
 
     exchange.monitor.rollback_listeners.append(handle_rollback)
     exchange.scheduler.driver.spawn(_audit_groups(exchange.monitor, history))
     workload.start()
     injector.start()
     yield workload
+    if not injector.model.requires_service:
+        exchange.scheduler.driver.spawn(injector.stop())  # A `leave` may never return.
+        await asyncio.sleep(_REPAIR_DURATION)
+        await workload.stop()
+        exchange.counters["unready_runs"] += not all(n.is_ready for n in exchange.nodes.values())
+        return
     await asyncio.gather(injector.stop(), workload.stop())
 
     operator = asyncio.ensure_future(recover_blocked_groups(exchange))

@@ -35,6 +35,16 @@ def test_promises_hold_under_faults(seed, peer_count):
     assert counters["rows.acknowledged"] > 0 and counters["queries.complete"] > 0
 
 
+@pytest.mark.parametrize("seed", [1, 2])
+def test_damage_beyond_the_limits_of_service_gives_no_wrong_answer(seed):
+    faults = ("excess_damage", "wipe", "blackout_and_wipe", "clone", "replace", "power_loss")
+    scenario = generate_scenario(
+        seed, peer_count=5, faults=faults, mean_fault_gap=3.0, request_rate=2.0, duration=30.0
+    )
+    counters = run_scenario(scenario).counters
+    assert counters["rows.acknowledged"] > 0 and any(name.startswith("fault.") for name in counters)
+
+
 def get_replay_digest(hash_seed, *options):
     arguments = ["--seeds", "5", "--peers", "11", "--duration", "20", "--rows", "100", *options]
     result = subprocess.run(

@@ -84,7 +84,7 @@ async def run_clone(name, injector, nodes):
     await injector.hold_fault()
     are_both_present = node.label in exchange.nodes and clone.label in exchange.nodes
     keeps_clone = injector.rng.random() < 0.3
-    if not injector.model.is_within_limits([node]):
+    if injector.model.requires_service and not injector.model.is_within_limits([node]):
         # The peer was no voter when the fault began. Removing the process that now votes would be
         # a further fault.
         voters = [member for member in injector.get_members(clone) if member.is_voter]

@@ -137,3 +137,12 @@ def test_wrong_listing_is_a_violation(history, rows, message):
     history.check_listing(KEY_SPACE, build_rows([A, B, C]), history.take_tick())
     with pytest.raises(ViolationError, match=message):
         history.check_listing(KEY_SPACE, rows, history.take_tick())
+
+
+@pytest.mark.parametrize("interval", [Interval(A, B), Interval(B, C)])
+def test_rollback_excuses_a_lost_read_only_in_its_interval(history, interval):
+    record_write(history, A, b"new", Outcome.UNKNOWN)
+    assert is_readable(history, b"new")
+    history.forget_unacknowledged_reads(interval)
+    record_write(history, A, b"later")
+    assert is_readable(history, b"new") == (A in interval)

@@ -4,7 +4,7 @@ import pytest
 
 from tests.simulation.convergence import find_unconverged_reason
 from tests.simulation.history import ViolationError, Write
-from tests.simulation.invariants import OwnershipMonitor, check_durability
+from tests.simulation.invariants import OwnershipMonitor, check_durability, check_rollback
 from topicring.curve.interval import KEY_BYTES, KEY_SPACE, Interval
 from topicring.model.ring import Member, PeerInfo
 from topicring.raft.core.state import Configuration
@@ -128,3 +128,14 @@ def test_unequal_replicas_are_a_violation(peers):
     peers["p1"].membership.replica.state.table.compute_checksum = lambda interval: 1
     with pytest.raises(ViolationError, match="different rows"):
         find_unconverged_reason(peers)
+
+
+def test_repaired_disk_does_not_excuse_a_rollback():
+    configuration = Configuration(1, build_members(3))
+    nodes = {
+        f"p{index}": SimpleNamespace(drive=SimpleNamespace(loss_time=loss_time))
+        for index, loss_time in enumerate((None, 10.0, 30.0))
+    }
+    check_rollback(configuration, nodes, lambda _: 5.0)
+    with pytest.raises(ViolationError, match=r"only \['p2'\] lost data"):
+        check_rollback(configuration, nodes, lambda _: 20.0)
