@@ -5,12 +5,14 @@ import asyncio
 import pytest
 
 from tests.simulation.recovery_harness import RecoveryHarness, get_keys
+from tests.simulation.script import skip_fence_check
 from tests.simulation.test_disk_faults import cut_power, start_nodes
 
 
 @pytest.fixture
 def harness(monkeypatch):
-    return RecoveryHarness(0, monkeypatch)
+    with skip_fence_check():
+        yield RecoveryHarness(0, monkeypatch)
 
 
 def damage_disks(nodes, images=None, keeps_watermarks=False):
@@ -43,8 +45,10 @@ def test_replaced_voter_of_three_is_not_elected(harness, is_restored, keeps_wate
         [[*damaged, replaced]] = await harness.start_groups(1, founder_count=3)
         images = {node: node.drive.image for node in damaged}
         replaced.kill()
+        await asyncio.sleep(10)
         [successor] = harness.add_nodes(1)
         await asyncio.sleep(20)
+        assert len(successor.replica.log.configuration.get_slots()) == 3
         await harness.register_rows(10)
         expected_keys = get_keys(successor)
         damage_disks(damaged, images if is_restored else None, keeps_watermarks)
@@ -54,6 +58,10 @@ def test_replaced_voter_of_three_is_not_elected(harness, is_restored, keeps_wate
         assert "later member" in reason
 
         resume_nodes([successor])
+        if not keeps_watermarks:
+            harness.exchange.monitor.retire_group(successor.stored_identity.group_id)
+            [takeover] = await harness.recover_ranges(replaced)
+            assert takeover.peer == successor.name
         await harness.check_nothing_is_lost()
         assert set(expected_keys) <= set(harness.list_stored_keys())
 

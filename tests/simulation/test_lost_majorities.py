@@ -12,7 +12,7 @@ from tests.simulation.run import apply_load, run_scenario
 from tests.simulation.scenario import build_plain_scenario
 from tests.simulation.test_disk_faults import cut_power, start_nodes
 
-SEED_COUNT = int(os.environ.get("TOPICRING_LOST_MAJORITY_SEEDS", "4"))
+SEED_COUNT = int(os.environ.get("TOPICRING_LOST_MAJORITY_SEEDS", "16"))
 
 
 async def lose_majority(exchange):
@@ -21,24 +21,25 @@ async def lose_majority(exchange):
     async with apply_load(exchange) as workload:
         await workload.wait_for_initial_rows()
         running, backups = list(exchange.nodes.values()), []
+        exchange.choose_seeds = lambda node: [each.address for each in running if each is not node]
         for _ in range(rng.randint(1, 3)):
             backups.append({node: node.drive.image for node in running})
             change = rng.choice(("none", "add", "replace", "replace"))
             if change == "replace":
                 running.pop(rng.randrange(len(running))).kill()
+                await asyncio.sleep(10)  # Only an unreachable voter is replaced.
             if change != "none":
                 running.append(exchange.add_node())
             await asyncio.sleep(15)
 
-        intact = next(node for node in running if node.is_leader)
-        for node in running:
-            if node is not intact:
-                node.kill()
-        await asyncio.sleep(6)  # The leader syncs its log, which has every acknowledged write.
+        *damaged, intact = running
+        for node in sorted(damaged, key=lambda node: node.is_leader):
+            node.kill()
+            await asyncio.sleep(0.1)  # So `intact` gets every acknowledged write.
         intact.host.pause(stop_clock=False)
-        for node in running:
+        for node in damaged:
             image = rng.choice(backups).get(node)
-            if node is intact or rng.random() < 0.1:
+            if rng.random() < 0.1:
                 continue
             if image and rng.random() < 0.3:
                 node.drive.restore(image)  # After a reboot, nothing would reveal an old disk.

@@ -1,5 +1,8 @@
+import asyncio
+
 import pytest
 
+from tests.simulation.recovery_operator import recover_blocked_groups
 from tests.simulation.script import define_script_test
 from topicring.coordinator import source_deletion
 from topicring.coordinator.source_deletion import SourceSelector
@@ -124,5 +127,9 @@ async def test_key_whose_deletion_is_on_only_two_disks_is_not_reported_as_delete
         node.drive.wipe()
     for node in (*wiped, survivor):
         node.start()
-    await controller.exchange.wait_until(lambda: survivor.is_leader)
+    exchange = controller.exchange
+    operator = asyncio.ensure_future(recover_blocked_groups(exchange))
+    await exchange.wait_until(lambda: exchange.counters["operator_recoveries"])
+    operator.cancel()
+    assert survivor.is_leader
     assert await portal.has_key(key)
