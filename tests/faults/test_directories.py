@@ -9,7 +9,13 @@ import tempfile
 
 import pytest
 
-from tests.faults.exchange import TOPICRING, get_followers, get_loopback_host, wait_until
+from tests.faults.exchange import (
+    TOPICRING,
+    get_followers,
+    get_loopback_host,
+    run_command,
+    wait_until,
+)
 from tests.faults.test_disks import copy_disk, delete_watermark, limit_file_size
 
 
@@ -132,6 +138,14 @@ async def test_power_cut_after_which_some_voters_return_empty(
     await write_rows(exchange)
     names = [key_range["leader"], *get_followers(key_range)]
     await reboot_peers(exchange, *names, lost_names=names[:lost_count])
+
+    async def asks_for_recovery():
+        status = await exchange.fetch_status(names[-1])
+        return status and "later member" in (status["unready_reason"] or "")
+
+    if 2 * lost_count > peer_count:  # The remaining copy could be that of a replaced voter.
+        await wait_until(asks_for_recovery, "the status asks for a recovery")
+        await run_command("recover", "--data-dir", exchange.get_data_directory(names[-1]), "--yes")
     await exchange.verify_promises()
 
 
