@@ -17,6 +17,7 @@ from topicring.membership.fences import Fence
 from topicring.model.batch import build_batch
 from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
+from topicring.model.request_id import add_request_scope
 from topicring.model.ring import Member, PeerInfo, RangeLoad, RangeRecord
 from topicring.raft.core.state import (
     Configuration,
@@ -30,7 +31,13 @@ from topicring.raft.core.state import (
 from topicring.raft.driver.tombstones import TombstoneStore
 from topicring.raft.storage.disk import Identity, Snapshot
 from topicring.raft.storage.sqlite_disk import SqliteDisk
-from topicring.replica.commands import Takeover, decode_command, encode_command
+from topicring.replica.commands import (
+    StrictEviction,
+    Takeover,
+    TimedWrite,
+    decode_command,
+    encode_command,
+)
 from topicring.replica.handoff import steps
 from topicring.replica.handoff.copier import Copier
 from topicring.replica.machine import apply_command
@@ -38,6 +45,7 @@ from topicring.replica.messages import Deletion, Registration
 from topicring.replica.state import RangeState
 from topicring.runtime.environment import SystemRuntime
 from topicring.server.ownership import claim_data_directory
+from topicring.transport.frames import PROTOCOL_VERSION
 from topicring.trust import certificates
 from topicring.trust.credentials import Credentials
 from topicring.trust.revocation import RevocationList
@@ -47,9 +55,15 @@ MANIFEST = Manifest(exchange_id="sample", dimensions=4)
 IDENTITY = Identity(ring_id=1, group_id=2, member_id=3)
 OTHER_GROUP_ID, DEAD_GROUP_ID = 4, 5
 # The only voter, so that it commits the stored log without any other peer.
-MEMBER = Member(IDENTITY.member_id, PeerInfo("oslo", "oslo.invalid:7401", "a", "north"), True)
+MEMBER = Member(
+    IDENTITY.member_id,
+    PeerInfo("oslo", "oslo.invalid:7401", "a", "north", version=PROTOCOL_VERSION),
+    True,
+)
 CONTACT = PeerInfo("bergen", "bergen.invalid:7401", "b", "north")
-ABSENT_MEMBER = Member(7, PeerInfo("alta", "alta.invalid:7401", "c", "north"), False, True)
+ABSENT_MEMBER = Member(
+    7, PeerInfo("alta", "alta.invalid:7401", "c", "north", version=PROTOCOL_VERSION), False, True
+)
 REQUEST_FLOOR = (100).to_bytes(6)
 EVICTED_SPAN = (200, 300)
 RECOVERY_ID = 8
@@ -74,7 +88,7 @@ class SampleBuilder:
         entry = Entry(len(self.entries) + 2, 1, encode_command(command), members)
         decoded = decode_command(entry.command, MANIFEST.dimensions)
         result = apply_command(self.state, decoded, entry.index)
-        if result is not True and not isinstance(result, bytes):
+        if not (result is True or isinstance(result, bytes) or type(command) is StrictEviction):
             raise RuntimeError(f"{type(command).__name__} was refused: {result}")
         self.entries.append(entry)
 
@@ -89,7 +103,8 @@ class SampleBuilder:
             self.descriptors[descriptor_id] = [publisher, sources[row], vectors[row], metadata[row]]
         self.registrations[request_id.hex()] = sorted(ids)
         ascending = rows.take(sort_unique_keys(rows.keys)[0])
-        self.append_command(Registration(request_id, ascending.encode()))
+        registration = Registration(add_request_scope(request_id, publisher), ascending.encode())
+        self.append_command(TimedWrite(registration, 0))
         return ids
 
     def delete_rows(self, publisher, ids):
@@ -160,6 +175,7 @@ async def write_replica(disk):
     generation = builder.state.generation
     builder.append_command(Takeover(generation, 9, KEY_SPACE, (DEAD_GROUP_ID,), REQUEST_FLOOR))
     builder.register_rows("polar-lab", 1)
+    builder.append_command(StrictEviction(0))
 
     index = builder.entries[-1].index + 1
     settings = Settings(recoveries=(Recovery(index, RECOVERY_ID),))
