@@ -12,24 +12,20 @@ import numpy as np
 from numpy.typing import NDArray
 
 from topicring.curve.interval import KEY_BYTES
-from topicring.model.request_id import ISSUE_TIME_BYTES, REQUEST_ID_BYTES
 from topicring.replica.commands import DecodedCommand, Takeover, Write
 from topicring.replica.handoff.steps import Adopt
-from topicring.replica.history import SCOPE_OFFSET, RequestHistory, join_records
-from topicring.replica.messages import GUARD_PREFIX, NO_PUBLISHER, RowOutcome, may_delete
+from topicring.replica.history import RequestHistory
+from topicring.replica.issue_times import IssueTimeIndex, collect_overtaking_keys
+from topicring.replica.messages import GUARD_PREFIX
 
 # Each entry takes about 150 bytes, and each key 8.
 MAX_RECENT_ENTRIES = 4_096
 MAX_RECENT_KEYS = 131_072
-# Bounds the time for which one old idempotency key can hold the event loop.
-MAX_SEARCHED_RECORDS = 8_192
-MAX_SEARCHED_BYTES = 2 << 20
 
 Mask = NDArray[np.bool_]
 PendingCommands = Mapping[int, DecodedCommand]  # By log index.
 
 _HASH_BYTES = 8
-_CANCELLATION_DIGEST = Write(b"", b"", 1, None, NO_PUBLISHER).compute_digests()
 
 
 class RecentChanges:
@@ -67,40 +63,14 @@ class RecentChanges:
         return _match_hashes(write, b"".join(hashes))
 
 
-def find_overtaken_rows(write: Write, history: RequestHistory, pending: PendingCommands) -> Mask:
+def find_overtaken_rows(
+    write: Write, index: IssueTimeIndex, history: RequestHistory, pending: PendingCommands
+) -> Mask:
     """Return, for each row, whether it would undo a recent request with a later issue time."""
-    last_key = write.request_key[:ISSUE_TIME_BYTES] + b"\xff"  # Above every UUIDv7 of that time.
-    registrations: list[bytes] = []
-    deletions: list[bytes] = []
-    free_bytes = MAX_SEARCHED_BYTES
-    for key, record in itertools.islice(reversed(history.records.items()), MAX_SEARCHED_RECORDS):
-        if key > last_key and len(record) <= free_bytes and _may_share_publisher(write, key):
-            (deletions if key[REQUEST_ID_BYTES] == ord("d") else registrations).append(record)
-            free_bytes -= len(record)
-    rows = join_records(registrations)
-    if write.rows is not None:
-        # A registration does not undo an equal one.
-        keys = np.frombuffer(write.keys, rows["key"].dtype)
-        digests = np.frombuffer(write.compute_digests(), rows["digest"].dtype)
-        rows = rows[digests.take(keys.searchsorted(rows["key"]), mode="clip") != rows["digest"]]
-        deleted = join_records(deletions)
-        is_deletion = deleted["digest"] != _CANCELLATION_DIGEST
-        rows = np.concatenate(
-            [rows, deleted[is_deletion & (deleted["outcome"] != RowOutcome.FORBIDDEN)]]
-        )
-    pending_keys = [
-        each.keys
-        for each in pending.values()
-        if isinstance(each, Write)
-        and each.request_key > last_key
-        and _may_share_publisher(write, each.request_key)
-        and (each.rows is not None or (write.rows is not None and may_delete(each.publisher)))
-    ]
-    return _match_hashes(write, b"".join(map(_hash_keys, [rows["key"].tobytes(), *pending_keys])))
-
-
-def _may_share_publisher(write: Write, request_key: bytes) -> bool:
-    return not write.scope or request_key[SCOPE_OFFSET:] in (b"", write.scope)
+    is_overtaken = np.array(index.find_overtaken_rows(write, history), np.bool_)
+    if pending_keys := collect_overtaking_keys(write, pending.values()):
+        is_overtaken |= _match_hashes(write, _hash_keys(pending_keys))
+    return is_overtaken
 
 
 def _is_guard(write: Write) -> bool:

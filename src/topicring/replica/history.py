@@ -13,7 +13,8 @@ the empty scope, from an administrator or from protocol version 4, matches every
 """
 
 import heapq
-from collections.abc import Iterable, Iterator
+import struct
+from collections.abc import Callable, Iterable, Iterator
 from itertools import pairwise
 
 import numpy as np
@@ -67,6 +68,7 @@ class RequestHistory:
         # would expire every request until real time caught up.
         self.evicted_spans: tuple[TimeSpan, ...] = ()
         self.records: dict[bytes, bytes] = {}
+        self.on_record: Callable[[bytes, bytes], None] | None = None  # Gets the added rows.
         self._newest_key = bytes(ISSUE_TIME_BYTES)
         self._eviction_heap: list[bytes] = []
         self.row_count = 0
@@ -174,6 +176,8 @@ class RequestHistory:
             age_ms = get_issue_time_ms(request_key) - get_issue_time_ms(self.recovery_floor)
             if age_ms > 2 * RETENTION_MS:
                 self._digests = None
+        if self.on_record:
+            self.on_record(request_key, record)
         previous = self.records.get(request_key, b"")
         if previous:
             record = _merge_records(previous, record)
@@ -264,9 +268,9 @@ def _encode_record(keys: bytes, outcomes: bytes, digests: bytes) -> bytes:
     return _VERSION + rows.tobytes()
 
 
-def join_records(records: Iterable[bytes]) -> NDArray[np.void]:
-    """Return the `key`, `outcome` and `digest` of all rows of `records`."""
-    return np.frombuffer(b"".join([record[len(_VERSION) :] for record in records]), _ROW)
+def split_record(record: bytes) -> Iterator[tuple[bytes, int, bytes]]:
+    """Yield the key, the outcome and the digest of each row."""
+    return struct.iter_unpack(f"{KEY_BYTES}sB{_DIGEST_BYTES}s", record[len(_VERSION) :])
 
 
 def _decode_record(record: bytes) -> NDArray[np.void]:

@@ -18,6 +18,7 @@ from topicring.replica.conditions import RecentChanges
 from topicring.replica.directory import Directory
 from topicring.replica.handoff.steps import Release, SourceStep
 from topicring.replica.handoff.transitions import apply_source_step, apply_target_step
+from topicring.replica.issue_times import IssueTimeIndex
 from topicring.replica.state import RangeState
 from topicring.replica.takeover import apply_takeover
 
@@ -32,6 +33,7 @@ class RangeMachine:
         # Set by a leader while it copies an interval: collects the writes that the copy may miss.
         self.captured_writes: list[Write] | None = None
         self.recent_changes = RecentChanges()
+        self.issue_times = IssueTimeIndex()
         self._manifest = manifest
         self._directory = directory
         self._on_command = on_command
@@ -73,6 +75,7 @@ class RangeMachine:
     def install_state(self, state: RangeState) -> None:
         self.state = state
         self.pending.clear()
+        self.issue_times = IssueTimeIndex()
         self.recent_changes = RecentChanges()
 
 

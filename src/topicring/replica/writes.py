@@ -156,7 +156,9 @@ def _check_condition(replica: Replica, write: Write, condition: WriteCondition) 
             write, position.index, machine.pending
         )
     if condition.is_ordered_by_issue_time:
-        is_omitted |= find_overtaken_rows(write, replica.state.history, machine.pending)
+        is_omitted |= find_overtaken_rows(
+            write, machine.issue_times, replica.state.history, machine.pending
+        )
     if is_omitted.any():
         new_keys = np.frombuffer(replica.state.find_new_keys(write), KEY_STRING)
         is_omitted &= np.isin(np.frombuffer(write.keys, KEY_STRING), new_keys)

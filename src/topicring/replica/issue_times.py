@@ -1,0 +1,95 @@
+"""Finds the rows of a late write that would undo a request with a later issue time."""
+
+import struct
+from collections.abc import Iterable
+
+from topicring.curve.interval import KEY_BYTES
+from topicring.model.request_id import ISSUE_TIME_BYTES, REQUEST_ID_BYTES
+from topicring.replica.commands import DecodedCommand, Write
+from topicring.replica.history import SCOPE_OFFSET, RequestHistory, split_record
+from topicring.replica.messages import NO_PUBLISHER, RowOutcome, may_delete
+
+# The index has two generations of this many keys, each of about 130 bytes.
+GENERATION_SIZE = 16_384
+
+_HASH_BYTES = 8  # A key ends with a digest. A collision would only refuse a row.
+_CANCELLATION_DIGEST = Write(b"", b"", 1, None, NO_PUBLISHER).compute_digests()
+_KEY_HASH = struct.Struct(f"{KEY_BYTES - _HASH_BYTES}x{_HASH_BYTES}s")
+_DIGEST = struct.Struct(f"{len(_CANCELLATION_DIGEST)}s")
+
+
+class IssueTimeIndex:
+    """The latest issue times in the last deduplication records, by key.
+
+    It is built on first use, and dropped after a generation without one.
+    """
+
+    def __init__(self) -> None:
+        self._history: RequestHistory | None = None
+        # From a hash to a registration's time and digest, and from a hash, b"d" and a scope to a
+        # deletion's time.
+        self._current: dict[bytes, bytes] = {}
+        self._previous: dict[bytes, bytes] = {}
+        self._is_used = False
+
+    def find_overtaken_rows(self, write: Write, history: RequestHistory) -> list[bool]:
+        if history is not self._history:
+            self._build_index(history)
+        self._is_used = True
+        own_time, results = write.request_key[:ISSUE_TIME_BYTES], []
+        digests = _DIGEST.iter_unpack(write.compute_digests())
+        for (key_hash,), (digest,) in zip(_KEY_HASH.iter_unpack(write.keys), digests, strict=True):
+            latest = self._get_latest(key_hash)
+            if write.rows is not None:
+                latest = max(
+                    b"" if latest.endswith(digest) else latest,  # An equal one is not undone.
+                    self._get_latest(key_hash + b"d"),
+                    self._get_latest(key_hash + b"d" + write.scope),
+                )
+            results.append(latest[:ISSUE_TIME_BYTES] > own_time)
+        return results
+
+    def _get_latest(self, name: bytes) -> bytes:
+        return max(self._current.get(name, b""), self._previous.get(name, b""))
+
+    def _build_index(self, history: RequestHistory) -> None:
+        self._history, self._current, row_count = history, {}, 0
+        for request_key, record in reversed(history.records.items()):
+            self._index_record(request_key, record)
+            if (row_count := row_count + history.count_record_rows(request_key)) >= GENERATION_SIZE:
+                break
+        self._previous, self._current = self._current, {}
+        history.on_record = self._add_record
+
+    def _add_record(self, request_key: bytes, record: bytes) -> None:
+        self._index_record(request_key, record)
+        if len(self._current) >= GENERATION_SIZE:
+            self._previous, self._current = self._current, {}
+            if self._history is not None and not self._is_used:
+                self._history.on_record = None
+                self._history, self._previous = None, {}
+            self._is_used = False
+
+    def _index_record(self, request_key: bytes, record: bytes) -> None:
+        time, index = request_key[:ISSUE_TIME_BYTES], self._current
+        is_deletion = request_key[REQUEST_ID_BYTES] == ord("d")
+        for key, outcome, digest in split_record(record):
+            name = key[-_HASH_BYTES:] + b"d" * is_deletion
+            if outcome != RowOutcome.APPLIED:
+                if outcome != RowOutcome.ABSENT or digest == _CANCELLATION_DIGEST:
+                    continue
+                name += request_key[SCOPE_OFFSET:]  # Anyone may delete an absent key.
+            index[name] = max(index.get(name, b""), time + digest)
+
+
+def collect_overtaking_keys(write: Write, pending: Iterable[DecodedCommand]) -> bytes:
+    """Return the keys of the unapplied writes with a later issue time that `write` could undo."""
+    last_key = write.request_key[:ISSUE_TIME_BYTES] + b"\xff"  # Above every UUIDv7 of that time.
+    return b"".join(
+        each.keys
+        for each in pending
+        if type(each) is Write
+        and each.request_key > last_key
+        and (not write.scope or each.scope in (b"", write.scope))
+        and (each.rows is not None or (write.rows is not None and may_delete(each.publisher)))
+    )
