@@ -8,6 +8,6 @@
 
 **Fix.** In a full range, ids that delete nothing draw on an allowance for each publisher and one for the range, in proportion to the margin. Refusing them all was rejected: a deletion by source and a client's cancellation need a few before a real deletion.
 
-**Cost and limits.** A large deletion of mostly absent ids gets `insufficient_storage` in a full range. A publisher's records can still take up to 123 MB, so on a nearly full disk they stop registrations until they expire.
+**Cost and limits.** A large deletion of mostly absent ids gets `insufficient_storage` in a full range. So it does once the publisher's records exceed the leader's remaining disk space, or they could stop others' registrations. Memory has no such early limit.
 
 **Test.** `tests/simulation/test_record_limits.py`: `test_full_range_limits_only_deletions_that_free_no_space`.

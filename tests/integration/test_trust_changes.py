@@ -4,6 +4,7 @@ import shutil
 from pathlib import Path
 
 import msgspec
+import pytest
 from click.testing import CliRunner
 
 from tests.integration.test_cluster_commands import (
@@ -15,6 +16,7 @@ from tests.unit.trust.test_institutions import create_institution
 from topicring import LocalCluster
 from topicring.cli.main import main
 from topicring.cli.trust_session import TrustSession
+from topicring.model.manifest import Manifest
 from topicring.trust import replacement
 from topicring.trust.authority import Authority
 
@@ -136,3 +138,12 @@ def test_unjoined_peer_confirms_nothing_and_a_new_ring_has_the_revocations():
         assert result.exit_code == 0, result.output
         assert all(is_token_refused(peer, token) for peer in peers)
         wait_until(lambda: all(map(is_ready, peers)))
+
+
+@pytest.mark.xfail(strict=True, reason="only the copy that issued a token knows of it")
+def test_backup_names_a_publisher_that_was_added_later(tmp_path):
+    authority = Authority.create(tmp_path / "exchange", Manifest(exchange_id="test"))
+    backup = Authority.load(shutil.copytree(authority.directory, tmp_path / "backup"))
+    authority.issue_token("lab")
+    replacement.introduce_root(backup)
+    assert replacement.list_outdated_publishers(backup) == ["lab"]

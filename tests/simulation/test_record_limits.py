@@ -4,6 +4,8 @@ import asyncio
 import random
 from unittest import mock
 
+import pytest
+
 from tests.simulation.script import define_script_test
 from tests.simulation.test_disk_reserve import fill_disks
 from topicring.curve.interval import KEY_BYTES
@@ -14,8 +16,10 @@ from topicring.model.errors import (
     TooLargeError,
 )
 from topicring.model.request_id import add_request_scope, generate_request_id
+from topicring.raft.core.state import Configuration
 from topicring.replica import history, record_limits
 from topicring.replica.messages import RowOutcome
+from topicring.replica.space import IDLE_CHECK_PERIOD
 
 
 class Publisher:
@@ -164,3 +168,25 @@ async def test_full_range_takes_repeats_and_deletions_by_source(controller):
     for node in controller.get_voters(group_id):
         node.drive.capacity_bytes *= 2
     await asyncio.sleep(5.0)
+
+
+@define_script_test(3)
+async def test_absent_ids_do_not_take_the_last_room_of_a_range(controller):
+    [group_id] = controller.get_group_ids()
+    publisher = Publisher(controller, "other")
+    for node in controller.get_voters(group_id):
+        node.drive.capacity_bytes = 4 << 20
+    await asyncio.sleep(IDLE_CHECK_PERIOD + 1)
+    results = [await publisher.delete_keys(publisher.generate_keys(1000)) for _ in range(50)]
+    assert (results[0], results[-1]) == ({RowOutcome.ABSENT}, {InsufficientStorageError})
+    publisher.leader.replica.space.check_room()
+
+
+@pytest.mark.xfail(strict=True, reason="a member of release 0.4.0 must reach the same state")
+@define_script_test(3)
+async def test_group_of_version_4_lets_no_other_publisher_cancel_a_write(controller):
+    lab, other = Publisher(controller, "lab"), Publisher(controller, "other")
+    request = lab.generate_keys(1), lab.generate_id()
+    with mock.patch.object(Configuration, "version", 4):
+        await other.cancel_request(*request)
+        assert await lab.delete_keys(*request) == {RowOutcome.ABSENT}

@@ -7,6 +7,7 @@ are replaced once their disks are full, and ask for that once they reach their o
 """
 
 import logging
+import math
 from collections.abc import Callable
 
 from topicring.model.errors import InsufficientStorageError
@@ -46,6 +47,7 @@ class SpaceMonitor:
         self.memory_warning = ActiveWarning(logger)
         self.stored_bytes = 0
         self.margin_bytes = 0
+        self.spare_bytes = math.inf  # Free on the disk, beyond the reserve.
         self.is_over_limit = False  # From reaching a limit until both reserves are free again.
         self.limit_reached = Signal()
         self._context = context
@@ -117,7 +119,8 @@ class SpaceMonitor:
         self._bytes_until_check = space.margin_bytes // _CHECKS_PER_MARGIN
         size = self._machine.estimate_size()
         reserve_bytes = size.byte_count + space.margin_bytes
-        if space.free_bytes >= reserve_bytes:
+        self.spare_bytes = space.free_bytes - reserve_bytes
+        if self.spare_bytes >= 0:
             self.warning.clear()
         else:
             self.warning.set(

@@ -269,22 +269,29 @@ def _check_lost_write(replica: Replica, write: Write) -> None:
 
 
 def _check_room(replica: Replica, write: Write) -> None:
-    """A full range accepts deletions that free space, and an allowance of other deleted keys."""
+    """A full range accepts deletions that free space, and an allowance of other deleted keys.
+
+    The allowance also applies once the publisher's records take more than the room that is left.
+    """
     try:
         replica.space.check_room()
-    except InsufficientStorageError as error:
+    except InsufficientStorageError:
         if write.rows is not None:
             raise
-        new_keys, pending = replica.state.find_new_keys(write), replica.machine.pending.values()
-        matched_count = count_matched_keys(replica.state, pending, write, new_keys)
-        key_count = len(new_keys) // KEY_BYTES - matched_count
-        limiter, margin_bytes = replica.record_limiter, replica.space.margin_bytes
-        limiter.admit_repeated_keys(write.row_count - key_count - matched_count)
-        if not limiter.acquire_unmatched_keys(write.scope, key_count, matched_count, margin_bytes):
-            raise InsufficientStorageError(
-                f"{key_count} of these ids would delete nothing, which also takes space; send only "
-                f"ids of your stored descriptors, or retry later: {error}"
-            ) from None
+    else:
+        _, row_count = replica.state.history.get_usage(write.scope)
+        if write.rows is not None or not 0 <= replica.space.spare_bytes < 2 * KEY_BYTES * row_count:
+            return
+    new_keys, pending = replica.state.find_new_keys(write), replica.machine.pending.values()
+    matched_count = count_matched_keys(replica.state, pending, write, new_keys)
+    key_count = len(new_keys) // KEY_BYTES - matched_count
+    limiter, margin_bytes = replica.record_limiter, replica.space.margin_bytes
+    limiter.admit_repeated_keys(write.row_count - key_count - matched_count)
+    if not limiter.acquire_unmatched_keys(write.scope, key_count, matched_count, margin_bytes):
+        raise InsufficientStorageError(
+            f"the range is nearly full, and {key_count} of these ids would delete nothing, which "
+            "also takes space; send only ids of your stored descriptors, or retry later"
+        )
 
 
 def _build_command(replica: Replica, write: Registration | Deletion) -> Command:
