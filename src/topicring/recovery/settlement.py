@@ -69,6 +69,7 @@ def can_settle_rivals(identity: Identity, survey: Survey, plan: Plan) -> bool:
     return (
         executor is not None
         and executor.identity == identity
+        and bool(plan.choices)
         and all(choice.is_verified for choice in plan.choices)
         and all(holder.group_id in fenced_ids | live_ids for holder in holders)
     )
