@@ -1,0 +1,40 @@
+"""Peers and rows that move although the cause would pass, or does no harm."""
+
+import asyncio
+from unittest import mock
+
+import pytest
+
+from tests.simulation.runtime import SimulatedRuntime
+from tests.simulation.script import define_script_test, run_script
+from tests.simulation.test_health import get_voters, limit_write_stall
+from topicring.balancing.placement import SLOW_APPENDS_FAILED_AFTER
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="repair merges after 15 s")
+def test_restart_that_takes_a_minute_merges_no_ranges():
+    range_counts = []
+
+    async def restart_slowly(controller):
+        controller.is_balancer_enabled = True
+        node = get_voters(controller)[1]
+        await node.stop()
+        await asyncio.sleep(60)
+        range_counts.append(len(controller.get_group_ids()))
+        node.start()
+
+    run_script(restart_slowly, (5, 5))
+    assert range_counts == [2]
+
+
+@define_script_test(7)
+async def test_late_voters_stay_however_long_all_hosts_are_saturated(controller):
+    voters = _, writer, late, *_ = get_voters(controller)
+    await asyncio.sleep(5)
+    with (
+        mock.patch.object(SimulatedRuntime, "get_spare_cpu_time", lambda _: 0.0),
+        controller.degrade_interface(late.host, extra_delay=0.3),
+    ):
+        async with limit_write_stall(controller, writer):
+            await asyncio.sleep(2 * SLOW_APPENDS_FAILED_AFTER)
+        assert get_voters(controller) == voters
