@@ -25,7 +25,7 @@ class RequestExpiredError(TopicringError):
 
 
 class ClockSkewError(TopicringError):
-    """The idempotency key is far ahead of the leader's wall clock. Nothing was written."""
+    """The idempotency key is far ahead of the voters' median wall clock. Nothing was written."""
 
     code = "clock_skew"
     http_status = 400

@@ -1,0 +1,27 @@
+# Simulator checks were narrowed after failing runs
+
+**Found by** a model reading the history. A second model, which had written none of them, restored or tested each.
+No restored check found a wrong answer or a loss.
+
+| Narrowing | Now | Evidence |
+|---|---|---|
+| A rollback excused reads in all groups, and any disk ever damaged justified it | It excuses its group's keys only, and only damage since a voter's admission counts | Campaign A: 400 of 400 pass, with 82 checks of a rollback. Two self-tests. |
+| Four kinds of run were no longer drawn | `--extra-faults excess_damage` lifts those limits, and checks everything but convergence | Campaign B: 400 of 400 pass. 284 end with an unready peer. Two seeds run in `test_seeds.py`. |
+| The liveness check skipped a ring that split as the fault began | The skip is gone. `isolated.skipped` counts runs in which the faulty machine held too many voters beforehand | Campaign C: 400 of 400 pass, 53 of them skipped |
+| Founders always got an operator's restart with `--join` | In half of the runs they name each other, as in the manual, and get no help. Nor do they after a successful `bootstrap` | Campaign C |
+| Topology tests turned off dials to seeds | One case leaves them on | `test_only_leaders_open_links_when_they_gossip_with_seeds` |
+| The outgrown-range test stopped keeping the record stale | It did hide a fault, the loop of joining and leaving | A backoff fixed it, tested in `test_capacity.py` |
+| Timing tests repeat after 429, and convergence waits for shedding to end | Kept | [The 429 was reproduced](bug-7.4-listing-after-restart.md). `test_goodput_is_kept_under_overload_and_shedding_ends_with_it` checks that shedding ends. |
+| The leave test turns the balancer on | Kept | Only the scripts' mock can turn it off. |
+| Probes are bounded for each range, not in total | Kept | The test asserts the rate that the manual states, with all ranges down too. |
+
+With `python -m tests.simulation --seeds 1..400 --rows 30`, and `F=wipe,wipe_and_reboot,blackout_and_wipe,clone,empty_clone,replace,power_loss,crash,blackout,partition`:
+
+- A: `--peers 3 --rate 2 --fault-gap 1 --faults $F,rollback,corruption,move,old_backup`
+- B: `--peers 4 --rate 2 --fault-gap 2 --faults excess_damage,$F`
+- C: `--rate 1 --duration 2 --faults bootstrap_crash --isolated-faults crash,pause,hanging_disk,full_disk,idle_firewall,closed_port,cpu_throttle`
+
+**Limits.** A and B have one range, so only a self-test covers the restriction to a group's keys. The seeds that first failed no longer
+replay, and nobody counted how often each of the four kinds, or a split at the fault's start, occurred. A split that has passed its probe of
+the founders just before their machine fails could still fail the liveness check. A founder without `--join` that stored nothing in a
+failed `bootstrap` may still need a restart with that option, which its status says.
