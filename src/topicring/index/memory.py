@@ -17,6 +17,8 @@ _HUGE_PAGE_BYTES = 2 << 20
 _MAX_INLINE_RELEASE_BYTES = 8 << 20
 _RELEASE_PAUSE = 0.0002
 
+_releasing: weakref.WeakSet[mmap.mmap] = weakref.WeakSet()
+
 
 def allocate_memory(byte_count: int, dense_bytes: int = 0, *, is_temporary: bool = False) -> Bytes:
     """Return zeroed memory, of which the caller will write at least the first `dense_bytes`.
@@ -41,7 +43,12 @@ def allocate_memory(byte_count: int, dense_bytes: int = 0, *, is_temporary: bool
     return memory
 
 
+def is_release_pending() -> bool:
+    return bool(_releasing)
+
+
 def _start_release(mapping: mmap.mmap) -> None:
+    _releasing.add(mapping)
     # `threading` takes locks that the code interrupted by this finalizer may hold.
     with contextlib.suppress(RuntimeError):  # Without a thread, this one frees the mapping.
         _thread.start_new_thread(_release_pages, (mapping,))

@@ -4,6 +4,7 @@ import asyncio
 import dataclasses
 import logging
 import math
+from collections.abc import Awaitable, Callable
 
 from topicring.curve.interval import KEY_SPACE, Interval
 from topicring.gossip.gossip import Gossip
@@ -57,6 +58,8 @@ class MembershipLifecycle:
         self.disk_error: DiskFailedError | None = None
         # Lets a member that missed the end of its group learn of it from any other.
         self.dissolved_groups: dict[GroupId, Lineage | None] = {}
+        # Frees a closed replica, which would otherwise count against the next one.
+        self.release_memory: Callable[[], Awaitable[None]] | None = None
         self.tombstones = TombstoneStore(context.disk)
         self._stored_group_id: GroupId | None = None  # Of the replica on the disk.
         self._context = context
@@ -277,6 +280,8 @@ class MembershipLifecycle:
                     await self._reopen_disk()
                 elif self.current:
                     await self._hold_membership(self.current)
+                    if self.release_memory:
+                        await self.release_memory()
                 elif self._recovered_state:
                     await self._store_recovered_group(self._recovered_state)
                 elif self.fenced_replica:

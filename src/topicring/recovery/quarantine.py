@@ -48,8 +48,10 @@ class QuarantineCleaner:
     async def run(self) -> None:
         delay = MIN_DELAY
         while True:
-            if (replica := self._membership.replica) and not self._lacks_space():
-                await replica.space.limit_reached.wait_for(self._lacks_space, MAX_DELAY)
+            if self._membership.replica and not self._lacks_space():
+                # A reference to the replica would keep it in memory after it has closed.
+                signal = self._membership.replica.space.limit_reached
+                await signal.wait_for(self._lacks_space, MAX_DELAY)
             else:
                 await asyncio.sleep(delay)
             if not self._lacks_space():

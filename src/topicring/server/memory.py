@@ -8,6 +8,10 @@ import resource
 from collections import deque
 from collections.abc import Callable
 
+from topicring.index.memory import is_release_pending
+
+_RELEASE_POLL_INTERVAL = 0.01
+_MAX_RELEASE_POLLS = 200
 RELEASE_PERIOD = 10.0
 # A release takes over 1 ms. A heap that has not grown by this many pages gets one less often.
 MIN_NEW_PAGES = 256
@@ -42,6 +46,15 @@ def tune_allocator() -> None:
     _LIBC.mallopt(_M_MMAP_THRESHOLD, 8 << 20)
     _LIBC.mallopt(_M_TRIM_THRESHOLD, 16 << 20)
     _LIBC.malloc_trim(0)
+
+
+async def release_garbage() -> None:
+    gc.collect()
+    _trim_heap()
+    for _ in range(_MAX_RELEASE_POLLS):
+        if not is_release_pending():
+            return
+        await asyncio.sleep(_RELEASE_POLL_INTERVAL)
 
 
 async def release_free_memory(get_closed_replica_count: Callable[[], int]) -> None:

@@ -25,7 +25,7 @@ from topicring.runtime.tasks import TaskSet
 from topicring.server.control import CommandHandler, ControlServer
 from topicring.server.http.server import HttpServer
 from topicring.server.logs import configure_logging
-from topicring.server.memory import release_free_memory
+from topicring.server.memory import release_free_memory, release_garbage
 from topicring.server.ownership import claim_data_directory
 from topicring.server.peer import Peer
 from topicring.server.pid_file import wait_for_exit
@@ -97,6 +97,7 @@ class _PeerProcess:
             accept_reloads()
             tasks = TaskSet()
             cleanup.push_async_callback(tasks.close)
+            peer.membership.release_memory = release_garbage
             tasks.spawn(release_free_memory(peer.get_closed_replica_count))
             tasks.spawn(log_stalls())
             for context in self._tls_contexts.values():
