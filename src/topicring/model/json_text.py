@@ -13,6 +13,7 @@ import msgspec
 
 # float64 keeps any decimal of 15 digits, so only such a number can be an integer that it rounds.
 _LONG_NUMBER_PATTERN = re.compile(r"[.eE](?<=\d{15}.)")
+_ROUND_TRIP_DIGIT_COUNT = 17  # Identifies any float64.
 
 
 def parse_number(text: str) -> float:
@@ -28,10 +29,10 @@ def parse_number(text: str) -> float:
 
 
 def parse_exact_number(text: str) -> float:
-    """The `float_hook` for filters. It refuses a number that metadata would hold rounded."""
+    """The `float_hook` for filters. It refuses a number that is no spelling of a storable one."""
     value = parse_number(text)
     try:
-        if text == repr(value) or Decimal(text) == Decimal(repr(value)):
+        if text == repr(value) or _is_spelling(Decimal(text), value):
             return value
     except InvalidOperation:  # The exponent is out of range.
         pass
@@ -61,6 +62,16 @@ def decode_object(text: str, float_hook: Callable[[str], float] | None = None) -
     if not isinstance(value := decode_json(text, float_hook), dict):
         raise msgspec.DecodeError(f"expected an object, got {reprlib.repr(value)}")
     return value
+
+
+def _is_spelling(number: Decimal, value: float) -> bool:
+    """Return whether a program that prints `value`, the nearest to `number`, can write `number`."""
+    if number == Decimal(repr(value)):
+        return True
+    digit_count = len(number.as_tuple().digits)
+    if digit_count <= _ROUND_TRIP_DIGIT_COUNT and value != int(value):
+        return True  # Some printers, such as Grisu2, do not choose the nearest last digit.
+    return number == Decimal(f"{value:.{digit_count - 1}e}")
 
 
 def _check_members(members: list[tuple[str, Any]]) -> None:

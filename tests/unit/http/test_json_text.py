@@ -17,6 +17,17 @@ __all__ = ["run_command"]
 ROW = '"vector": [1, 2, 3], "source": "s"'
 
 
+@pytest.fixture
+def filters(server, monkeypatch):
+    async def record_filters(queries, *arguments):
+        filters.extend(query.filter for query in queries)
+        return await query_many(queries, *arguments)
+
+    filters, query_many = [], server.coordinator.query_many
+    monkeypatch.setattr(server.coordinator, "query_many", record_filters)
+    return filters
+
+
 def post_text(server, path, text):
     connection = http.client.HTTPConnection(server.url.removeprefix("http://"))
     connection.request("POST", path, text, {"Authorization": f"Bearer {server.token}"})
@@ -74,13 +85,8 @@ def test_row_with_repeated_key_is_refused(content, file_format):
 
 @pytest.mark.parametrize("number", [2**60, 2**53 + 1, -(2**70) - 1])
 @pytest.mark.parametrize("suffix", [".0", "e0", "0e-1"])
-def test_integer_with_fraction_is_exact(server, run_command, monkeypatch, number, suffix):
-    async def record_filters(queries, *arguments):
-        filters.extend(query.filter for query in queries)
-        return await query_many(queries, *arguments)
-
-    filters, query_many, text = [], server.coordinator.query_many, f"{number}{suffix}"
-    monkeypatch.setattr(server.coordinator, "query_many", record_filters)
+def test_integer_with_fraction_is_exact(server, run_command, filters, number, suffix):
+    text = f"{number}{suffix}"
     conditions = f'{{"metadata.n": {text}}}'
     post_text(server, "/v1/query", f'{{"vector": [1, 2, 3], "filter": {conditions}}}')
     run_command("query", "1,2,3", "--filter", conditions)
@@ -92,7 +98,23 @@ def test_integer_with_fraction_is_exact(server, run_command, monkeypatch, number
     assert read_metadata(content, number_columns=("n",)) == [{"m": number, "n": number}]
 
 
-@pytest.mark.parametrize("text", ["9007199254740992.5", "0.10000000000000001", "1e-400", "1e999"])
+@pytest.mark.parametrize(
+    "text", [f"{0.1:.17g}", f"{-0.1:.18e}", f"{0.1:.60f}", f"{1e30:.20g}", "0.30000000000000005"]
+)
+def test_float_printed_with_extra_digits_matches_itself(server, run_command, filters, text):
+    post_text(server, "/v1/descriptors", f'{{{ROW}, "metadata": {{"n": {text}}}}}')
+    stored = json.loads(run_command("export").stdout)["metadata"]["n"]
+    conditions = f'{{"metadata.n": {{"in": ["{text}", {text}]}}}}'
+    post_text(server, "/v1/query", f'{{"vector": [1, 2, 3], "filter": {conditions}}}')
+    run_command("query", "1,2,3", "--filter", conditions)
+    run_command("query", "1,2,3", "--filter", f"metadata.n={text}")
+    assert filters == [compile_filter({"metadata.n": {"in": [text, stored]}})] * 3
+
+
+@pytest.mark.parametrize(
+    "text",
+    ["9007199254740992.5", "2015.0000000000001", "0.10000000000000000001", "1e-400", "1e999"],
+)
 def test_filter_number_that_would_be_rounded_is_refused(server, run_command, text):
     conditions = f'{{"metadata.n": {{"gt": {text}}}}}'
     query = f'{{"vector": [1, 2, 3], "filter": {conditions}}}'
