@@ -21,7 +21,7 @@ def create_topics(version, titles=("Title", "")):
 
 @pytest.fixture
 def interrupt_sync(run_command, monkeypatch):
-    def interrupt_sync(content, method, row_count):
+    def interrupt_sync(content, method, row_count, *arguments):
         def write_some(client, *columns, **options):
             write_all(client, *(itertools.islice(each, row_count) for each in columns), **options)
             raise KeyboardInterrupt
@@ -29,7 +29,7 @@ def interrupt_sync(run_command, monkeypatch):
         write_all = getattr(Client, method)
         with monkeypatch.context() as patch:
             patch.setattr(Client, method, write_some)
-            assert "interrupted" in run_command("sync", content=content).stderr
+            assert "interrupted" in run_command("sync", *arguments, content=content).stderr
 
     return interrupt_sync
 
@@ -54,6 +54,22 @@ def test_several_interrupted_syncs_are_completed(run_command, interrupt_sync):
     for version in (2, 2, 3):
         interrupt_sync(create_topics(version), "register_many", 150)
     assert run_command("sync", content=create_topics(3)).stderr == ""
+    assert len(export_rows(run_command)) == 400
+
+
+@pytest.mark.parametrize(
+    ("old_titles", "new_titles"), [(["A"], ["A", ""]), (["A", "B", ""], ["A", ""])]
+)
+@pytest.mark.parametrize(("method", "row_count"), [("register_many", 300), ("delete_many", 150)])
+def test_interruption_causes_no_field_removal(
+    run_command, interrupt_sync, old_titles, new_titles, method, row_count
+):
+    options = ("--max-delete", 200)
+    run_command("sync", content=create_topics(1, old_titles))
+    interrupt_sync(create_topics(2, new_titles), method, row_count, *options)
+    untitled = create_topics(3, ["", ""])
+    assert "--remove-field" in run_command("sync", *options, content=untitled).stderr
+    assert run_command("sync", *options, content=create_topics(2, new_titles)).stderr == ""
     assert len(export_rows(run_command)) == 400
 
 

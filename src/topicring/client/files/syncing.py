@@ -73,7 +73,7 @@ class SyncPlan:
         self._replaced = matches[is_changed]
         self._added = indices[is_new]
         self.deletions = self._find_unmatched_descriptors(matches)
-        self._compare_moved_sources(indices, is_new)
+        self._compare_moved_sources(indices, matches)
         self._count_sources(indices)
         # A row that is truncated inside its last cell still parses, but equals no published row.
         self._may_be_truncated = (
@@ -166,9 +166,11 @@ class SyncPlan:
                 self.removals.add_replacement(row.source, old, new)
         return is_changed
 
-    def _compare_moved_sources(self, indices: Indices, is_new: NDArray[np.bool_]) -> None:
+    def _compare_moved_sources(self, indices: Indices, matches: Indices) -> None:
         """Record the fields that a source loses when other vectors replace its old ones."""
         order = self._rows.hashes["source"][indices].argsort()
+        is_published = matches[order] != NO_MATCH
+        is_original = np.isin(matches[order], np.flatnonzero(self._is_original))
         row_sources = self._rows.hashes["source"][indices[order]]
         old_sources = self._published.hashes["source"][self.deletions]
         positions = np.flatnonzero(np.isin(old_sources, row_sources))
@@ -183,7 +185,9 @@ class SyncPlan:
             new = [msgspec.json.decode(row.metadata) for row in rows]
             old = [msgspec.json.decode(row.metadata) for row in group]
             # `_compare_metadata` has counted what the retained descriptors lose.
-            old += itertools.compress(new, ~is_new[order[start:stop]])
+            # An unfinished run's rows count only once the source has all of them.
+            is_retained = is_published if is_published[start:stop].all() else is_original
+            old += itertools.compress(new, is_retained[start:stop])
             self.removals.add_replacements(source, old, new)
 
     def _count_sources(self, indices: Indices) -> None:
