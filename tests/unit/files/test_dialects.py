@@ -98,6 +98,28 @@ def test_backslash_escapes_require_option():
     assert read_texts(content, has_backslash_escapes=False, has_quoting=False) == (source, title)
 
 
+def test_backslashes_are_decoded_before_apostrophe():
+    content = EXPORT_HEADER + rf"{ID},alice,'\\N,'\\N,\N,1,2" + "\n"
+    assert read_texts(content.replace(",", "\t"), has_backslash_escapes=True) == (r"\N", r"\N")
+
+
+@pytest.mark.parametrize("delimiter", "|\t")
+def test_escaped_delimiter_is_text(delimiter):
+    content = "source|title|v0|v1\n" + r"a\\|b\|\\\|c|1|2" + "\n"
+    texts = read_texts(content.replace("|", delimiter), has_backslash_escapes=True)
+    assert texts == ("a\\", r"b|\|c".replace("|", delimiter))
+
+
+def test_quotation_marks_in_text_dump_require_option():
+    content = 'source\ttitle\tnote\tv0\tv1\ns\t"Sea ice"\t\\N\t1\t2\n'
+    with pytest.raises(InvalidFileError, match=r"row 2, column 'title'.*--backslashes"):
+        read_rows(content)
+    assert read_texts(content, has_backslash_escapes=True) == ("s", '"Sea ice"')
+    assert read_texts(content, has_backslash_escapes=False) == ("s", "Sea ice")
+    for old, new in [("\ns\t", '\n"s"\t'), ("\\N", ""), ("\t", ",")]:
+        assert read_texts(content.replace(old, new)) == ("s", "Sea ice")
+
+
 @pytest.mark.parametrize(("delimiter", "source"), [("\t", r"\\host\data"), (",", r"C:\new")])
 def test_backslashes_that_no_dump_writes_are_text(delimiter, source):
     content = f"source,title,v0,v1\n{source},\\beta,1,2\n".replace(",", delimiter)

@@ -60,6 +60,11 @@ def test_intended_part_of_export_is_imported_on_request(client, run_command):
     assert "imported: 2" in run_command("import", "--partial-export", content=content).stdout
 
 
+def test_dump_that_quotes_only_text_columns_is_whole(run_command):
+    content = f'id,publisher,source,title,metadata,v0,v1,v2\n{"0" * 96},"alice","s","A",,1,2,3\n'
+    assert "imported: 1" in run_command("import", content=content).stdout
+
+
 def test_other_programs_read_only_the_descriptors(client, run_command):
     ids = [descriptor.id for descriptor in client.list_descriptors()]
     table = run_command("export", "--format", "csv").stdout_bytes

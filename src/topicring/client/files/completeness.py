@@ -2,7 +2,7 @@
 
 The marks change no value, so other programs read the same table, and drop them when they save it.
 In JSON Lines, the mark is a space before the closing brace. In CSV and TSV, it is an unquoted `id`
-cell before a quoted `publisher` cell, which no rule of quoting produces.
+cell before a quoted `publisher` cell, which no rule of quoting produces in a header.
 """
 
 import re
@@ -15,6 +15,7 @@ _ID = f"[0-9a-f]{{{2 * KEY_BYTES}}}"
 _HEADER = r'id[,\t]"?publisher"?[,\t]source[,\t]title[,\t]metadata[,\t]v0'
 _CONTINUED_PATTERN = re.compile(rf'id[,\t]"publisher"|{_ID}[,\t]"|{{"id":"{_ID}".*\d\] }}\s*\Z')
 _EXPORTED_LINE_PATTERN = re.compile(rf'{_HEADER}|"?{_ID}"?[,\t]"[^"]+"[,\t]"')
+_UNMARKED_HEADER_PATTERN = re.compile(r'id[,\t]publisher|"id"[,\t]"publisher"')
 _QUOTED_ID_PATTERN = re.compile(rf'^"({_ID})"'.encode(), re.MULTILINE)
 _HEADER_START_PATTERN = re.compile(rb"\Aid(.)publisher")
 
@@ -34,8 +35,9 @@ def is_exported_line(line: str) -> bool:
     return _EXPORTED_LINE_PATTERN.match(line) is not None
 
 
-def is_truncated_export(last_line: str) -> bool:
-    if _CONTINUED_PATTERN.match(last_line):
+def is_truncated_export(first_line: str, last_line: str) -> bool:
+    """Rows below an unmarked header are by another program, which may quote selected columns."""
+    if _CONTINUED_PATTERN.match(last_line) and not _UNMARKED_HEADER_PATTERN.match(first_line):
         return True
     return is_exported_line(last_line) and not last_line.endswith(("\n", "\r"))
 

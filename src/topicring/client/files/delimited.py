@@ -110,7 +110,9 @@ class DelimitedReader(TextRecordReader):
         cells: list[str] = []
         line_count = 0
         try:
-            for row_number, cells in enumerate(rows, header.row_number + 1):
+            for row_number, cells in enumerate(
+                map(dialect.join_escaped_cells, rows), header.row_number + 1
+            ):
                 span, line_count = rows.line_num - line_count, rows.line_num
                 row_text = "".join(itertools.islice(raw_lines, span))
                 if _is_empty(cells):

@@ -36,14 +36,15 @@ class Dialect:
     """Decodes the cells of the row that was last passed to `set_row`."""
 
     def __init__(self, header_line: str, delimiter: str, layout: Layout, options: ReadOptions):
-        is_text_dump = options.has_backslash_escapes and delimiter in _DUMP_DELIMITERS
-        self.has_quoting = options.has_quoting and not is_text_dump
+        self._is_text_dump = options.has_backslash_escapes and delimiter in _DUMP_DELIMITERS
+        self.has_quoting = options.has_quoting and not self._is_text_dump
         self.ambiguous_na_fields: set[str] = set()  # In which NA was read as text without evidence.
         # Exported rows with a leading apostrophe that is text in 0.3.0, but an escape in 0.4.0.
         self.quotation_row_numbers: set[int] = set()
         self._has_export_header = is_exported_line(header_line)
         self._has_quoted_header = f'"{layout.names[layout.source]}"' in header_line
         self._delimiter = delimiter
+        self._escapes = _BACKSLASH_ESCAPES | {delimiter: delimiter}
         self._layout = layout
         self._options = options
         self._row_number = 0
@@ -53,10 +54,24 @@ class Dialect:
         self._has_literal_backslash = False
         self._possible_escapes: dict[bool, str] = {}  # The first cell, by whether it is quoted.
 
+    def join_escaped_cells(self, cells: list[str]) -> list[str]:
+        """Undo each split at a delimiter that a backslash escapes."""
+        if not self._is_text_dump:
+            return cells
+        groups: list[list[str]] = [[]]
+        for cell in cells:
+            groups[-1].append(cell)
+            if (len(cell) - len(cell.rstrip("\\"))) % 2 == 0:
+                groups.append([])
+        return [self._delimiter.join(group) for group in groups if group]
+
     def set_row(self, row_number: int, cells: Sequence[str], row_text: str) -> None:
         self._row_number, self._cells, self._row_text = row_number, cells, row_text
-        if "\\" in row_text and self._options.has_backslash_escapes is None:
-            self._record_backslashes()
+        if self._options.has_backslash_escapes is None:
+            if "\\" in row_text:
+                self._record_backslashes()
+            if self._delimiter in _DUMP_DELIMITERS and '"' in row_text:
+                self._record_quotation_marks()
 
     def decode_source(self, is_exported: bool) -> str:
         """A row that `is_exported` was published, so a label such as "Total" is its source."""
@@ -92,7 +107,7 @@ class Dialect:
         if not self._options.has_backslash_escapes or cell == "\\N":
             return cell
         try:
-            return _BACKSLASH_PATTERN.sub(lambda match: _BACKSLASH_ESCAPES[match[1]], cell)
+            return _BACKSLASH_PATTERN.sub(lambda match: self._escapes[match[1]], cell)
         except KeyError as error:
             raise self._build_error(index, f"has the unknown escape \\{error.args[0]}") from None
 
@@ -121,8 +136,22 @@ class Dialect:
                     error = self._build_error(index, "has backslashes that may be escapes")
                     self._possible_escapes[is_quoted] = f"row {self._row_number}, {error}"
 
+    def _record_quotation_marks(self) -> None:
+        """A text dump quotes nothing. Other writers quote all strings, or those that need it."""
+        if (
+            True in self._possible_escapes
+            or f'"{self._cells[self._layout.source]}"' in self._row_text
+        ):
+            return
+        is_quoted = self._find_quoted_cells()
+        for index in self._layout.metadata_fields.values():
+            cell = self._cells[index]
+            if is_quoted[index] and cell and set(cell).isdisjoint(f'{self._delimiter}"\r\n'):
+                error = self._build_error(index, "is in quotation marks that may be text")
+                self._possible_escapes[True] = f"row {self._row_number}, {error}"
+
     def _has_apostrophe_escape(self, index: int, is_exported: bool) -> bool:
-        cell = self._cells[index]
+        cell = self.decode_backslashes(index)
         if not is_escaped(cell):
             return False
         if is_exported and is_always_escaped(cell):

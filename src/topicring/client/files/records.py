@@ -84,7 +84,7 @@ class TextRecordReader(RecordReader):
         line_number, last_line, last_text_line = 1, "\n", ""
         try:
             self._check_signature(self._content)
-            line = self._text.readline(MAX_LINE_LENGTH + 1).removeprefix("\ufeff")
+            line = first_line = self._text.readline(MAX_LINE_LENGTH + 1).removeprefix("\ufeff")
             while line:
                 if len(line) > MAX_LINE_LENGTH:
                     raise InvalidFileError(
@@ -106,7 +106,7 @@ class TextRecordReader(RecordReader):
                 f"after line {line_number} ({error}); {remedy}"
                 + ("; or the file is truncated" if "end of data" in str(error) else "")
             ) from None
-        if is_truncated_export(last_text_line) and not self._options.is_partial_export:
+        if is_truncated_export(first_line, last_text_line) and not self._options.is_partial_export:
             raise InvalidFileError(
                 f"the file is a truncated export: it ends in line {line_number - 1}, before the "
                 "end of the export's last row. If rows were removed or reordered on purpose, "
