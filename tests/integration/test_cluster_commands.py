@@ -53,6 +53,13 @@ def is_ready(peer):
         return False
 
 
+def fetch_unready_reason(peer):
+    try:
+        return fetch_status(peer).unready_reason or ""
+    except TopicringError:
+        return "it does not answer"
+
+
 def is_token_refused(peer, token):
     with Client(peer.url, token) as client:
         try:
@@ -120,7 +127,9 @@ def test_cluster_restarts_with_its_ring_and_data(start_cluster, tmp_path):
         result = run_command("cluster", "up", "--data-dir", tmp_path / "main", expected_exit_code=1)
     assert state.peers[2].address in result.stderr
     assert "keep running" in result.stderr
-    wait_until(lambda: is_ready(wiped))
+    # All voters were down, so the absent one could have recovered the range meanwhile.
+    reason = f"waiting for {state.peers[2].name};"
+    wait_until(lambda: reason in fetch_unready_reason(wiped))
     assert count_running(state.peers) == 4
 
     peers = start_cluster("main", "--peers", 5).peers

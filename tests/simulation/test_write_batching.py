@@ -3,7 +3,7 @@ from unittest import mock
 
 from tests.simulation.script import define_script_test
 from tests.simulation.test_relayed_writes import delete_absent_key
-from topicring.replica.messages import RowOutcome, WriteReply
+from topicring.replica.messages import RowOutcome
 from topicring.runtime.overload import TARGET_LAG, OverloadMonitor
 
 
@@ -19,7 +19,7 @@ async def test_writes_share_appends_only_while_the_leader_lags(controller):
         machine = follower.replica.machine
         with mock.patch.object(machine, "track_entries", wraps=machine.track_entries) as tracker:
             replies = await asyncio.gather(*(send_deletion(0.02 * step) for step in range(1, 11)))
-        assert replies == [WriteReply(bytes([RowOutcome.ABSENT]))] * 10
+        assert [reply.outcomes for reply in replies] == [bytes([RowOutcome.ABSENT])] * 10
         return tracker.call_count
 
     assert await count_appends() == 10
