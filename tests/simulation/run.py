@@ -109,9 +109,9 @@ async def apply_load(exchange):
         await workload.stop()
         exchange.counters["unready_runs"] += not all(n.is_ready for n in exchange.nodes.values())
         return
+    operator = asyncio.ensure_future(recover_blocked_groups(exchange))  # A leave may wait for it.
     await asyncio.gather(injector.stop(), workload.stop())
 
-    operator = asyncio.ensure_future(recover_blocked_groups(exchange))
     await exchange.wait_until_converged()
     if not operator.cancel():
         operator.result()
