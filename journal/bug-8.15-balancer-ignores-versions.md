@@ -11,3 +11,5 @@ accepted, unless the source has only 3 live members.
 **Cost.** The last old group stays at 4 live voters, and `leave` waits in it, until a peer joins or its own upgrade.
 
 **Test.** `tests/simulation/test_repair.py`.
+
+That remainder has a test that is expected to fail. Admitting old peers to an upgraded group would let its replicas diverge.

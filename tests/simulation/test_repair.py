@@ -6,6 +6,7 @@ from collections import Counter
 import pytest
 
 from tests.simulation.script import define_script_test, run_script
+from tests.simulation.test_required_waits import mark_open_bug
 
 TIMEOUT = {"convergence_timeout": 120.0}
 
@@ -122,3 +123,15 @@ def test_repair_during_an_upgrade_leaves_no_peer_without_a_group(old_size, dead_
 
     older_names = [f"p{5 + index}" for index in range(old_size)]
     run_script(kill_voter, (5, old_size), older_names=older_names, **TIMEOUT)
+
+
+@mark_open_bug("a merge would leave the older peers without a group that admits them")
+@define_script_test(5, 5, older_names=[f"p{index}" for index in range(5, 10)], **TIMEOUT)
+async def test_last_group_of_an_older_release_is_repaired_without_a_spare_peer(controller):
+    voter = controller.get_voters(controller.get_group_ids()[1])[1]
+    voter.kill()
+    controller.is_balancer_enabled = True
+    await asyncio.sleep(60.0)
+    groups = map(controller.get_voters, controller.get_group_ids())
+    assert not any(voter in voters for voters in groups), "open bug"
+    voter.start()
