@@ -24,6 +24,15 @@ async def look_up_key(controller, key, node, timeout=0.5):
     return False
 
 
+async def update_during_clock_stop(controller, key, stopped, running, stops_wall_clocks):
+    for node in stopped:
+        node.host.pause(stop_clock=True, stop_wall_clock=stops_wall_clocks)
+    await controller.exchange.wait_until(lambda: any(node.is_leader for node in running))
+    await controller.update_key(key, running[0])
+    for node in stopped:
+        node.host.resume()
+
+
 async def read_after_clock_stop(controller, group_id, stopped, stops_wall_clocks):
     """Miss a write on the `stopped` nodes, and read from them before they hear of it."""
     voters = controller.get_voters(group_id)
@@ -33,12 +42,7 @@ async def read_after_clock_stop(controller, group_id, stopped, stops_wall_clocks
     nodes = controller.exchange.nodes.values()
     await asyncio.gather(*(controller.open_link(a, b) for a in nodes for b in stopped if a != b))
     with controller.partition_nodes(stopped, running):
-        for node in stopped:
-            node.host.pause(stop_clock=True, stop_wall_clock=stops_wall_clocks)
-        await controller.exchange.wait_until(lambda: any(node.is_leader for node in running))
-        await controller.update_key(key, running[0])
-        for node in stopped:
-            node.host.resume()
+        await update_during_clock_stop(controller, key, stopped, running, stops_wall_clocks)
         assert all(node.replica.log.has_lease() for node in replicas)
         await asyncio.gather(
             *(look_up_key(controller, key, node) for node in nodes),
@@ -98,12 +102,7 @@ async def test_batch_on_hosts_whose_clocks_stopped_is_refused(controller):
         lambda: not any(node.replica.machine.pending for node in stopped)
     )
     with controller.partition_nodes(stopped, running):
-        for node in stopped:
-            node.host.pause(stop_clock=True, stop_wall_clock=True)
-        await controller.exchange.wait_until(lambda: any(node.is_leader for node in running))
-        await controller.update_key(key, running[0])
-        for node in stopped:
-            node.host.resume()
+        await update_during_clock_stop(controller, key, stopped, running, stops_wall_clocks=True)
         queries = [(client.history.get_vector(key), 1, {})] * 2
         assert await client.query_many(queries, 1.0, stopped[0]) == [None, None]
     for node in stopped:
