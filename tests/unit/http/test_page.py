@@ -351,6 +351,19 @@ def test_conditions_match_numbers_and_text_alike(page, server, publish_values):
     expect(page.get_by_text("match any of their values")).to_be_visible()
 
 
+def test_text_that_resembles_an_unstorable_number_is_searched(page, server):
+    register_titles(server, Tides=[0, 1, 0])
+    for condition in (
+        "x in 12345678901234567e89",
+        "x not_in 9007199254740992.5",
+        "x prefix 10.12345678901234567",
+    ):
+        with page.expect_response("**/v1/query") as response:
+            search_conditions(page, server, [condition])
+        assert response.value.status == 200
+        expect(page.locator("#stats")).to_contain_text("exact result")
+
+
 def test_comparison_with_text_reads_further_pages_or_fails(page, server, publish_values):
     publish_values(*["1"] * 1_500, "7", 7, source="same")
     publish_values("8", 9, *["1"] * 11_000)

@@ -48,7 +48,7 @@ export function planComparison(operands) {
   if (!hasNumber || !mayBeNumber) return [textAlternative];
   const numberAlternative = { condition: { ...shared, ...asNumber } };
   if (operands.prefix) {
-    const bound = NUMBER.test(operands.prefix) ? encodeNumber(operands.prefix) : 0;
+    const bound = isStorableNumber(operands.prefix) ? encodeNumber(operands.prefix) : 0;
     numberAlternative.condition[operands.prefix.startsWith("-") ? "lte" : "gte"] ??= bound;
     numberAlternative.testValue = (value) => JSON.stringify(value).startsWith(operands.prefix);
   }
@@ -58,7 +58,15 @@ export function planComparison(operands) {
 function listSpellings(text) {
   if (/^(true|false)$/i.test(text)) return [text, text.toLowerCase() === "true"];
   // A leading zero or plus marks a code, such as 007.
-  return NUMBER.test(text) && !/^(0\d|\+)|e.?\d{3}/i.test(text) ? [text, encodeNumber(text)] : [text];
+  return isStorableNumber(text) && !/^(0\d|\+)|e.?\d{3}/i.test(text) ? [text, encodeNumber(text)] : [text];
+}
+
+// A peer refuses other numbers, and metadata can have their digits only as text.
+function isStorableNumber(text) {
+  if (!NUMBER.test(text)) return false;
+  const getDigits = (number) => number.replace(/e.*|\D/gi, "").replace(/^0+|0+$/g, "");
+  const spellings = [String(Number(text)), Number(text).toPrecision(17)];
+  return /^-?\d+\.?0*$/.test(text) || spellings.map(getDigits).includes(getDigits(text));
 }
 
 // Returns a value that JSON.stringify writes with all the digits of `text`.
