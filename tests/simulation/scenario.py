@@ -82,9 +82,7 @@ def _draw_constraints(scenario, rng):
     if rng.random() < 0.2:
         scenario = replace(scenario, no_vote_fraction=rng.choice((0.2, 0.5)))
     if rng.random() < 0.2:
-        scenario = replace(
-            scenario, has_resource_limits=True, isolated_faults=(), recovery_fault=None
-        )
+        scenario = replace(scenario, has_resource_limits=True, isolated_faults=())
     if rng.random() < 0.1:
         scenario = replace(
             scenario,
@@ -92,7 +90,6 @@ def _draw_constraints(scenario, rng):
             initial_row_count=8000,
             metadata_bytes=900,
             isolated_faults=(),
-            recovery_fault=None,
         )
     return scenario
 

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from tests.simulation.recovery_harness import get_keys, sort_leader_last
+from tests.simulation.recovery_harness import LEADER_LOSS_DELAY, get_keys, sort_leader_last
 from tests.simulation.test_recovery import harness  # noqa: F401
 from topicring.replica.history import SCOPE_OFFSET
 from topicring.transport.frames import PROTOCOL_VERSION
@@ -74,3 +74,30 @@ def test_a_handoff_respects_the_version_of_an_absent_member(harness):
         await harness.wait_until_settled()
         assert len(get_keys(target[0])) > row_count
         assert set(map(len, target[0].replica.state.history.records)) == {SCOPE_OFFSET}
+
+
+def test_older_survivors_rejoin_a_group_that_an_upgraded_peer_has_recovered(harness):
+    harness.exchange.older_names = {"p0"}
+
+    @harness.run_test
+    async def run_steps():
+        [[old, upgraded, *lost]] = await harness.start_groups(1)
+        old.kill()
+        await harness.register_rows(5)
+        await asyncio.sleep(LEADER_LOSS_DELAY)
+        harness.destroy_nodes(lost)
+        await asyncio.sleep(LEADER_LOSS_DELAY)
+        old.start()
+        [takeover] = await harness.recover_ranges(upgraded)
+        assert takeover.peer == upgraded.name
+        await asyncio.sleep(30)
+        assert old.is_ready
+        harness.add_nodes(1)
+        await harness.check_nothing_is_lost()
+
+        await old.stop()
+        old.version += 1
+        old.start()
+        await harness.wait_until(
+            lambda: upgraded.replica.log.configuration.version == PROTOCOL_VERSION
+        )

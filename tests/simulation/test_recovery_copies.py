@@ -16,6 +16,7 @@ from tests.simulation.scheduler import SimulationError
 from tests.simulation.test_recovery import harness  # noqa: F401
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.raft.driver.snapshots import SnapshotManager
+from topicring.recovery import quarantine
 
 # ruff: noqa: F811
 
@@ -194,6 +195,26 @@ def test_survivors_without_space_delete_their_copies_but_always_leave_two(harnes
         for node in survivors:
             node.drive.capacity_bytes = math.inf
         await harness.check_nothing_is_lost()
+
+
+def test_a_running_member_that_is_fenced_frees_its_space_without_a_timeout(harness, monkeypatch):
+    monkeypatch.setattr(quarantine, "MAX_DELAY", 3600.0)
+
+    @harness.run_test
+    async def run_steps():
+        [nodes] = await harness.start_groups(1)
+        isolated, *lost, survivor = sort_leader_last(nodes)
+        await harness.register_rows(2000)
+        await harness.wait_until_settled()
+        limit_disks([isolated])
+        with harness.refuse_connections([isolated]):
+            harness.destroy_nodes(lost)
+            await harness.recover_ranges(survivor)
+            added = harness.add_nodes(3)
+            await harness.wait_until(lambda: all(node.is_ready for node in added))
+        await harness.wait_until(lambda: isolated.drive.image.quarantined, 0.01)
+        await asyncio.sleep(60)
+        assert not isolated.drive.image.quarantined
 
 
 def test_a_quarantined_copy_with_lost_writes_is_kept_and_named(harness):

@@ -6,6 +6,8 @@ import logging
 import math
 from collections.abc import Awaitable, Callable
 
+import msgspec
+
 from topicring.curve.interval import KEY_SPACE, Interval
 from topicring.gossip.gossip import Gossip
 from topicring.membership.elector import CopylessElector
@@ -78,6 +80,7 @@ class MembershipLifecycle:
         self._offer_expiry = 0.0
         self._founding: tuple[FoundRequest, MemberId] | None = None
         self._recovered_state: RangeState | None = None
+        self._recovered_version = 0  # The protocol version that `_recovered_state` needs.
         self._recovered_intervals: list[Interval] = []  # Of the fenced copy that it last gave up.
         self._leave_count = 0  # Of the `leave` calls in progress.
         self._has_left = False
@@ -215,11 +218,16 @@ class MembershipLifecycle:
         if self._service.get_replica(request.group_id) is None:
             raise UnavailableError(f"peer {self._context.endpoint.local.name} withdrew its offer")
 
-    async def create_recovered_group(self, state: RangeState, replaced: Replica | None) -> None:
-        """Become the only member of a new group with `state`, in place of a fenced replica."""
+    async def create_recovered_group(
+        self, state: RangeState, version: int, replaced: Replica | None
+    ) -> None:
+        """Become the only member of a new group with `state`, in place of a fenced replica.
+
+        The group starts with protocol `version`, so that survivors of that release can join it.
+        """
         await self._changed.wait_until(lambda: replaced is None or self.replica is not replaced)
         if self.fenced_replica is replaced and not (self.current or self.disk_error):
-            self._recovered_state = state
+            self._recovered_state, self._recovered_version = state, version
             self._changed.notify()
             try:
                 await self._changed.wait_until(
@@ -477,7 +485,8 @@ class MembershipLifecycle:
     async def _store_recovered_group(self, state: RangeState) -> None:
         endpoint, rng = self._context.endpoint, self._context.runtime.rng
         if endpoint.ring_id is not None:
-            founder = Member(generate_id(rng), endpoint.local, is_voter=True)
+            peer = msgspec.structs.replace(endpoint.local, version=self._recovered_version)
+            founder = Member(generate_id(rng), peer, is_voter=True)
             identity = Identity(endpoint.ring_id, generate_id(rng), founder.id)
             self.fenced_replica = None
             if self._stored_group_id is not None:
@@ -527,4 +536,5 @@ class MembershipLifecycle:
         if membership:
             self._may_have_missed_recovery = membership.replica.log.is_suspended
             self._has_been_member |= membership.replica.log.is_admitted
+            membership.replica.space.limit_reached.notify_satisfied()  # It will not fire again.
             await membership.close()

@@ -51,7 +51,9 @@ class QuarantineCleaner:
             if self._membership.replica and not self._lacks_space():
                 # A reference to the replica would keep it in memory after it has closed.
                 signal = self._membership.replica.space.limit_reached
-                await signal.wait_for(self._lacks_space, MAX_DELAY)
+                await signal.wait_for(
+                    lambda: self._membership.replica is None or self._lacks_space(), MAX_DELAY
+                )
             else:
                 await asyncio.sleep(delay)
             if not self._lacks_space():

@@ -116,7 +116,10 @@ class RecoveryService:
             self._check_result(apply_command(state, command, 0))
 
         await self._perform_takeover(request, commit_command)
-        await self._membership.create_recovered_group(state, replica)
+        version = self._context.endpoint.local.version  # Imports may come from an upgraded group.
+        if replica and replica.log.last_index and not isinstance(request, ImportRequest):
+            version = replica.log.latest_configuration.version
+        await self._membership.create_recovered_group(state, version, replica)
 
     async def _perform_takeover(
         self, request: messages.TakeoverRequest, commit_command: CommandSink

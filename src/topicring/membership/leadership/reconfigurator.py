@@ -257,6 +257,9 @@ class Reconfigurator:
         peer = self._log.get_member_health(member.id).peer
         if peer is None or not self._log.configuration.admits_version(peer):
             return member
+        if len(self._log.configuration.members) < COPY_COUNT:
+            # A recovered group may need its older survivors, which a higher version would refuse.
+            peer = msgspec.structs.replace(peer, version=min(peer.version, member.peer.version))
         return msgspec.structs.replace(member, peer=peer)
 
     async def _change_members(self, members: Sequence[Member], command: bytes = b"") -> None:
