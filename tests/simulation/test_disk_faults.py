@@ -227,7 +227,7 @@ async def test_two_lost_disks_of_three_drop_only_unacknowledged_entries(controll
     operator.cancel()
     await exchange.wait_until_converged()
     await update_first_key(controller, survivor)
-    await client.send_write(request, node=survivor)
+    assert not await client.send_write(request, node=survivor)  # Its key predates the recovery.
     assert await controller.read_replica(key, survivor, survivor)
 
 
