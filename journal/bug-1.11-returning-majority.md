@@ -15,4 +15,4 @@ and clock readings in both, so they serve in run 2 as well. A pause that stops t
 
 **Cost.** If every peer of the exchange was stopped or paused, and every group lacks a voter, the ranges wait for it or for `recover`. A leader steps down after such a pause. One new method.
 
-**Tests.** `tests/simulation/test_returning_majority.py`. Its case `only partitioned` is expected to fail.
+**Tests.** `tests/simulation/test_returning_majority.py`. Its case `only partitioned` is expected to fail. So is `test_four_of_five_voters_serve_after_a_common_pause`, which shows the cost: 0.4.0 served there.

@@ -8,13 +8,14 @@ from tests.simulation.network import Partition
 from tests.simulation.recovery_harness import LEADER_LOSS_DELAY, sort_leader_last
 from tests.simulation.scheduler import SimulationError
 from tests.simulation.test_recovery import harness  # noqa: F401
+from tests.simulation.test_required_waits import mark_open_bug
 
 # ruff: noqa: F811
 
 _IS_UNDETECTABLE = pytest.mark.xfail(
     strict=True,
     raises=SimulationError,
-    reason="a majority that ran throughout cannot tell a recovering minority from a stopped one",
+    reason="a voter that ran throughout cannot tell a recovering minority from a stopped one",
 )
 
 
@@ -25,8 +26,9 @@ _IS_UNDETECTABLE = pytest.mark.xfail(
         ("pause", "pause", "pause"),
         ("kill", "kill", "pause"),
         pytest.param((None, None, None), marks=_IS_UNDETECTABLE),
+        pytest.param(("kill", "kill", None), marks=_IS_UNDETECTABLE),
     ],
-    ids=["restarted", "paused", "paused leader", "only partitioned"],
+    ids=["restarted", "paused", "paused leader", "only partitioned", "one partitioned"],
 )
 def test_a_majority_that_missed_a_recovery_neither_answers_nor_acknowledges(harness, faults):
     @harness.run_test
@@ -85,3 +87,19 @@ def test_one_peer_that_kept_running_lets_a_restarted_majority_serve(harness, gro
             node.start()
         await asyncio.sleep(LEADER_LOSS_DELAY)
         await harness.register_rows(20)
+
+
+@mark_open_bug("the absent voter may have recovered the range during the pause")
+def test_four_of_five_voters_serve_after_a_common_pause(harness):
+    @harness.run_test
+    async def run_steps():
+        [[absent, *others]] = await harness.start_groups(1)
+        harness.destroy_nodes([absent])
+        await asyncio.sleep(LEADER_LOSS_DELAY)
+        for node in others:
+            node.process.pause()
+        await asyncio.sleep(60)
+        for node in others:
+            node.process.resume()
+        await asyncio.sleep(60)
+        assert all(node.is_ready for node in others), "open bug"
