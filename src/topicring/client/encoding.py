@@ -18,6 +18,7 @@ Vector = Iterable[Any]  # Numbers: a list, a tuple, a one-dimensional array, ...
 Metadata = dict[str, Any]
 
 _JSON_SCALAR_TYPES = frozenset((str, int, float, bool, type(None), msgspec.Raw))
+_BYTES_TYPES = (bytes, bytearray, memoryview)
 _NON_VECTOR_TYPES = (str, bytes, dict, set, frozenset)
 
 
@@ -50,7 +51,9 @@ def convert_descriptor(
     values = convert_vector(vector)
     if type(source) is not str:  # The encoder would turn bytes into base64, which a peer accepts.
         validate_source(source)
-    if hasattr(metadata, "to_dict"):  # A row of a DataFrame.
+    if hasattr(metadata, "to_dict") and hasattr(metadata, "tolist"):  # A row of a DataFrame.
+        metadata = dict(zip(metadata.index, _read_array(metadata), strict=True))
+    elif hasattr(metadata, "to_dict"):
         metadata = metadata.to_dict()
     if publisher is not None and type(publisher) is not str:
         validate_publisher(publisher)
@@ -85,35 +88,78 @@ def encode_body(request: object) -> bytes:
         raise InvalidRequestError(f"the request cannot be encoded as JSON: {error}") from None
 
 
+def read_records(frame: Any) -> list[Metadata]:
+    """Return the rows of a DataFrame. `to_dict` alone would widen its float32 values."""
+    records: list[Metadata] = frame.to_dict("records")
+    for name, column in frame.items():
+        if _find_narrow_float_type(column):
+            for record, value in zip(records, _read_array(column), strict=True):
+                record[name] = value
+    return records
+
+
 def _convert_value(value: Any) -> Any:
     if type(value) in _JSON_SCALAR_TYPES:
         return value
-    if isinstance(value, dict | Mapping):
-        return {_convert_value(key): _convert_value(item) for key, item in value.items()}
-    if isinstance(value, list | tuple | set | frozenset) or getattr(value, "ndim", 0) > 0:
+    if isinstance(value, dict):
+        return {
+            key if isinstance(key, decimal.Decimal) else _convert_value(key): _convert_value(item)
+            for key, item in value.items()
+        }
+    if isinstance(value, list | tuple):
         return list(map(_convert_value, value))
-    if type(value).__name__ in ("NAType", "NaTType"):  # The missing values of pandas.
-        return None
-    if isinstance(value, bytes | bytearray):
-        return value.decode()
+    if isinstance(value, _BYTES_TYPES):
+        return str(value, "utf-8")
     if isinstance(value, decimal.Decimal):
         return msgspec.Raw(str(value)) if value.is_finite() else None
-    if isinstance(value, datetime.datetime):  # The encoder refuses subclasses, such as Timestamp.
-        plain_value = datetime.datetime.combine(value.date(), value.timetz())
-        return format_nanoseconds(plain_value, getattr(value, "nanosecond", 0))
-    return _convert_scalar(value)
-
-
-def _convert_scalar(value: Any) -> Any:
-    dtype = str(getattr(value, "dtype", ""))
-    if dtype in ("float16", "float32"):
-        return float(str(value))  # The shortest decimal that identifies it in its own precision.
-    if dtype == "datetime64[ns]" and (count := value.item()) is not None:
-        return format_nanoseconds(value.astype("datetime64[us]").item(), count % 1000)
-    return msgspec.to_builtins(value, enc_hook=_convert_unknown)
+    kept_types = *_BYTES_TYPES, decimal.Decimal
+    return _convert_value(
+        msgspec.to_builtins(value, builtin_types=kept_types, enc_hook=_convert_unknown)
+    )
 
 
 def _convert_unknown(value: Any) -> Any:
-    if hasattr(value, "tolist"):  # A NumPy array or scalar.
-        return value.tolist()
-    raise TypeError(f"unsupported value {reprlib.repr(value)}")
+    """The encoder calls this at any depth, also in a dataclass, and converts the result further."""
+    if isinstance(value, Mapping):
+        return dict(value)
+    if type(value).__name__ in ("NAType", "NaTType"):  # The missing values of pandas.
+        return None
+    if isinstance(value, datetime.datetime):  # The encoder refuses subclasses, such as Timestamp.
+        if not datetime.MINYEAR <= value.year <= datetime.MAXYEAR:
+            return value.isoformat()
+        plain_value = datetime.datetime.combine(value.date(), value.timetz())
+        return format_nanoseconds(plain_value, getattr(value, "nanosecond", 0))
+    if not hasattr(value, "tolist"):
+        raise TypeError(f"unsupported value {reprlib.repr(value)}")
+    if getattr(getattr(value, "dtype", None), "kind", "") == "M":
+        return list(value) if value.ndim else _convert_datetime64(value)
+    return _read_array(value)
+
+
+def _convert_datetime64(value: Any) -> Any:
+    item = value.item()
+    if not isinstance(item, int):  # An integer stands for a value that `datetime` cannot hold.
+        return item
+    if value.dtype == "datetime64[ns]":
+        return format_nanoseconds(value.astype("datetime64[us]").item(), item % 1000)
+    return str(value)
+
+
+def _read_array(array: Any) -> Any:
+    """Like `tolist`, but a float16 or float32 becomes the shortest decimal that identifies it."""
+    float_type = _find_narrow_float_type(array)
+
+    def shorten_floats(value: Any) -> Any:
+        if isinstance(value, list):
+            return list(map(shorten_floats, value))
+        return float(str(float_type(value))) if isinstance(value, float) else value
+
+    return shorten_floats(array.tolist()) if float_type else array.tolist()
+
+
+def _find_narrow_float_type(array: Any) -> Any:
+    dtype: Any = getattr(array, "dtype", None)
+    if hasattr(dtype, "categories"):
+        dtype = dtype.categories.dtype
+    scalar_type = getattr(getattr(dtype, "numpy_dtype", dtype), "type", object)
+    return scalar_type if scalar_type.__name__ in ("float16", "float32") else None

@@ -1,11 +1,13 @@
 """The clients with callers that reuse buffers, use worker processes or have slow DNS."""
 
+import itertools
 import json
 import pickle
 import socket
 import ssl
 import threading
 import time
+from dataclasses import dataclass
 from decimal import Decimal
 
 import numpy as np
@@ -19,6 +21,11 @@ from topicring.client import queries
 from topicring.client.encoding import encode_body
 
 __all__ = ["client", "client_type"]
+
+
+@dataclass
+class Record:
+    value: object
 
 
 def generate_reused_vectors():
@@ -56,6 +63,17 @@ def test_query_vectors_are_copied_as_they_are_read(client):
         ([np.datetime64("NaT", "ns"), Decimal("NaN")], [None, None]),
         ([Decimal(2015), Decimal("0.5"), np.float32(0.1)], [2015, 0.5, 0.1]),
         ("é".encode(), "é"),
+        (memoryview(b"ab"), "ab"),
+        ({Decimal("1.5"): 1}, {"1.5": 1}),
+        (np.array([[0.1]], np.float32).view(np.matrix), [[0.1]]),
+        (pd.Series([0.1], dtype=np.float32), [0.1]),
+        (np.datetime64("-5000-01-01"), "-5000-01-01"),
+        (pd.Timestamp(np.datetime64("-5000", "s")), "-5000-01-01T00:00:00"),
+        (Record([pd.NA, Decimal(1), b"a", np.float32(0.1)]), {"value": [None, 1, "a", 0.1]}),
+        (
+            Record([pd.Timestamp("2020"), np.datetime64("2020", "ns")]),
+            {"value": ["2020-01-01T00:00:00"] * 2},
+        ),
     ],
 )
 def test_equal_values_are_encoded_alike(server, value, expected):
@@ -63,6 +81,28 @@ def test_equal_values_are_encoded_alike(server, value, expected):
         assert client.get(client.register([1, 2, 3], "s", {"x": value})).metadata == {"x": expected}
     request = queries.build_request(1, False, {"metadata.x": value}, None, None)
     assert json.loads(encode_body(request))["filter"] == {"metadata.x": expected}
+
+
+@pytest.mark.parametrize(
+    ("dtype", "other_columns"),
+    [
+        *itertools.product(["float16", "float32", "Float32", "category"], [{}, {"title": "t"}]),
+        ("float[pyarrow]", {}),  # Beside another type, `iloc` itself widens it.
+    ],
+)
+def test_narrow_floats_of_a_data_frame_are_encoded_as_in_a_filter(server, dtype, other_columns):
+    column = pd.Series([0.1, None], dtype=np.float32).astype(dtype)
+    frame = pd.DataFrame({"x": column, **other_columns})
+    with Client(server.url, server.token) as client:
+        ids = client.register_many(np.ones((2, 3)), ["a", "b"], frame)
+        ids.append(client.register([1, 2, 3], "c", frame.iloc[0]))
+        stored = [client.get(key).metadata for key in ids]
+    assert stored == [{"x": value, **other_columns} for value in (0.1, None, 0.1)]
+
+
+def test_nested_data_frame_is_refused(server):
+    with Client(server.url, server.token) as client, pytest.raises(topicring.InvalidRequestError):
+        client.register([1, 2, 3], "s", {"x": pd.DataFrame({"a": [1]})})
 
 
 async def test_no_batch_is_in_flight_while_slow_input_blocks_the_loop(server):
