@@ -97,10 +97,15 @@ def get_page(
             return (
                 yield from call.send_request("GET", f"{target}&durable=true", None, EncodedPage)
             )
-        except InvalidRequestError:  # A peer of release 0.4.0 lacks the parameter.
+        except InvalidRequestError as error:
+            if "parameter 'durable'" not in str(error):  # A peer of release 0.4.0 lacks it.
+                raise
             ring = yield from call.send_request("GET", "/v1/ring", None, api.Ring)
             if not is_readable_data_durable(ring):
-                raise
+                raise InvalidRequestError(
+                    "a peer of release 0.4.0 cannot confirm that a listing is on 3 disks unless "
+                    f"every range has {_DURABLE_VOTER_COUNT} voters; upgrade the peers"
+                ) from error
     return (yield from call.send_request("GET", target, None, EncodedPage))
 
 

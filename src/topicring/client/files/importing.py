@@ -135,7 +135,7 @@ class _Comparison:
             new = msgspec.json.decode(row.metadata)
             if self._records.may_end_mid_row or not has_values(new, listing.field_names):
                 self._add_replacement(row, msgspec.json.decode(published.read_row(match).metadata))
-        is_replaced = is_changed if is_readable_data_durable(self._client.get_ring()) else ~is_new
+        is_replaced = is_changed if listing.is_durable else ~is_new
         return indices[is_replaced], indices[is_new]
 
     def _may_exceed_quota(self, row_count: int) -> bool:
@@ -151,7 +151,8 @@ class _Comparison:
         publisher = self._publishers.get_only_publisher()
         if self._listing is None or self._listing.publisher != publisher:
             self.close()
-            self._listing = BackgroundListing(self._client, publisher)
+            is_durable = is_readable_data_durable(self._client.get_ring())
+            self._listing = BackgroundListing(self._client, publisher, is_durable)
         return self._listing
 
     def _are_queries_cheaper(self, row_count: int) -> bool:

@@ -21,11 +21,12 @@ _PROGRESS_INTERVAL = 0.1
 class BackgroundListing:
     """Lists the descriptors of `publisher`, or of all publishers if it is None.
 
-    A command skips the writes that the listing shows as done, so its state must be on 3 disks.
+    A command may skip the writes that the listing shows as done only with `is_durable`.
     """
 
-    def __init__(self, client: Client, publisher: str | None) -> None:
+    def __init__(self, client: Client, publisher: str | None, is_durable: bool = True) -> None:
         self.publisher = publisher
+        self.is_durable = is_durable
         self.field_names: set[str] = set()  # Of all listed metadata. Complete with the table.
         self._table = RowTable()
         # Without it, a write could reach another file that reuses the closed file descriptor.
@@ -60,7 +61,7 @@ class BackgroundListing:
 
     def _fill_table(self, client: Client) -> None:
         try:
-            descriptors = client.list_descriptors(publisher=self.publisher, durable=True)
+            descriptors = client.list_descriptors(publisher=self.publisher, durable=self.is_durable)
             while batch := list(itertools.islice(descriptors, _BATCH_ROW_COUNT)):
                 self.field_names.update(*[item.metadata for item in batch])
                 rows = list(map(_convert_descriptor, batch))
