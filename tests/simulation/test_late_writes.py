@@ -6,7 +6,12 @@ from unittest import mock
 import pytest
 
 from tests.simulation.script import define_script_test, run_script
-from topicring.model.errors import InvalidRequestError, OutcomeUnknownError, UnavailableError
+from topicring.model.errors import (
+    InvalidRequestError,
+    OutcomeUnknownError,
+    RequestExpiredError,
+    UnavailableError,
+)
 from topicring.model.request_id import generate_request_id
 from topicring.replica.messages import (
     WRITE,
@@ -179,3 +184,19 @@ async def test_write_succeeds_between_two_fast_clocks(controller):
     assert await writer.delete_key() == RowOutcome.ABSENT
     for node in (writer.node, writer.leader):
         node.host.synchronize_wall_clock()
+
+
+@define_script_test(5, 5)
+async def test_key_age_is_compared_with_the_full_timeout(controller):
+    client, writer = controller.client, Writer(controller)
+    key, coordinator = client.history.keys[0], writer.node.peer.coordinator
+    await asyncio.sleep(9.0)
+    await controller.update_key(key, writer.node)
+    client.history.begin_attempt([client.history.add_write(key, None)])
+
+    async def delete_key(full_timeout):
+        deletion = coordinator.delete([key], None, writer.request_id, 6.0, None, full_timeout)
+        return (await writer.node.process.run(deletion))[0]
+
+    assert isinstance(await delete_key(full_timeout=8.0), RequestExpiredError)
+    assert await delete_key(full_timeout=15.0) == RowOutcome.APPLIED

@@ -92,9 +92,12 @@ class Coordinator:
         request_id: bytes,
         timeout: float,
         is_abandoned: AbandonmentCheck = None,
+        full_timeout: float | None = None,
     ) -> list[RowResult]:
         """Return the result of each row, in request order. Of repeated keys, the last is stored."""
-        return await register_rows(self._context, batch, request_id, timeout, is_abandoned)
+        return await register_rows(
+            self._context, batch, request_id, timeout, is_abandoned, full_timeout
+        )
 
     async def delete(
         self,
@@ -103,9 +106,18 @@ class Coordinator:
         request_id: bytes,
         timeout: float,
         is_abandoned: AbandonmentCheck = None,
+        full_timeout: float | None = None,
     ) -> list[RowResult]:
         """Return the result of each key, in request order. `publisher` None may delete any."""
-        return await delete_keys(self._context, keys, publisher, request_id, timeout, is_abandoned)
+        return await delete_keys(
+            self._context,
+            keys,
+            publisher,
+            request_id,
+            timeout,
+            is_abandoned,
+            full_timeout=full_timeout,
+        )
 
     async def delete_source(
         self,

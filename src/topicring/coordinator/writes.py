@@ -7,7 +7,8 @@ No attempt starts once the deadline has passed or the client has gone, because t
 sent a later write by then. The leader checks the deadline again.
 
 A request id that is older than the request's timeout belongs to a retry, or to a request that a
-proxy has held. Its rows do not undo a request with a later id.
+proxy has held. Its rows do not undo a request with a later id. That limit is `full_timeout`, of
+which `timeout` remains after the request has waited in this peer.
 """
 
 import asyncio
@@ -106,11 +107,12 @@ async def register_rows(
     request_id: bytes,
     timeout: float,
     is_abandoned: AbandonmentCheck = None,
+    full_timeout: float | None = None,
 ) -> list[RowResult]:
     if len(batch) == 1:  # With cold caches, each NumPy call would cost as much as its routing.
         registration = Registration(request_id, batch.encode())
         write = _RoutedWrite(
-            context, [batch.key_data], lambda _: registration, timeout, is_abandoned
+            context, [batch.key_data], lambda _: registration, timeout, is_abandoned, full_timeout
         )
         await write.run([0, 1])
         return [write.results[batch.key_data]]
@@ -121,7 +123,7 @@ async def register_rows(
         """Sorting all payloads at once would hold the event loop for up to 50 ms."""
         return Registration(request_id, batch.take(order[rows.start : rows.stop]).encode())
 
-    write = _RoutedWrite(context, ascending, encode_rows, timeout, is_abandoned)
+    write = _RoutedWrite(context, ascending, encode_rows, timeout, is_abandoned, full_timeout)
     await write.run(batch.find_cuts(MAX_WRITE_BYTES, order))
     return [write.results[ascending[rank]] for rank in ranks.tolist()]
 
@@ -136,6 +138,7 @@ async def delete_keys(
     cancels_registration: bool = False,
     read_positions: Mapping[bytes, LogPosition] | None = None,
     is_ordered_by_issue_time: bool = False,
+    full_timeout: float | None = None,
 ) -> list[RowResult]:
     """A key of `read_positions` is deleted only if it is unchanged since that position."""
     ascending = sorted(set(keys))
@@ -144,7 +147,7 @@ async def delete_keys(
         key_data = b"".join(ascending[rows.start : rows.stop])
         return Deletion(request_id, key_data, publisher, cancels_registration)
 
-    write = _RoutedWrite(context, ascending, encode_rows, timeout, is_abandoned)
+    write = _RoutedWrite(context, ascending, encode_rows, timeout, is_abandoned, full_timeout)
     write.read_positions = read_positions
     write.is_ordered_by_issue_time = is_ordered_by_issue_time
     await write.run([*range(0, len(ascending), MAX_DELETED_KEYS), len(ascending)])
@@ -180,6 +183,7 @@ class _RoutedWrite:
         encode_rows: Callable[[range], Registration | Deletion],
         timeout: float,
         is_abandoned: AbandonmentCheck,
+        full_timeout: float | None,
     ) -> None:
         self.context = context
         self.is_abandoned = is_abandoned
@@ -188,7 +192,7 @@ class _RoutedWrite:
         self.results: dict[bytes, RowResult] = {}
         self.read_positions: Mapping[bytes, LogPosition] | None = None
         self.is_ordered_by_issue_time = False
-        self.timeout = timeout
+        self.full_timeout = full_timeout or timeout
         self.wall_deadline = _get_wall_time(context) + timeout
         self.deadline = context.runtime.get_time() + timeout
         self.last_attempt_time = self.deadline - min(MIN_RETRY_TIMEOUT, max(timeout, 0) / 4)
@@ -206,7 +210,7 @@ class _RoutedWrite:
             keys = self.keys[rows.start : rows.stop]
             position = _find_earliest_position({positions[key] for key in keys if key in positions})
         wall_time = self.wall_deadline - remaining_time  # Ignores steps of the clock.
-        is_overdue = wall_time > get_issue_time(message.request_id) + self.timeout
+        is_overdue = wall_time > get_issue_time(message.request_id) + self.full_timeout
         is_ordered = is_overdue or self.is_ordered_by_issue_time
         return WriteCondition(position, is_ordered) if position or is_ordered else None
 

@@ -87,14 +87,14 @@ class FakeCoordinator:
             answer.hits[:] = list(hits.values())[: query.k]
         return answers
 
-    async def register(self, batch, request_id, timeout, is_abandoned):
+    async def register(self, batch, request_id, timeout, is_abandoned, full_timeout):
         self._record_call(timeout, request_id)
         return [
             self._take_row_error() or self._store_row(batch.slice(row, row + 1))
             for row in range(len(batch))
         ]
 
-    async def delete(self, keys, publisher, request_id, timeout, is_abandoned):
+    async def delete(self, keys, publisher, request_id, timeout, is_abandoned, full_timeout=None):
         self._record_call(timeout, request_id)
         return [self._take_row_error() or self._delete_row(key, publisher) for key in keys]
 

@@ -29,8 +29,8 @@ def test_coordinator_learns_of_a_passed_deadline_and_a_closed_connection(
         may_resume.wait(60)
         return []
 
-    async def report_write(batch, request_id, timeout, is_abandoned):
-        reports.append((timeout < 0, is_abandoned()))
+    async def report_write(batch, request_id, timeout, is_abandoned, full_timeout):
+        reports.append((timeout < 0, is_abandoned(), full_timeout))
         is_reported.set()
         return [0]
 
@@ -55,7 +55,7 @@ def test_coordinator_learns_of_a_passed_deadline_and_a_closed_connection(
             writer.sendall(later_input)
         may_resume.set()
         assert is_reported.wait(60)
-    assert reports == [(not is_closed, is_closed)]
+    assert reports == [(not is_closed, is_closed, 300 if is_closed else 0.05)]
 
 
 def test_deadline_of_a_pipelined_write_counts_from_its_arrival(server, monkeypatch):

@@ -32,6 +32,7 @@ class Call(msgspec.Struct, gc=False):
     start_time: float
     parameters: Mapping[str, str] = {}
     timeout: float = 0.0
+    full_timeout: float = 0.0  # `timeout` before the wait in the socket is subtracted.
     deadline: float = 0.0  # `timeout` after the body's arrival.
     body: Body = b""
     claims: Claims | None = None

@@ -160,6 +160,7 @@ class HttpServer:
                 f"{operation.method} {operation.path} takes no body, got {len(call.body)} bytes; "
                 "send its parameters in the query string"
             )
+        call.full_timeout = call.timeout
         # It may have waited in the socket while this process was paused or saturated.
         if call.request_id:
             call.timeout -= call.connection.measure_request_age(call.request)

@@ -234,7 +234,7 @@ class WriteHandlers:
             charge = Charge(claims.publisher, len(batch), claims.quota, claims.write_rate)
             await self._coordinator.charge_rows(charge, call.get_timeout())
         return await self._coordinator.register(
-            batch, _build_scoped_id(call), call.get_timeout(), call.is_abandoned
+            batch, _build_scoped_id(call), call.get_timeout(), call.is_abandoned, call.full_timeout
         )
 
     async def _decode_keys(self, call: Call) -> list[bytes]:
@@ -279,7 +279,12 @@ class WriteHandlers:
         claims = call.get_claims()
         publisher = None if claims.is_administrator else claims.publisher
         outcomes = await self._coordinator.delete(
-            keys, publisher, _build_scoped_id(call), call.get_timeout(), call.is_abandoned
+            keys,
+            publisher,
+            _build_scoped_id(call),
+            call.get_timeout(),
+            call.is_abandoned,
+            call.full_timeout,
         )
         if RowOutcome.FORBIDDEN not in outcomes:
             return outcomes
