@@ -14,3 +14,5 @@ is refused. No fix exists for a file without marks (an older export, or another 
 line break or in the title of a new row: the same bytes are also a valid whole file.
 
 **Test.** `tests/unit/files/test_export_completeness.py`
+
+**Open.** An expected failure in that file shows the truncated export by 0.4.0.

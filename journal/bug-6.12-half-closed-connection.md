@@ -6,3 +6,4 @@
 - **Fix.** The connection answers what it has received, and then closes. A write on it is still refused as abandoned. Over TLS, the event loop offers no half-close.
 - **Cost.** None.
 - **Tests.** `tests/unit/http/test_valid_requests.py`.
+- **Open.** An expected failure in that file shows the missing response over TLS.

@@ -10,3 +10,5 @@ dump's delimiter, until `--backslashes` decides. A dump without any `\N` or esca
 TSV, so it is read as such without the option.
 
 **Test.** `tests/unit/files/test_dialects.py`
+
+**Open.** A dump without backslashes still loses the marks; an expected failure in that file shows it.

@@ -1,5 +1,6 @@
 """Null markers and escapes apply only where the file's writer used them."""
 
+import contextlib
 import io
 import json
 import os
@@ -45,6 +46,19 @@ def test_export_of_release_0_4_is_restored(text):
 def test_option_decides_cell_that_both_releases_could_have_written(cell):
     assert read_texts(format_old_export(cell), has_apostrophe_escapes=False)[1] == cell
     assert read_texts(format_old_export(cell), has_apostrophe_escapes=True)[1] == cell[1:]
+
+
+@pytest.mark.parametrize("text", ["#1 farmers' market", "#farmers' market", "#2 5' end", "// a' b"])
+def test_export_whose_apostrophe_may_be_an_escape_is_refused(text):
+    content = format_old_export(f"'{text}")
+    with pytest.raises(InvalidFileError, match=r"row 2.*--apostrophes escape"):
+        read_rows(content)
+    assert read_texts(content, has_apostrophe_escapes=True) == (text, text)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.3.0 writes a quoted hashtag so")
+def test_export_of_release_0_4_restores_hashtag_before_apostrophe():
+    assert read_texts(format_old_export("'#rockin' data"))[1] == "#rockin' data"
 
 
 @given(
@@ -118,6 +132,12 @@ def test_quotation_marks_in_text_dump_require_option():
     assert read_texts(content, has_backslash_escapes=False) == ("s", "Sea ice")
     for old, new in [("\ns\t", '\n"s"\t'), ("\\N", ""), ("\t", ",")]:
         assert read_texts(content.replace(old, new)) == ("s", "Sea ice")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the dump is also valid quoted TSV")
+def test_text_dump_without_backslashes_keeps_quotation_marks_or_is_refused():
+    with contextlib.suppress(InvalidFileError):
+        assert read_texts('source\ttitle\tv0\tv1\ns\t"Sea ice"\t1\t2\n') == ("s", '"Sea ice"')
 
 
 @pytest.mark.parametrize(("delimiter", "source"), [("\t", r"\\host\data"), (",", r"C:\new")])

@@ -46,6 +46,14 @@ def test_export_truncated_at_any_offset_is_refused(client, run_command, tmp_path
             import_content(content[:length])
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a whole, smaller export")
+def test_export_of_release_0_4_truncated_at_line_break_is_refused(client, run_command):
+    header, row, *_ = run_command("export", "--format", "csv").stdout.splitlines(True)
+    descriptor_id, cells = row.split(",", 1)
+    # Release 0.4.0 quotes the id in every row.
+    assert run_command("import", content=f'{header}"{descriptor_id}",{cells}').exit_code != 0
+
+
 @pytest.mark.parametrize("content", [b"", b"\x1f"])
 def test_truncated_gzip_signature_withdraws_nothing(client, run_command, tmp_path, content):
     path = tmp_path / "a.csv.gz"

@@ -5,12 +5,14 @@ import errno
 import functools
 import socket
 import ssl
+import threading
 from unittest import mock
 
 import pytest
 import uvloop
 
 from tests.unit.client.test_clients import write_self_signed_certificate
+from tests.unit.http.fake_peer import FakePeer, serve_peer
 from topicring.server.http import connections
 from topicring.server.http.responses import Response
 
@@ -35,11 +37,44 @@ def test_half_closed_connection_gets_its_responses(server, request_count):
         assert client.makefile("rb").read().count(b"HTTP/1.1 200") == 2 * request_count
 
 
-def test_tls_response_outlasts_the_shutdown_timeout(tmp_path):
+@pytest.fixture
+def tls_contexts(tmp_path):
     write_self_signed_certificate(path := tmp_path / "localhost.pem")
     server_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
     server_context.load_cert_chain(path)
-    context, body = ssl.create_default_context(cafile=path), bytes(60_000)
+    return server_context, ssl.create_default_context(cafile=path)
+
+
+_NO_TLS_HALF_CLOSE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the event loop closes a TLS transport at EOF"
+)
+
+
+@pytest.mark.parametrize("is_half_closed", [False, pytest.param(True, marks=_NO_TLS_HALF_CLOSE)])
+def test_tls_connection_gets_its_response(authority, verifier, tls_contexts, is_half_closed):
+    (server_context, context), peer = tls_contexts, FakePeer(authority.manifest)
+    list_descriptors, input_ended = peer.coordinator.list_descriptors, threading.Event()
+
+    async def list_after_input(*arguments, **options):
+        await asyncio.to_thread(input_ended.wait, 60)
+        await asyncio.sleep(0.05)  # The event loop reads the pending EOF.
+        return await list_descriptors(*arguments, **options)
+
+    peer.coordinator.list_descriptors = list_after_input
+    with (
+        serve_peer(peer, verifier, server_context) as port,
+        socket.create_connection(("127.0.0.1", port), 60) as plain,
+        context.wrap_socket(plain.dup(), server_hostname="localhost") as client,
+    ):
+        client.sendall(b"GET /v1/descriptors HTTP/1.1\r\n\r\n")
+        if is_half_closed:
+            plain.shutdown(socket.SHUT_WR)  # `SSLSocket.shutdown` would also stop decrypting.
+        input_ended.set()
+        assert client.recv(4096).startswith(b"HTTP/1.1 200")
+
+
+def test_tls_response_outlasts_the_shutdown_timeout(tls_contexts):
+    (server_context, context), body = tls_contexts, bytes(60_000)
 
     async def read_late():
         manager = connections.ConnectionManager(

@@ -18,6 +18,7 @@ from topicring.client.files.spreadsheet import (
     is_escaped,
     is_formula,
     is_quotation,
+    is_quoted_hashtag,
 )
 
 # How databases and pandas write an empty cell. Not "NA" or "None": a country and a licence.
@@ -159,6 +160,12 @@ class Dialect:
         if self._options.has_apostrophe_escapes is not None:
             return self._options.has_apostrophe_escapes
         if is_quotation(cell):
+            if is_exported and not is_quoted_hashtag(cell):
+                raise self._build_error(
+                    index,
+                    "starts with an apostrophe that may be an escape; pass --apostrophes escape "
+                    "for an export by 0.4.0, or --apostrophes text for one by 0.3.0",
+                )
             if is_exported:
                 self.quotation_row_numbers.add(self._row_number)
             return False

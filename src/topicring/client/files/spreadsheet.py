@@ -30,6 +30,8 @@ _ERROR_PATTERN = re.compile(r"#(?:[¡¿]?[A-ZÀ-ÝЀ-Я/0]{3,12}[!?]|N/[ABD]|NV|
 _ROUNDED_INTEGER_PATTERN = re.compile(r"[1-9][.,]\d{1,5}E\+\d\d")
 # An apostrophe inside a word neither opens nor closes a quotation.
 _QUOTATION_PATTERN = re.compile(r"'[^'\s](?:[^']|(?<=\w)'(?=\w))*(?<!\s)'(?!\w)")
+# After "s", the second apostrophe may be a possessive.
+_QUOTED_HASHTAG_PATTERN = re.compile(r"'#\w+(?<![sS])'(?!\w)")
 # The only placeholders that release 0.3.0 escaped.
 _ALWAYS_ESCAPED_LABELS = frozenset(
     ("total", "totals", "subtotal", "grand total", "sum", "summe", "ergebnis", "totale", "totaal")
@@ -47,6 +49,10 @@ def escape_cell(text: str) -> str:
 def is_quotation(cell: str) -> bool:
     """Return whether `cell` starts with an apostrophe that a later one closes."""
     return _QUOTATION_PATTERN.match(cell) is not None
+
+
+def is_quoted_hashtag(cell: str) -> bool:
+    return _QUOTED_HASHTAG_PATTERN.match(cell) is not None
 
 
 def is_formula(text: str) -> bool:
