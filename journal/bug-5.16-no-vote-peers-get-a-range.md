@@ -11,3 +11,5 @@ lack them, and otherwise give unwilling ones away first. Founders must also sync
 has fewer, larger ranges.
 
 **Test.** `tests/simulation/test_repair.py`.
+
+**Open.** `test_new_range_survives_the_loss_of_a_host_after_a_split` passes with 2 founders on the host, and is an expected failure with 3.

@@ -9,7 +9,7 @@ each failed target instead was rejected, because all those handshakes would star
 
 **Cost.** Two dead members can make a healthy relay be skipped, which adds a hop.
 
-**Not changed.** A batch that is already on a slow relay's link stays there until its call times out. No run has shown that to exceed the limit of 10
-s.
+**Not changed.** A batch that is already on a slow relay's link stays there until its call times out. In the simulator, a batch of 400 KB through a follower
+with a downlink of 20 KB/s failed at its timeout of 10 s, and took 1 s when another follower was the slow one. An expected failure shows it. No fix was tried.
 
 **Test.** `tests/simulation/test_relays.py`.

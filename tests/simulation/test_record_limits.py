@@ -8,6 +8,9 @@ import pytest
 
 from tests.simulation.script import define_script_test
 from tests.simulation.test_disk_reserve import fill_disks
+from tests.simulation.test_health import register_batch
+from tests.simulation.test_limits import set_available_memory
+from tests.simulation.test_required_waits import mark_open_bug
 from topicring.curve.interval import KEY_BYTES
 from topicring.model.errors import (
     InsufficientStorageError,
@@ -17,6 +20,7 @@ from topicring.model.errors import (
 )
 from topicring.model.request_id import add_request_scope, generate_request_id
 from topicring.raft.core.state import Configuration
+from topicring.raft.driver.machine import MEMORY_MARGIN_BYTES
 from topicring.replica import history, record_limits
 from topicring.replica.messages import RowOutcome
 from topicring.replica.space import IDLE_CHECK_PERIOD
@@ -190,3 +194,21 @@ async def test_group_of_version_4_lets_no_other_publisher_cancel_a_write(control
     with mock.patch.object(Configuration, "version", 4):
         await other.cancel_request(*request)
         assert await lab.delete_keys(*request) == {RowOutcome.ABSENT}
+
+
+@mark_open_bug("only the disk's spare bytes limit a publisher's records early")
+@define_script_test(3)
+async def test_absent_ids_do_not_take_the_last_memory_of_a_range(controller):
+    publisher, spare_bytes = Publisher(controller, "other"), 2 << 20
+    voters = controller.get_voters(controller.get_group_ids()[0])
+    estimate_size = publisher.leader.replica.machine.estimate_size
+    max_memory_bytes = 2 * estimate_size().memory_bytes + MEMORY_MARGIN_BYTES + spare_bytes
+    for index in range(30):
+        await publisher.delete_keys(publisher.generate_keys(1000))
+        for node in voters:
+            set_available_memory(node, max_memory_bytes - estimate_size().memory_bytes)
+        await asyncio.sleep(0.1)
+        if index == 0:
+            assert await register_batch(controller, publisher.node, row_count=1)
+    assert not publisher.leader.replica.space.warning.message  # The disk has room.
+    assert await register_batch(controller, publisher.node, row_count=1), "open bug"

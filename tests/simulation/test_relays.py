@@ -2,9 +2,13 @@
 
 import asyncio
 
+from tests.simulation.interface import Shaper
 from tests.simulation.network import Partition
 from tests.simulation.run import apply_load, run_scenario
 from tests.simulation.scenario import build_plain_scenario
+from tests.simulation.script import define_script_test
+from tests.simulation.test_health import get_voters, register_batch
+from tests.simulation.test_required_waits import mark_open_bug
 
 LINK_IDLE_DURATION = 150.0
 
@@ -28,3 +32,18 @@ def test_requests_avoid_a_partner_that_reaches_only_its_own_region():
 
     scenario = build_plain_scenario(peer_count=12, region_count=6, uniform_fraction=1.0)
     run_scenario(scenario, script=cut_routes)
+
+
+@mark_open_bug("a relay's link that makes slow progress does not count as stalled")
+@define_script_test(5, 5)
+async def test_batch_is_acknowledged_whichever_follower_has_a_slow_downlink(controller):
+    await asyncio.sleep(LINK_IDLE_DURATION)
+    entry, results = controller.get_voters(controller.get_group_ids()[1])[2], []
+    for follower in get_voters(controller)[1:]:
+        shaper = Shaper(controller.exchange.scheduler, 20_000)
+        with controller.degrade_interface(follower.host, downlink=shaper):
+            # Over the slow link, the transfer takes 20 s, which is twice the timeout.
+            results.append(await register_batch(controller, entry, row_count=400))
+        await asyncio.sleep(30.0)
+    assert results.count(False) <= 1  # Only the follower that relays for `entry` matters.
+    assert all(results), f"open bug: {results}"

@@ -135,3 +135,33 @@ async def test_last_group_of_an_older_release_is_repaired_without_a_spare_peer(c
     groups = map(controller.get_voters, controller.get_group_ids())
     assert not any(voter in voters for voters in groups), "open bug"
     voter.start()
+
+
+@pytest.mark.parametrize(
+    "colocated_count",
+    [2, pytest.param(3, marks=mark_open_bug("a split chooses founders only among the learners"))],
+)
+def test_new_range_survives_the_loss_of_a_host_after_a_split(colocated_count):
+    async def fail_host(controller):
+        exchange, client, [group_id] = (
+            controller.exchange,
+            controller.client,
+            controller.get_group_ids(),
+        )
+        entry = controller.get_voters(group_id)[0]
+        colocated = [exchange.add_node()]
+        colocated += [exchange.add_node(colocated[0].host) for _ in range(colocated_count - 1)]
+        for _ in range(5 - colocated_count):
+            exchange.add_node()
+        await exchange.wait_until(lambda: all(node.is_ready for node in exchange.nodes.values()))
+        handoff = await controller.complete_handoff("split", group_id)
+        for node in colocated:
+            node.kill()
+        controller.is_balancer_enabled = True
+        await asyncio.sleep(30.0)
+        update = client.create_update(controller.get_key(handoff.interval))
+        assert await client.send_write(update, node=entry), "open bug"
+        for node in colocated:
+            node.start()
+
+    run_script(fail_host, (5,), **TIMEOUT)
