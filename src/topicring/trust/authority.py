@@ -244,7 +244,11 @@ class Authority:
         issuances = self.read_issuances() if publishers else []
         token_ids = [
             *token_ids,
-            *(create_publisher_entry(publisher, self.institution) for publisher in publishers),
+            *(
+                create_publisher_entry(publisher, issuer)
+                for publisher in publishers
+                for issuer in self._list_issuers(publisher, issuances)
+            ),
             # Peers of release 0.4.0 enforce only these.
             *(each.token_id for each in issuances if each.token_id and each.name in publishers),
         ]
@@ -271,6 +275,16 @@ class Authority:
                 owner_path=self.directory / AUTHORITY_FILE,
             )
             return merged
+
+    def _list_issuers(self, publisher: str, issuances: Iterable[Issuance]) -> list[str]:
+        """Return those whose tokens for `publisher` this authority revokes."""
+        if self.institution:
+            return [self.institution]
+        records = [each for each in issuances if each.name == publisher and not each.is_peer]
+        # Without a record, another copy of the directory may have admitted this name.
+        if "@" in publisher or not records or any(each.institution_digest for each in records):
+            return ["", publisher.rpartition("@")[2]]
+        return [""]
 
     def _set_stored(self, stored: AuthorityFile) -> None:
         self.stored = stored

@@ -93,7 +93,9 @@ def test_publisher_is_revoked_from_a_copy_that_lacks_its_token(authority, tmp_pa
     )
     backup = Authority.load(shutil.copytree(issuer.directory, tmp_path / "backup"))
     token = issuer.issue_token("lab")
-    unaffected_tokens = [issuer.issue_token("ice@lab"), other_issuer.issue_token("lab")]
+    unaffected_tokens = [issuer.issue_token("ice@lab"), other_issuer.issue_token("ice@lab")]
+    if is_institution:
+        unaffected_tokens.append(other_issuer.issue_token("lab"))
     for _ in range(2):
         backup.revoke(publishers=["lab"])
         later_token = backup.issue_token("lab")
@@ -127,3 +129,23 @@ def test_root_keeps_the_owner_of_the_directory_files(authority):
     authority.revoke(token_ids=["a"])
     for name in ("authority.json", "revocations.jwt"):
         assert (authority.directory / name).stat().st_uid == 65534
+
+
+@pytest.mark.parametrize("publisher", ["lab", "ice@lab"])
+@pytest.mark.parametrize("is_backup", [False, True])
+def test_administrator_revokes_the_tokens_that_an_institution_issued(
+    authority, tmp_path, publisher, is_backup
+):
+    credentials = authority.issue_peer("oslo")
+    verifier = credentials.create_token_verifier()
+    backup = Authority.load(shutil.copytree(authority.directory, tmp_path / "backup"))
+    institution = create_institution(authority, tmp_path / "lab", "lab")
+    token, other_token = map(institution.issue_token, [publisher, "snow@lab"])
+    revoker = backup if is_backup else authority
+    revoker.revoke(publishers=[publisher])
+    verifier.revocations = credentials.verify_revocations(revoker.read_signed_revocations())
+    with pytest.raises(UnauthenticatedError, match="revoked"):
+        verifier.verify_token(token, 0)
+    verifier.verify_token(other_token, 0)
+    institution.merge_revocations(verifier.revocations)
+    verifier.verify_token(institution.issue_token(publisher), 0)
