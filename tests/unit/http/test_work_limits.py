@@ -4,11 +4,13 @@ import asyncio
 import collections
 import contextlib
 import socket
+import struct
+import threading
 
 import pytest
 
 from topicring.model.api import MAX_BODY_BYTES
-from topicring.server.http import connections
+from topicring.server.http import connections, pacing
 from topicring.server.http.parsing import RequestParser
 from topicring.server.metrics import Metrics
 
@@ -69,3 +71,37 @@ def test_refused_body_is_discarded_only_up_to_a_limit(server):
     [response] = exchange_bytes(server, CHUNKED_HEAD + body + FINAL_REQUEST)
     assert response.startswith(b"HTTP/1.1 401")
     assert response.count(b"HTTP/1.1") == 1
+
+
+@pytest.mark.parametrize("is_reset", [False, True], ids=["connection_limit", "reset"])
+def test_queued_inspection_requests_end_with_their_connections(server, monkeypatch, is_reset):
+    monkeypatch.setattr(connections, "MAX_CONNECTIONS", 4)
+    monkeypatch.setattr(pacing, "_DELAY_FACTOR", 1e12)
+    monkeypatch.setattr(pacing, "_MAX_DELAY", 3600.0)
+    monkeypatch.setattr(pacing.time, "thread_time", pacing.time.perf_counter)
+    run_call = pacing.OperationPacer.run_call
+    started_calls, ended_calls = threading.Semaphore(0), threading.Semaphore(0)
+
+    async def track_call(*arguments):
+        started_calls.release()
+        try:
+            return await run_call(*arguments)
+        finally:
+            ended_calls.release()
+
+    request = FINAL_REQUEST.replace(b"livez", b"metrics")
+    exchange_bytes(server, request)
+    monkeypatch.setattr(pacing.OperationPacer, "run_call", track_call)
+    monkeypatch.setattr("topicring.server.http.server.SHUTDOWN_TIMEOUT", 0.01)
+    with contextlib.ExitStack() as stack:
+        for _ in range(4):
+            client = stack.enter_context(socket.create_connection(("127.0.0.1", server.port), 60))
+            client.sendall(request)
+            assert started_calls.acquire(timeout=30)
+        if is_reset:
+            client.setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, struct.pack("ii", 1, 0))
+            client.close()
+        else:
+            assert exchange_bytes(server, FINAL_REQUEST)[0].startswith(b"HTTP/1.1 200")
+            assert ended_calls.acquire(timeout=30)
+        assert ended_calls.acquire(timeout=30)

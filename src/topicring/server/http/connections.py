@@ -64,6 +64,8 @@ class Connection(asyncio.Protocol):
         self._is_reading_paused = False
         self._has_received_eof = False
         self._is_parsing_deferred = False
+        # Serves a request that waits for its client's earlier ones. It ends with the connection.
+        self.queued_task: asyncio.Task[None] | None = None
         self._stall_timer: asyncio.TimerHandle | None = None  # Set while writing is paused.
         self._progress = Signal()
 
@@ -112,7 +114,9 @@ class Connection(asyncio.Protocol):
         return bound if bound > age and self._may_have_later_input(request) else age
 
     def is_waiting_for_client(self) -> bool:
-        """Return whether the client, rather than this peer, has to act next."""
+        """Return whether the client, rather than this peer, causes the current wait."""
+        if self.queued_task is not None:
+            return True
         request = self._request
         return request is None or not request.is_complete or self._stall_timer is not None
 
@@ -143,6 +147,8 @@ class Connection(asyncio.Protocol):
         self._idle_timer.cancel()
         self._parser.close()
         self._manager.remove_connection(self)
+        if self.queued_task is not None:
+            self.queued_task.cancel()
         self.resume_writing()
 
     def data_received(self, data: bytes) -> None:

@@ -23,7 +23,21 @@ class OperationPacer:
 
     async def run_call(self, call: Call, client: str) -> Response:
         client_lock = self._client_locks.setdefault(client, asyncio.Lock())
-        async with client_lock, self._lock:
+        if call.connection.transport.is_closing():
+            raise asyncio.CancelledError
+        # No admission bounds this queue, so the connection limit must.
+        call.connection.queued_task = asyncio.current_task()
+        try:
+            await client_lock.acquire()
+        finally:
+            call.connection.queued_task = None
+        try:
+            return await self._run_in_turn(call)
+        finally:
+            client_lock.release()
+
+    async def _run_in_turn(self, call: Call) -> Response:
+        async with self._lock:
             await asyncio.sleep(self._next_start_time - time.monotonic())
             start_cpu_time = time.thread_time()
             try:
