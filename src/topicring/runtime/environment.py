@@ -9,6 +9,7 @@ import contextlib
 import functools
 import os
 import random
+import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
@@ -24,6 +25,7 @@ T = TypeVar("T")
 
 # A tenth of the event loop's weight. With less, a preempted thread would keep the GIL for too long.
 _LOW_PRIORITY_NICENESS = 10
+_WORKER_COUNT = 2
 
 
 class Runtime(Protocol):
@@ -60,8 +62,17 @@ class SystemRuntime:
     def __init__(self, max_memory_bytes: int | None = None) -> None:
         self._max_memory_bytes = max_memory_bytes
         self.rng = random.Random()
-        self._workers = ThreadPoolExecutor(max_workers=2, thread_name_prefix="worker")
+        self._workers = ThreadPoolExecutor(_WORKER_COUNT, thread_name_prefix="worker")
         self._low_priority_worker = ThreadPoolExecutor(1, "low_priority", _lower_thread_priority)
+
+    def start_threads(self) -> None:
+        """Start every worker thread now, so that a later thread limit fails no job."""
+        are_started = threading.Event()
+        try:
+            for executor in (*[self._workers] * _WORKER_COUNT, self._low_priority_worker):
+                executor.submit(are_started.wait)
+        finally:
+            are_started.set()
 
     # Unlike CLOCK_MONOTONIC, CLOCK_BOOTTIME advances during a suspend, so leases expire.
     get_time = staticmethod(functools.partial(time.clock_gettime, time.CLOCK_BOOTTIME))

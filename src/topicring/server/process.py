@@ -190,8 +190,10 @@ class _PeerProcess:
             settings.avoids_voting,
         )
         manifest = self._credentials.manifest
+        runtime = SystemRuntime(settings.max_memory_bytes)
+        runtime.start_threads()
         peer = Peer(
-            SystemRuntime(settings.max_memory_bytes),
+            runtime,
             network,
             disk,
             manifest,

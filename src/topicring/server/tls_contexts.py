@@ -9,6 +9,7 @@ import math
 import ssl
 import time
 from collections.abc import Callable, Iterable
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 from typing import Literal
 
@@ -79,6 +80,8 @@ class PeerContexts(_ExpiringContext):
         self._renewal_path = data_directory / _RENEWAL_FILE
         self._issued_certificate = credentials.certificate
         self._save_lock = asyncio.Lock()
+        # One thread, because a write whose thread could not start runs later, and must run first.
+        self._writer = ThreadPoolExecutor(1, "renewal")
         self._set_credentials(self._apply_stored_renewal(credentials))
         self._check_expiry(self.expires_at)
         self._saved_renewal = self._build_renewal()
@@ -109,8 +112,9 @@ class PeerContexts(_ExpiringContext):
                 return
             content = msgspec.json.encode(renewal)
             try:
-                await asyncio.to_thread(write_private_file, self._renewal_path, content)
-            except OSError as error:
+                write = self._writer.submit(write_private_file, self._renewal_path, content)
+                await asyncio.wrap_future(write)
+            except (OSError, RuntimeError) as error:
                 raise UnavailableError(f"cannot write {self._renewal_path}: {error}") from error
             self._saved_renewal = renewal
 
