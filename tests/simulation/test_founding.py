@@ -10,28 +10,34 @@ from tests.simulation.network import SimulatedNetwork
 from tests.simulation.run import run_scenario
 from tests.simulation.scenario import build_plain_scenario
 from topicring.membership import founding
+from topicring.membership.lifecycle import OFFER_LIFETIME
 from topicring.model.errors import ForbiddenError, InvalidRequestError
 from topicring.model.ring import PeerInfo
 
 
-@pytest.mark.parametrize("first_index", [0, 4], ids=["same_peers", "some_shared_peers"])
-def test_overlapping_commands_found_one_ring(first_index):
+async def check_overlapping_commands(exchange, first_nodes, second_nodes):
     create_group = founding.create_group
 
     async def create_group_late(*arguments):
         await asyncio.sleep(2.0)
         await create_group(*arguments)
 
+    with mock.patch.object(founding, "create_group", create_group_late):
+        first = asyncio.create_task(exchange.run_bootstrap(first_nodes))
+        await asyncio.sleep(1.0)
+        second = exchange.run_bootstrap(second_nodes, "second-administrator")
+        results = await asyncio.gather(first, second, return_exceptions=True)
+    assert len({node.peer.endpoint.ring_id for node in first_nodes + second_nodes} - {None}) == 1
+    assert results[0] is None and isinstance(results[1], InvalidRequestError)
+
+
+@pytest.mark.parametrize("first_index", [0, 4], ids=["same_peers", "some_shared_peers"])
+def test_overlapping_commands_found_one_ring(first_index):
     async def run_commands(exchange):
         exchange.has_seeds = False
         nodes = await exchange.start_founders(10)
-        with mock.patch.object(founding, "create_group", create_group_late):
-            first = asyncio.create_task(exchange.run_bootstrap(nodes[: 10 - first_index]))
-            await asyncio.sleep(1.0)
-            second = exchange.run_bootstrap(nodes[first_index:][::-1], "second-administrator")
-            results = await asyncio.gather(first, second, return_exceptions=True)
-        assert len({node.peer.endpoint.ring_id for node in nodes} - {None}) == 1
-        assert results[0] is None and isinstance(results[1], InvalidRequestError)
+        second_nodes = nodes[first_index:][::-1]
+        await check_overlapping_commands(exchange, nodes[: 10 - first_index], second_nodes)
         exchange.has_seeds = True
         exchange.replace_stale_seeds()
 
@@ -92,3 +98,23 @@ def test_command_waits_for_the_reservations_of_an_interrupted_one():
         await exchange.run_bootstrap(nodes)
 
     assert run_scenario(build_plain_scenario(), script=run_commands).range_count == 1
+
+
+@pytest.mark.parametrize("is_direct", [True, False])
+def test_commands_for_disjoint_peers_that_join_each_other_found_one_ring(is_direct):
+    async def run_commands(exchange):
+        async def start_nodes(count, seeds):
+            with mock.patch.object(exchange, "choose_seeds", return_value=seeds):
+                nodes = [exchange.add_node() for _ in range(count)]
+                await exchange.wait_until(lambda: all(node.peer for node in nodes))
+            return nodes
+
+        founders = await exchange.start_founders(3)
+        seeds = founders if is_direct else await start_nodes(1, [founders[0].address])
+        others = await start_nodes(3, [seeds[0].address])
+        with pytest.raises(InvalidRequestError, match="would never join"):
+            await exchange.run_bootstrap(others)
+        await asyncio.sleep(OFFER_LIFETIME + 1)
+        await check_overlapping_commands(exchange, founders, others)
+
+    run_scenario(build_plain_scenario(), script=run_commands)

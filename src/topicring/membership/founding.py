@@ -66,27 +66,35 @@ async def found_ring(runtime: Runtime, endpoint: Endpoint, addresses: Sequence[s
         raise InvalidRequestError(f"a ring needs {COPY_COUNT} distinct peers, got {len(peers)}")
 
     command_id = generate_id(runtime.rng)
+    reserved = peers.copy()  # Also every peer that their `--join` addresses lead to.
+    seeds_by_peer: dict[PeerInfo, list[str]] = {}
 
     def reserve_peer(peer: PeerInfo) -> Awaitable[list[str] | None]:
         return _retry_after_timeouts(runtime, lambda: _reserve_founder(endpoint, peer, command_id))
 
-    async def reserve_all_peers(timeout: float) -> list[str]:
+    async def reserve_all_peers(timeout: float) -> set[str]:
         """Return their `--join` addresses."""
         deadline = runtime.get_time() + timeout
-        while None in (replies := await gather_results(*map(reserve_peer, peers))):
+        while None in (replies := await gather_results(*map(reserve_peer, reserved))):
             if runtime.get_time() >= deadline:
-                name = peers[replies.index(None)].name
+                name = reserved[replies.index(None)].name
                 raise InvalidRequestError(f"another bootstrap command is founding a ring on {name}")
             await asyncio.sleep(RETRY_DELAY)
-        return sorted({seed for seeds in replies for seed in seeds or ()})
+        seeds_by_peer.update(zip(reserved, (seeds or [] for seeds in replies), strict=True))
+        return {seed for seeds in seeds_by_peer.values() for seed in seeds}
 
     # Of two commands for the same peers, one waits here, and so reserves none of them.
     while await reserve_peer(min(peers, key=lambda peer: peer.name)) is None:
         await asyncio.sleep(RETRY_DELAY)
-    founder_addresses = {*addresses, *(peer.address for peer in peers)}
-    seeds = await reserve_all_peers(_RESERVATION_TIMEOUT)
-    seeds = [seed for seed in seeds if seed not in founder_addresses]
-    await gather_results(*(_check_seed(endpoint, seed) for seed in seeds))
+    peer_by_address: dict[str, PeerInfo | None] = {peer.address: peer for peer in peers}
+    peer_by_address.update(zip(addresses, (hello.peer for hello in hellos), strict=True))
+    is_direct = True
+    while seeds := sorted(await reserve_all_peers(_RESERVATION_TIMEOUT) - peer_by_address.keys()):
+        found = await gather_results(*(_check_seed(endpoint, seed, is_direct) for seed in seeds))
+        reserved += [peer for peer in found if peer and peer not in reserved]
+        peer_by_address.update(zip(seeds, found, strict=True))
+        is_direct = False
+    _check_seeds_join(peers, seeds_by_peer, peer_by_address)
 
     def request_offers() -> Awaitable[list[Member]]:
         """Offers expire, so a retry renews all of them."""
@@ -111,19 +119,44 @@ async def _reserve_founder(endpoint: Endpoint, peer: PeerInfo, command_id: int) 
     return await endpoint.call(peer, RESERVE_FOUNDER, command_id, CALL_TIMEOUT)
 
 
-async def _check_seed(endpoint: Endpoint, address: str) -> None:
+async def _check_seed(endpoint: Endpoint, address: str, is_direct: bool) -> PeerInfo | None:
     """Each of two rings would take the exchange's tokens, and call its own answers complete."""
     try:
         hello = await endpoint.identify(address, HELLO_TIMEOUT)
     except CallError as error:
+        if not is_direct:
+            return None
         raise InvalidRequestError(
             f"a founder has --join {address}, which may belong to a ring and does not answer "
             f"({error}); start that peer, or restart the founder without this option"
         ) from error
     if hello.ring_id is not None:
         raise InvalidRequestError(
-            f"a founder has --join {address}, which belongs to ring {hello.ring_id:x}; "
-            "a ring is founded once, and the peer joins it by itself"
+            f"a {'founder' if is_direct else 'seed of a founder'} has --join {address}, which "
+            f"belongs to ring {hello.ring_id:x}; a ring is founded once, and the peer joins it by "
+            "itself"
+        )
+    return hello.peer
+
+
+def _check_seeds_join(
+    founders: Sequence[PeerInfo],
+    seeds_by_peer: dict[PeerInfo, list[str]],
+    peer_by_address: dict[str, PeerInfo | None],
+) -> None:
+    """A seed that never learns of this ring would accept another `bootstrap`."""
+    # The seeds of a stopped peer (None) and of an older release are unknown.
+    joining = {None, *founders, *(p for p in seeds_by_peer if p.version < PROTOCOL_VERSION_5)}
+    while added := [
+        peer
+        for peer, seeds in seeds_by_peer.items()
+        if peer not in joining and any(peer_by_address[seed] in joining for seed in seeds)
+    ]:
+        joining.update(added)
+    if addresses := sorted(peer.address for peer in seeds_by_peer if peer not in joining):
+        raise InvalidRequestError(
+            f"the founders' --join options lead to {', '.join(addresses)}, which would never join "
+            "this ring; name those peers in this command too"
         )
 
 
