@@ -200,3 +200,22 @@ async def test_key_age_is_compared_with_the_full_timeout(controller):
 
     assert isinstance(await delete_key(full_timeout=8.0), RequestExpiredError)
     assert await delete_key(full_timeout=15.0) == RowOutcome.APPLIED
+
+
+@define_script_test(5, 5)
+async def test_leader_writes_after_its_clock_has_stepped_during_a_write(controller):
+    writer = Writer(controller)
+    writer.node = writer.leader
+    for node in controller.exchange.nodes.values():
+        node.host.wall_clock_error = 0.2 if node is writer.leader else 0.0
+    await asyncio.sleep(5.0)
+    log, host = writer.leader.replica.log, writer.leader.host
+    last_index = log.last_index
+    deletion = asyncio.ensure_future(writer.delete_key())
+    await controller.exchange.wait_until(lambda: log.last_index > last_index, 0.00001)
+    host.wall_clock_error = 90
+    assert await deletion == RowOutcome.ABSENT
+    host.wall_clock_error = 0.2
+    await asyncio.sleep(5.0)
+    writer.renew_request_id()
+    assert await writer.delete_key() == RowOutcome.ABSENT

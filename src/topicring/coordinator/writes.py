@@ -240,7 +240,7 @@ class _SpanWrite:
         self._may_be_written = may_be_written
         self._locator = LeaderLocator(write.context)
         self._attempt_timeout = FIRST_ATTEMPT_TIMEOUT + ATTEMPT_TIMEOUT_PER_ROW * len(rows)
-        self._leader_clock_offset = 0.0
+        self._leader_clock_offset: float | None = None
         self._error_type: type[TopicringError] = UnavailableError
         self._failure = "no leader was reached before the deadline"
 
@@ -295,9 +295,8 @@ class _SpanWrite:
 
     async def _send_attempt(self, peer: PeerInfo, group_id: GroupId) -> bool:
         """Set the final result of each row, or return False if another attempt may succeed."""
-        clock_offset = self._leader_clock_offset or self._context.slow_clock_offsets.get(
-            group_id, 0
-        )
+        if (clock_offset := self._leader_clock_offset) is None:
+            clock_offset = self._context.slow_clock_offsets.get(group_id, 0.0)
         # Read first, so that a pause between the two readings cannot extend the deadline.
         leader_time = _get_wall_time(self._context) + clock_offset
         timeout = self._get_remaining_time()
