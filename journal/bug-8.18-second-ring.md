@@ -7,3 +7,5 @@
   Recording the ring in the exchange directory was rejected: a restore founds a new ring from the same directory, and a copy of it would lack the record.
 - **Cost.** A founder's `--join` peers must be running during `bootstrap`.
 - **Test.** `tests/simulation/test_founding.py`.
+
+**Failed fix.** Refusing every silent seed also refused a first bootstrap whose founders list each other and a peer that starts later. A silent seed is now accepted if a founder has `--join` to another founder, so such founders can still found a second ring while their seeds in the first are down.

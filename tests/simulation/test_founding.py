@@ -118,3 +118,18 @@ def test_commands_for_disjoint_peers_that_join_each_other_found_one_ring(is_dire
         await check_overlapping_commands(exchange, founders, others)
 
     run_scenario(build_plain_scenario(), script=run_commands)
+
+
+def test_founders_that_name_each_other_need_no_answer_from_another_seed():
+    async def run_command(exchange):
+        late_node, *founders = await exchange.start_founders(3)
+        await late_node.stop()
+        seeds = [late_node.address, founders[0].address]
+        with mock.patch.object(exchange, "choose_seeds", return_value=seeds):
+            founders.append(exchange.add_node())
+            await exchange.wait_until(lambda: founders[-1].peer)
+        await exchange.run_bootstrap(founders)
+        late_node.start()
+        await exchange.wait_until(lambda: late_node.is_ready)
+
+    run_scenario(build_plain_scenario(), script=run_command)

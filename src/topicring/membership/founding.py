@@ -90,7 +90,15 @@ async def found_ring(runtime: Runtime, endpoint: Endpoint, addresses: Sequence[s
     peer_by_address.update(zip(addresses, (hello.peer for hello in hellos), strict=True))
     is_direct = True
     while seeds := sorted(await reserve_all_peers(_RESERVATION_TIMEOUT) - peer_by_address.keys()):
-        found = await gather_results(*(_check_seed(endpoint, seed, is_direct) for seed in seeds))
+        # Founders that name each other are a new ring, whose other seeds may start later.
+        must_answer = is_direct and not any(
+            peer_by_address.get(seed) in set(peers) - {peer}
+            for peer in peers
+            for seed in seeds_by_peer[peer]
+        )
+        found = await gather_results(
+            *(_check_seed(endpoint, seed, is_direct, must_answer) for seed in seeds)
+        )
         reserved += [peer for peer in found if peer and peer not in reserved]
         peer_by_address.update(zip(seeds, found, strict=True))
         is_direct = False
@@ -119,12 +127,14 @@ async def _reserve_founder(endpoint: Endpoint, peer: PeerInfo, command_id: int) 
     return await endpoint.call(peer, RESERVE_FOUNDER, command_id, CALL_TIMEOUT)
 
 
-async def _check_seed(endpoint: Endpoint, address: str, is_direct: bool) -> PeerInfo | None:
+async def _check_seed(
+    endpoint: Endpoint, address: str, is_direct: bool, must_answer: bool
+) -> PeerInfo | None:
     """Each of two rings would take the exchange's tokens, and call its own answers complete."""
     try:
         hello = await endpoint.identify(address, HELLO_TIMEOUT)
     except CallError as error:
-        if not is_direct:
+        if not must_answer:
             return None
         raise InvalidRequestError(
             f"a founder has --join {address}, which may belong to a ring and does not answer "
