@@ -5,6 +5,7 @@ import decimal
 import math
 import re
 import reprlib
+import sys
 from collections.abc import Iterable, Mapping
 from typing import Any
 
@@ -154,7 +155,10 @@ def _read_array(array: Any) -> Any:
             return list(map(shorten_floats, value))
         return float(str(float_type(value))) if isinstance(value, float) else value
 
-    return shorten_floats(array.tolist()) if float_type else array.tolist()
+    if not float_type:
+        return array.tolist()
+    with sys.modules["numpy"].printoptions(legacy=False):  # Otherwise `str` may keep 6 digits.
+        return shorten_floats(array.tolist())
 
 
 def _find_narrow_float_type(array: Any) -> Any:

@@ -18,7 +18,7 @@ import topicring
 from tests.unit.client.test_clients import client, client_type
 from topicring import AsyncClient, Client
 from topicring.client import queries
-from topicring.client.encoding import encode_body
+from topicring.client.encoding import copy_as_json, encode_body
 
 __all__ = ["client", "client_type"]
 
@@ -153,3 +153,8 @@ def test_slow_name_resolution_fails_over_and_is_resumed(server, monkeypatch):
         may_resolve.set()
         assert slow_client.get_status().name == "peer-0"
     assert len(lookups) <= 2
+
+
+def test_numpy_print_options_do_not_round_a_float32():
+    with np.printoptions(legacy="1.13"):
+        assert bytes(copy_as_json([np.float32(0.12345679)])) == b"[0.12345679]"

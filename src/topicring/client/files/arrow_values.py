@@ -118,7 +118,8 @@ def _convert_floats(array: Any) -> list[float | None]:
     if np.isinf(values).any():
         raise ValueError("JSON has no infinity")
     if values.dtype != np.float64:
-        values = values.astype(str).astype(np.float64)
+        with np.printoptions(legacy=False):
+            values = values.astype(str).astype(np.float64)
     return [value if value == value else None for value in values.tolist()]
 
 
