@@ -1,0 +1,10 @@
+# 8.53: an upgraded second group ignores the current voters of 0.4.0 (open)
+
+- **Found by** a model testing forks on real processes of both releases.
+- **Symptom.** 3 founders restarted on a backup, with the new release, and [formed a second group](bug-1.3-old-disks-form-second-group.md) while the 4 current voters of 0.4.0 were paused.
+  After contact, all 7 peers stayed ready under 2 leaders, and the founders never rejoined (5 of 5 runs). With 0.4.0 on all peers, the founders gave way.
+  Requests were routed to the current voters, and no stale answer was seen after the contact. Upgrading those voters then stopped both sides.
+- **Cause.** The second group has only upgraded members, so it raises its version to 5. `accept_sender` in `raft/driver/messenger.py` then drops every message from 0.4.0,
+  before `ForkGuard` compares its lineage.
+- **Fix.** None was tried. The lineage of a refused sender could still be compared.
+- **Test.** Expected to fail: `test_second_group_stops_at_contact_with_voters_of_the_previous_release[True]`.
