@@ -21,3 +21,17 @@ async def test_range_without_a_record_counts_as_leaderless(controller):
     assert summarize_ring(describe_ring(live[0].peer)).leaderless_count == 1
     for node in dead:
         node.start()
+
+
+@define_script_test(5)
+async def test_restarted_minority_reports_its_leaderless_range(controller):
+    voters = controller.get_voters(controller.get_group_ids()[0])
+    for node in voters:
+        node.kill()
+    for node in voters[:2]:
+        node.start()
+    await asyncio.sleep(30.0)
+    peer = voters[0].peer
+    assert summarize_ring(describe_ring(peer), is_member=True).leaderless_count == 1
+    for node in voters[2:]:
+        node.start()

@@ -50,7 +50,7 @@ def show_status(client: Client, as_json: bool, show_ranges: bool, safe_to_stop: 
     if safe_to_stop and len(client.urls) != 1:
         raise click.UsageError("--safe-to-stop needs exactly one --url: that of the peer to stop")
     peer, ring = client.get_status(), client.get_ring()
-    summary = summarize_ring(ring)
+    summary = summarize_ring(ring, is_member=peer.group_id is not None)
     unsafe_reason = find_unsafe_reason(peer, ring)
     if as_json:
         stop_check = {"safe_to_stop": unsafe_reason is None, "unsafe_reason": unsafe_reason}
@@ -72,11 +72,12 @@ def show_status(client: Client, as_json: bool, show_ranges: bool, safe_to_stop: 
         raise click.exceptions.Exit(1)
 
 
-def summarize_ring(ring: Ring) -> RingSummary:
+def summarize_ring(ring: Ring, is_member: bool = False) -> RingSummary:
+    """An empty map is a gap only if the peer `is_member` of a group, and so not joining."""
     ranges = ring.ranges
     counts = [entry.descriptor_count for entry in ranges]
     total = sum(counts)
-    gap_count = _count_gaps(ring)
+    gap_count = _count_gaps(ring) if ranges or is_member else 0
     return RingSummary(
         range_count=len(ranges) + gap_count,
         peer_count=len({name for entry in ranges for name in entry.voters + entry.learners}),
@@ -93,7 +94,7 @@ def summarize_ring(ring: Ring) -> RingSummary:
 
 def _count_gaps(ring: Ring) -> int:
     """Each stands for at least one range of which no running peer has a record."""
-    if ring.complete or not ring.ranges:
+    if ring.complete:
         return 0
     ends = [KEY_SPACE_START.hex(), *(entry.end for entry in ring.ranges)]
     starts = [*(entry.start for entry in ring.ranges), None]
