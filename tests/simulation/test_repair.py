@@ -165,3 +165,34 @@ def test_new_range_survives_the_loss_of_a_host_after_a_split(colocated_count):
             node.start()
 
     run_script(fail_host, (5,), **TIMEOUT)
+
+
+@mark_open_bug("unwilling peers count for the range count above which ranges merge")
+@define_script_test(5, 5, **TIMEOUT)
+async def test_range_merges_once_its_willing_voters_have_left(controller):
+    exchange = controller.exchange
+    voters = controller.get_voters(controller.get_group_ids()[1])
+    controller.is_balancer_enabled = True
+    for _ in range(5):
+        node = exchange.create_node()
+        node.avoids_voting = True
+        node.start()
+    await asyncio.sleep(20.0)
+    async with asyncio.timeout(120.0):
+        for node in voters:
+            await node.leave()
+    await asyncio.sleep(120.0)
+    assert not list_unwilling_voters(controller), "open bug"
+
+
+@define_script_test(5, **TIMEOUT)
+async def test_last_willing_voter_can_leave(controller):
+    voters = controller.get_voters(controller.get_group_ids()[0])
+    for _ in range(5):
+        node = controller.exchange.create_node()
+        node.avoids_voting = True
+        node.start()
+    await asyncio.sleep(20.0)
+    async with asyncio.timeout(60.0):
+        for node in voters:
+            await node.leave()

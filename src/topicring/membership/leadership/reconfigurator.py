@@ -60,6 +60,8 @@ IDLE_PROBE_PERIOD = 30.0
 LEAVE_REQUEST_LIFETIME = 8.0
 # How often a leader checks whether the voters' spread needs its own demotion.
 SPREAD_CHECK_PERIOD = 15.0
+# A `--no-vote` leader waits this long for leave requests, since its predecessor may be leaving.
+UNWILLING_TRANSFER_DELAY = 2.0
 
 
 class Reconfigurator:
@@ -72,6 +74,7 @@ class Reconfigurator:
         self._admission_expiries: dict[MemberId, float] = {}  # Of new peers, until they catch up.
         self._leave_expiries: dict[MemberId, float] = {}
         self._next_spread_check = context.runtime.get_time() + SPREAD_CHECK_PERIOD
+        self._unwilling_transfer_time = context.runtime.get_time() + UNWILLING_TRANSFER_DELAY
         self._has_requests = Signal()
         # Held from reading the configuration until its successor is applied.
         self._change_lock = asyncio.Lock()
@@ -229,6 +232,8 @@ class Reconfigurator:
         return True
 
     def _has_more_willing_voter(self) -> bool:
+        if self._context.runtime.get_time() < self._unwilling_transfer_time:
+            return False
         return self._context.endpoint.local.avoids_voting and any(
             state.member.is_voter and state.is_healthy and not state.member.peer.avoids_voting
             for state in self.get_states()
