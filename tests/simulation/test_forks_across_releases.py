@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from tests.simulation.recovery_harness import get_keys
+from tests.simulation.scheduler import SimulationError
 from tests.simulation.test_disk_faults import cut_power
 from tests.simulation.test_election_evidence import resume_nodes
 from tests.simulation.test_rival_forks import (
@@ -17,7 +18,7 @@ from tests.simulation.test_rival_forks import (
 
 IGNORES_OLDER_SENDERS = pytest.mark.xfail(
     strict=True,
-    raises=AssertionError,
+    raises=SimulationError,
     reason="a group of version 5 drops messages from version 4 before it compares their lineage",
 )
 
