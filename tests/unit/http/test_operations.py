@@ -1,6 +1,7 @@
 import random
 import time
 import uuid
+from unittest import mock
 
 import openapi_spec_validator
 import pytest
@@ -112,6 +113,8 @@ def test_listing_pages_and_filters(server, monkeypatch):
     assert list_pages(server, "limit=") == [ordered[:256], ordered[256:512], ordered[512:]]
 
 
+# The kernel counts a request's age in ticks of 4 ms, and a write's timeout excludes that age.
+@mock.patch("topicring.server.http.connections.Connection.measure_request_age", lambda *_: 0.0)
 def test_timeout_and_idempotency_key_reach_the_coordinator(server, monkeypatch):
     monkeypatch.setattr("topicring.server.http.server.measure_receive_age", lambda _: 0.0)
     server.peer.runtime.get_time = lambda: 100.0
