@@ -17,7 +17,12 @@ from topicring.client.files.spreadsheet import escape_cell
 from topicring.client.queries import Distinct
 from topicring.client.sync_client import Client
 from topicring.model.api import DEFAULT_K, MAX_K, Hit, QueryResponse
-from topicring.model.json_text import decode_json, decode_object, parse_exact_number
+from topicring.model.json_text import (
+    AmbiguousNumberError,
+    decode_json,
+    decode_object,
+    parse_exact_number,
+)
 
 PARTIAL_EXIT_CODE = 3
 MAX_TITLE_LENGTH = 48
@@ -136,7 +141,9 @@ def _parse_equality(text: str) -> dict[str, Any]:
         )
     try:
         scalar = decode_json(value, parse_exact_number)
-    except (msgspec.DecodeError, UnicodeError, RecursionError):
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        if isinstance(error.__cause__, AmbiguousNumberError):
+            raise click.BadParameter(str(error), param_hint="--filter") from None
         scalar = None  # No stored number equals it.
     return {key: {"in": [value, scalar]} if isinstance(scalar, int | float) else value}
 

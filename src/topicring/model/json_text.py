@@ -14,6 +14,11 @@ import msgspec
 # float64 keeps any decimal of 15 digits, so only such a number can be an integer that it rounds.
 _LONG_NUMBER_PATTERN = re.compile(r"[.eE](?<=\d{15}.)")
 _ROUND_TRIP_DIGIT_COUNT = 17  # Identifies any float64.
+_SCIENTIFIC_PATTERN = re.compile(r"\s*[-+]?\d\.\d+[eE]")
+
+
+class AmbiguousNumberError(ValueError):
+    """A filter's number spells both an integer and a float64, which compare as different values."""
 
 
 def parse_number(text: str) -> float:
@@ -22,15 +27,21 @@ def parse_number(text: str) -> float:
     if math.isinf(value):
         raise ValueError(f"the number {reprlib.repr(text)} is out of range")
     if abs(value) >= 2**53 and (exact := Decimal(text)) != Decimal(repr(value)):
-        is_written_in_full = exact.adjusted() < len(text)
-        if is_written_in_full and exact == int(exact):
+        is_written_in_full = exact.adjusted() < len(exact.as_tuple().digits)
+        is_printed_float = exact == int(value) and _SCIENTIFIC_PATTERN.match(text)
+        if is_written_in_full and exact == int(exact) and not is_printed_float:
             return int(exact)
     return value
 
 
 def parse_exact_number(text: str) -> float:
-    """The `float_hook` for filters. It refuses a number that is no spelling of a storable one."""
+    """The `float_hook` for filters. It refuses a number unless it spells one storable value."""
     value = parse_number(text)
+    if isinstance(value, int) and value == float(value):
+        raise AmbiguousNumberError(
+            f"the number {reprlib.repr(text)} may mean the integer {value} or the float64 "
+            f"{float(value)}; write one of these"
+        )
     try:
         if text == repr(value) or _is_spelling(Decimal(text), value):
             return value

@@ -83,7 +83,7 @@ def test_row_with_repeated_key_is_refused(content, file_format):
         read_metadata(content, file_format)
 
 
-@pytest.mark.parametrize("number", [2**60, 2**53 + 1, -(2**70) - 1])
+@pytest.mark.parametrize("number", [2**60 + 1, 2**53, 2**53 + 1, -(2**70) - 1])
 @pytest.mark.parametrize("suffix", [".0", "e0", "0e-1"])
 def test_integer_with_fraction_is_exact(server, run_command, filters, number, suffix):
     text = f"{number}{suffix}"
