@@ -2,6 +2,7 @@
 
 import contextlib
 import gzip
+import os
 import sys
 from collections.abc import Iterator
 from pathlib import Path
@@ -21,8 +22,9 @@ from topicring.cli.progress import show_progress
 from topicring.cli.terminal import print_json, print_line
 from topicring.client.files.exporting import export_descriptors, open_atomically
 from topicring.client.files.formats import GZIP_SUFFIXES, FileFormat
+from topicring.client.files.streams import find_descriptor_path
 from topicring.client.sync_client import Client
-from topicring.runtime.files import is_directory
+from topicring.runtime.files import is_directory, path_exists
 
 
 @click.command("export")
@@ -54,14 +56,15 @@ def run_export(
       topicring export | head -1
       topicring export --publisher polar-institute --output catalog.csv
     """
-    if str(output) in ("/dev/stdout", "/dev/fd/1", "/proc/self/fd/1"):
-        output = STANDARD_STREAM
+    descriptor_path = find_descriptor_path(output)
+    if descriptor_path and not output.suffix:
+        file_format = file_format or "jsonl"
     file_format = file_format or infer_format(output, is_input=False)
     if file_format == "parquet" and output.suffix.lower() == ".gz":
         raise click.UsageError("Parquet is already compressed; remove .gz from --output")
     is_compressed = file_format != "parquet" and output.suffix.lower() in GZIP_SUFFIXES
     with (
-        _open_output(output) as file,
+        _open_descriptor(descriptor_path) if descriptor_path else _open_output(output) as file,
         _compress_output(file) if is_compressed else contextlib.nullcontext(file) as stream,
         show_progress(not file.isatty()) as on_progress,
     ):
@@ -70,7 +73,7 @@ def run_export(
         descriptor_count = export_descriptors(
             client, stream, file_format, publisher=publisher, source=source, on_progress=on_progress
         )
-    if output == STANDARD_STREAM:
+    if output == STANDARD_STREAM or (descriptor_path and _is_standard_output(descriptor_path)):
         return
     if as_json:
         print_json({"exported": descriptor_count, "output": str(output), "format": file_format})
@@ -81,6 +84,21 @@ def run_export(
 def _compress_output(file: BinaryIO) -> BinaryIO:
     # The empty name keeps that of the temporary file out of the header.
     return cast(BinaryIO, gzip.GzipFile("", "wb", compresslevel=1, fileobj=file))
+
+
+def _is_standard_output(path: Path) -> bool:
+    return sys.stdout is not None and os.path.samestat(path.stat(), os.fstat(1))
+
+
+def _open_descriptor(path: Path) -> contextlib.AbstractContextManager[BinaryIO]:
+    """Opening `path` by name would truncate the file, and would not share the caller's offset."""
+    if not path.is_relative_to(Path("/dev/fd").resolve().parent):  # Another process's.
+        return path.open("ab")
+    if path.name == "1":
+        return _open_output(STANDARD_STREAM)
+    if not path_exists(path):
+        raise click.BadParameter(f"file descriptor {path.name} is not open", param_hint="--output")
+    return open(int(path.name), "wb", buffering=0, closefd=False)
 
 
 @contextlib.contextmanager

@@ -3,28 +3,60 @@
 import gzip
 import os
 import select
+import subprocess
 import sys
 
 import pytest
 
 from tests.unit.files.test_commands import create_catalog
 from tests.unit.files.test_reader import CLEAN_CSV, EXCHANGE
-from topicring.client.files.formats import InvalidFileError, ReadOptions
+from topicring.client.files.formats import ReadOptions
 from topicring.client.files.reader import DescriptorReader
 
+requires_proc = pytest.mark.skipif(sys.platform != "linux", reason="requires /proc")
 
-@pytest.mark.skipif(sys.platform != "linux", reason="/dev/fd/N must be a symbolic link")
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the link's target is replaced")
-def test_export_to_descriptor_path_appends(run_command, tmp_path):
+
+@requires_proc
+@pytest.mark.parametrize("is_unlinked", [False, True])
+@pytest.mark.parametrize("directory", ["/dev/fd", "/proc/thread-self/fd", "/proc/{child_id}/fd"])
+def test_export_to_descriptor_path_appends(run_command, tmp_path, directory, is_unlinked):
     run_command("import", content=create_catalog(4))
-    path = tmp_path / "appended.jsonl"
+    path, link = tmp_path / "appended", tmp_path / "link.jsonl"
     path.write_text("earlier row\n")
-    with path.open("ab") as stream:
-        run_command("export", "--format", "jsonl", "--output", f"/dev/fd/{stream.fileno()}")
-    assert len(path.read_text().splitlines()) == 5
+    with (
+        path.open("a+b") as stream,
+        subprocess.Popen(["cat"], stdin=subprocess.PIPE, pass_fds=[stream.fileno()]) as child,
+    ):
+        if is_unlinked:
+            path.unlink()
+        link.symlink_to(f"{directory.format(child_id=child.pid)}/{stream.fileno()}")
+        for output in (link.readlink(), link):
+            assert ": 4." in run_command("export", "--format", "jsonl", "--output", output).stdout
+        stream.seek(0)
+        assert len(stream.readlines()) == 9
 
 
-@pytest.mark.xfail(strict=True, raises=InvalidFileError, reason="`peek` returns only 1 byte")
+@requires_proc
+def test_export_advances_offset_of_descriptor(run_command, tmp_path):
+    path = tmp_path / "shared.csv"
+    with path.open("wb", buffering=0) as stream:
+        stream.write(b"before\n")
+        run_command("export", "--format", "csv", "--output", f"/dev/fd/{stream.fileno()}")
+        stream.write(b"after\n")
+    assert path.read_text() == f"before\n{run_command('export', '--format', 'csv').stdout}after\n"
+
+
+@requires_proc
+def test_alias_of_standard_output_gets_no_summary(server, run_command):
+    def export_to(output):
+        command = [sys.executable, "-m", "topicring", "export", "--url", server.url, "-o", output]
+        return subprocess.run(command, stdout=subprocess.PIPE, stderr=subprocess.STDOUT, text=True)
+
+    run_command("import", content=create_catalog(4))
+    assert export_to("/dev/stderr").stdout == run_command("export").stdout
+    assert export_to("/dev/fd/3").returncode != 0  # Not inherited.
+
+
 def test_pause_within_gzip_signature_is_not_truncation(monkeypatch):
     def write_remainder(*arguments):
         writer.write(content[1:])
