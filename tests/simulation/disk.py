@@ -47,6 +47,7 @@ class Drive:
         self.mean_latency = mean_latency
         self.is_failing = False  # Writes raise DiskFailedError, and may still take effect.
         self.loss_time = None  # When it was last wiped, restored or corrupted.
+        self.detecting_operation = None
         self.capacity_bytes = math.inf  # A write that would grow the image beyond this fails.
         self.max_bytes = math.inf  # As --max-disk, which fails no write.
         self.stalled_completions = None  # While writes hang: the callbacks that complete them.
@@ -71,8 +72,12 @@ class Drive:
         """Roll back to an earlier value of `image`."""
         self.image, self.loss_time = image, self.host.scheduler.now
 
-    def corrupt(self):
-        """Make the stored replica fail its checksums at the next `load` or `verify_replica`."""
+    def corrupt(self, detecting_operation=None):
+        """Make the stored replica fail its checksums at the next `load` or `verify_replica`.
+
+        `detecting_operation`, "append" or "save_snapshot", reads the damaged page too.
+        """
+        self.detecting_operation = detecting_operation
         self.restore(replace(self.image, is_corrupt=self.image.replica is not None))
 
     def update_image(self, **changes):
@@ -111,6 +116,7 @@ class SimulatedDisk:
         self._snapshot_end_time = 0.0
         self._is_closed = False
         self._is_log_open = False  # From `load` or `create` until a write to the log fails.
+        self._has_found_corruption = False  # Then every write to the log fails, until `create`.
         process.exit_callbacks.append(self._resolve_pending_at_crash)
 
     async def load(self):
@@ -133,8 +139,13 @@ class SimulatedDisk:
             replica = StoredReplica(
                 identity, hard_state, self._consume_snapshot(snapshot), tuple(entries)
             )
+            image = self._drive.image
+            total_bytes = image.count_bytes() + DiskImage(replica).count_bytes()
+            if image.is_corrupt and total_bytes > self._drive.capacity_bytes:
+                raise DiskFailedError("no space for a rewrite beside the damaged replica")
             self._drive.update_image(replica=replica, is_corrupt=False)
-            self._is_log_open = True
+            self._record_sync(entry.command for entry in entries)
+            self._is_log_open, self._has_found_corruption = True, False
 
         await self._submit_operation("create", write_replica)
 
@@ -142,6 +153,7 @@ class SimulatedDisk:
         entries = tuple(entries)
 
         def write_entries():
+            self._check_corruption("append")
             replica = self._get_replica()
             log = replica.entries
             if entries:
@@ -159,6 +171,7 @@ class SimulatedDisk:
 
     async def save_snapshot(self, snapshot, *, keep_later_entries):
         def write_snapshot():
+            self._check_corruption("save_snapshot")
             replica = self._get_replica()
             if keep_later_entries and snapshot.point.index < replica.snapshot.point.index:
                 raise ValueError(f"snapshot index={snapshot.point.index} is below the stored one")
@@ -256,6 +269,12 @@ class SimulatedDisk:
             drained = self._submit_operation("close", lambda: None)
             self._is_closed = True
             await drained
+
+    def _check_corruption(self, operation_name):
+        if self._drive.image.is_corrupt:
+            self._has_found_corruption |= operation_name == self._drive.detecting_operation
+            if self._has_found_corruption:
+                raise CorruptDataError("simulated damaged page")
 
     def _get_replica(self):
         if not self._is_log_open or self._drive.image.replica is None:

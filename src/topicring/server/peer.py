@@ -179,6 +179,7 @@ class Peer:
             messages["slow_disk"] = replica.log.hang_warning.message
             if impairment := replica.log.verdict or replica.log.reported_impairment:
                 messages[impairment.label] = f"this peer is impaired: {impairment.describe()}"
+            messages["damaged_copy"] = replica.log.rewrite_warning.message
             messages["low_disk"] = replica.space.warning.message
             messages["low_memory"] = replica.space.memory_warning.message
             messages["slow_snapshot"] = replica.log.download_warning.message
@@ -245,7 +246,7 @@ class Peer:
                 "most voters have lost or old disks, so an unreachable later member may hold more "
                 "writes: start all peers, and if this persists, run `topicring recover`"
             )
-        if replica.state.interval is None:
+        if replica.state.interval is None and replica.log.leader:
             return "receiving a range"
         if verdict := replica.log.verdict:
             return verdict.describe()
@@ -257,7 +258,7 @@ class Peer:
                 "the group has no leader, and may have been recovered while this peer was down: "
                 f"waiting for {names or 'a running group'}; if lost, run `topicring recover`"
             )
-        if not replica.log.is_current():
+        if replica.state.interval is None or not replica.log.is_current():
             return "catching up, or the group has no leader"
         if not self.gossip.range_map.is_complete:
             return "the range map has gaps"

@@ -94,6 +94,7 @@ class Driver:
             runtime, disk, self._node, self._forks, self._applier, self._writer, self._messenger
         )
         self.hang_warning = self._writer.hang_warning
+        self.rewrite_warning = self._writer.rewrite_warning
         self.download_warning = self._snapshots.downloader.warning
 
         self._tasks = TaskSet()
@@ -219,6 +220,7 @@ class Driver:
         node, local, log, now = self._node, self._local, self._log, self._runtime.get_time()
         if (
             local.leader_id in (None, local.id)
+            or self._writer.corruption
             or now > self._timer_deadline - local.heartbeat_interval
             or log.count_bytes(0, min(local.trim_index, log.last_index)) > _MAX_UNTRIMMED_BYTES
             or log.byte_count > _FOLLOWER_RETENTION_BYTES

@@ -80,23 +80,27 @@ class SnapshotManager:
         )
 
     async def run_job(self) -> None:
-        if self._needs_verification(self._runtime.get_time()):
-            await self._verify_replica()
-        elif self._needs_download():
-            await self._fetch_state()
-        else:
-            await self._save_checkpoint()
-
-    def _needs_verification(self, now: float) -> bool:
-        return now >= self._verified_at + self._factor * self._verification_period
-
-    async def _verify_replica(self) -> None:
-        """A running member reads only its memory, so nothing else would reveal damaged files."""
         try:
-            await self._disk.verify_replica()
+            if self._needs_verification(self._runtime.get_time()):
+                await self._verify_replica()
+            elif self._needs_download():
+                await self._fetch_state()
+            else:
+                await self._save_checkpoint()
         except CorruptDataError as error:
             logger.error("rewriting the stored replica, which is corrupt: %s", error)
             await self._writer.rewrite_replica(self._applier.capture_snapshot)
+            self._verified_at = self._runtime.get_time()
+
+    def _needs_verification(self, now: float) -> bool:
+        deadline = self._verified_at + self._factor * self._verification_period
+        return now >= deadline or self._writer.corruption is not None
+
+    async def _verify_replica(self) -> None:
+        """A running member reads only its memory, and its writes meet few of the stored pages."""
+        if self._writer.corruption:
+            raise self._writer.corruption
+        await self._disk.verify_replica()
         self._verified_at = self._runtime.get_time()
 
     def _needs_download(self) -> bool:
@@ -150,6 +154,9 @@ class SnapshotManager:
                 await self.downloader.handle_failure(error)
                 return
         while local.leader_id is None:
+            if self._writer.corruption:  # The election may need a vote that cannot be stored.
+                await self.downloader.finish_install()
+                return
             await asyncio.sleep(_LEADER_CHECK_PERIOD)
         # A recovery election may have started a history without the snapshot's entries.
         is_current = leadership == (local.term, local.leader_id) or self._forks.has_recoveries(
@@ -157,8 +164,8 @@ class SnapshotManager:
         )
         if is_current and self._node.begin_install(snapshot.point, local.term):
             # The spool is closed, so this needs no more room than a checkpoint.
-            segments = self._applier.machine.encode_state(state)
-            await self._writer.replace_log(Snapshot(snapshot.point, segments))
+            point, machine = snapshot.point, self._applier.machine
+            await self._writer.replace_log(lambda: Snapshot(point, machine.encode_state(state)))
             self._node.finish_install(snapshot.point, self._runtime.get_time())
             self._install_state(snapshot, state)
             self._messenger.refresh_members()

@@ -9,13 +9,20 @@ from msgspec.structs import replace
 from topicring.raft.core.node import Node
 from topicring.raft.core.state import HardState
 from topicring.raft.driver.watermark import build_watermark, decode_watermark, write_watermark
-from topicring.raft.storage.disk import CorruptDataError, Disk, Snapshot, StoredReplica
+from topicring.raft.storage.disk import (
+    CorruptDataError,
+    Disk,
+    DiskFailedError,
+    Snapshot,
+    StoredReplica,
+)
 from topicring.runtime.diagnostics import ActiveWarning
 from topicring.runtime.tasks import Signal
 
 logger = logging.getLogger(__name__)
 
 HANG_CHECK_PERIOD = 10.0
+REWRITE_RETRY_DELAY = 10.0
 
 
 class LogWriter:
@@ -29,6 +36,8 @@ class LogWriter:
     ) -> None:
         # A leader's verdicts are relative to the majority, so they miss a hang of most disks.
         self.hang_warning = ActiveWarning(logger)
+        self.rewrite_warning = ActiveWarning(logger)
+        self.corruption: CorruptDataError | None = None  # Found by an append, and not yet repaired.
         self._hang_timer: asyncio.TimerHandle | None = None
         self._disk = disk
         self._node = node
@@ -66,29 +75,55 @@ class LogWriter:
         await self._sync_log()  # A snapshot must not be ahead of the stored term or entries.
         await self._disk.save_snapshot(snapshot, keep_later_entries=True)
 
-    async def replace_log(self, snapshot: Snapshot) -> None:
+    async def replace_log(self, encode_snapshot: Callable[[], Snapshot]) -> None:
         """Store a received snapshot, between `Node.begin_install` and `Node.finish_install`."""
-        await self._sync_log()
-        self._is_replacing_log = True
-        await self._write_finished.wait_until(lambda: not self._is_writing)
+        snapshot = encode_snapshot()
         position = snapshot.point.term, snapshot.point.index
-        self._lower_watermark(position)
-        await self._disk.save_snapshot(snapshot, keep_later_entries=False)
+        try:
+            await self._sync_log()
+            await self._suspend_appends()
+            self._lower_watermark(position)
+            await self._disk.save_snapshot(snapshot, keep_later_entries=False)
+        except CorruptDataError as error:
+            logger.error("replacing the stored replica, which is corrupt: %s", error)
+            await self.rewrite_replica(encode_snapshot)
         self._update_watermark(self._watermark.hard_state, position)
         self._is_replacing_log = False
 
     async def rewrite_replica(self, capture_snapshot: Callable[[], Snapshot]) -> None:
-        """Replace a damaged replica by the applied state and the later entries, as one write."""
-        self._is_replacing_log = True
-        await self._write_finished.wait_until(lambda: not self._is_writing)
-        log, snapshot = self._node.local.log, capture_snapshot()
+        """Replace a damaged replica by a snapshot and the later entries, as one write.
+
+        The memory may hold the only intact copy, so a failure must not close the replica. Until
+        an attempt succeeds, the member syncs nothing, like one whose disk hangs.
+        """
+        await self._suspend_appends()
+        while True:
+            try:
+                await self._create_replica(capture_snapshot())
+                break
+            except (CorruptDataError, DiskFailedError) as error:
+                self.rewrite_warning.set(
+                    f"the stored replica is damaged, and cannot be rewritten ({error}); free "
+                    "space on the disk under --data-dir or repair it, and keep the peer running"
+                )
+            await asyncio.sleep(REWRITE_RETRY_DELAY)
+        self.rewrite_warning.clear()
+        self.corruption, self._is_replacing_log = None, False
+
+    async def _create_replica(self, snapshot: Snapshot) -> None:
+        log, point = self._node.local.log, snapshot.point
         hard_state, _ = self._node.begin_write()
-        entries = list(map(log.get_entry, range(snapshot.point.index + 1, log.last_index + 1)))
-        position = log.last_position
+        # A received snapshot replaces the whole log.
+        position = (point.term, point.index) if self._node.is_installing else log.last_position
+        entries = list(map(log.get_entry, range(point.index + 1, position[1] + 1)))
+        self._lower_watermark(position)
         await self._disk.create(self._watermark.stored_identity, hard_state, snapshot, entries)
         self._update_watermark(hard_state, position)
         self._node.finish_write()
-        self._is_replacing_log = False
+
+    async def _suspend_appends(self) -> None:
+        self._is_replacing_log = True
+        await self._write_finished.wait_until(lambda: not self._is_writing)
 
     async def _sync_log(self) -> None:
         if self._node.needs_write():
@@ -96,8 +131,10 @@ class LogWriter:
             self._awaited_count = self._finished_count + (2 if self._is_writing else 1)
             self.start_write()
             await self._write_finished.wait_until(
-                lambda: self._finished_count >= self._awaited_count
+                lambda: self._finished_count >= self._awaited_count or self.corruption
             )
+        if self.corruption:
+            raise self.corruption
 
     def _schedule_hang_check(self) -> None:
         self._hang_timer = asyncio.get_running_loop().call_later(
@@ -128,9 +165,11 @@ class LogWriter:
                 self.start_write()
             self._write_finished.notify_satisfied()
             self._on_written()
-        except CorruptDataError:  # `rewrite_replica` follows, and includes this write.
-            self._is_writing, self._is_replacing_log = False, True
+        except CorruptDataError as error:  # `rewrite_replica` follows, and includes this write.
+            self.corruption, self._is_writing, self._is_replacing_log = error, False, True
             self._write_finished.notify_satisfied()
+            if not self._is_closed:
+                self._on_written()
         except Exception as error:
             self._on_failure(error)
 

@@ -76,6 +76,8 @@ class Disk(Protocol):
 
     Operations take effect in call order, even if the caller is cancelled, except that `append`
     does not wait for a `save_snapshot` in progress. Any write may raise `DiskFailedError`.
+    `append` and `save_snapshot` raise `CorruptDataError` once the log is found to be damaged, and
+    until `create` replaces it.
     """
 
     watermark_path: str | None
@@ -99,7 +101,7 @@ class Disk(Protocol):
         """Replace the snapshot, and delete the entries that it includes, or else all entries."""
 
     async def verify_replica(self) -> None:
-        """Raise `CorruptDataError` unless a `load` would succeed. So may appends, until `create`.
+        """Raise `CorruptDataError` unless a `load` would succeed.
 
         Like `save_snapshot`, it does not delay an `append` for its whole duration.
         """

@@ -145,7 +145,9 @@ class LogFile:
         if first_index is None:
             return False
         statement = "DELETE FROM log WHERE position BETWEEN ? AND ?"
-        self._database.execute(statement, [first_index, last_index])
+        if not self._database.execute(statement, [first_index, last_index]).rowcount:
+            # Its key is damaged, and the caller would repeat this call without end.
+            raise sqlite3.DatabaseError(f"row {first_index} is out of order")
         self.checkpoint_wal()
         return True
 

@@ -4,6 +4,7 @@ A replica is a directory `replica-<number>` with a log and a snapshot. It appear
 a rename, and the highest number is the current one.
 """
 
+import errno
 import os
 import shutil
 import sqlite3
@@ -24,7 +25,7 @@ from topicring.raft.storage.disk import (
     Snapshot,
     StoredReplica,
 )
-from topicring.raft.storage.log_file import LogFile
+from topicring.raft.storage.log_file import LogFile, Trailer
 from topicring.raft.storage.snapshot_file import (
     delete_other_snapshots,
     read_snapshot,
@@ -60,7 +61,7 @@ class ReplicaStore:
         self._data_directory = data_directory
         self._log: LogFile | None = None
         self._log_lock = threading.Lock()
-        self._corruption: CorruptDataError | None = None  # Why `verify_files` has closed the log.
+        self._corruption: CorruptDataError | None = None  # The damage that has closed the log.
         self._directory = data_directory  # Of the open replica.
         self._files: dict[str, os.stat_result] = {}  # All that a restart would need.
 
@@ -92,9 +93,6 @@ class ReplicaStore:
         directory = self._find_next_path("replica")
         temporary_directory = files.get_temporary_path(directory)
         temporary_directory.mkdir()
-        reference = retry_without_descriptors(
-            lambda: write_snapshot(temporary_directory, identity.member_id, snapshot)
-        )
 
         def create_log() -> None:
             for path in files.list_paths(temporary_directory, f"{LOG_NAME}*"):
@@ -105,7 +103,14 @@ class ReplicaStore:
                     log.append_entries(hard_state, entries)
             files.sync_directory(temporary_directory)
 
-        retry_without_descriptors(create_log, temporary_directory)
+        try:
+            reference = retry_without_descriptors(
+                lambda: write_snapshot(temporary_directory, identity.member_id, snapshot)
+            )
+            retry_without_descriptors(create_log, temporary_directory)
+        except Exception:
+            shutil.rmtree(temporary_directory, ignore_errors=True)  # It may have filled the disk.
+            raise
         retry_without_descriptors(lambda: files.rename_path(temporary_directory, directory))
         self._delete_obsolete_replicas()
         self._open_replica(directory, lambda _, log: log.load_entries())
@@ -114,8 +119,7 @@ class ReplicaStore:
         self._write_log(lambda log: log.append_entries(hard_state, entries))
 
     def save_snapshot(self, snapshot: Snapshot, keep_later_entries: bool) -> None:
-        member_id, directory = self._get_log().trailer.identity.member_id, self._directory
-        self.check_files()
+        member_id, directory = self._get_trailer().identity.member_id, self._directory
         file = retry_without_descriptors(lambda: write_snapshot(directory, member_id, snapshot))
 
         def refer_to_snapshot(log: LogFile) -> None:
@@ -123,7 +127,11 @@ class ReplicaStore:
             self._files[str(directory / file.name)] = (directory / file.name).stat()
             log.set_snapshot(file, keep_later_entries=keep_later_entries)
 
-        self._write_log(refer_to_snapshot)
+        try:
+            self._write_log(refer_to_snapshot)
+        except CorruptDataError:
+            (directory / file.name).unlink()  # The rewrite needs its space.
+            raise
         retry_without_descriptors(lambda: delete_other_snapshots(directory, file))
         started_at = time.monotonic()
         while self._write_log(LogFile.delete_some_garbage):
@@ -132,8 +140,7 @@ class ReplicaStore:
 
     def verify_files(self) -> None:
         """Make the checks of `load`, in constant memory. Appends wait only for those of the log."""
-        directory, trailer = self._directory, self._get_log().trailer
-        self.check_files()
+        directory, trailer = self._directory, self._get_trailer()
 
         def read_from_device() -> None:
             for name in (trailer.snapshot.name, LOG_NAME):
@@ -145,7 +152,12 @@ class ReplicaStore:
                 read_snapshot_payloads(directory, trailer.identity.member_id, trailer.snapshot), 0
             )
 
-        retry_without_descriptors(read_from_device)
+        try:
+            retry_without_descriptors(read_from_device)
+        except OSError as error:
+            if error.errno != errno.EIO:
+                raise
+            raise CorruptDataError(f"a file in {directory} is unreadable: {error}") from error
         with self._log_lock:
             old = self._get_log()
             self.close()  # The connection's cache would hide damaged pages.
@@ -163,13 +175,14 @@ class ReplicaStore:
 
     def check_files(self) -> None:
         if self._log is not None:
-            with suppress(CorruptDataError):  # `verify_files` has reported it.
+            with suppress(CorruptDataError):  # Another operation has reported it.
                 self._write_log(lambda _: None)
 
     def count_bytes(self) -> int:
         """Return the size of the open replica, without a snapshot that is being written."""
         with self._log_lock:
-            return sum(Path(path).stat().st_size for path in self._files) if self._log else 0
+            paths = map(Path, self._files if self._log or self._corruption else ())
+            return sum(status.st_size for status in map(files.find_status, paths) if status)
 
     def delete(self) -> None:
         self.close()
@@ -227,7 +240,13 @@ class ReplicaStore:
 
         return retry_without_descriptors(open_log, directory)
 
+    def _get_trailer(self) -> Trailer:
+        """Also checks that the files are at their paths."""
+        return self._write_log(lambda log: log.trailer)
+
     def _get_log(self) -> LogFile:
+        if self._corruption:
+            raise self._corruption
         if (log := self._log) is None:
             raise DiskFailedError(
                 f"no replica is open in {self._data_directory}: none was loaded, or a write failed"
@@ -236,10 +255,9 @@ class ReplicaStore:
 
     def _write_log(self, operation: Callable[[LogFile], T]) -> T:
         with self._log_lock:
-            if self._corruption:
-                raise self._corruption
+            log = self._get_log()
             try:
-                result = operation(self._get_log())
+                result = operation(log)
                 # The sync of a deleted file succeeds, but is no copy.
                 for path, status in self._files.items():
                     if not files.is_file_at_path(status, path):
@@ -247,9 +265,12 @@ class ReplicaStore:
                             f"{path} was deleted, replaced or unmounted; restore its volume, "
                             "and restart the peer"
                         )
-            except Exception:
+            except Exception as error:
                 # After a failed fsync, a later one may succeed without writing the lost pages.
                 self.close()
+                if _is_corruption(error, log_path := self._directory / LOG_NAME):
+                    self._corruption = CorruptDataError(f"{log_path} is damaged: {error}")
+                    raise self._corruption from error
                 raise
             return result
 

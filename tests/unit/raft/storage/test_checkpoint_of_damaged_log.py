@@ -1,31 +1,62 @@
-"""A checkpoint reads a damaged log page before the periodic verification does."""
+"""A write reads a damaged log page before the periodic verification does."""
 
-import contextlib
+import os
 
 import pytest
 
-from tests.unit.raft.storage.support import build_entries, build_snapshot, create_replica, open_disk
-from topicring.raft.storage.disk import CorruptDataError, DiskFailedError
-
-CLOSES_REPLICA = pytest.mark.xfail(
-    strict=True,
-    raises=DiskFailedError,
-    reason="SQLITE_CORRUPT in a write counts as a failed disk, which discards the state in memory",
+from tests.unit.raft.storage.support import (
+    build_entries,
+    build_snapshot,
+    create_replica,
+    create_writer,
+    open_disk,
+    read_state,
 )
+from topicring.raft.core.state import HardState
+from topicring.raft.storage.disk import CorruptDataError
+
+ENTRY_BYTES = 40_000  # The log exceeds SQLite's cache.
+WRITES = {
+    "checkpoint": lambda disk: disk.save_snapshot(build_snapshot(99), keep_later_entries=True),
+    "install": lambda disk: disk.save_snapshot(build_snapshot(12, 2), keep_later_entries=False),
+    "overwrite": lambda disk: disk.append(HardState(2), build_entries(12, 13, term=2)),
+}
 
 
-@pytest.mark.parametrize("has_checkpoint", [False, pytest.param(True, marks=CLOSES_REPLICA)])
-async def test_damaged_log_page_is_reported_as_corruption(tmp_path, has_checkpoint):
+def zero_pages(path):
+    with path.open("r+b") as file:
+        file.seek(1 << 20)
+        file.write(bytes(1 << 16))
+
+
+def truncate_file(path):
+    os.truncate(path, 1 << 20)
+
+
+async def damage_log(disk, directory, damage_file):
+    await disk.verify_replica()  # Moves the entries out of the WAL.
+    damage_file(*directory.glob("data/replica-*/log.sqlite"))
+
+
+@pytest.mark.parametrize("damage_file", [zero_pages, truncate_file])
+@pytest.mark.parametrize("write_name", WRITES)
+async def test_damaged_log_page_is_reported_as_corruption(tmp_path, write_name, damage_file):
     async with open_disk(tmp_path) as disk:
         hard_state, _, _ = await create_replica(disk)
-        await disk.append(hard_state, build_entries(12, 200, size=40_000))  # Exceeds the cache.
-        await disk.verify_replica()  # Moves the entries out of the WAL.
-        [path] = tmp_path.glob("data/replica-*/log.sqlite")
-        with path.open("r+b") as file:
-            file.seek(1 << 20)
-            file.write(bytes(1 << 16))
-        if has_checkpoint:
-            with contextlib.suppress(CorruptDataError):
-                await disk.save_snapshot(build_snapshot(199), keep_later_entries=True)
-        with pytest.raises(CorruptDataError):
-            await disk.verify_replica()
+        await disk.append(hard_state, build_entries(12, 100, size=ENTRY_BYTES))
+        await damage_log(disk, tmp_path, damage_file)
+        for operation in (WRITES[write_name], *WRITES.values(), lambda disk: disk.verify_replica()):
+            with pytest.raises(CorruptDataError):
+                await operation(disk)
+        assert (await disk.measure_space()).replica_bytes >= 1 << 20
+
+
+async def test_received_snapshot_replaces_a_damaged_log(tmp_path):
+    async with open_disk(tmp_path) as disk:
+        local, writer = await create_writer(disk)
+        local.log.append(build_entries(2, 100, size=ENTRY_BYTES))
+        await writer.save_checkpoint(build_snapshot(2))
+        await damage_log(disk, tmp_path, zero_pages)
+        local.term, expected = 5, build_snapshot(500, term=5)
+        await writer.replace_log(lambda: build_snapshot(500, 5, iter(expected.segments)))
+        assert await read_state(disk) == (HardState(5), expected, [])

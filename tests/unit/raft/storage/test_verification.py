@@ -1,8 +1,12 @@
 """The files of an open replica are verified, and rewritten if they are damaged."""
 
+import errno
+from unittest import mock
+
 import pytest
 
 from tests.unit.raft.storage.support import (
+    IDENTITY,
     build_entries,
     build_snapshot,
     create_replica,
@@ -10,7 +14,7 @@ from tests.unit.raft.storage.support import (
     open_disk,
     read_state,
 )
-from topicring.raft.storage.disk import CorruptDataError
+from topicring.raft.storage.disk import CorruptDataError, DiskFailedError
 
 
 def damage_file(directory, pattern, offset):
@@ -60,3 +64,28 @@ async def test_rewrite_keeps_the_unapplied_entries(tmp_path):
         await writer.rewrite_replica(lambda: build_snapshot(4))
         assert local.log.synced_index == 8
         assert await read_state(disk) == (local.hard_state, build_snapshot(4), build_entries(5, 9))
+
+
+@pytest.mark.parametrize(
+    ("error_number", "expected"), [(errno.EIO, CorruptDataError), (errno.EACCES, DiskFailedError)]
+)
+async def test_unreadable_sector_counts_as_damage(tmp_path, error_number, expected):
+    async with open_disk(tmp_path) as disk:
+        await create_replica(disk)
+        with (
+            mock.patch("pathlib.Path.open", side_effect=OSError(error_number, "unreadable")),
+            pytest.raises(expected),
+        ):
+            await disk.verify_replica()
+
+
+async def test_failed_rewrite_frees_its_space(tmp_path):
+    error = OSError(errno.ENOSPC, "No space left on device")
+    async with open_disk(tmp_path) as disk:
+        hard_state, snapshot, _ = await create_replica(disk)
+        with (
+            mock.patch("topicring.raft.storage.log_file.LogFile.initialize", side_effect=error),
+            pytest.raises(DiskFailedError),
+        ):
+            await disk.create(IDENTITY, hard_state, snapshot)
+        assert [path.name for path in tmp_path.glob("data/replica-*")] == ["replica-1"]
