@@ -1,6 +1,7 @@
 """Failover and retries: one deadline and, for a write, one idempotency key for all attempts."""
 
 import math
+import os
 import random
 import time
 from collections.abc import Callable, Iterable
@@ -115,7 +116,7 @@ class Session:
         self.rng = random.SystemRandom()
         self.has_reached_peer = False
         self.unknown_writes: dict[str, UnknownWrite] = {}  # By idempotency key.
-        self.running_writes: dict[str, RunningWrite] = {}
+        self._running_writes: dict[int, dict[str, RunningWrite]] = {}  # By process id.
         self.next_cleanup_time = -math.inf
         if not isinstance(token, str | None):
             raise InvalidRequestError(f"token must be a string, got {type(token).__name__}")
@@ -126,6 +127,11 @@ class Session:
         may_use_all_urls = self.write_urls == self.urls
         settings = self._token, self.timeout, may_use_all_urls, self.clock, self.topic_space
         return Session, (self.urls, *settings)
+
+    @property
+    def running_writes(self) -> dict[str, RunningWrite]:
+        """By idempotency key. A forked child must not cancel the calls that its parent runs."""
+        return self._running_writes.setdefault(os.getpid(), {})
 
     def check_write_access(self) -> None:
         if not self._token:

@@ -17,7 +17,7 @@ from topicring.client.effects import Procedure
 from topicring.client.encoding import encode_body
 from topicring.client.retry import Call, RunningWrite, Session, UnknownWrite, is_retryable
 from topicring.model import api
-from topicring.model.descriptor import parse_id
+from topicring.model.descriptor import parse_id, validate_publisher, validate_source
 from topicring.model.errors import (
     InvalidRequestError,
     OutcomeUnknownError,
@@ -26,6 +26,7 @@ from topicring.model.errors import (
     UnavailableError,
     build_error,
 )
+from topicring.model.manifest import MAX_DIMENSIONS
 
 T = TypeVar("T")
 Item = api.RegisterRequest | str  # A row to register, or an id to delete.
@@ -104,12 +105,20 @@ def settle_items(session: Session, call: Call, items: Iterable[Item]) -> Procedu
     if not (writes := session.unknown_writes.copy()):
         return
     later = _describe_write(session, items)
+    writes = {key: each for key, each in writes.items() if _may_share_ids(each, later)}
     with _refuse_on_failure():
+        # Also without `writes`: while every request fails, unknown registrations do not accumulate.
         yield from _compute_ids(session, call, [*writes.values(), later])
         for key, write in writes.items():
             is_related = write.deleted_source in later.registered_sources
             ids = later.ids if is_related else write.ids & later.ids
             yield from _cancel_write(session, call, key, write, ids)
+
+
+def _may_share_ids(first: UnknownWrite, second: UnknownWrite) -> bool:
+    """Registrations of different sources have different ids."""
+    sources, other_sources = first.registered_sources, second.registered_sources
+    return not (sources and other_sources and sources.isdisjoint(other_sources))
 
 
 def settle_source(session: Session, call: Call, source: str) -> Procedure[None]:
@@ -181,13 +190,17 @@ def _cancel_old_writes(session: Session, parent: Call) -> Procedure[None]:
 
 
 def _describe_write(session: Session, items: Iterable[Item]) -> UnknownWrite:
+    """Omit the items that no exchange accepts. They may be too large to be sent for their ids."""
     write = UnknownWrite(session.clock(), [], set())
     for item in items:
-        if isinstance(item, api.RegisterRequest):
-            write.rows.append(api.RegisterRequest(item.vector, item.source, None, item.publisher))
-        else:
-            with contextlib.suppress(InvalidRequestError):  # No peer accepts such a deletion.
+        with contextlib.suppress(InvalidRequestError):
+            if not isinstance(item, api.RegisterRequest):
                 write.ids.add(parse_id(item).hex())
+            elif len(item.vector) <= MAX_DIMENSIONS:
+                validate_source(item.source)
+                if (publisher := item.publisher) is not None:
+                    validate_publisher(publisher)
+                write.rows.append(api.RegisterRequest(item.vector, item.source, None, publisher))
     write.registered_sources = frozenset(row.source for row in write.rows)
     return write
 
