@@ -9,6 +9,7 @@ import pytest
 
 from tests.simulation.script import define_script_test, run_script
 from tests.simulation.test_source_deletion import Portal
+from topicring.client.refusals import is_state_dependent
 from topicring.coordinator import source_deletion
 from topicring.model.errors import InvalidRequestError, NotFoundError, UnavailableError
 from topicring.replica.messages import RowOutcome
@@ -82,6 +83,19 @@ async def test_repeat_after_not_found_deletes_nothing(controller):
     await portal.register_source(0)
     await portal.delete_source(request_id, kept)
     assert await portal.has_key(other)
+
+
+@define_script_test(5, 5)
+async def test_not_found_tells_a_repeat_from_a_first_attempt(controller):
+    portal = Portal(controller)
+    _, kept = await portal.register_source(0), await portal.register_source(1)
+    request_id = portal.generate_request_id()
+    await portal.delete_source(request_id, kept)
+    await portal.delete_source(portal.generate_request_id())
+    for attempt_id in (request_id, portal.generate_request_id()):
+        with pytest.raises(NotFoundError) as raised:
+            await portal.delete_source(attempt_id, kept)
+        assert is_state_dependent(raised.value) == (attempt_id == request_id)
 
 
 @define_script_test(5, 5)

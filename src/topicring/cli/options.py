@@ -1,6 +1,5 @@
 """The options and argument formats that the client commands share."""
 
-import base64
 import contextlib
 import functools
 import re
@@ -9,8 +8,8 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 import click
-import msgspec
 
+from topicring.client.claims import UnverifiedClaims, decode_claims
 from topicring.client.sync_client import Client
 from topicring.model.errors import InvalidRequestError, TopicringError, UnauthenticatedError
 
@@ -145,13 +144,6 @@ def _parse_coordinate(text: str) -> float:
         raise click.UsageError(f"vector must hold numbers, got {text!r}") from None
 
 
-class UnverifiedClaims(msgspec.Struct, frozen=True):
-    publisher: str = msgspec.field(name="sub")
-    is_administrator: bool = msgspec.field(name="admin", default=False)
-    quota: int = 0
-    write_rate: int = msgspec.field(name="rate", default=0)
-
-
 def read_publisher(token: str | None) -> str:
     return read_claims(token).publisher
 
@@ -160,8 +152,6 @@ def read_claims(token: str | None) -> UnverifiedClaims:
     """Return the claims of a JWT without verifying it: the peer does that for each write."""
     if not token:
         raise UnauthenticatedError("a publisher token is required: set TOPICRING_TOKEN or --token")
-    try:
-        _, claims, _ = token.split(".")
-        return msgspec.json.decode(base64.urlsafe_b64decode(claims + "=="), type=UnverifiedClaims)
-    except (ValueError, msgspec.DecodeError):
-        raise UnauthenticatedError("--token must be a token from `topicring issue-token`") from None
+    if (claims := decode_claims(token)) is None:
+        raise UnauthenticatedError("--token must be a token from `topicring issue-token`")
+    return claims

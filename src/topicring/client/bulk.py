@@ -9,6 +9,7 @@ from topicring.client.effects import Procedure
 from topicring.client.encoding import convert_descriptor, encode_body, read_records
 from topicring.client.errors import BulkWriteError
 from topicring.client.ordering import BatchIdentity
+from topicring.client.refusals import is_state_dependent
 from topicring.client.retry import Call, RunningWrite, Session, is_retryable, merge_errors
 from topicring.client.settlement import (
     Item,
@@ -87,8 +88,14 @@ class _Batch:
 
     def find_refused_indices(self, indices: Iterable[int]) -> list[int]:
         """Without the rows that a range has forbidden, which it records for every copy."""
-        other_types = api.BatchResult, OutcomeUnknownError, ForbiddenError
-        return [index for index in indices if not isinstance(self.get_outcome(index), other_types)]
+        return [
+            index
+            for index in indices
+            if not isinstance(
+                each := self.get_outcome(index), api.BatchResult | OutcomeUnknownError
+            )
+            and (not isinstance(each, ForbiddenError) or is_state_dependent(each))
+        ]
 
     def record_unproven_refusals(self, indices: Iterable[int]) -> None:
         for index in indices:

@@ -12,6 +12,7 @@ import msgspec
 
 from topicring.client.effects import HttpRequest, HttpResponse, Procedure, Reply, TransportFailure
 from topicring.client.peers import PeerSelector, is_confidential, normalize_url
+from topicring.client.refusals import is_state_dependent, may_have_accepted_token
 from topicring.model.api import (
     DEFAULT_READ_TIMEOUT,
     DEFAULT_WRITE_TIMEOUT,
@@ -25,17 +26,21 @@ from topicring.model.errors import (
     ForbiddenError,
     InsufficientStorageError,
     InvalidRequestError,
+    NotFoundError,
     OutcomeUnknownError,
     OverloadedError,
-    QuotaExceededError,
-    RequestExpiredError,
     TooLargeError,
     TopicringError,
     UnauthenticatedError,
     UnavailableError,
     build_error,
 )
-from topicring.model.request_id import format_request_id, generate_request_id
+from topicring.model.request_id import (
+    format_request_id,
+    generate_request_id,
+    get_issue_time,
+    parse_request_id,
+)
 
 T = TypeVar("T")
 
@@ -50,14 +55,9 @@ MAX_BACKOFF = 2.0
 # By default, a client that has never reached a peer gives up after this many tries of each URL.
 FIRST_CONTACT_TRIES = 2
 
-# These depend on the time or on the peer, so another copy of the request may have been applied.
-_STATE_DEPENDENT_REFUSALS = (
-    InsufficientStorageError,
-    OverloadedError,
-    QuotaExceededError,
-    RequestExpiredError,
-    UnavailableError,
-)
+# The messages of a peer's `not_found`. With any other, the response is a gateway's.
+_UNKNOWN_PATH_PREFIX = "unknown path "
+_ABSENT_DESCRIPTOR_PREFIXES = ("no descriptor has id ", "nothing was deleted: ")
 
 
 def is_retryable(error: TopicringError) -> bool:
@@ -211,8 +211,15 @@ class Call:
 
     def record_refusal(self, error: TopicringError) -> None:
         """Record an error of the last response, or of one of its items."""
-        if not self.is_direct and isinstance(error, _STATE_DEPENDENT_REFUSALS):
-            self.has_unproven_refusal = True
+        if self.is_direct or not self._is_write:
+            return
+        if isinstance(error, UnauthenticatedError):
+            token = self._headers["Authorization"].removeprefix("Bearer ")
+            # A leader compares the key with its clock up to a timeout after the token's check.
+            wall_time = get_issue_time(parse_request_id(self.idempotency_key)) - self._peer_timeout
+            self.has_unproven_refusal |= may_have_accepted_token(token, error, wall_time)
+        else:
+            self.has_unproven_refusal |= is_state_dependent(error)
 
     def get_remaining_time(self) -> float:
         return max(self._deadline - self._session.clock(), 0.001)
@@ -295,6 +302,12 @@ class Call:
         if detail.code not in ERROR_CODES:  # API gateways use the same JSON structure.
             raise self._classify_foreign_response(url, reply, lost_reply_type)
         error = build_error(detail.code, detail.message)
+        is_absent = detail.message.startswith(_ABSENT_DESCRIPTOR_PREFIXES)
+        if isinstance(error, NotFoundError) and not is_absent:
+            if not detail.message.startswith(_UNKNOWN_PATH_PREFIX):
+                raise self._classify_foreign_response(url, reply, lost_reply_type)
+            self._foreign_urls.add(url)
+            raise InvalidRequestError(f"url {url} does not lead to a peer's API: {error}")
         is_refusal = is_retryable(error) or isinstance(error, InsufficientStorageError)
         if reply.status >= 500 and not is_refusal:
             raise lost_reply_type(f"{url} failed: {error}")

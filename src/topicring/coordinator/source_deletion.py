@@ -93,12 +93,14 @@ async def delete_source(
             )
         if isinstance(guard, TopicringError) and not isinstance(guard, InvalidRequestError):
             raise guard
+    is_repeat = any(isinstance(guard, InvalidRequestError) for guard in guards)
     if kept_key is not None and (is_kept_key_absent or RowOutcome.ABSENT in guards[1:]):
+        suffix = "; an earlier attempt was recorded, and may have deleted some" if is_repeat else ""
         raise NotFoundError(
             f"nothing was deleted: except must be the id of one of {selector.publisher}'s "
-            f"descriptors of this source, got {kept_key.hex()}"
+            f"descriptors of this source, got {kept_key.hex()}{suffix}"
         )
-    if not keys or any(isinstance(guard, InvalidRequestError) for guard in guards):
+    if not keys or is_repeat:
         return dict.fromkeys(keys, InvalidRequestError(_REPEAT_MESSAGE)), missing
     results = await delete_keys(
         context,

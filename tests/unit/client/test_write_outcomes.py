@@ -109,14 +109,6 @@ def test_refusal_through_a_proxy_is_no_proof(client, proxied_server):
     assert (list(raised.value.saved), list(raised.value.unknown)) == ([0], [1])
 
 
-@pytest.mark.xfail(strict=True, reason="it cannot be told from a token that was never valid")
-def test_token_refusal_of_a_resent_copy_is_no_proof():
-    refusal = create_error(errors.UnauthenticatedError)
-    shell = ScriptedShell(HttpResponse(refusal.status, refusal.body, is_direct=False))
-    with pytest.raises(errors.OutcomeUnknownError):
-        shell.register_row()
-
-
 def test_only_an_invalid_row_settles_a_write_without_a_cancellation():
     shell = lose_registration(create_error(errors.InvalidRequestError), create_id_response())
     with pytest.raises(errors.OutcomeUnknownError):

@@ -1,0 +1,50 @@
+"""What a peer's refusal of one copy of a write proves about the others that a proxy has sent."""
+
+import re
+
+from topicring.client.claims import decode_claims
+from topicring.model.errors import (
+    InsufficientStorageError,
+    OverloadedError,
+    QuotaExceededError,
+    RequestExpiredError,
+    UnauthenticatedError,
+    UnavailableError,
+)
+
+# Peers refuse a key that is over 60 s ahead of their clocks. The rest allows for their offsets.
+EXPIRY_MARGIN = 120.0
+_SIGNATURE_LENGTH = 86  # ES256 in base64url.
+
+_STATE_DEPENDENT_REFUSALS = (
+    InsufficientStorageError,
+    OverloadedError,
+    QuotaExceededError,
+    RequestExpiredError,
+    UnavailableError,
+)
+# These share their codes with refusals that every copy gets.
+_STATE_DEPENDENT_PATTERN = re.compile(
+    "body is incomplete after|not accepted over plain HTTP|an earlier attempt was recorded"
+)
+
+
+def is_state_dependent(error: object) -> bool:
+    """Return whether `error` depends on the time or the peer, so another copy may be applied."""
+    return isinstance(error, _STATE_DEPENDENT_REFUSALS) or bool(
+        _STATE_DEPENDENT_PATTERN.search(str(error))
+    )
+
+
+def may_have_accepted_token(token: str, error: UnauthenticatedError, wall_time: float) -> bool:
+    """Return whether any peer may have accepted the refused `token` since `wall_time`.
+
+    Revocations and new roots carry no time, and reach the peers one by one.
+    """
+    claims = decode_claims(token)
+    if claims is None or len(token.rpartition(".")[2]) < _SIGNATURE_LENGTH:
+        return False
+    exchange = re.search(r"not issued by exchange (\S+) ", str(error))
+    if exchange and exchange[1] not in claims.audience:
+        return False
+    return wall_time - EXPIRY_MARGIN < claims.expires_at

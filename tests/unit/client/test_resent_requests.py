@@ -1,0 +1,92 @@
+"""Behind a proxy, a refusal counts only if every copy of the request gets it."""
+
+import json
+
+import pytest
+
+from tests.unit.client.test_clients import client_type
+from tests.unit.client.test_retry import ScriptedShell
+from tests.unit.client.test_write_outcomes import create_id_response, delete_source, proxied_server
+from topicring import BulkWriteError, Client
+from topicring.client.effects import HttpResponse
+from topicring.model import errors
+from topicring.model.manifest import Manifest
+from topicring.trust.authority import Authority
+from topicring.trust.revocation import RevocationList
+
+__all__ = ["client_type", "proxied_server"]
+
+
+def create_forwarded_error(error_type, message):
+    body = json.dumps({"error": {"code": error_type.code, "message": message}}).encode()
+    return HttpResponse(error_type.http_status, body, is_direct=False)
+
+
+def test_revocation_between_two_copies_gives_an_unknown_outcome(
+    proxied_server, authority, verifier, monkeypatch
+):
+    token = authority.issue_token("alice")
+    revocations = RevocationList(token_ids=frozenset([authority.decode_token(token).token_id]))
+
+    def send_twice(request):
+        send_request(request)
+        monkeypatch.setattr(verifier, "revocations", revocations)
+        return send_request(request)
+
+    with Client(proxied_server.url, token) as client:
+        send_request = client._transport.send_request
+        monkeypatch.setattr(client._transport, "send_request", send_twice)
+        with pytest.raises(errors.OutcomeUnknownError, match="is revoked") as raised:
+            client.register([1, 2, 3], "s")
+        assert isinstance(raised.value.__cause__, errors.UnauthenticatedError)
+        with pytest.raises(errors.UnauthenticatedError):
+            client.register([1, 2, 3], "other")
+    assert len(proxied_server.coordinator.rows) == 1
+
+
+def test_token_that_has_just_expired_gives_an_unknown_outcome(
+    client_type, proxied_server, authority
+):
+    with client_type(proxied_server.url, authority.issue_token("alice", lifetime=0)) as client:
+        with pytest.raises(BulkWriteError, match=r"0 refused, 1 unknown.* expired"):
+            client.register_many([[1, 2, 3]], ["s"])
+        with pytest.raises(errors.OutcomeUnknownError):
+            client.settle_writes()
+
+
+def test_token_that_no_copy_can_have_used_is_refused(proxied_server, authority, tmp_path):
+    for token in (
+        "secret",
+        proxied_server.token[:-5],
+        authority.issue_token("alice", lifetime=-600),
+        Authority.create(tmp_path, Manifest(exchange_id="other")).issue_token("alice"),
+    ):
+        with Client(proxied_server.url, token) as client:
+            with pytest.raises(errors.UnauthenticatedError):
+                client.register([1, 2, 3], "s")
+            client.settle_writes()
+
+
+def test_peer_that_lacks_the_tls_proxy_option_proves_nothing(proxied_server, monkeypatch):
+    monkeypatch.setattr("topicring.server.http.parameters._is_from_local_host", lambda _: False)
+    with (
+        Client(proxied_server.url, proxied_server.token) as client,
+        pytest.raises(BulkWriteError, match=r"0 refused, 1 unknown.* plain HTTP"),
+    ):
+        client.register_many([[1, 2, 3]], ["s"])
+
+
+@pytest.mark.parametrize("is_prevented", [False, True])
+def test_stalled_copy_is_confirmed_by_a_cancellation(is_prevented):
+    message = "body is incomplete after 5 bytes: it stalled"
+    refusal = create_forwarded_error(errors.InvalidRequestError, message)
+    with pytest.raises(errors.InvalidRequestError if is_prevented else errors.OutcomeUnknownError):
+        ScriptedShell(refusal, create_id_response(prevented=is_prevented)).register_row()
+
+
+@pytest.mark.parametrize("suffix", ["", "; an earlier attempt was recorded, and may have deleted"])
+def test_absent_kept_descriptor_is_a_refusal_only_for_the_first_copy(suffix):
+    message = f"nothing was deleted: except must be the id of a descriptor{suffix}"
+    refusal = create_forwarded_error(errors.NotFoundError, message)
+    with pytest.raises(errors.OutcomeUnknownError if suffix else errors.NotFoundError):
+        delete_source(ScriptedShell(refusal, create_id_response()))
