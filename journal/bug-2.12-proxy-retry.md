@@ -6,6 +6,10 @@
 - **Fix.** The client sends a `Connection` value that HTTP proxies rewrite, as nginx and haproxy were seen to do, and the peer confirms if it arrived intact.
   Otherwise a refusal that depends on state counts only if a cancellation confirms it.
 - **Not built.** Sending POST instead would not cover proxies that are set to resend it.
-- **Remainder.** 401 and `forbidden` are trusted, although a token can expire between two copies.
+- **Second fix.** The first trusted `invalid_request`, `unauthenticated`, `forbidden` and `not_found`. But a token can end between two copies, one copy's upload can stall, one peer can lack
+  `--behind-tls-proxy`, and the kept descriptor of a deletion by source can disappear. These now need the cancellation too; a 404 says if an earlier attempt was recorded.
+  A 401 still counts if no peer can have accepted the token: it is malformed, of another exchange, or expired over 120 s and a timeout before the key.
+- **Rejected.** Letting an ended token cancel would give a definite answer, but also let a revoked token append log entries.
 - **Cost.** Behind a proxy, or with peers of 0.4.0, an outage gives `OutcomeUnknownError` instead of `UnavailableError`.
-- **Tests.** `tests/unit/client/test_write_outcomes.py`.
+  A revoked or just expired token gives it instead of `UnauthenticatedError`.
+- **Tests.** `tests/unit/client/test_write_outcomes.py`, `tests/unit/client/test_resent_requests.py`.

@@ -88,13 +88,12 @@ class _Batch:
 
     def find_refused_indices(self, indices: Iterable[int]) -> list[int]:
         """Without the rows that a range has forbidden, which it records for every copy."""
+        outcomes = {index: self.get_outcome(index) for index in indices}
         return [
             index
-            for index in indices
-            if not isinstance(
-                each := self.get_outcome(index), api.BatchResult | OutcomeUnknownError
-            )
-            and (not isinstance(each, ForbiddenError) or is_state_dependent(each))
+            for index, outcome in outcomes.items()
+            if not isinstance(outcome, api.BatchResult | OutcomeUnknownError)
+            and (not isinstance(outcome, ForbiddenError) or is_state_dependent(outcome))
         ]
 
     def record_unproven_refusals(self, indices: Iterable[int]) -> None:

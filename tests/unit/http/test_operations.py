@@ -116,6 +116,7 @@ def test_listing_pages_and_filters(server, monkeypatch):
 # The kernel counts a request's age in ticks of 4 ms, and a write's timeout excludes that age.
 @mock.patch("topicring.server.http.connections.Connection.measure_request_age", lambda *_: 0.0)
 def test_timeout_and_idempotency_key_reach_the_coordinator(server, monkeypatch):
+    # A read's timeout excludes it too, while the event loop lags.
     monkeypatch.setattr("topicring.server.http.server.measure_receive_age", lambda _: 0.0)
     server.peer.runtime.get_time = lambda: 100.0
     request_id = generate_request_id(1234.5, random.Random(1))
