@@ -1,12 +1,10 @@
 """Two histories of one group meet during a rolling upgrade."""
 
 import asyncio
-import contextlib
 
 import pytest
 
-from tests.simulation.recovery_harness import get_keys
-from tests.simulation.scheduler import SimulationError
+from tests.simulation.recovery_harness import get_keys, sort_leader_last
 from tests.simulation.test_disk_faults import cut_power, start_nodes
 from tests.simulation.test_election_evidence import resume_nodes
 from tests.simulation.test_rival_forks import (
@@ -14,17 +12,11 @@ from tests.simulation.test_rival_forks import (
     grow_from_cold_backup,
     harness,  # noqa: F401
 )
-from topicring.model.errors import TopicringError
+from topicring.model.errors import UnavailableError
 from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.raft.core.forks import ForkGuard, RivalForkError
 
 # ruff: noqa: F811
-
-IGNORES_OLDER_SENDERS = pytest.mark.xfail(
-    strict=True,
-    raises=SimulationError,
-    reason="a group of version 5 drops messages from version 4 before it compares their lineage",
-)
 
 
 async def create_forks(harness, is_upgraded):
@@ -43,7 +35,7 @@ async def create_forks(harness, is_upgraded):
     return founders, others, expected_keys
 
 
-@pytest.mark.parametrize("is_upgraded", [False, pytest.param(True, marks=IGNORES_OLDER_SENDERS)])
+@pytest.mark.parametrize("is_upgraded", [False, True])
 def test_second_group_stops_at_contact_with_voters_of_the_previous_release(harness, is_upgraded):
     @harness.run_test
     async def run_steps():
@@ -53,9 +45,6 @@ def test_second_group_stops_at_contact_with_voters_of_the_previous_release(harne
         assert all(get_keys(node) == expected_keys for node in founders if node.is_ready)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=SimulationError, reason="no recovery reopens the rivals of a live group"
-)
 def test_closed_rivals_rejoin_a_live_group_of_the_previous_release(harness, monkeypatch):
     accept_lineage = ForkGuard.accept_lineage
 
@@ -71,7 +60,7 @@ def test_closed_rivals_rejoin_a_live_group_of_the_previous_release(harness, monk
 
     @harness.run_test
     async def run_steps():
-        founders, others, _ = await create_forks(harness, is_upgraded=True)
+        founders, others, expected_keys = await create_forks(harness, is_upgraded=True)
         cut_power(founders)  # With new ids, they cannot tell which history they served first.
         start_nodes(founders)
         await harness.wait_until(lambda: all(node.is_ready for node in founders))
@@ -81,8 +70,16 @@ def test_closed_rivals_rejoin_a_live_group_of_the_previous_release(harness, monk
         others[0].start()
         await asyncio.sleep(30)
         run, recovery = founders[0].process.run, founders[0].peer.recovery
-        with contextlib.suppress(TopicringError):  # The peers may have rejoined without it.
-            report = await run(recovery.preview_recovery([others[-1].name]))
-            await run(recovery.recover_ranges(report.plan_id, [others[-1].name]))
+        leader, kept = sort_leader_last(others[1:])[-1], others[-1]
+        # Of equal logs, the survey then inspects the leader's.
+        member_id = kept.replica.identity.member_id
+        if leader is not kept:
+            await leader.process.run(leader.replica.log.transfer_leadership(member_id))
+        await harness.wait_until(lambda: kept.is_leader)
+        with pytest.raises(UnavailableError, match="--keep"):
+            await run(recovery.preview_recovery())
+        report = await run(recovery.preview_recovery([kept.name]))
+        await run(recovery.recover_ranges(report.plan_id, [kept.name]))
         await asyncio.sleep(60)
         assert not {node.peer.get_status().unready_reason for node in founders + others} - {None}
+        assert all(get_keys(node) == expected_keys for node in founders + others)

@@ -34,6 +34,7 @@ class MemberReport(msgspec.Struct, array_like=True):
     confirmed_state: StateSummary | None  # Set by a leader whose majority has confirmed it.
     is_suspended: bool = False  # It has not passed its `FenceCheck`.
     published_index: int = 0  # Of the configuration in its newest range record of the group.
+    has_rival_fork: bool = False  # It is closed until a recovery chooses between two histories.
 
 
 class SurveyRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True):

@@ -158,6 +158,7 @@ class RecoveryService:
             confirmed_state=_summarize_state(replica.state) if is_confirmed else None,
             is_suspended=log.is_suspended,
             published_index=log.get_published_index(),
+            has_rival_fork=self._membership.has_rival_fork,
         )
 
     def _list_known_peers(self, replica: Replica | None) -> list[PeerInfo]:

@@ -4,6 +4,8 @@ import asyncio
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
+from msgspec.structs import replace
+
 from topicring.membership.fence import Fence
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord
@@ -117,7 +119,8 @@ async def survey_peers(endpoint: Endpoint, peers: list[PeerInfo], request: Surve
         inspected = await _inspect_copies(endpoint, ranked, members)
         copies += inspected
         if members and group is None:
-            groups.append(SurveyedGroup(inspected[0].member, inspected[0].state))
+            best = replace(inspected[0].member, confirmed_state=None)
+            groups.append(SurveyedGroup(best, inspected[0].state))
     unreachable_peers = [peer for peer in results if peer.name not in replies]
     return Survey(replies, unreachable_peers, groups, request.fences, copies)
 
@@ -139,6 +142,8 @@ def _find_live_group(
     members: list[MemberReport], replies: dict[str, SurveyReply]
 ) -> SurveyedGroup | None:
     """Raises if the group has no confirmed leader, but is not dead either."""
+    if any(member.has_rival_fork for member in members):
+        return None  # Members of release 0.4 still serve, until the fence stops them.
     members = [each for each in members if not is_stale_fork(each, members)] or members
     for member in members:
         if member.confirmed_state is not None:

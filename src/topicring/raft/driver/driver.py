@@ -133,8 +133,6 @@ class Driver:
         await self._tasks.close()
 
     def handle_envelope(self, envelope: Envelope, peer: PeerInfo) -> None:
-        if not self._messenger.accept_sender(envelope.sender_id, peer):
-            return
         now = self._runtime.get_time()
         # In a burst, the messages of one loop iteration share a reply and a write.
         is_burst = self._is_flush_scheduled or now < self._flushed_at + _BURST_WINDOW
@@ -168,6 +166,9 @@ class Driver:
         return self._log.last_position
 
     def _accept_envelope(self, envelope: Envelope, peer: PeerInfo, now: float) -> Message | None:
+        if not self._messenger.accept_sender(envelope.sender_id, peer):
+            self._messenger.check_refused_lineage(envelope, peer)
+            return None
         message: Message | None = envelope.message
         if envelope.receiver_id != self._local.id:
             message = self._node.convert_misaddressed(envelope.message, now)

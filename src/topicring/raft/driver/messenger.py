@@ -72,6 +72,20 @@ class Messenger:
             self._moved_peers[member_id] = peer
         return True
 
+    def check_refused_lineage(self, envelope: Envelope, peer: PeerInfo) -> None:
+        """A release that this log refuses may run a fork of it. Raises like `accept_lineage`."""
+        own, stamp = self._forks.build_lineage(), envelope.stamp or Stamp(0)
+        if stamp.recovery_id == own.recovery_id or self._admits_version(envelope.sender_id, peer):
+            return
+        sender = Member(envelope.sender_id, peer, is_voter=True)
+        if stamp.lineage is None:
+            self._send_stamp(Stamp(own.recovery_id), sender)  # It replies with its lineage.
+        elif not self._forks.accept_lineage(stamp.lineage) and not isinstance(
+            envelope.message, TermAnnouncement
+        ):
+            # Release 0.4 may take its own side for the newer one, and answer each announcement.
+            self.spread_lineage(own, [sender])
+
     def _admits_version(self, member_id: MemberId, peer: PeerInfo) -> bool:
         """A member whose upgrade or removal is uncommitted may still become the leader."""
         return self._log.configuration.admits_version(peer) or any(
@@ -92,11 +106,11 @@ class Messenger:
 
     def spread_lineage(self, lineage: Lineage, members: Iterable[Member] | None = None) -> None:
         """Have `members`, by default those of the log, check whether they have forked from it."""
-        identity, stamp = self.identity, Stamp(lineage.recovery_id, lineage)
         for member in self._log.configuration.members if members is None else members:
-            if member.peer.name != self.endpoint.local.name:
-                message = TermAnnouncement(0)
-                envelope = Envelope(
-                    identity.group_id, member.id, identity.member_id, message, stamp
-                )
-                self.endpoint.send(member.peer, SEND_MESSAGE, envelope)
+            self._send_stamp(Stamp(lineage.recovery_id, lineage), member)
+
+    def _send_stamp(self, stamp: Stamp, member: Member) -> None:
+        if member.peer.name != self.endpoint.local.name:
+            identity, message = self.identity, TermAnnouncement(0)
+            envelope = Envelope(identity.group_id, member.id, identity.member_id, message, stamp)
+            self.endpoint.send(member.peer, SEND_MESSAGE, envelope)
