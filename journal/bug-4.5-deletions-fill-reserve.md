@@ -8,8 +8,13 @@
 
 **Fix.** In a full range, ids that delete nothing draw on an allowance for each publisher and one for the range, in proportion to the margin. Refusing them all was rejected: a deletion by source and a client's cancellation need a few before a real deletion.
 
-**Cost and limits.** A large deletion of mostly absent ids gets `insufficient_storage` in a full range. So it does once the publisher's records exceed the leader's remaining disk space, or they could stop others' registrations. Memory has no such early limit.
+**Cost and limits.** A large deletion of mostly absent ids gets `insufficient_storage` in a full range. So it does once the publisher's records exceed a voter's remaining disk space or memory, or they could stop others' registrations.
 
 **Test.** `tests/simulation/test_record_limits.py`: `test_full_range_limits_only_deletions_that_free_no_space`.
 
-**Open.** `test_absent_ids_do_not_take_the_last_memory_of_a_range` is an expected failure. The allowance is sized by the disk's margin, so applying it earlier would not bound the use of memory; that was not tried.
+**Memory, and followers.** The first early limit looked only at the leader's disk, and its allowance was sized by the disk's margin.
+Now a member whose spare disk or memory nears the size of the records reports it to the voters, in a new one-way message, and the allowance is sized by those bytes.
+One request always fits an unused allowance; otherwise a nearly full range would refuse a batch's cancellation that a full one accepts.
+
+On 3 real peers with about 40 MiB to spare, 300 deletions of 2,000 absent ids alternated with another publisher's registrations.
+158 of 300 registrations got 507 before, and none after (one run each). The tests are `test_absent_ids_do_not_take_the_last_memory_*`.

@@ -10,7 +10,6 @@ from tests.simulation.script import define_script_test
 from tests.simulation.test_disk_reserve import fill_disks
 from tests.simulation.test_health import register_batch
 from tests.simulation.test_limits import set_available_memory
-from tests.simulation.test_required_waits import mark_open_bug
 from topicring.curve.interval import KEY_BYTES
 from topicring.model.errors import (
     InsufficientStorageError,
@@ -196,11 +195,8 @@ async def test_group_of_version_4_lets_no_other_publisher_cancel_a_write(control
         assert await lab.delete_keys(*request) == {RowOutcome.ABSENT}
 
 
-@mark_open_bug("only the disk's spare bytes limit a publisher's records early")
-@define_script_test(3)
-async def test_absent_ids_do_not_take_the_last_memory_of_a_range(controller):
+async def check_last_memory(controller, voters):
     publisher, spare_bytes = Publisher(controller, "other"), 2 << 20
-    voters = controller.get_voters(controller.get_group_ids()[0])
     estimate_size = publisher.leader.replica.machine.estimate_size
     max_memory_bytes = 2 * estimate_size().memory_bytes + MEMORY_MARGIN_BYTES + spare_bytes
     for index in range(30):
@@ -211,4 +207,14 @@ async def test_absent_ids_do_not_take_the_last_memory_of_a_range(controller):
         if index == 0:
             assert await register_batch(controller, publisher.node, row_count=1)
     assert not publisher.leader.replica.space.warning.message  # The disk has room.
-    assert await register_batch(controller, publisher.node, row_count=1), "open bug"
+    assert await register_batch(controller, publisher.node, row_count=1)
+
+
+@define_script_test(3)
+async def test_absent_ids_do_not_take_the_last_memory_of_a_range(controller):
+    await check_last_memory(controller, controller.get_voters(controller.get_group_ids()[0]))
+
+
+@define_script_test(3)
+async def test_absent_ids_do_not_take_the_last_memory_of_the_followers(controller):
+    await check_last_memory(controller, controller.get_voters(controller.get_group_ids()[0])[1:])

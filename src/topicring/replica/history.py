@@ -160,9 +160,12 @@ class RequestHistory:
         if not self._exceeds_limits(SOFT_REQUEST_LIMIT, SOFT_ROW_LIMIT):
             self.records = dict(self.records.items())  # Deletions do not shrink a hash table.
 
-    def estimate_bytes(self) -> tuple[int, int]:
-        """Return the records' size when encoded, and in memory."""
-        row_bytes, request_count = self.row_count * _ROW.itemsize, len(self.records)
+    def estimate_bytes(self, scope: bytes | None = None) -> tuple[int, int]:
+        """Return the size of the records of `scope`, or of all, when encoded and in memory."""
+        request_count, row_count = (
+            (len(self.records), self.row_count) if scope is None else self.get_usage(scope)
+        )
+        row_bytes = row_count * _ROW.itemsize
         encoded_bytes, memory_bytes = _REQUEST_BYTES
         return row_bytes + request_count * encoded_bytes, row_bytes + request_count * memory_bytes
 

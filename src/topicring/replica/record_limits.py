@@ -28,6 +28,7 @@ PACED_ROWS_PER_SECOND = 4_500
 # An id that deletes nothing takes 100 to 300 bytes of a full range's margin.
 _MARGIN_BYTES_PER_ID = 1024
 _PUBLISHERS_PER_ALLOWANCE = 3
+_MIN_EARLY_MARGIN_BYTES = 1 << 20
 _ALLOWANCE_PERIOD = 2 * RETENTION_MS / 1000  # An idle group has evicted the records by then.
 # A deleted descriptor frees more than the two guard keys of its deletion by source take.
 _REFUNDED_KEYS_PER_MATCH = 2
@@ -48,6 +49,15 @@ def exceeds_share(records: RequestHistory, scope: bytes) -> bool:
 
 def _exceeds_ratio(own_count: int, total_count: int, limit: int, ratio: float) -> bool:
     return own_count > max(GUARANTEED_SHARE * limit, ratio * (limit - total_count))
+
+
+def compute_early_margin(spare_bytes: int, key_count: int) -> int:
+    """Return the bytes that size the allowance of a range that is not yet full.
+
+    One request always fits an unused allowance, because small records are kept indefinitely.
+    """
+    request_bytes = (_PUBLISHERS_PER_ALLOWANCE + 1) * _MARGIN_BYTES_PER_ID * key_count
+    return max(spare_bytes, request_bytes, _MIN_EARLY_MARGIN_BYTES)
 
 
 def count_matched_keys(

@@ -47,7 +47,7 @@ from topicring.replica.reads import (
 )
 from topicring.replica.replica import Replica
 from topicring.replica.selection import SelectionService
-from topicring.replica.space import REPORT_LOW_SPACE
+from topicring.replica.space import REPORT_LOW_SPACE, REPORT_SPARE_BYTES
 from topicring.replica.writes import commit_write, relay_write, validate_write
 from topicring.transport.method import Sender
 
@@ -74,6 +74,7 @@ class ReplicaService:
         context.endpoint.register(GET_LANDMARKS, self._handle_landmarks)
         context.endpoint.register(COUNT_ROWS, self._handle_count)
         context.endpoint.register(REPORT_LOW_SPACE, self._handle_low_space)
+        context.endpoint.register(REPORT_SPARE_BYTES, self._handle_spare_bytes)
 
     def get_replica(self, group_id: GroupId) -> Replica | None:
         replica = self.replica
@@ -190,6 +191,11 @@ class ReplicaService:
         group_id, member_id = ids
         if replica := self.get_replica(group_id):
             replica.space.record_report(member_id)
+
+    def _handle_spare_bytes(self, report: tuple[GroupId, MemberId, int], _: Sender) -> None:
+        group_id, member_id, byte_count = report
+        if replica := self.get_replica(group_id):
+            replica.space.record_spare_bytes(member_id, byte_count)
 
     def _handle_write(self, request: WriteRequest, _: Sender) -> Awaitable[WriteResult]:
         replica = self.replica

@@ -12,6 +12,7 @@ from collections.abc import Callable
 
 from topicring.model.errors import InsufficientStorageError
 from topicring.model.ring import COPY_COUNT, GroupId, Member, MemberId
+from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.raft.driver.log import ReplicatedLog
 from topicring.raft.driver.machine import MEMORY_MARGIN_BYTES
 from topicring.raft.storage.disk import DiskFailedError
@@ -27,6 +28,10 @@ logger = logging.getLogger(__name__)
 
 REPORT_LOW_SPACE: Method[tuple[GroupId, MemberId], None] = Method(
     29, tuple[GroupId, MemberId], None
+)
+# From protocol version 5. The last field is the member's free bytes beyond its reserves.
+REPORT_SPARE_BYTES: Method[tuple[GroupId, MemberId, int], None] = Method(
+    116, tuple[GroupId, MemberId, int], None
 )
 IDLE_CHECK_PERIOD = 15.0
 _REPORT_PERIOD = 1.0
@@ -47,7 +52,6 @@ class SpaceMonitor:
         self.memory_warning = ActiveWarning(logger)
         self.stored_bytes = 0
         self.margin_bytes = 0
-        self.spare_bytes = math.inf  # Free on the disk, beyond the reserve.
         self.is_over_limit = False  # From reaching a limit until both reserves are free again.
         self.limit_reached = Signal()
         self._context = context
@@ -55,6 +59,8 @@ class SpaceMonitor:
         self._machine = machine
         self._on_failure = on_failure
         self._report_expiries: dict[MemberId, float] = {}
+        self._spare_reports: dict[MemberId, tuple[int, float]] = {}  # Bytes, and expiry.
+        self._spare_memory_bytes = math.inf
         self._bytes_until_check = -1
         self._check_due = Signal()
 
@@ -82,6 +88,25 @@ class SpaceMonitor:
 
     def record_report(self, member_id: MemberId) -> None:
         self._report_expiries[member_id] = self._context.runtime.get_time() + _REPORT_LIFETIME
+
+    def record_spare_bytes(self, member_id: MemberId, byte_count: int) -> None:
+        now = self._context.runtime.get_time()
+        self._spare_reports = {
+            key: each for key, each in self._spare_reports.items() if each[1] > now
+        }
+        self._spare_reports[member_id] = byte_count, now + IDLE_CHECK_PERIOD + _REPORT_LIFETIME
+
+    def find_exceeded_spare_bytes(self, scope: bytes) -> int | None:
+        """Return the fewest spare bytes of any voter, if the records of `scope` take more."""
+        if not self._spare_reports:
+            return None
+        now, cost = self._context.runtime.get_time(), self._estimate_record_cost(scope)
+        reports = filter(None, (self._spare_reports.get(each.id) for each in self._get_voters()))
+        return min((count for count, end in reports if end > now and count < cost), default=None)
+
+    def _estimate_record_cost(self, scope: bytes | None = None) -> int:
+        """A record takes its own size, and enlarges the reserve by as much."""
+        return 2 * self._machine.state.history.estimate_bytes(scope)[1]
 
     def check_room(self) -> None:
         """On the leader, raise unless the voters with room could go on without the others."""
@@ -119,8 +144,8 @@ class SpaceMonitor:
         self._bytes_until_check = space.margin_bytes // _CHECKS_PER_MARGIN
         size = self._machine.estimate_size()
         reserve_bytes = size.byte_count + space.margin_bytes
-        self.spare_bytes = space.free_bytes - reserve_bytes
-        if self.spare_bytes >= 0:
+        spare_disk_bytes = space.free_bytes - reserve_bytes
+        if spare_disk_bytes >= 0:
             self.warning.clear()
         else:
             self.warning.set(
@@ -128,8 +153,12 @@ class SpaceMonitor:
                 f"its reserve of {format_bytes(reserve_bytes)}; add space, raise --max-disk or "
                 f"delete descriptors. {_CONSEQUENCE}"
             )
-        if has_grown or self.memory_warning.message:  # An idle peer saves the measurement.
+        # Includes the records' growth until the next check.
+        record_cost = self._estimate_record_cost() + 4 * self._bytes_until_check
+        if has_grown or self._spare_memory_bytes <= record_cost:  # An idle peer saves this.
             self._check_memory(size.memory_bytes + MEMORY_MARGIN_BYTES)
+        if 0 < (spare_bytes := min(spare_disk_bytes, self._spare_memory_bytes)) < record_cost:
+            self._report_spare_bytes(int(spare_bytes))
         if self.warning.message or self.memory_warning.message:
             self.is_over_limit |= space.is_over_limit
             self.limit_reached.notify_satisfied()
@@ -139,6 +168,7 @@ class SpaceMonitor:
 
     def _check_memory(self, reserve_bytes: int) -> None:
         free_bytes = self._context.runtime.measure_available_memory()
+        self._spare_memory_bytes = free_bytes - reserve_bytes
         if free_bytes > reserve_bytes:
             self.memory_warning.clear()
             return
@@ -148,6 +178,14 @@ class SpaceMonitor:
             f"{format_bytes(reserve_bytes)}; add memory, raise --max-memory or delete "
             f"descriptors. {_CONSEQUENCE}"
         )
+
+    def _report_spare_bytes(self, byte_count: int) -> None:
+        identity = self._log.identity
+        self.record_spare_bytes(identity.member_id, byte_count)
+        for voter in self._get_voters():
+            if voter.id != identity.member_id and voter.peer.version >= PROTOCOL_VERSION_5:
+                report = identity.group_id, identity.member_id, byte_count
+                self._context.endpoint.send(voter.peer, REPORT_SPARE_BYTES, report)
 
     def _report_low_space(self) -> None:
         identity = self._log.identity

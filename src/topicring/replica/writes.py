@@ -49,7 +49,7 @@ from topicring.replica.messages import (
     get_condition,
 )
 from topicring.replica.pacing import compute_bulk_cost, compute_lag_batching_period
-from topicring.replica.record_limits import count_matched_keys, exceeds_share
+from topicring.replica.record_limits import compute_early_margin, count_matched_keys, exceeds_share
 from topicring.replica.replica import Replica
 from topicring.replica.state import WriteRejection
 from topicring.transport.endpoint import Endpoint
@@ -273,19 +273,23 @@ def _check_room(replica: Replica, write: Write) -> None:
 
     The allowance also applies once the publisher's records take more than the room that is left.
     """
+    spare_bytes = None
     try:
         replica.space.check_room()
     except InsufficientStorageError:
         if write.rows is not None:
             raise
     else:
-        _, row_count = replica.state.history.get_usage(write.scope)
-        if write.rows is not None or not 0 <= replica.space.spare_bytes < 2 * KEY_BYTES * row_count:
+        if write.rows is not None:
+            return
+        if (spare_bytes := replica.space.find_exceeded_spare_bytes(write.scope)) is None:
             return
     new_keys, pending = replica.state.find_new_keys(write), replica.machine.pending.values()
     matched_count = count_matched_keys(replica.state, pending, write, new_keys)
     key_count = len(new_keys) // KEY_BYTES - matched_count
     limiter, margin_bytes = replica.record_limiter, replica.space.margin_bytes
+    if spare_bytes is not None:
+        margin_bytes = min(margin_bytes, compute_early_margin(spare_bytes, key_count))
     limiter.admit_repeated_keys(write.row_count - key_count - matched_count)
     if not limiter.acquire_unmatched_keys(write.scope, key_count, matched_count, margin_bytes):
         raise InsufficientStorageError(
