@@ -81,7 +81,10 @@ class Fanout(Generic[Request, Reply]):
         plan: ReadPlan[Request, Reply],
         hedge_delay: HedgeDelay,
         timeout: float,
+        on_refusal: Callable[[Interval, OverloadedError], None] | None = None,
     ) -> None:
+        """An overloaded range ends the read, unless `on_refusal` removes it from the plan."""
+        self._on_refusal = on_refusal
         self.contacted_names: set[str] = set()
         self.round_count = 0  # The longest chain of sequential batches that has a result.
         self._context = context
@@ -171,7 +174,7 @@ class Fanout(Generic[Request, Reply]):
         """Drop those that are not `needed`, and retry the due ones. Return the other intervals."""
         previous = self._subrequests
         self._subrequests = {key: previous[key] for key in needed if key in previous}
-        for subrequest in self._subrequests.values():
+        for subrequest in list(self._subrequests.values()):
             if now >= subrequest.retry_time:
                 self._start_attempt(subrequest, now)
         return [interval for interval in needed if interval not in previous]
@@ -194,7 +197,8 @@ class Fanout(Generic[Request, Reply]):
 
     def _start_batch(self, batch: Sequence[Interval], now: float) -> None:
         context = self._context
-        if has_reports := bool(context.admission.monitor.reports):
+        has_reports = bool(context.admission.monitor.reports)
+        if has_reports and self._on_refusal is None:
             self._ensure_failover().admit_batch(batch, now)
         round_number, stall_time = self.round_count + 1, now + self._stall_delay
         for interval in batch:
@@ -210,7 +214,7 @@ class Fanout(Generic[Request, Reply]):
                 subrequest.retry_time = now + self._hedge_delay.seconds
                 self._send_call(subrequest, route.record, peer, now)
             else:
-                self._start_attempt(subrequest, now)
+                self._start_attempt(subrequest, now, is_first=True)
 
     def _is_round_over(self, now: float) -> bool:
         for subrequest in self._subrequests.values():  # noqa: SIM110 (a generator is slower)
@@ -218,8 +222,19 @@ class Fanout(Generic[Request, Reply]):
                 return False
         return True
 
-    def _start_attempt(self, subrequest: Subrequest, now: float) -> None:
-        if choice := self._ensure_failover().choose_replica(subrequest, now):
+    def _start_attempt(self, subrequest: Subrequest, now: float, is_first: bool = False) -> None:
+        failover = self._ensure_failover()
+        try:
+            if is_first and self._on_refusal is not None:
+                failover.admit_batch([subrequest.interval], now)
+            choice = failover.choose_replica(subrequest, now)
+        except OverloadedError as error:
+            if self._on_refusal is None:
+                raise
+            del self._subrequests[subrequest.interval]
+            self._on_refusal(subrequest.interval, error)
+            return
+        if choice:
             record, peer = choice
             delay = self._hedge_delay.seconds
             if not self._context.replicas.is_direct(peer):

@@ -255,7 +255,8 @@ class BatchSearch:
         context = self._context
         is_batch = len(self._searches) > 1
         hedge_delay = context.batch_hedge_delay if is_batch else context.selection_hedge_delay
-        self._fanouts.append(Fanout(context, plan, hedge_delay, remaining))
+        on_refusal = plan.finish_target if is_batch else None
+        self._fanouts.append(Fanout(context, plan, hedge_delay, remaining, on_refusal))
         self._early_fanout_count += context.runtime.get_time() < self._half_time
         self._tasks.spawn(self._run_round(plan, self._fanouts[-1]))
         await self._changed.wait_for(can_continue, min(self._stall_delay, remaining))

@@ -1,12 +1,15 @@
 """An unfinished query of a batch names its true cause: an overload, or an outage."""
 
+import msgspec
 import pytest
 
 from tests.unit.coordinator.fakes import REFUSED, SILENT, FakeExchange, run_in_virtual_time
+from tests.unit.coordinator.test_shedding import report_level
 from topicring.coordinator.admission import MAX_COST, estimate_read
 from topicring.model.errors import OverloadedError, UnavailableError
 from topicring.model.query import Query
 from topicring.replica.messages import SelectReply
+from topicring.runtime.overload import LEVEL_COUNT
 
 QUERY = Query(bytes(16), 1)
 NO_HITS = b"\x90"
@@ -53,3 +56,23 @@ async def test_cut_off_peer_refuses_queries_with_options_as_unavailable():
     with pytest.raises(UnavailableError, match="cut off"):
         for _ in range(5):
             exchange.coordinator.admission.admit_request("client", estimate_read(0, MAX_COST), 0)
+
+
+@pytest.mark.parametrize("is_reported", [False, True])
+@run_in_virtual_time
+async def test_overloaded_range_fails_only_the_queries_that_need_it(is_reported):
+    def select_hits(peer, method, request):
+        hits = msgspec.msgpack.encode([(0.0, request.interval.start, b"")])
+        return SelectReply(request.interval, [hits] * len(request.queries))
+
+    exchange = FakeExchange()
+    exchange.endpoint._handle_call = select_hits
+    exchange.endpoint.delays.update(dict.fromkeys(exchange.get_names(1, 6), 0.2))
+    if is_reported:
+        await report_level(exchange, exchange.get_names(3), LEVEL_COUNT - 1)
+    else:
+        exchange.fail_group(3, OverloadedError("busy"))
+    queries = [Query(exchange.get_vector(group_id).tobytes(), 1) for group_id in (1, 3, 6)]
+    first, refused, last = await exchange.coordinator.query_many(queries, 2.0)
+    assert isinstance(refused, OverloadedError)
+    assert first.missing == last.missing == []
