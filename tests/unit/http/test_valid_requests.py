@@ -3,9 +3,12 @@
 import asyncio
 import errno
 import functools
+import resource
 import socket
 import ssl
 import threading
+from contextlib import closing
+from http.client import HTTPConnection
 from unittest import mock
 
 import pytest
@@ -131,3 +134,28 @@ def test_metadata_limit_counts_numbers_in_their_shortest_form(server, number):
     assert (response.status, send_registration(count + 9).status) == (200, 400)
     stored = server.send_request("GET", f"/v1/descriptors/{response.body['id']}").body
     assert stored["metadata"] == {"10000.0": [float(number)] * count}
+
+
+@pytest.mark.parametrize(
+    ("path", "expected_status"),
+    [
+        ("/", 200),
+        ("/static/main.js", 200),
+        ("/metrics", 200),
+        ("/openapi.json", 200),
+        ("/v1/status", 200),
+        ("/v1/status?memory=true", 429),
+    ],
+)
+def test_inspection_without_a_free_file_descriptor(server, path, expected_status):
+    limits = resource.getrlimit(resource.RLIMIT_NOFILE)
+    with closing(HTTPConnection("127.0.0.1", server.port, timeout=60)) as client:
+        client.request("GET", "/livez")
+        client.getresponse().read()
+        resource.setrlimit(resource.RLIMIT_NOFILE, (1, limits[1]))  # `poll` needs at least 1.
+        try:
+            client.request("GET", path)
+            status = client.getresponse().status
+        finally:
+            resource.setrlimit(resource.RLIMIT_NOFILE, limits)
+    assert status == expected_status

@@ -1,13 +1,13 @@
 """The operations that a peer answers from its own state, and the web page's files."""
 
+import errno
 import functools
 from importlib import resources
-from importlib.resources.abc import Traversable
 
 import psutil
 
 from topicring.model import api
-from topicring.model.errors import UnavailableError
+from topicring.model.errors import OverloadedError, UnavailableError
 from topicring.server.http.parameters import parse_boolean
 from topicring.server.http.responses import NO_STORE, Response, encode_json
 from topicring.server.http.routing import Call, Operation
@@ -69,7 +69,14 @@ class InspectionHandlers:
         pss_bytes = None
         if parse_boolean(call.parameters, "memory"):
             # The kernel walks the page tables for this, which takes milliseconds.
-            memory = await self._peer.runtime.run_in_worker(psutil.Process().memory_full_info)
+            try:
+                memory = await self._peer.runtime.run_in_worker(psutil.Process().memory_full_info)
+            except OSError as error:
+                if error.errno not in (errno.EMFILE, errno.ENFILE):
+                    raise
+                raise OverloadedError(
+                    "memory=true needs a file descriptor, and none is free"
+                ) from error
             pss_bytes = memory.pss
         status = describe_status(self._peer, pss_bytes, self._metrics.compute_mean_fanout())
         return Response(encode_json(status))
@@ -98,7 +105,7 @@ def list_asset_operations() -> list[Operation]:
             "page",
             "GET",
             "/" if asset.name == "index.html" else f"/static/{asset.name}",
-            functools.partial(_get_asset, asset, content_type),
+            functools.partial(_get_asset, asset.read_bytes(), content_type),
             "asset",
         )
         for asset in (resources.files(__package__) / "static").iterdir()
@@ -106,6 +113,6 @@ def list_asset_operations() -> list[Operation]:
     ]
 
 
-async def _get_asset(asset: Traversable, content_type: str, call: Call) -> Response:
+async def _get_asset(content: bytes, content_type: str, call: Call) -> Response:
     headers = (("Content-Type", f"{content_type}; charset=utf-8"), *_ASSET_HEADERS.items())
-    return Response(asset.read_bytes(), headers=headers)
+    return Response(content, headers=headers)
