@@ -25,6 +25,7 @@ from topicring.cluster.launcher import DEFAULT_START_TIMEOUT, Launcher, stop_pee
 from topicring.cluster.manifest import describe_fit
 from topicring.cluster.state import ClusterDirectory
 from topicring.model.read_policy import RadiusPrediction
+from topicring.runtime.files import path_exists
 from topicring.trust.authority import Authority
 
 _DEFAULT_PEER_COUNT = 10
@@ -170,12 +171,19 @@ def stop_cluster(directory: ClusterDirectory, delete: bool) -> None:
     Example:
       topicring cluster down --data-dir my-cluster
     """
-    state = directory.load_state()
-    stopped_count = stop_peers(state.peers)
-    click.echo(f"Stopped {stopped_count} peers.")
-    if delete:
-        directory.delete_cluster_and_logs(state)
-        click.echo(f"Deleted the cluster in {directory.path}")
+
+    def report_wait() -> None:
+        click.echo(f"Waiting for another command that uses {directory.path}.", err=True)
+
+    if not path_exists(directory.path):  # A running `cluster up` writes cluster.json later.
+        directory.check_exists()
+    with directory.hold_lock(is_blocking=True, on_wait=report_wait):
+        state = directory.load_state()
+        stopped_count = stop_peers(state.peers)
+        click.echo(f"Stopped {stopped_count} peers.")
+        if delete:
+            directory.delete_cluster_and_logs(state)
+            click.echo(f"Deleted the cluster in {directory.path}")
 
 
 @manage_cluster.command("fork-server", hidden=True)

@@ -3,7 +3,7 @@
 import fcntl
 import os
 import shutil
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import closing, contextmanager, suppress
 from pathlib import Path
 from typing import Literal
@@ -107,14 +107,20 @@ class ClusterDirectory:
         write_private_file(self.state_path, msgspec.json.format(msgspec.json.encode(state)))
 
     @contextmanager
-    def hold_lock(self, *, is_blocking: bool = False) -> Iterator[None]:
-        """Exclude other commands that start this cluster's peers."""
+    def hold_lock(
+        self, *, is_blocking: bool = False, on_wait: Callable[[], None] = lambda: None
+    ) -> Iterator[None]:
+        """Exclude other commands that start or stop this cluster's peers."""
         descriptor = os.open(self.path, os.O_RDONLY)
         try:
             try:
-                fcntl.flock(descriptor, fcntl.LOCK_EX | (0 if is_blocking else fcntl.LOCK_NB))
+                fcntl.flock(descriptor, fcntl.LOCK_EX | fcntl.LOCK_NB)
             except BlockingIOError:
-                raise TopicringError(f"another command is starting peers in {self.path}") from None
+                if not is_blocking:
+                    message = f"another command is starting or stopping peers in {self.path}"
+                    raise TopicringError(message) from None
+                on_wait()
+                fcntl.flock(descriptor, fcntl.LOCK_EX)
             yield
         finally:
             os.close(descriptor)

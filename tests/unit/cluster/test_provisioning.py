@@ -1,10 +1,13 @@
+import fcntl
 import itertools
 import os
 import shutil
 from contextlib import closing
 
 import pytest
+from click.testing import CliRunner
 
+from topicring.cli import cluster
 from topicring.cluster.options import check_options_match, create_state
 from topicring.cluster.ports import PortReservations
 from topicring.cluster.provisioning import provision_peers
@@ -99,3 +102,20 @@ def test_deletion_keeps_an_exchange_that_existed_before(directory):
     state = define_cluster(directory, 3, exchange_dir=directory.exchange_directory)
     directory.delete_cluster(state)
     assert list(directory.path.iterdir()) == [directory.exchange_directory]
+
+
+def test_down_also_stops_the_peers_of_a_concurrent_command(directory, monkeypatch):
+    state, stopped_peers = define_cluster(directory, 3), []
+
+    def wait_for_other_command(_, operation):
+        if operation & fcntl.LOCK_NB:
+            raise BlockingIOError
+        for peer in state.peers:
+            peer.pid = os.getpid()
+        directory.save_state(state)
+
+    monkeypatch.setattr(fcntl, "flock", wait_for_other_command)
+    monkeypatch.setattr(cluster, "stop_peers", stopped_peers.extend)
+    result = CliRunner().invoke(cluster.stop_cluster, ["--data-dir", str(directory.path)])
+    assert (result.exit_code, stopped_peers) == (0, state.peers)
+    assert "Waiting for another command" in result.output
