@@ -9,3 +9,14 @@
 - **Test.** `tests/simulation/test_founding.py`.
 
 **Failed fix.** Refusing every silent seed also refused a first bootstrap whose founders list each other and a peer that starts later. A silent seed is now accepted if a founder has `--join` to another founder, so such founders can still found a second ring while their seeds in the first are down.
+
+**The administrator's second ring.** Founders that reach no peer of the first ring cannot know of it, so the directory records it after all, in `ring.json`.
+The record is written before any founder learns the ring id, and by every command that reaches the ring, which covers older copies once they are used.
+A later `bootstrap` probes the recorded addresses. A ring that answers always refuses it. Silence proves nothing, so it needs `--replace-ring` unless every issued peer is seen empty.
+An interrupted command can be repeated once all its founders are seen empty.
+
+- **Rejected.** Treating a directory without a record as founded would refuse the first `bootstrap` of one that an earlier release created.
+- **Cost.** A restore needs the option if peers are missing or institutions exist, and waits 10 s for silent addresses. `bootstrap` needs a writable directory.
+- **Test.** `tests/integration/test_second_ring.py`. It replaces an expected failure in the simulator, which has no exchange directory.
+- **Open.** A copy that has never reached the ring, with founders that cannot reach it, has exactly the inputs of a first `bootstrap`, so no check can refuse it.
+  A new local cluster passes `--replace-ring` itself, because a deleted one never answers. The same file has the expected failure.

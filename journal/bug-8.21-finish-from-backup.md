@@ -8,6 +8,10 @@
 
 **Fix.** The institution's `renew` [deposits its certificate](bug-4.12-institution-not-moved.md), and `--finish` refuses until it is admitted again. It is not renewed automatically, since a thief of the old key could have admitted it.
 
-**Cost and limits.** A publisher that the administrator added after the backup is still not named.
+`--finish` also asks every range for its publishers, and names those for which the directory has no token, institution or revocation on record.
+
+**Cost and limits.** Without `--force`, `--finish` needs every range to answer, and also names a publisher whose descriptors an administrator token wrote.
+A later publisher without descriptors is still not named: tokens are issued offline, so no peer need know of it. Nor is one whose recorded tokens have all expired,
+since that would name every former publisher. An expected failure shows the first.
 
 **Test.** `tests/integration/test_trust_changes.py`.

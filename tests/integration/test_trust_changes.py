@@ -13,7 +13,7 @@ from tests.integration.test_cluster_commands import (
     wait_until,
 )
 from tests.unit.trust.test_institutions import create_institution
-from topicring import LocalCluster
+from topicring import Client, LocalCluster
 from topicring.cli.main import main
 from topicring.cli.trust_session import TrustSession
 from topicring.model.manifest import Manifest
@@ -140,8 +140,26 @@ def test_unjoined_peer_confirms_nothing_and_a_new_ring_has_the_revocations():
         wait_until(lambda: all(map(is_ready, peers)))
 
 
-@pytest.mark.xfail(strict=True, reason="only the copy that issued a token knows of it")
-def test_backup_names_a_publisher_that_was_added_later(tmp_path):
+def test_finish_from_a_backup_names_a_later_publisher_with_descriptors(tmp_path):
+    with LocalCluster(peers=3) as cluster:
+        authority, peer = Authority.load(cluster.exchange_dir), cluster.peers[0]
+        polar = create_institution(authority, tmp_path / "polar", "polar")
+        backup = shutil.copytree(cluster.exchange_dir, tmp_path / "backup")
+        for issuer, publisher in ((authority, "lab"), (authority, "former"), (polar, "ice@polar")):
+            with Client(cluster.urls, token=issuer.issue_token(publisher)) as client:
+                client.register([0.5] * 16, f"https://example.org/{publisher}")
+        run_command(cluster.exchange_dir, peer, "revoke", "--publisher", "former")
+
+        run_command(backup, peer, "replace-root")
+        Authority.load(backup).issue_token("local")
+        finish = backup, peer, "replace-root", "--finish"
+        assert "old keys: lab." in run_command(*finish, expected_exit_code=1)
+        Authority.load(backup).issue_token("lab")
+        run_command(*finish)
+
+
+@pytest.mark.xfail(strict=True, reason="only the copy that issued an unused token knows of it")
+def test_backup_names_a_later_publisher_without_descriptors(tmp_path):
     authority = Authority.create(tmp_path / "exchange", Manifest(exchange_id="test"))
     backup = Authority.load(shutil.copytree(authority.directory, tmp_path / "backup"))
     authority.issue_token("lab")

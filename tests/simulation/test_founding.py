@@ -133,17 +133,3 @@ def test_founders_that_name_each_other_need_no_answer_from_another_seed():
         await exchange.wait_until(lambda: late_node.is_ready)
 
     run_scenario(build_plain_scenario(), script=run_command)
-
-
-@pytest.mark.xfail(strict=True, reason="without a seed in the ring, this looks like a restore")
-def test_peers_without_seeds_do_not_found_a_second_ring():
-    async def run_commands(exchange):
-        await exchange.found_ring(5)
-        exchange.has_seeds = False
-        nodes = await exchange.start_founders(3)
-        with pytest.raises(InvalidRequestError):
-            await exchange.run_bootstrap(nodes)
-        exchange.has_seeds = True
-        exchange.replace_stale_seeds()
-
-    run_scenario(build_plain_scenario(), script=run_commands)

@@ -7,15 +7,18 @@ from pathlib import Path
 
 import click
 
+from topicring.cli.earlier_ring import check_ring_is_gone
 from topicring.cli.interruption import report_interruption
 from topicring.cli.operator_options import ADDRESS, SECONDS, add_exchange_directory_option
 from topicring.cli.peer_connection import open_endpoint
 from topicring.cli.trust_session import connect_session
+from topicring.model.errors import InvalidRequestError
 from topicring.model.ring import COPY_COUNT, RingId
 from topicring.runtime.environment import SystemRuntime
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.method import NotSentError
 from topicring.trust.authority import Authority
+from topicring.trust.ring_file import RingFile, read_ring_file, write_ring_file
 
 _CONNECT_TIMEOUT = 10.0
 _RETRY_DELAY = 0.5
@@ -25,11 +28,19 @@ _RETRY_DELAY = 0.5
 @click.argument("addresses", type=ADDRESS, nargs=-1, metavar="ADDRESS ADDRESS ADDRESS...")
 @add_exchange_directory_option
 @click.option("--timeout", type=SECONDS, default=120.0, help="In seconds.")
+@click.option(
+    "--replace-ring",
+    "is_declared_lost",
+    is_flag=True,
+    help="Declare that no stopped or unreachable peer has data of the exchange's earlier ring.",
+)
 @report_interruption(
     "Peers that have received the request continue, so the ring may still form. "
     "If `topicring status` shows no ring, run the command again."
 )
-def bootstrap_ring(addresses: tuple[str, ...], exchange_directory: Path, timeout: float) -> None:
+def bootstrap_ring(
+    addresses: tuple[str, ...], exchange_directory: Path, timeout: float, is_declared_lost: bool
+) -> None:
     """Found the ring, once, on 3 or more running peers.
 
     Each ADDRESS is the advertised address of a peer with an empty data directory. The command waits
@@ -45,12 +56,28 @@ def bootstrap_ring(addresses: tuple[str, ...], exchange_directory: Path, timeout
         )
     authority = Authority.load(exchange_directory)
     authority.check_administrator("found the ring")
-    ring_id = asyncio.run(_found_ring(authority, addresses, timeout))
+    ring_id = asyncio.run(_found_ring(authority, addresses, timeout, is_declared_lost))
     click.echo(f"Founded ring {ring_id:016x} on {len(addresses)} peers.")
 
 
-async def _found_ring(authority: Authority, addresses: Sequence[str], timeout: float) -> RingId:
+async def _found_ring(
+    authority: Authority, addresses: Sequence[str], timeout: float, is_declared_lost: bool
+) -> RingId:
     from topicring.membership.founding import found_ring  # Loads numba; `--help` should not.
+
+    earlier_ring = read_ring_file(authority)
+
+    def record_ring(ring_id: RingId, is_confirmed: bool) -> None:
+        write_ring_file(authority, RingFile(f"{ring_id:016x}", tuple(addresses), is_confirmed))
+
+    def record_attempt(ring_id: RingId) -> None:
+        with authority.lock_directory():
+            if read_ring_file(authority) != earlier_ring:
+                raise InvalidRequestError(
+                    "another command has founded or reached a ring of this exchange since this "
+                    "one started; a ring is founded once"
+                )
+            record_ring(ring_id, is_confirmed=False)
 
     async with open_endpoint(authority.issue_command_credentials(), timeout) as endpoint:
         for address in addresses:
@@ -58,7 +85,11 @@ async def _found_ring(authority: Authority, addresses: Sequence[str], timeout: f
             if authority.read_signed_revocations():  # The new ring replaces an earlier one.
                 session = await connect_session(authority, endpoint, address)
                 await session.exchange_revocations()
-        return await found_ring(SystemRuntime(), endpoint, addresses)
+        if earlier_ring:
+            await check_ring_is_gone(authority, endpoint, earlier_ring, addresses, is_declared_lost)
+        ring_id = await found_ring(SystemRuntime(), endpoint, addresses, record_attempt)
+    record_ring(ring_id, is_confirmed=True)
+    return ring_id
 
 
 async def _wait_for_listener(endpoint: Endpoint, address: str) -> None:

@@ -109,7 +109,11 @@ async def _finish_replacement(authority: Authority, addresses: Sequence[str], fo
             report = await session.renew_peers(is_forced=False)
             _print_report(report)
             if not force:
-                _check_dependents(report, replacement.list_outdated_publishers(authority))
+                publishers = replacement.list_outdated_publishers(authority)
+                if not (report.map_problem or report.failures):
+                    stored = await session.fetch_publishers()
+                    publishers += replacement.list_unrecorded_publishers(authority, stored)
+                _check_dependents(report, publishers)
             await session.exchange_revocations()  # The retirement replaces the old key's lists.
             replacement.retire_root(authority, report.version)
             if report.version < PROTOCOL_VERSION_5:
@@ -135,7 +139,7 @@ def _check_dependents(report: RenewalReport, publishers: Sequence[str]) -> None:
         )
     are_links_reported = report.version >= PROTOCOL_VERSION_5
     peer_names = [*report.failures, *([] if are_links_reported else report.missing_names)]
-    if dependents := [*publishers, *peer_names, *report.outdated_institutions]:
+    if dependents := sorted({*publishers, *peer_names, *report.outdated_institutions}):
         raise InvalidRequestError(
             f"{len(dependents)} publishers, peers or institutions may still need the old keys: "
             f"{_join_names(dependents)}. Issue new tokens to the publishers, start or revoke the "

@@ -207,6 +207,6 @@ async def _deliver_revocations(authority: Authority, address: str) -> str:
     """Exchange lists with the peer at `address`, and return the peer's name."""
     async with open_session(authority, [address]) as session:
         await session.exchange_revocations()
-        if not session.has_ring:
+        if session.ring_id is None:
             raise UnavailableError(f"{session.find_map_problem()}, so it alone enforces the list")
         return session.peer.name

@@ -17,8 +17,10 @@ from topicring.model.errors import (
     UnauthenticatedError,
     UnavailableError,
 )
-from topicring.model.ring import PeerInfo, RangeRecord
+from topicring.model.ring import PeerInfo, RangeRecord, RingId, get_live_members
 from topicring.model.versions import PROTOCOL_VERSION_5
+from topicring.replica.messages import COUNT_ROWS, CountReply, CountRequest
+from topicring.runtime.tasks import gather_results
 from topicring.server.renewals import (
     INSTALL_CERTIFICATE,
     OFFER_INSTITUTIONS,
@@ -31,10 +33,12 @@ from topicring.transport.method import CallError
 from topicring.trust.authority import Authority
 from topicring.trust.renewal import Renewer
 from topicring.trust.revocation import RevocationList, unite_lists, verify_revocations
+from topicring.trust.ring_file import RingFile, write_ring_file
 
 _CALL_TIMEOUT = 10.0
 _SESSION_TIMEOUT = 7200.0  # Each call has a timeout of its own.
 _CONCURRENT_PEER_COUNT = 32
+_RECORDED_ADDRESS_COUNT = 32
 _CERTIFICATES_PER_CALL = 256  # The peer verifies them on its event loop.
 
 
@@ -53,7 +57,7 @@ class RenewalReport:
 class TrustSession:
     def __init__(self, authority: Authority, endpoint: Endpoint, peer: PeerInfo) -> None:
         self.peer = peer  # The one at --via.
-        self.has_ring = False
+        self.ring_id: RingId | None = None
         self.records: list[RangeRecord] = []  # Its map of the ring.
         self._authority = authority
         self._endpoint = endpoint
@@ -91,10 +95,19 @@ class TrustSession:
         request = FetchRequest([], [KEY_SPACE])
         self.records = await self._endpoint.call(self.peer, FETCH, request, _CALL_TIMEOUT)
 
+    def record_ring(self) -> None:
+        """Keep `bootstrap` from founding another, also in a directory that did not found it."""
+        if self.ring_id is None or self._authority.institution:
+            return
+        others = sorted({each.peer.address for record in self.records for each in record.members})
+        addresses = tuple(dict.fromkeys([self.peer.address, *others[:_RECORDED_ADDRESS_COUNT]]))
+        with suppress(OSError):  # A read-only directory can still distribute its revocations.
+            write_ring_file(self._authority, RingFile(f"{self.ring_id:016x}", addresses))
+
     def find_map_problem(self) -> str | None:
         """Return why `records` may omit some of the ring's members, or None."""
         name, records = self.peer.name, self.records
-        if not self.has_ring:
+        if self.ring_id is None:
             return f"peer {name} has not joined the ring"
         if gaps := IntervalSet(record.interval for record in records).find_gaps(KEY_SPACE):
             return f"peer {name} knows no owner of {len(gaps)} intervals, such as {gaps[0]}"
@@ -110,6 +123,31 @@ class TrustSession:
 
         await _visit_peers(peers, probe_peer)
         return names
+
+    async def fetch_publishers(self) -> set[str]:
+        """Return those that have descriptors. Raises unless every range answers."""
+        await self.fetch_records()  # Ranges may have moved during the session.
+        if problem := self.find_map_problem():
+            raise UnavailableError(f"{problem}; repeat the command, or pass --force")
+        publishers: set[str] = set()
+        slots = asyncio.Semaphore(_CONCURRENT_PEER_COUNT)
+
+        async def visit_range(record: RangeRecord) -> None:
+            request = CountRequest(record.interval, None, _CALL_TIMEOUT, is_quorum_read=True)
+            for peer in (member.peer for member in get_live_members(record)):
+                with suppress(TopicringError):
+                    async with slots:
+                        reply = await self._endpoint.call(peer, COUNT_ROWS, request, _CALL_TIMEOUT)
+                    if isinstance(reply, CountReply) and reply.end == record.interval.end:
+                        publishers.update(name for name, count in reply.counts.items() if count)
+                        return
+            raise UnavailableError(
+                f"range {record.interval} did not list its publishers; repeat the command, or "
+                "pass --force"
+            )
+
+        await gather_results(*map(visit_range, self.records))
+        return publishers
 
     async def renew_peers(self, is_forced: bool) -> RenewalReport:
         revocations, renewer = await self.exchange_revocations(), self._renewer
@@ -210,7 +248,9 @@ async def open_session(
             sessions.append(session)
         if not sessions:
             raise UnavailableError("; ".join(failures))
-        yield max(sessions, key=lambda each: len(each.records))
+        session = max(sessions, key=lambda each: len(each.records))
+        session.record_ring()
+        yield session
 
 
 async def connect_session(authority: Authority, endpoint: Endpoint, address: str) -> TrustSession:
@@ -229,7 +269,7 @@ async def connect_session(authority: Authority, endpoint: Endpoint, address: str
         raise UnavailableError(str(error)) from error
     peer = msgspec.structs.replace(hello.peer, address=address)
     session = TrustSession(authority, endpoint, peer)
-    session.has_ring = hello.ring_id is not None
+    session.ring_id = hello.ring_id
     await session.exchange_roots(peer)
     await session.fetch_records()
     return session

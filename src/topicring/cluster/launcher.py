@@ -158,7 +158,8 @@ class Launcher:
         wait_until_listening(peers, timeout)
         log_path = self._directory.bootstrap_log_path
         arguments = ["bootstrap", "--exchange-dir", self.state.exchange_dir]
-        arguments += ["--timeout", str(timeout)]
+        # A deleted cluster of this exchange never answers. A running one is still detected.
+        arguments += ["--timeout", str(timeout), "--replace-ring"]
         arguments += [peer.address for peer in peers]
         if self._get_fork_server().run_command(arguments, str(log_path)) != 0:
             raise TopicringError(f"founding the ring failed; {describe_log(log_path)}")

@@ -44,10 +44,16 @@ RETRY_DELAY = 0.5
 _RESERVATION_TIMEOUT = 25.0  # Longer than the reservations of an interrupted command last.
 
 
-async def found_ring(runtime: Runtime, endpoint: Endpoint, addresses: Sequence[str]) -> RingId:
+async def found_ring(
+    runtime: Runtime,
+    endpoint: Endpoint,
+    addresses: Sequence[str],
+    record_attempt: Callable[[RingId], None] = lambda _: None,
+) -> RingId:
     """Found a new ring on the peers at `addresses`, none of which may belong to a ring.
 
-    Waits for slow peers indefinitely, so the caller needs a timeout.
+    Waits for slow peers indefinitely, so the caller needs a timeout. `record_attempt` is called
+    before any peer learns the ring id, and may raise.
     """
 
     def identify_peer(address: str) -> Awaitable[Hello]:
@@ -116,6 +122,7 @@ async def found_ring(runtime: Runtime, endpoint: Endpoint, addresses: Sequence[s
     members = await _retry_after_timeouts(runtime, request_offers)
     await reserve_all_peers(0.0)  # Every reservation now outlasts every offer.
     ring_id, group_id = generate_id(runtime.rng), generate_id(runtime.rng)
+    record_attempt(ring_id)
     request = FoundRequest(ring_id, group_id, assign_slots(members), None)
     await _retry_after_timeouts(runtime, lambda: create_group(endpoint, request))
     return ring_id

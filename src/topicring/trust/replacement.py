@@ -1,7 +1,7 @@
 """The administrator's changes of the root. Each appends an update that peers must then receive."""
 
 import time
-from collections.abc import Sequence
+from collections.abc import Iterable, Sequence
 
 import msgspec
 
@@ -9,7 +9,7 @@ from topicring.model.errors import InvalidRequestError
 from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.trust import certificates
 from topicring.trust.authority import Authority
-from topicring.trust.revocation import RevocationList
+from topicring.trust.revocation import RevocationList, compute_publisher_epochs
 from topicring.trust.roots import Root, RootUpdate
 
 
@@ -79,6 +79,20 @@ def list_outdated_publishers(authority: Authority) -> list[str]:
     }
     previous_number = authority.roots.newest_root.number - 1
     return sorted(name for name, number in root_numbers.items() if number == previous_number)
+
+
+def list_unrecorded_publishers(authority: Authority, publishers: Iterable[str]) -> list[str]:
+    """Return those of `publishers` whose tokens another copy of the directory may have issued."""
+    issuances, revocations = authority.read_issuances(), authority.read_revocations()
+    known = {each.name for each in issuances if each.token_id}
+    known.update(publisher for publisher, _ in compute_publisher_epochs(revocations))
+    institutions = {each.name for each in issuances if each.institution_digest}
+    institutions |= revocations.institutions
+    return sorted(
+        name
+        for name in publishers
+        if name not in known and name.rpartition("@")[2] not in institutions
+    )
 
 
 def _create_root(

@@ -1,0 +1,33 @@
+"""`ring.json`: the ring that the administrator's directory has last founded or reached."""
+
+from typing import Literal
+
+import msgspec
+
+from topicring.model.errors import InvalidRequestError
+from topicring.runtime.files import write_private_file
+from topicring.trust.authority import AUTHORITY_FILE, Authority
+
+_FILE_NAME = "ring.json"
+
+
+class RingFile(msgspec.Struct, frozen=True):
+    ring_id: str
+    addresses: tuple[str, ...]  # Of its founders, or of some later members.
+    is_confirmed: bool = True  # False from before any founder stores the ring until all have.
+    format_version: Literal[1] = 1
+
+
+def read_ring_file(authority: Authority) -> RingFile | None:
+    path = authority.directory / _FILE_NAME
+    try:
+        return msgspec.json.decode(path.read_bytes(), type=RingFile)
+    except FileNotFoundError:
+        return None
+    except ValueError as error:
+        raise InvalidRequestError(f"cannot read {path}: {error}") from error
+
+
+def write_ring_file(authority: Authority, ring: RingFile) -> None:
+    directory, content = authority.directory, msgspec.json.encode(ring)
+    write_private_file(directory / _FILE_NAME, content, owner_path=directory / AUTHORITY_FILE)

@@ -1,0 +1,90 @@
+"""An exchange directory founds no second ring while its first one may exist."""
+
+import shutil
+
+import pytest
+from click.testing import CliRunner
+
+from tests.integration.test_cluster_commands import is_ready, wait_until
+from tests.integration.test_trust_changes import run_command
+from topicring import LocalCluster
+from topicring.cli.main import main
+from topicring.membership import founding
+from topicring.model.errors import TopicringError, UnavailableError
+
+
+def run_bootstrap(directory, peers, *options, expected_exit_code=0):
+    arguments = ["bootstrap", "--exchange-dir", str(directory), *options]
+    result = CliRunner().invoke(main, [*arguments, *(peer.address for peer in peers)])
+    assert result.exit_code == expected_exit_code, result.output
+    return result.output
+
+
+def restart_empty(cluster, peers):
+    """Afterwards, each has `--join` only to the first of `peers`."""
+    for peer in peers:
+        cluster.kill_peer(peer.name)
+    for peer in peers:
+        shutil.rmtree(peer.data_dir)
+        peer.find_watermark_path().unlink(missing_ok=True)
+        if "--join" in peer.command:
+            del peer.command[peer.command.index("--join") :]
+        if peer is not peers[0]:
+            peer.command += ["--join", peers[0].address]
+        cluster.start_peer(peer.name)
+
+
+def test_stopped_peer_of_the_ring_prevents_another_unless_it_is_declared_lost():
+    with LocalCluster(peers=4) as cluster:
+        *founders, stopped = cluster.peers
+        cluster.kill_peer(stopped.name)
+        restart_empty(cluster, founders)
+        output = run_bootstrap(cluster.exchange_dir, founders, expected_exit_code=1)
+        assert stopped.name in output and "--replace-ring" in output
+        run_bootstrap(cluster.exchange_dir, founders, "--replace-ring")
+        wait_until(lambda: all(map(is_ready, founders)))
+
+
+def test_ring_whose_peers_are_all_empty_is_founded_again():
+    with LocalCluster(peers=5) as cluster:
+        restart_empty(cluster, cluster.peers)
+        run_bootstrap(cluster.exchange_dir, cluster.peers[:3])
+        wait_until(lambda: all(map(is_ready, cluster.peers)))
+
+
+def test_running_ring_is_not_replaced_from_any_copy_that_has_reached_it(tmp_path):
+    directory = tmp_path / "exchange"
+    assert CliRunner().invoke(main, ["init", "--exchange-dir", str(directory)]).exit_code == 0
+    backup = shutil.copytree(directory, tmp_path / "backup")
+    with LocalCluster(peers=3, exchange_dir=directory) as cluster:
+        run_command(backup, cluster.peers[0], "revoke")
+        for each in (directory, backup):
+            with pytest.raises(TopicringError, match="already belongs to ring"):
+                LocalCluster(peers=3, exchange_dir=each, name_prefix="second").close()
+
+
+def test_failed_command_is_repeated_only_with_all_its_founders(monkeypatch):
+    async def fail_creation(*_):
+        raise UnavailableError("interrupted")
+
+    with LocalCluster(peers=5) as cluster:
+        directory, (*founders, stopped) = cluster.exchange_dir, cluster.peers
+        cluster.kill_peer(stopped.name)
+        restart_empty(cluster, founders)
+        with monkeypatch.context() as patch:
+            patch.setattr(founding, "create_group", fail_creation)
+            run_bootstrap(directory, founders, "--replace-ring", expected_exit_code=1)
+        cluster.kill_peer(founders[3].name)
+        restart_empty(cluster, founders[:3])  # Ends their reservations.
+        assert founders[3].address in run_bootstrap(directory, founders[:3], expected_exit_code=1)
+        cluster.start_peer(founders[3].name)
+        run_bootstrap(directory, founders)
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it equals a first bootstrap")
+def test_copy_that_never_reached_the_ring_founds_no_other(tmp_path):
+    directory = tmp_path / "exchange"
+    assert CliRunner().invoke(main, ["init", "--exchange-dir", str(directory)]).exit_code == 0
+    backup = shutil.copytree(directory, tmp_path / "backup")
+    with LocalCluster(peers=3, exchange_dir=directory), pytest.raises(TopicringError):
+        LocalCluster(peers=3, exchange_dir=backup, name_prefix="second").close()
