@@ -26,8 +26,9 @@ from topicring.trust.issuances import Issuance, Subject, append_issuance, read_i
 from topicring.trust.names import is_own_publisher, qualify_name
 from topicring.trust.revocation import (
     RevocationList,
-    compute_publisher_epochs,
+    compute_epoch,
     create_publisher_entry,
+    group_publisher_entries,
     unite_lists,
     verify_revocations,
 )
@@ -187,8 +188,8 @@ class Authority:
             )
         token_id, expires_at = secrets.token_hex(8), int(time.time() + lifetime)
         token_id = qualify_name(token_id, institution)
-        epochs = compute_publisher_epochs(self.read_revocations())
-        epoch = epochs.get((publisher, institution), (0, ""))
+        entry_ids = group_publisher_entries(self.read_revocations())
+        epoch = compute_epoch(entry_ids.get((publisher, institution), ()))
         claims = Claims(
             publisher, token_id, expires_at, is_administrator, institution, quota, write_rate, epoch
         )
@@ -242,10 +243,11 @@ class Authority:
     ) -> RevocationList:
         """Add to the stored revocation list, and return it."""
         issuances = self.read_issuances() if publishers else []
+        version = self.read_revocations().version
         token_ids = [
             *token_ids,
             *(
-                create_publisher_entry(publisher, issuer)
+                create_publisher_entry(publisher, issuer, version)
                 for publisher in publishers
                 for issuer in self._list_issuers(publisher, issuances)
             ),

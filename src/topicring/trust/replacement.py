@@ -9,7 +9,7 @@ from topicring.model.errors import InvalidRequestError
 from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.trust import certificates
 from topicring.trust.authority import Authority
-from topicring.trust.revocation import RevocationList, compute_publisher_epochs
+from topicring.trust.revocation import RevocationList, group_publisher_entries
 from topicring.trust.roots import Root, RootUpdate
 
 
@@ -85,7 +85,7 @@ def list_unrecorded_publishers(authority: Authority, publishers: Iterable[str]) 
     """Return those of `publishers` whose tokens another copy of the directory may have issued."""
     issuances, revocations = authority.read_issuances(), authority.read_revocations()
     known = {each.name for each in issuances if each.token_id}
-    known.update(publisher for publisher, _ in compute_publisher_epochs(revocations))
+    known.update(publisher for publisher, _ in group_publisher_entries(revocations))
     institutions = {each.name for each in issuances if each.institution_digest}
     institutions |= revocations.institutions
     return sorted(

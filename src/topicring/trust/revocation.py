@@ -6,7 +6,7 @@ Institutions and copies of an exchange directory sign independently, so versions
 import hashlib
 import secrets
 from collections import defaultdict
-from collections.abc import Iterable
+from collections.abc import Collection, Iterable
 from typing import TYPE_CHECKING, Literal
 
 import msgspec
@@ -16,8 +16,9 @@ from topicring.trust.names import is_within, qualify_name
 if TYPE_CHECKING:
     from topicring.trust.roots import RootHistory
 
-# The number of a publisher's revocations, and a digest of them.
-PublisherEpoch = tuple[int, str]
+# A digest of a publisher's older revocations, and the ids of the newest, which a peer may lack.
+PublisherEpoch = tuple[str, tuple[str, ...]]
+_LISTED_ENTRY_COUNT = 16  # Bounds the length of a token.
 
 
 class RevocationList(msgspec.Struct, frozen=True):
@@ -79,24 +80,38 @@ class RevocationSet:
         return unite_lists(self._lists.values())
 
 
-def create_publisher_entry(publisher: str, issuer: str) -> str:
+def create_publisher_entry(publisher: str, issuer: str, list_version: int) -> str:
     """Return an entry of `token_ids` that revokes all of `issuer`'s earlier tokens for `publisher`.
 
     Earlier are those whose directory lacked the entry, so neither a clock nor a log is needed.
+    `list_version` makes a directory's newest entries sort last.
     """
-    return qualify_name(f"{secrets.token_hex(8)}:{publisher}:", issuer)
+    return qualify_name(f"{list_version:08x}{secrets.token_hex(6)}:{publisher}:", issuer)
 
 
-def compute_publisher_epochs(revocations: RevocationList) -> dict[tuple[str, str], PublisherEpoch]:
-    """Return the epoch that a token needs, by its publisher and its issuer."""
-    entries = defaultdict(list)
+def group_publisher_entries(revocations: RevocationList) -> dict[tuple[str, str], set[str]]:
+    """Return the ids of the entries, by publisher and issuer."""
+    entry_ids = defaultdict(set)
     for entry in revocations.token_ids:
         if len(parts := entry.split(":")) == 3:
-            entries[parts[1], parts[2].removeprefix("@")].append(entry)
-    return {
-        key: (len(values), hashlib.sha256(" ".join(sorted(values)).encode()).hexdigest()[:16])
-        for key, values in entries.items()
-    }
+            entry_ids[parts[1], parts[2].removeprefix("@")].add(parts[0])
+    return dict(entry_ids)
+
+
+def compute_epoch(entry_ids: Iterable[str]) -> PublisherEpoch:
+    ids = sorted(entry_ids)
+    return _compute_digest(ids[:-_LISTED_ENTRY_COUNT]), tuple(ids[-_LISTED_ENTRY_COUNT:])
+
+
+def covers_entries(epoch: PublisherEpoch, entry_ids: set[str]) -> bool:
+    """Return whether the issuer of `epoch` knew all of `entry_ids`. It may have known more."""
+    digest, listed_ids = epoch
+    return _compute_digest(entry_ids.difference(listed_ids)) in ("", digest)
+
+
+def _compute_digest(entry_ids: Collection[str]) -> str:
+    text = " ".join(sorted(entry_ids))
+    return hashlib.sha256(text.encode()).hexdigest()[:16] if entry_ids else ""
 
 
 def unite_lists(revocation_lists: Iterable[RevocationList]) -> RevocationList:

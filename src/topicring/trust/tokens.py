@@ -8,7 +8,12 @@ import msgspec
 from topicring.model.errors import UnauthenticatedError
 from topicring.trust import certificates
 from topicring.trust.names import is_own_publisher, is_within
-from topicring.trust.revocation import PublisherEpoch, RevocationList, compute_publisher_epochs
+from topicring.trust.revocation import (
+    PublisherEpoch,
+    RevocationList,
+    covers_entries,
+    group_publisher_entries,
+)
 from topicring.trust.roots import Root, RootHistory
 from topicring.trust.signing import sign_document
 
@@ -28,7 +33,7 @@ class Claims(msgspec.Struct, frozen=True, omit_defaults=True):
     # Limits on all of the publisher's registrations. 0 means none.
     quota: _Limit = 0  # Descriptors.
     write_rate: _Limit = msgspec.field(name="rate", default=0)  # Descriptors per second.
-    epoch: PublisherEpoch = (0, "")  # As its issuer knew it.
+    epoch: PublisherEpoch = ("", ())  # As its issuer knew it.
 
 
 def decode_token(token: str, roots: RootHistory, *, accepts_retired: bool = False) -> Claims:
@@ -58,7 +63,7 @@ class TokenVerifier:
 
     @revocations.setter
     def revocations(self, revocations: RevocationList) -> None:
-        self._revocations, self._epochs = revocations, compute_publisher_epochs(revocations)
+        self._revocations, self._entry_ids = revocations, group_publisher_entries(revocations)
 
     def set_roots(self, roots: RootHistory) -> None:
         self.roots = roots
@@ -78,9 +83,8 @@ class TokenVerifier:
             raise UnauthenticatedError(
                 f"token {claims.token_id} of publisher {claims.publisher!r} is revoked"
             )
-        epoch = self._epochs.get((claims.publisher, claims.institution))
-        # A higher count is from a revocation that has not reached this peer yet.
-        if epoch and claims.epoch != epoch and claims.epoch[0] <= epoch[0]:
+        entry_ids = self._entry_ids.get((claims.publisher, claims.institution))
+        if entry_ids and not covers_entries(claims.epoch, entry_ids):
             raise UnauthenticatedError(
                 f"token {claims.token_id} is revoked, with all earlier tokens of publisher "
                 f"{claims.publisher!r}. If it is new, its directory lacked that revocation: run "

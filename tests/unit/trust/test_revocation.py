@@ -149,3 +149,20 @@ def test_administrator_revokes_the_tokens_that_an_institution_issued(
     verifier.verify_token(other_token, 0)
     institution.merge_revocations(verifier.revocations)
     verifier.verify_token(institution.issue_token(publisher), 0)
+
+
+@pytest.mark.parametrize("delivered_count", [0, 1, 300])
+@pytest.mark.parametrize("undelivered_count", [2, 16])
+def test_undelivered_revocations_do_not_protect_a_token_from_another(
+    authority, tmp_path, delivered_count, undelivered_count
+):
+    verifier = authority.issue_peer("oslo").create_token_verifier()
+    for _ in range(delivered_count):
+        verifier.revocations = authority.revoke(publishers=["lab"])
+    backup = Authority.load(shutil.copytree(authority.directory, tmp_path / "backup"))
+    for _ in range(undelivered_count):
+        backup.revoke(publishers=["lab"])
+    verifier.verify_token(token := backup.issue_token("lab"), 0)
+    verifier.revocations = authority.revoke(publishers=["lab"])
+    with pytest.raises(UnauthenticatedError, match="revoked"):
+        verifier.verify_token(token, 0)
