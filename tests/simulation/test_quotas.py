@@ -115,3 +115,62 @@ async def test_no_batch_exceeds_the_burst_or_delays_a_new_token(controller):
         await coordinator.charge_rows(Charge("lab", 100, 0, 10), 5)
     await asyncio.sleep(1)
     await coordinator.charge_rows(Charge("lab", 5000, 0, 5000), 5)
+
+
+@define_script_test(5)
+async def test_returning_keeper_counts_again(controller):
+    first, second, *_, entry = list_nodes(controller)
+
+    async def transfer_leadership(source, target):
+        member_id = target.replica.identity.member_id
+        await source.process.run(source.replica.log.transfer_leadership(member_id))
+        await controller.exchange.wait_until(lambda: target.replica.log.is_leader)
+        await asyncio.sleep(1)
+
+    for source, target in ((first, second), (second, first)):
+        await entry.peer.coordinator.charge_rows(Charge("lab", 4, 10, 0), 5)
+        await transfer_leadership(source, target)
+    await register_rows(controller, entry, 8)
+    with pytest.raises(QuotaExceededError, match="has 8 descriptors"):
+        await entry.peer.coordinator.charge_rows(Charge("lab", 4, 10, 0), 5)
+
+
+@define_script_test(5, 5)
+async def test_refused_rows_use_no_quota_while_a_range_is_lost(controller):
+    lost_id, other_id = controller.get_group_ids()
+    coordinator = controller.get_voters(other_id)[-1].peer.coordinator
+    for node in (lost_nodes := controller.get_voters(lost_id)):
+        node.kill()
+    for publisher in "abcdefgh":
+        for _ in range(6):
+            refund_rows = await coordinator.charge_rows(Charge(publisher, 5000, 10_000, 0), 15)
+            refund_rows(5000)
+            await asyncio.sleep(0.5)
+    for node in lost_nodes:
+        node.start()
+
+
+@define_script_test(5, 5)
+async def test_sum_that_no_count_confirms_is_a_retryable_refusal(controller):
+    lost_id, other_id = controller.get_group_ids()
+    coordinator = controller.get_voters(other_id)[-1].peer.coordinator
+    for node in (lost_nodes := controller.get_voters(lost_id)):
+        node.kill()
+    with pytest.raises(OverloadedError, match="cannot be counted"):
+        await charge_repeatedly(coordinator, Charge("lab", 5, 10, 0), 8)
+    for node in lost_nodes:
+        node.start()
+
+
+@define_script_test(5)
+async def test_refund_after_a_count_frees_no_quota(controller):
+    node = list_nodes(controller)[-1]
+    charge_rows = node.peer.coordinator.charge_rows
+    refund_rows = await charge_rows(Charge("lab", 10, 10, 0), 5)
+    await asyncio.sleep(1)
+    await charge_rows(Charge("lab", 10, 10, 0), 5)  # Its count replaces the first charge.
+    await register_rows(controller, node, 10)
+    refund_rows(10)
+    await asyncio.sleep(1)
+    with pytest.raises(QuotaExceededError):
+        await charge_rows(Charge("lab", 5, 10, 0), 5)

@@ -7,8 +7,10 @@ unreachable, the next leader in that order or the entry peer keeps one. See jour
 
 import asyncio
 import contextlib
+import functools
 import heapq
 import math
+from collections.abc import Callable
 from dataclasses import dataclass
 
 import msgspec
@@ -24,7 +26,8 @@ from topicring.model.errors import (
     TopicringError,
     UnavailableError,
 )
-from topicring.model.ring import PeerInfo
+from topicring.model.ring import GroupId, PeerInfo, RangeRecord
+from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.transport.method import Method, Sender
 
 BURST_SECONDS = 10
@@ -40,6 +43,7 @@ MAX_FALLBACK_COUNT_AGE = 60.0
 UNCOUNTED_FRACTION = 0.1
 # Bounds the calls that a publisher at its quota causes.
 COUNTED_RANGES_PER_SECOND = 50
+KEEPER_CHECK_INTERVAL = 5.0
 
 
 class Charge(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
@@ -50,13 +54,31 @@ class Charge(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     is_admitted: bool = False  # The rows count even if the charge is refused.
 
 
+class Refund(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
+    """Returns rows that were certainly not written to the quota, but not to the write rate."""
+
+    publisher: str
+    row_count: int
+    charged_at: float  # By the keeper's monotonic clock.
+
+
 CHARGE_ROWS: Method[Charge, bool] = Method(35, Charge, bool, may_forward=True)
+# From protocol version 5. The first returns `Refund.charged_at`.
+CHARGE_REFUNDABLE_ROWS: Method[Charge, float] = Method(117, Charge, float, may_forward=True)
+REFUND_ROWS: Method[Refund, bool] = Method(118, Refund, bool, may_forward=True)
+
+_Receipt = tuple[PeerInfo, float]  # The keeper, and `Refund.charged_at`.
+_ChargeResult = _Receipt | OverloadedError | QuotaExceededError
 
 
 @dataclass
 class _Account:
     paid_until: float = -math.inf  # When the write rate has covered all admitted rows.
     descriptor_count: int = 0  # The last count, plus the rows admitted since it began.
+    last_count: int = 0
+    replaced_count: int = 0  # The part of `descriptor_count` that the running count replaces.
+    refundable_since: float = -math.inf  # A count has replaced the earlier charges.
+    keeper_term: tuple[GroupId, int] | None = None  # Of the first keeper.
     counted_at: float = -math.inf
     count_started_at: float = -math.inf  # Of the last count, even if it failed.
     uncounted_row_count: int = 0  # Admitted while the count was overdue.
@@ -68,10 +90,16 @@ class QuotaEnforcer:
         self._context = context
         self._accounts: dict[str, _Account] = {}
         self._refused_publishers: set[str] = set()  # Their last charge from here was refused.
-        context.endpoint.register(CHARGE_ROWS, self._apply_charge)
+        self._keeper_check: asyncio.Task[None] | None = None
+        context.endpoint.register(CHARGE_ROWS, self._handle_older_charge)
+        context.endpoint.register(CHARGE_REFUNDABLE_ROWS, self._apply_charge)
+        context.endpoint.register(REFUND_ROWS, self._apply_refund)
 
-    async def charge_rows(self, charge: Charge, timeout: float) -> None:
-        """Raise if the rows must not be written, or if `timeout` passes before that is known."""
+    async def charge_rows(self, charge: Charge, timeout: float) -> Callable[[int], None]:
+        """Raise if the rows must not be written, or if `timeout` passes before that is known.
+
+        Return a function that refunds a number of these rows.
+        """
         burst = BURST_SECONDS * charge.write_rate or math.inf
         if charge.row_count > burst:
             raise TooLargeError(
@@ -81,52 +109,112 @@ class QuotaEnforcer:
         is_small = charge.row_count <= UNCHECKED_FRACTION * min(charge.quota or math.inf, burst)
         if is_small and charge.publisher not in self._refused_publishers:
             charge.is_admitted = True
-            self._context.tasks.spawn(self._settle_charge(charge))
-            return
+            task = self._context.tasks.spawn(self._settle_charge(charge))
+            return functools.partial(self._refund_rows, charge, task)
         if timeout > 0:
             task = self._context.tasks.spawn(self._settle_charge(charge))
             if (await asyncio.wait([task], timeout=timeout))[0]:
-                if refusal := task.result():
-                    raise refusal
-                return
+                if isinstance(result := task.result(), TopicringError):
+                    raise result
+                return functools.partial(self._refund_rows, charge, task)
+            self._refund_rows(charge, task, charge.row_count)
         raise UnavailableError(
             "nothing was written: the timeout passed before the token's limits were checked"
         )
 
-    async def _settle_charge(self, charge: Charge) -> OverloadedError | QuotaExceededError | None:
+    def _refund_rows(
+        self, charge: Charge, task: asyncio.Task[_ChargeResult], row_count: int
+    ) -> None:
+        async def send_refund() -> None:
+            if isinstance(result := await task, TopicringError):
+                return
+            keeper, charged_at = result
+            if keeper.version >= PROTOCOL_VERSION_5:
+                refund = Refund(charge.publisher, row_count, charged_at)
+                with contextlib.suppress(TopicringError):  # The next count has the same effect.
+                    await self._context.endpoint.call(keeper, REFUND_ROWS, refund, CHARGE_TIMEOUT)
+
+        self._context.tasks.spawn(send_refund())
+
+    async def _settle_charge(self, charge: Charge) -> _ChargeResult:
         try:
-            if not await self._send_charge(charge):
-                await self._apply_charge(charge)
+            if not (receipt := await self._send_charge(charge)):
+                receipt = self._context.endpoint.local, await self._apply_charge(charge)
         except (OverloadedError, QuotaExceededError) as refusal:
             self._refused_publishers.add(charge.publisher)
             return refusal
         self._refused_publishers.discard(charge.publisher)
-        return None
+        return receipt
 
-    async def _send_charge(self, charge: Charge) -> bool:
-        """Return False if no keeper has answered."""
-        endpoint, keepers = self._context.endpoint, self._list_keepers(charge.publisher)
+    async def _send_charge(self, charge: Charge) -> _Receipt | None:
+        """Return None if no keeper has answered."""
+        endpoint = self._context.endpoint
+        keepers = map(RangeRecord.get_leader, self._list_keeper_ranges(charge.publisher))
         keeper = next((each for each in keepers if each and not endpoint.is_suspected(each)), None)
         if keeper is None:
-            return False
+            return None
         try:
-            return await endpoint.call(keeper, CHARGE_ROWS, charge, CHARGE_TIMEOUT)
+            if keeper.version < PROTOCOL_VERSION_5:
+                await endpoint.call(keeper, CHARGE_ROWS, charge, CHARGE_TIMEOUT)
+                return keeper, -math.inf
+            return keeper, await endpoint.call(
+                keeper, CHARGE_REFUNDABLE_ROWS, charge, CHARGE_TIMEOUT
+            )
         except (OverloadedError, QuotaExceededError):
             raise
         except TopicringError:
-            return False
+            return None
 
-    def _list_keepers(self, publisher: str) -> list[PeerInfo | None]:
+    def _list_keeper_ranges(self, publisher: str) -> list[RangeRecord]:
         name = publisher.encode()
-        records = heapq.nlargest(
+        return heapq.nlargest(
             2,
             (route.record for route in self._context.range_map.routes),
             key=lambda record: xxhash.xxh3_64_intdigest(name, record.group_id),
         )
-        return [record.get_leader() for record in records]
 
-    async def _apply_charge(self, charge: Charge, _: Sender | None = None) -> bool:
-        account = self._accounts.setdefault(charge.publisher, _Account())
+    async def _check_keepers(self) -> None:
+        """Another group may keep an account only for a while, with no charge arriving here."""
+        range_map, revision = self._context.range_map, -1
+
+        def has_changed() -> bool:
+            return range_map.structure_revision != revision
+
+        while True:
+            await range_map.structure_changed.wait_until(has_changed)
+            revision = range_map.structure_revision
+            for publisher, account in list(self._accounts.items()):
+                self._check_keeper(account, publisher)
+                await asyncio.sleep(0)
+            await asyncio.sleep(KEEPER_CHECK_INTERVAL)
+
+    def _check_keeper(self, account: _Account, publisher: str) -> None:
+        """Discard a count from another leader's term: this peer may have missed charges since."""
+        records = self._list_keeper_ranges(publisher)
+        keeper_term = (records[0].group_id, records[0].term) if records else None
+        if keeper_term != account.keeper_term:
+            account.keeper_term = keeper_term
+            account.counted_at = account.count_started_at = -math.inf
+
+    def _apply_refund(self, refund: Refund, _: Sender) -> bool:
+        account, now = self._accounts.get(refund.publisher), self._context.runtime.get_time()
+        if account and account.refundable_since < refund.charged_at <= now:
+            account.descriptor_count -= refund.row_count
+            account.uncounted_row_count = max(0, account.uncounted_row_count - refund.row_count)
+            if not -math.inf < account.count_started_at < refund.charged_at:
+                account.replaced_count -= refund.row_count
+        return True
+
+    async def _handle_older_charge(self, charge: Charge, _: Sender) -> bool:
+        await self._apply_charge(charge)
+        return True
+
+    async def _apply_charge(self, charge: Charge, _: Sender | None = None) -> float:
+        if (account := self._accounts.get(charge.publisher)) is None:
+            account = _Account(refundable_since=self._context.runtime.get_time())
+            self._accounts[charge.publisher] = account
+        self._keeper_check = self._keeper_check or self._context.tasks.spawn(self._check_keepers())
+        self._check_keeper(account, charge.publisher)
         is_overdue = bool(charge.quota) and not await self._refresh_count(account, charge)
         now = self._context.runtime.get_time()
         refusal = _find_refusal(account, charge, now, is_overdue)
@@ -139,7 +227,7 @@ class QuotaEnforcer:
                 account.paid_until = start + charge.row_count / charge.write_rate
         if refusal:
             raise refusal
-        return True
+        return now
 
     async def _refresh_count(self, account: _Account, charge: Charge) -> bool:
         """Return False if the count is still overdue."""
@@ -151,8 +239,8 @@ class QuotaEnforcer:
         min_age = len(context.range_map.routes) / COUNTED_RANGES_PER_SECOND
         due_time = account.count_started_at + (min_age if is_full else 2 * COUNT_TIMEOUT)
         if account.counting is None and now >= due_time:
-            account.count_started_at = now
-            account.counting = context.tasks.spawn(self._count_account(account, publisher))
+            account.count_started_at, account.replaced_count = now, account.descriptor_count
+            account.counting = context.tasks.spawn(self._count_account(account, publisher, now))
         # Below the quota, a count that waits for a lost range delays charges only at its start.
         start_time = now if is_full else account.count_started_at
         if account.counting and (timeout := start_time + CHARGE_TIMEOUT / 2 - now) > 0:
@@ -163,18 +251,18 @@ class QuotaEnforcer:
         age = self._context.runtime.get_time() - account.counted_at
         if age < MAX_FALLBACK_COUNT_AGE:
             return False
-        keeper = next(iter(self._list_keepers(publisher)), None)
+        keeper = next(map(RangeRecord.get_leader, self._list_keeper_ranges(publisher)), None)
         return (
             age >= MAX_COUNT_AGE or not keeper or keeper.name != self._context.endpoint.local.name
         )
 
-    async def _count_account(self, account: _Account, publisher: str) -> None:
-        context, previous_count = self._context, account.descriptor_count
-        now = context.runtime.get_time()
+    async def _count_account(self, account: _Account, publisher: str, start_time: float) -> None:
         with contextlib.suppress(TopicringError):
-            counts = await count_descriptors(context, publisher, COUNT_TIMEOUT)
-            account.descriptor_count += counts[publisher] - previous_count
-            account.counted_at, account.uncounted_row_count = now, 0
+            counts = await count_descriptors(self._context, publisher, COUNT_TIMEOUT)
+            account.descriptor_count += counts[publisher] - account.replaced_count
+            account.last_count, account.refundable_since = counts[publisher], start_time
+            # `_check_keeper` may have reset `count_started_at`. The count then stays overdue.
+            account.counted_at, account.uncounted_row_count = account.count_started_at, 0
         account.counting = None
 
 
@@ -182,6 +270,12 @@ def _find_refusal(
     account: _Account, charge: Charge, now: float, is_count_overdue: bool
 ) -> OverloadedError | QuotaExceededError | None:
     if charge.quota and account.descriptor_count + charge.row_count > charge.quota:
+        is_counted = not is_count_overdue and account.counted_at == account.count_started_at
+        if not is_counted and account.last_count + charge.row_count <= charge.quota:
+            return OverloadedError(
+                f"publisher {charge.publisher} may have reached its token's quota of "
+                f"{charge.quota:,}, and its descriptors cannot be counted now; retry later"
+            )
         return QuotaExceededError(
             f"publisher {charge.publisher} has {account.descriptor_count:,} descriptors, and "
             f"{charge.row_count:,} more would exceed its token's quota of {charge.quota:,}; delete "

@@ -7,7 +7,12 @@ from click.testing import CliRunner
 
 from topicring.cli.main import main
 from topicring.client.sync_client import Client
-from topicring.model.errors import InvalidRequestError, QuotaExceededError
+from topicring.model.errors import (
+    InvalidRequestError,
+    OutcomeUnknownError,
+    QuotaExceededError,
+    UnavailableError,
+)
 
 ROW = {"vector": [1, 2, 3], "source": "s"}
 
@@ -99,3 +104,17 @@ def test_other_topic_space_is_refused(server):
     assert run_command(server, server.token, f"{register} other").exit_code == 1
     assert not server.coordinator.rows
     assert run_command(server, server.token, f"{register} default").exit_code == 0
+
+
+def test_only_rows_that_were_certainly_not_written_are_refunded(server, authority, monkeypatch):
+    refunded_counts = []
+
+    async def charge_rows(*_):
+        return refunded_counts.append
+
+    monkeypatch.setattr(server.coordinator, "charge_rows", charge_rows)
+    server.coordinator.row_errors += [UnavailableError("down"), OutcomeUnknownError("late")]
+    body = {"descriptors": [{**ROW, "source": source} for source in "abc"]}
+    token = authority.issue_token("bob", quota=10)
+    assert server.send_request("POST", "/v1/descriptors/batch", body, token).status == 207
+    assert refunded_counts == [1]

@@ -15,7 +15,12 @@ from topicring.curve.interval import KEY_BYTES
 from topicring.model import api
 from topicring.model.batch import DescriptorBatch, build_batch, build_row
 from topicring.model.descriptor import parse_id, validate_publisher, validate_source
-from topicring.model.errors import ForbiddenError, InvalidRequestError, TopicringError
+from topicring.model.errors import (
+    ForbiddenError,
+    InvalidRequestError,
+    OutcomeUnknownError,
+    TopicringError,
+)
 from topicring.model.json_text import parse_number
 from topicring.model.manifest import Manifest
 from topicring.model.request_id import add_request_scope
@@ -229,13 +234,17 @@ class WriteHandlers:
         return await self._report_outcomes(b"".join(keys), outcomes, is_deletion=False)
 
     async def _register_rows(self, call: Call, batch: DescriptorBatch) -> list[RowResult]:
-        claims = call.get_claims()
+        claims, refund_rows = call.get_claims(), None
         if claims.quota or claims.write_rate:
             charge = Charge(claims.publisher, len(batch), claims.quota, claims.write_rate)
-            await self._coordinator.charge_rows(charge, call.get_timeout())
-        return await self._coordinator.register(
+            refund_rows = await self._coordinator.charge_rows(charge, call.get_timeout())
+        results = await self._coordinator.register(
             batch, _build_scoped_id(call), call.get_timeout(), call.is_abandoned, call.full_timeout
         )
+        errors = (each for each in results if isinstance(each, TopicringError))
+        if refund_rows and (count := sum(not isinstance(e, OutcomeUnknownError) for e in errors)):
+            refund_rows(count)
+        return results
 
     async def _decode_keys(self, call: Call) -> list[bytes]:
         keys = []
