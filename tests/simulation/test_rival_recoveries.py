@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from tests.simulation.recovery_harness import get_keys, preview_recovery
+from tests.simulation.recovery_harness import get_keys, preview_recovery, sort_leader_last
 from tests.simulation.test_recovery import harness  # noqa: F401
 from topicring.model.errors import UnavailableError
 from topicring.recovery import procedure
@@ -79,6 +79,52 @@ def test_two_sides_with_writes_wait_for_the_operator(harness):
         recovery, names = other[0].peer.recovery, [kept[1].name]
         report = await other[0].process.run(recovery.preview_recovery(names))
         await other[0].process.run(recovery.recover_ranges(report.plan_id, names))
+        await harness.wait_until_settled()
+        assert harness.list_stored_keys() == expected_keys
+
+
+@pytest.mark.parametrize(
+    ("early_count", "late_count"), [(20, 1), (20, 0), (0, 1)], ids=["both", "early", "late"]
+)
+def test_writes_before_a_recovery_count_for_its_side(harness, early_count, late_count):
+    @harness.run_test
+    async def run_steps():
+        [nodes] = await harness.start_groups(1)
+        harness.exchange.monitor.observe_replica = lambda _: None
+        *majority, leader = sort_leader_last(nodes)
+
+        async def append_uncommitted_entries():
+            for _ in range(0 if late_count else 30):  # Its log becomes the longer one.
+                leader.replica.log.probe_members()
+
+        with harness.refuse_connections([leader]):
+            await leader.process.run(append_uncommitted_entries())
+            await asyncio.sleep(10)
+            harness.destroy_nodes([leader])
+        if early_count:
+            await harness.register_rows(early_count)
+        await asyncio.sleep(10)
+        expected_keys = get_keys(early := majority[0])
+        harness.destroy_nodes(majority[1:])
+        await harness.recover_ranges(early)
+        harness.destroy_nodes([early])
+        harness.restore_nodes([leader])
+        await harness.recover_ranges(leader)
+        harness.add_nodes(2)
+        await harness.wait_until_settled()
+        if late_count:
+            await harness.register_rows(late_count)
+
+        harness.restore_nodes([early])
+        await asyncio.sleep(100)
+        if not (early_count and late_count):
+            await harness.check_nothing_is_lost()
+            return
+        with pytest.raises(UnavailableError, match="--keep"):
+            await preview_recovery(leader)
+        recovery, names = leader.peer.recovery, [early.name]
+        report = await leader.process.run(recovery.preview_recovery(names))
+        await leader.process.run(recovery.recover_ranges(report.plan_id, names))
         await harness.wait_until_settled()
         assert harness.list_stored_keys() == expected_keys
 

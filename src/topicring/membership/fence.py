@@ -6,7 +6,8 @@ import msgspec
 
 from topicring.curve.interval import Interval
 from topicring.model.ring import GroupId, PeerInfo
-from topicring.raft.core.state import Position
+from topicring.raft.core import rules
+from topicring.raft.core.state import Lineage, Position
 
 
 class CopyVersion(msgspec.Struct, frozen=True, array_like=True, order=True):
@@ -26,6 +27,17 @@ class Restoration(msgspec.Struct, frozen=True, array_like=True):
     group_id: GroupId | None = None
     position: Position = (0, 0)
     recovery_id: int = 0
+    lineage: Lineage | None = None
+
+    def includes(self, other: "Restoration") -> bool:
+        """Whether this copy certainly has every committed write of `other`."""
+        if self.lineage is None or other.lineage is None:
+            return other.version.generation < max(self.version.generation, 1)
+        if self.group_id != other.group_id:
+            return other.version <= self.version
+        if (index := rules.find_fork_index(other.lineage, self.lineage)) is not None:
+            return not rules.has_own_commands(other.lineage, self.lineage, index)
+        return (other.lineage.command_position or other.position) <= self.position
 
 
 class Fence(msgspec.Struct, frozen=True, array_like=True):

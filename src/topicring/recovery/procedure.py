@@ -307,9 +307,7 @@ def _build_fence(survey: Survey, plan: Plan, generation: int) -> Fence:
 def _build_restoration(choice: Choice) -> Restoration:
     if (copy := choice.copy) is None or choice.rivals:
         return Restoration(choice.interval, copy.version if copy else CopyVersion(0, 0))
-    member = copy.holder.member
-    log = copy.holder.group_id, member.last_position, member.lineage.recovery_id
-    return Restoration(choice.interval, copy.version, *log)
+    return copy.describe_source(choice.interval)
 
 
 def _build_report(survey: Survey, plan: Plan) -> RecoveryReport:

@@ -9,7 +9,7 @@ from collections.abc import Collection, Iterator, Sequence
 from typing import NamedTuple
 
 from topicring.curve.interval import Interval
-from topicring.membership.fence import CopyVersion, Fence, find_origin, find_sides
+from topicring.membership.fence import CopyVersion, Fence, Restoration, find_origin, find_sides
 from topicring.raft.core import rules
 from topicring.recovery.messages import MemberReport
 from topicring.recovery.survey import Survey, SurveyedCopy, is_stale_fork
@@ -20,6 +20,11 @@ class Copy(NamedTuple):
     version: CopyVersion
     interval: Interval
     holder: SurveyedCopy
+
+    def describe_source(self, interval: Interval) -> Restoration:
+        member, lineage = self.holder.member, self.holder.member.lineage
+        log = member.last_position, lineage.recovery_id, lineage
+        return Restoration(interval, self.version, self.holder.group_id, *log)
 
 
 class Choice(NamedTuple):
@@ -116,7 +121,14 @@ def _choose_copy(part: Interval, copies: list[Copy], survey: Survey, kept_ids: s
     changed = contest.list_changed_copies()
     if len({contest.resolve_version(copy).generation for copy in changed}) <= 1:
         best = max(changed or copies, key=lambda c: (contest.resolve_version(c), c.version))
-        return Choice(part, best, True, is_verified)
+        missed = contest.list_missed_copies(best)
+        for candidate in [best] if changed else [best, *missed]:
+            if not contest.list_missed_copies(candidate):
+                return Choice(part, candidate, True, is_verified)
+        changed = [best]
+    for copy in [each for other in changed for each in contest.list_missed_copies(other)]:
+        if copy not in changed:
+            changed.append(copy)
     kept = [copy for copy in changed if copy.holder.group_id in kept_ids]
     return Choice(part, kept[0] if len(kept) == 1 else None, True, False, tuple(changed))
 
@@ -152,6 +164,23 @@ class _Contest:
                     changed.append(copy)
         return changed
 
+    def list_missed_copies(self, best: Copy) -> list[Copy]:
+        """Return the other sides' newest copies that were restored with writes that `best` lacks.
+
+        Their group may have taken those writes after the sides parted, and before its recovery.
+        """
+        origin = self._find_rival_origin(best.version)
+        sides = [side for side in self.sides if self._find_newest_copy(side) is best]
+        own_side = [fence for side in sides or self.sides if origin in side for fence in side]
+        own_side = [fence for fence in own_side if fence.generation <= best.version.generation]
+        missed = []
+        for side in self.sides:
+            copy, source = self._find_newest_copy(side), self._find_source(side, own_side)
+            own_source = self._find_source(own_side, side) or best.describe_source(self._part)
+            if copy and copy is not best and source and not own_source.includes(source):
+                missed.append(copy)
+        return missed
+
     def is_verified(self, surveyed_names: Collection[str]) -> bool:
         """Whether the survey has reached each side's owner, or shows that it never took over."""
         for side in self.sides:
@@ -162,6 +191,14 @@ class _Contest:
             elif not (fence and fence.owner_names and set(fence.owner_names) <= {*surveyed_names}):
                 return False
         return True
+
+    def _find_source(self, side: list[Fence], other_side: list[Fence]) -> Restoration | None:
+        """Return the copy from which `side` first restored the keys without `other_side`."""
+        fences = (each for each in side if each not in other_side and each.overlaps(self._part))
+        if (first := min(fences, key=lambda fence: fence.generation, default=None)) is None:
+            return None
+        sources = (each for each in first.restorations if each.interval.covers(self._part))
+        return next(sources, Restoration(self._part, CopyVersion(0, 0)))  # Release 0.4 names none.
 
     def _find_last_fence(self, side: list[Fence]) -> Fence | None:
         return next((f for f in side if f.overlaps(self._part)), None)
