@@ -1,15 +1,33 @@
-# An export can omit a source that is updated meanwhile (open)
+# An export omitted a source that was updated meanwhile
 
 Found by a model testing the clients and commands. While `sync` gave 1,000 sources new vectors, a slow export
 had neither version of 238.
 
-**Cause.** An export is one pass in id order. The new id can be behind its cursor, and the old one deleted
+**Cause.** An export was one listing in id order. The new id can be behind its cursor, and the old one deleted
 ahead of it.
 
-**Options, reasoned about and not built.** A second pass that appends the absent sources doubles the time and
-load, holds a hash for each row, breaks the promised id order, and still misses a source that moves in both
-passes. Spooling the first pass keeps the order, but delays the first byte by a whole pass. A snapshot needs
-every range to retain deleted rows for the export's duration, across handoffs. Importing the previous backup
-before the last supplies the source.
+**Fix.** An update registers before it deletes, so every listing that ends before that moment has the whole old
+version, and every one that starts after it the whole new one. The export is the union of several listings,
+merged from temporary files. It ends once a listing adds no id and equals the published count. Otherwise it takes
+4 listings, or 3 for each consecutive one from which a source was seen to hide, up to 12.
 
-**Test.** Expected to fail, in `tests/unit/files/test_export_completeness.py`
+Sources absent from an export of 101,000, on 10 peers:
+
+| Concurrent writes | 0.4.0 | At most 4 listings | The fix | Seconds, 0.4.0 and the fix |
+|---|---|---|---|---|
+| None | 0 | 0 | 0 | 1.1-1.4, 2.4-2.8 |
+| 45 updates a second of 1,000 sources | 11-17 | 0 | 0 in 4 runs | 1.4-2.0, 5.4-6.2 |
+| 45 updates a second of 20 sources | 3-7 | 0 | 0 in 4 runs | 1.4-1.7, 5.7-8.4 |
+| A `sync` of 1,000 new vectors every 0.7 s | 137-274 | 0-4 | 0 in 12 runs | 1.3-1.8, 5.0-13.5 |
+
+**Rejected.** Appending the absent sources needs no temporary file, but breaks the id order. Failing unless two
+listings agree would leave a busy exchange without any backup. Failing on a long gap would let one publisher stop all
+backups, by deleting a source and registering it again. A snapshot needs every range to retain deleted rows
+for an anonymous reader, across handoffs and restarts.
+
+**Cost.** The times above, space in `TMPDIR`, and no row before the last listing. A backup has every version
+that was listed, so the first `sync` after a restore may need `--max-delete`.
+
+**Test.** `tests/unit/files/test_export_during_updates.py`
+
+**Open.** A source whose vectors change during every listing can be in none. An expected failure in that file shows it.

@@ -53,7 +53,7 @@ def run_export(
 
     \b
     Examples:
-      topicring export | head -1
+      topicring export --output backup.parquet
       topicring export --publisher polar-institute --output catalog.csv
     """
     descriptor_path = find_descriptor_path(output)

@@ -74,6 +74,9 @@ def test_any_text_survives_export(text, file_format):
         def get_exchange(self):
             return EXCHANGE
 
+        def count_descriptors(self, **filters):
+            return {"alice": 2}
+
         def list_descriptors(self, **filters):
             return iter([Descriptor(ID, text, "alice", metadata, [x, 2]) for x in (0, 1)])
 

@@ -147,17 +147,3 @@ def test_signal_marks_export_as_failed(run_command, monkeypatch, number):
 
 def test_output_path_of_standard_output_gets_only_the_data(client, run_command):
     assert run_command("export", "--output", "/dev/stdout").stdout == run_command("export").stdout
-
-
-@pytest.mark.xfail(strict=True, reason="an export is one pass in id order, and not a snapshot")
-def test_export_has_source_whose_vector_moves_meanwhile(client, monkeypatch):
-    def list_during_update(**filters):
-        *others, last = list_descriptors()
-        yield from others
-        client.register(others[0].vector, last.source)
-        client.delete(last.id)
-        yield from (row for row in list_descriptors() if row.id > others[-1].id)
-
-    list_descriptors = client.list_descriptors
-    monkeypatch.setattr(client, "list_descriptors", list_during_update)
-    assert export_descriptors(client, io.BytesIO(), "jsonl") == 4
