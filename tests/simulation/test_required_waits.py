@@ -1,4 +1,4 @@
-"""Outages that remain, because ending them could give a wrong answer or block every `leave`."""
+"""Outages that remain, because ending them could give a wrong answer or lose a needed vote."""
 
 import asyncio
 
@@ -59,7 +59,6 @@ async def test_four_of_five_voters_serve_after_a_power_cut(controller):
     dead.start()
 
 
-@mark_open_bug("a peer without a disk knows its slots only from the records that it can reach")
 @define_script_test(5, 5)
 async def test_diskless_voter_that_is_cut_off_from_its_group_does_not_leave(controller):
     exchange, (group_id, other_id) = controller.exchange, controller.get_group_ids()
@@ -79,6 +78,14 @@ async def test_diskless_voter_that_is_cut_off_from_its_group_does_not_leave(cont
                 node.kill()
                 node.start()
                 await asyncio.sleep(30.0)
-            await asyncio.wait([asyncio.create_task(node.leave())], timeout=30.0)
-            assert node.is_running, "open bug"
+            for _ in range(2):  # A restart changes nothing.
+                await asyncio.wait([asyncio.create_task(node.leave())], timeout=30.0)
+                assert node.is_running
+                node.kill()
+                node.start()
+                await asyncio.sleep(10.0)
     voters[-1].start()
+    await asyncio.sleep(30.0)
+    async with asyncio.timeout(90.0):
+        await node.leave()
+    assert not node.is_running

@@ -16,6 +16,7 @@ from topicring.membership.joiner import Joiner
 from topicring.membership.locator import MemberLocator
 from topicring.membership.membership import Membership
 from topicring.membership.messages import FoundRequest, RemovalNotice
+from topicring.membership.unknown_slots import UnknownSlots
 from topicring.model.errors import TopicringError, UnavailableError
 from topicring.model.ring import COPY_COUNT, GroupId, Member, MemberId, generate_id
 from topicring.raft.core.errors import StateRollbackError
@@ -69,6 +70,9 @@ class MembershipLifecycle:
         self._service = service
         self._joiner = Joiner(context, gossip.range_map, self._report_fatal_error)
         self._locator = MemberLocator(context, gossip.range_map)
+        self._unknown_slots = UnknownSlots(
+            context.disk, gossip.range_map, context.endpoint.local.name
+        )
         self._fatal_error: asyncio.Future[TopicringError] = asyncio.Future()
         self._tasks = TaskSet()
         self._changed = Signal()
@@ -132,6 +136,7 @@ class MembershipLifecycle:
 
     async def start(self, stored: StoredReplica | None) -> None:
         """Call after gossip has loaded its contacts and fences."""
+        self._unknown_slots.is_directory_new = not (stored or self.tombstones.tombstones)
         if stored:
             self._may_have_missed_recovery = True
             changes = (entry.members for entry in reversed(stored.entries) if entry.members)
@@ -163,6 +168,7 @@ class MembershipLifecycle:
                     )
                 if self.disk_error:
                     raise UnavailableError("the disk failed: stop the peer, and it is replaced")
+                await self._unknown_slots.check_leave()
                 if self.current and not await self.current.request_removal():
                     raise UnavailableError(
                         f"the exchange would have fewer than {COPY_COUNT} healthy peers"
@@ -516,6 +522,7 @@ class MembershipLifecycle:
         self._elector.withdraw_id(group_id)
         self._released_group_ids.discard(group_id)
         await self.tombstones.record_membership(group_id)
+        await self._unknown_slots.record_membership()
         min_position = self.tombstones.get_tombstone(group_id).min_position
         stored = dataclasses.replace(stored, min_position=min_position)
         self._context.endpoint.set_ring_id(stored.identity.ring_id)
