@@ -1,5 +1,6 @@
 """Resolves the host names of peers, so that a slow or failed DNS server blocks no other dial."""
 
+import _thread
 import asyncio
 import contextlib
 import socket
@@ -10,6 +11,7 @@ from aiohappyeyeballs import AddrInfoType
 # After this long, a dial uses the addresses of the last lookup that succeeded.
 MAX_LOOKUP_WAIT = 0.25
 MAX_CACHED_NAMES = 8192
+THREAD_START_TIMEOUT = 5.0
 
 _Name = tuple[str, int]
 _Result = list[AddrInfoType] | Exception
@@ -36,21 +38,33 @@ class Resolver:
 
     def _start_lookup(self, name: _Name) -> asyncio.Future[_Result]:
         loop = asyncio.get_running_loop()
+        is_claimed = threading.Lock()  # By the thread or by `fail_lookup`, whichever runs first.
+
+        def fail_lookup(reason: object) -> None:
+            if is_claimed.acquire(blocking=False):
+                self._finish_lookup(name, OSError(f"cannot resolve {name[0]}: {reason}"))
 
         def run_lookup() -> None:
+            if not is_claimed.acquire(blocking=False):
+                return
             try:
                 result: _Result = list(socket.getaddrinfo(*name, type=socket.SOCK_STREAM))
             except (OSError, ValueError) as error:
                 result = error
+            except MemoryError:
+                result = OSError("no memory for a lookup")
             with contextlib.suppress(RuntimeError):  # The loop has closed.
                 loop.call_soon_threadsafe(self._finish_lookup, name, result)
 
         lookup = self._lookups[name] = loop.create_future()
         try:
-            # A daemon, so that a lookup that hangs does not delay the exit of the process.
-            threading.Thread(target=run_lookup, name="resolver", daemon=True).start()
+            # A lookup that hangs must not delay the exit of the process. `Thread.start` would block
+            # the event loop forever if the new thread lacked the memory to run.
+            _thread.start_new_thread(run_lookup, ())
         except RuntimeError as error:
-            self._finish_lookup(name, OSError(f"cannot resolve {name[0]}: {error}"))
+            fail_lookup(error)
+        else:
+            loop.call_later(THREAD_START_TIMEOUT, fail_lookup, "its thread did not start")
         return lookup
 
     def _finish_lookup(self, name: _Name, result: _Result) -> None:

@@ -63,7 +63,7 @@ async def test_last_addresses_are_used_while_the_lookup_fails_or_hangs(dns):
 async def test_failed_thread_start_is_a_failed_lookup(dns):
     resolver, dns.addresses["known"] = Resolver(), "127.0.0.1"
     addresses = await resolver.resolve_host("known", 1)
-    with mock.patch("threading.Thread.start", side_effect=RuntimeError("can't start new thread")):
+    with mock.patch("_thread.start_new_thread", side_effect=RuntimeError("can't start new thread")):
         assert await resolver.resolve_host("known", 1) == addresses
         with pytest.raises(OSError, match="new thread"):
             await resolver.resolve_host("other", 1)

@@ -1,4 +1,4 @@
-"""The real disk: a locked data directory, whose blocking operations run on a thread."""
+"""The real disk: a locked data directory, whose blocking operations run on two threads."""
 
 import asyncio
 import errno
@@ -11,6 +11,7 @@ import stat
 import sys
 import tempfile
 import threading
+import time
 from collections.abc import Callable, Sequence
 from contextlib import ExitStack, suppress
 from functools import partial
@@ -44,7 +45,10 @@ from topicring.runtime import files
 
 T = TypeVar("T")
 
+_JobQueue = queue.SimpleQueue[Callable[[], None] | None]  # None ends its thread.
+
 _RESERVE_BYTES = 128 << 10
+_MEMORY_RETRY_DELAY = 0.05
 
 
 class DirectoryLockedError(TopicringError):
@@ -52,7 +56,7 @@ class DirectoryLockedError(TopicringError):
 
 
 class SqliteDisk:
-    """Create it after any fork: it owns a thread, a file lock and a SQLite connection."""
+    """Create it after any fork: it owns threads, a file lock and a SQLite connection."""
 
     def __init__(
         self,
@@ -80,9 +84,11 @@ class SqliteDisk:
             raise self._build_failure(error) from error
         self._store = ReplicaStore(self._directory)
         self._is_closed = False
-        self._snapshot_thread: threading.Thread | None = None  # Used only by the disk thread.
-        self._jobs: queue.SimpleQueue[Callable[[], None] | None] = queue.SimpleQueue()
-        threading.Thread(target=self._run_jobs, name="disk", daemon=True).start()
+        self._jobs: _JobQueue = queue.SimpleQueue()
+        self._snapshot_jobs: _JobQueue = queue.SimpleQueue()  # Filled only by the disk thread.
+        # No thread starts later: without memory, `Thread.start` can wait forever.
+        for name, jobs in (("disk", self._jobs), ("snapshot", self._snapshot_jobs)):
+            threading.Thread(target=_run_jobs, args=[jobs], name=name, daemon=True).start()
 
     async def load(self) -> StoredReplica | None:
         return await self._submit_exclusive(self._store.load)
@@ -117,23 +123,8 @@ class SqliteDisk:
     async def _submit_snapshot_job(self, operation: Callable[[], None]) -> None:
         """Run `operation` after the earlier such jobs, beside the appends."""
         future = self._create_future()
-
-        def save_after(previous: threading.Thread | None) -> None:
-            if previous is not None:
-                previous.join()
-            self._run_job(operation, future)
-
-        def start_thread() -> None:
-            save = partial(save_after, self._snapshot_thread)
-            try:
-                thread = threading.Thread(target=save, name="snapshot", daemon=True)
-                thread.start()
-            except (RuntimeError, MemoryError):  # At the thread limit, appends wait for the save.
-                save()
-            else:
-                self._snapshot_thread = thread
-
-        self._jobs.put(start_thread)
+        job = partial(self._run_job, operation, future)
+        self._jobs.put(partial(self._snapshot_jobs.put, job))
         await future
 
     async def delete(self) -> None:
@@ -213,6 +204,7 @@ class SqliteDisk:
         closed = self._submit_job(self._store.close)
         closed.add_done_callback(lambda _: self._resources.close())
         self._is_closed = True
+        self._jobs.put(partial(self._snapshot_jobs.put, None))
         self._jobs.put(None)
         await asyncio.shield(closed)
 
@@ -311,13 +303,9 @@ class SqliteDisk:
         return self._submit_operation(operation)
 
     def _wait_for_snapshots(self) -> None:
-        if self._snapshot_thread is not None:
-            self._snapshot_thread.join()
-
-    def _run_jobs(self) -> None:
-        while job := self._jobs.get():
-            job()
-            del job  # It may hold a whole log, and the next job may be far off.
+        is_idle = threading.Event()
+        self._snapshot_jobs.put(is_idle.set)
+        is_idle.wait()
 
     def _run_job(self, operation: Callable[[], T], future: asyncio.Future[T]) -> None:
         result: T | None = None
@@ -328,8 +316,12 @@ class SqliteDisk:
             failure = self._build_failure(error)
         except Exception as error:
             failure = error
-        if not future.get_loop().is_closed():
-            future.get_loop().call_soon_threadsafe(_resolve_future, future, result, failure)
+        while not future.get_loop().is_closed():
+            try:
+                future.get_loop().call_soon_threadsafe(_resolve_future, future, result, failure)
+                return
+            except MemoryError:  # It would end this thread, and every later job would hang.
+                time.sleep(_MEMORY_RETRY_DELAY)
 
     def _build_failure(self, error: Exception) -> DiskFailedError:
         return DiskFailedError(f"disk operation failed in {self._directory}: {error}")
@@ -361,6 +353,12 @@ class _SpoolFile:
             self._submit_job(self._file.close).cancel()  # The job runs nonetheless.
 
 
+def _run_jobs(jobs: _JobQueue) -> None:
+    while job := jobs.get():
+        job()
+        del job  # It may hold a whole log, and the next job may be far off.
+
+
 def _count_file_bytes(directory: Path) -> int:
     byte_count = 0
     # The snapshot thread renames and deletes files meanwhile.
@@ -374,7 +372,7 @@ def _count_file_bytes(directory: Path) -> int:
 
 
 def _resolve_future(future: asyncio.Future[Any], result: object, failure: Exception | None) -> None:
-    if future.cancelled():
+    if future.done():
         return
     if failure is None:
         future.set_result(result)
