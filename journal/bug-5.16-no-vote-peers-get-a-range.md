@@ -7,9 +7,10 @@
 **Fix.** The ring grows only to one range for each 5 willing peers, and a split needs 5 willing founders. Groups donate willing learners to those that
 lack them, and otherwise give unwilling ones away first. Founders must also sync a new entry just before a split, as promoted learners do.
 
-**Limit.** A machine that holds 3 of a group's only 5 learners can still fail just after they have become voters. A ring of mostly `--no-vote` peers
-has fewer, larger ranges.
+**One host with 3 founders.** A split chose its founders only among the learners, so a host that had 3 of 5 could stop the new range. The leader now first
+exchanges voters and learners, if both groups can then lose any host, institution or region. It does so only as part of a split: at other times, the exchange
+could put 2 voters at one institution for nothing. Refusing such splits was rejected, because the ring would stop growing.
+
+**Cost.** A ring of mostly `--no-vote` peers has fewer, larger ranges. Some splits take a few more changes of voters.
 
 **Test.** `tests/simulation/test_repair.py`.
-
-**Open.** `test_new_range_survives_the_loss_of_a_host_after_a_split` passes with 2 founders on the host, and is an expected failure with 3.

@@ -137,10 +137,7 @@ async def test_last_group_of_an_older_release_is_repaired_without_a_spare_peer(c
     voter.start()
 
 
-@pytest.mark.parametrize(
-    "colocated_count",
-    [2, pytest.param(3, marks=mark_open_bug("a split chooses founders only among the learners"))],
-)
+@pytest.mark.parametrize("colocated_count", [2, 3, 4])
 def test_new_range_survives_the_loss_of_a_host_after_a_split(colocated_count):
     async def fail_host(controller):
         exchange, client, [group_id] = (
@@ -160,14 +157,29 @@ def test_new_range_survives_the_loss_of_a_host_after_a_split(colocated_count):
         controller.is_balancer_enabled = True
         await asyncio.sleep(30.0)
         update = client.create_update(controller.get_key(handoff.interval))
-        assert await client.send_write(update, node=entry), "open bug"
+        assert await client.send_write(update, node=entry)
         for node in colocated:
             node.start()
 
     run_script(fail_host, (5,), **TIMEOUT)
 
 
-@mark_open_bug("unwilling peers count for the range count above which ranges merge")
+@pytest.mark.parametrize("seed", range(3))
+def test_split_divides_the_4_peers_of_one_host_and_institution(seed):
+    async def grow_ring(controller):
+        exchange = controller.exchange
+        controller.is_balancer_enabled = True
+        host = exchange.add_node().host
+        for _ in range(3):
+            exchange.add_node(host)
+        exchange.add_node()
+        await exchange.wait_until(lambda: len(controller.get_group_ids()) == 2)
+        for voters in map(controller.get_voters, controller.get_group_ids()):
+            assert sum(node.host is host for node in voters) == 2
+
+    run_script(grow_ring, (5,), seed=seed, **TIMEOUT)
+
+
 @define_script_test(5, 5, **TIMEOUT)
 async def test_range_merges_once_its_willing_voters_have_left(controller):
     exchange = controller.exchange
@@ -182,7 +194,24 @@ async def test_range_merges_once_its_willing_voters_have_left(controller):
         for node in voters:
             await node.leave()
     await asyncio.sleep(120.0)
-    assert not list_unwilling_voters(controller), "open bug"
+    assert not list_unwilling_voters(controller)
+
+
+@define_script_test(5, 5, **TIMEOUT)
+async def test_restart_of_a_willing_voter_beside_unwilling_peers_merges_no_range(controller):
+    group_ids = controller.get_group_ids()
+    controller.is_balancer_enabled = True
+    for _ in range(4):
+        node = controller.exchange.create_node()
+        node.avoids_voting = True
+        node.start()
+    await asyncio.sleep(20.0)
+    voter = controller.get_voters(group_ids[0])[0]
+    await voter.stop()
+    await asyncio.sleep(50.0)
+    voter.start()
+    await asyncio.sleep(30.0)
+    assert controller.get_group_ids() == group_ids
 
 
 @define_script_test(5, **TIMEOUT)

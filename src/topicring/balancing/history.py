@@ -7,7 +7,7 @@ from collections.abc import Collection
 from typing import NamedTuple
 
 from topicring.balancing.ranges import TRIGGER_RATIO, RangeLimits, RangePlan
-from topicring.balancing.view import RingView, compute_range_count
+from topicring.balancing.view import RingView, compute_member_limit, compute_range_count
 from topicring.model.ring import (
     VOTER_COUNT,
     GroupId,
@@ -15,6 +15,7 @@ from topicring.model.ring import (
     get_expected_members,
     get_live_members,
 )
+from topicring.model.versions import PROTOCOL_VERSION_5
 
 # Peers count for this long after they vanish: they may be between groups, or partitioned.
 TRANSIT_WINDOW = 8.0
@@ -59,6 +60,7 @@ class _Sample(NamedTuple):
     member_count: int
     row_count: int
     willing_count: int  # The live members that do not avoid voting.
+    willing_member_count: int  # The same of `member_count`.
 
 
 class RingHistory:
@@ -92,7 +94,12 @@ class RingHistory:
             self._arrival_time = now
         self._member_counts = counts
         willing_count = live_count - view.unwilling_count
-        samples.append(_Sample(now, live_count, member_count, view.row_count, willing_count))
+        willing_member_count = member_count - _count_unwilling_peers(view)
+        samples.append(
+            _Sample(
+                now, live_count, member_count, view.row_count, willing_count, willing_member_count
+            )
+        )
         while samples[0].time < now - SHRINK_WINDOW:
             samples.popleft()
         recent = [sample for sample in samples if sample.time >= now - TRANSIT_WINDOW]
@@ -102,6 +109,8 @@ class RingHistory:
         )
         peak_count = max(each.member_count for each in samples)
         max_count = compute_range_count(view.manifest, int(SHRINK_MARGIN * peak_count))
+        willing_peak_count = max(each.willing_member_count for each in samples)
+        max_count = min(max_count, _compute_voting_limit(view, peak_count, willing_peak_count))
         spare_ids = self._find_missing_groups(view, now)
         spare_count = max(0, min(len(spare_ids), max_count - view.range_count))
         view.add_spare_groups(spare_count)
@@ -197,6 +206,24 @@ class RingHistory:
         source_ids = {group_id for (group_id, _), time in times.items() if time > oldest_time}
         limit = max(MIN_HANDOFF_LIMIT, math.ceil(HANDOFFS_PER_RANGE * view.range_count))
         return max(0, limit - len(source_ids | spare_ids))
+
+
+def _compute_voting_limit(view: RingView, peer_count: int, willing_count: int) -> int:
+    """Return the range count above which some voters are unwilling, if merges can help."""
+    range_count = max(1, willing_count // VOTER_COUNT)
+    if (
+        willing_count == peer_count
+        or peer_count > range_count * compute_member_limit(view.group_size)
+        # An older leader counts the unwilling peers, and would split the merged range again.
+        or min(view.protocol_versions) < PROTOCOL_VERSION_5
+    ):
+        return sys.maxsize
+    return range_count
+
+
+def _count_unwilling_peers(view: RingView) -> int:
+    peers = (member.peer for record in view.records for member in get_expected_members(record))
+    return len({peer.name for peer in peers if peer.avoids_voting})
 
 
 def _count_duplicate_members(view: RingView) -> int:

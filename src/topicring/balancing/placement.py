@@ -1,5 +1,6 @@
 """Which members of one group vote, and which of them move to another group. Pure."""
 
+import itertools
 import operator
 from collections import Counter
 from collections.abc import Iterable, Mapping, Sequence
@@ -8,7 +9,12 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from topicring.balancing.spread import Spread, find_region_aliases
+from topicring.balancing.spread import (
+    DOMAIN_KINDS,
+    Spread,
+    count_missing_voters,
+    find_region_aliases,
+)
 from topicring.model.impairment import Impairment
 from topicring.model.ring import (
     COPY_COUNT,
@@ -89,7 +95,7 @@ class Replacement(NamedTuple):
 
 
 def plan_members(
-    states: Sequence[MemberState], leader_id: MemberId, can_shrink: bool
+    states: Sequence[MemberState], leader_id: MemberId, can_shrink: bool, is_splitting: bool = False
 ) -> tuple[Member, ...] | None:
     """Return the next configuration, or None if the current one is right.
 
@@ -100,7 +106,7 @@ def plan_members(
         state.member.id for state in states if state.is_leaving or state.is_expired
     }
     obsolete_ids -= _find_returning_ids(states)
-    change = _choose_voter_change(states, leader_id, can_shrink) or ()
+    change = _choose_voter_change(states, leader_id, can_shrink, is_splitting) or ()
     planned = []
     for state in states:
         member = state.member
@@ -117,6 +123,11 @@ def is_leader_blocking_spread(states: Sequence[MemberState], leader_id: MemberId
         _choose_voter_change(states, leader_id, can_shrink=False) is None
         and _choose_voter_change(states, None, can_shrink=False) is not None
     )
+
+
+def needs_split_preparation(states: Sequence[MemberState], leader_id: MemberId) -> bool:
+    """Return whether a voter should be replaced before the learners found a group."""
+    return _choose_voter_change(states, leader_id, can_shrink=False, is_splitting=True) is not None
 
 
 def find_demotion_cause(state: MemberState, states: Sequence[MemberState]) -> str:
@@ -238,7 +249,10 @@ def _choose_addition(
 
 
 def _choose_voter_change(
-    states: Sequence[MemberState], leader_id: MemberId | None, can_shrink: bool
+    states: Sequence[MemberState],
+    leader_id: MemberId | None,
+    can_shrink: bool,
+    is_splitting: bool = False,
 ) -> Replacement | None:
     """Learners may be scarce, so the changes are in the order of their urgency."""
     superseded_ids, returning_ids = _find_superseded_ids(states), _find_returning_ids(states)
@@ -281,6 +295,8 @@ def _choose_voter_change(
             unwilling = [state.member for state in followers if state.member.peer.avoids_voting]
             if unwilling and willing:
                 return Replacement(unwilling[0], addition)
+            if is_splitting:
+                return _find_split_replacement(staying, proven, leader_id)
             return find_spreading_replacement([*staying, *proven], leader_id)
     elif can_shrink and leaving and not suspects and all(each.is_faulty for each in learners):
         healthy_count = sum(s.is_healthy and s not in failed + leaving[:1] for s in voters)
@@ -288,6 +304,33 @@ def _choose_voter_change(
             # A failed voter goes first: 3 healthy voters of 4 would survive no further failure.
             return Replacement((failed or leaving)[0].member, None)
     return None
+
+
+def _find_split_replacement(
+    voters: Sequence[Member], learners: Sequence[Member], leader_id: MemberId | None
+) -> Replacement | None:
+    """Return the replacement that best spreads both `voters` and the founders among `learners`."""
+    members = [*voters, *learners]
+    kinds = [
+        each for each in DOMAIN_KINDS if not count_missing_voters(members, each, group_count=2)
+    ]
+
+    def count_shortages(staying: Sequence[Member], moving: Sequence[Member]) -> list[int]:
+        """If the members can spread only one group over a kind of domain, it is the old one."""
+        return [count_missing_voters(staying, kind) for kind in DOMAIN_KINDS] + [
+            count_missing_voters(moving, kind) for kind in kinds
+        ]
+
+    if not any(count_missing_voters(learners, kind) for kind in kinds):
+        return None
+    shortages: dict[Replacement | None, list[int]] = {None: count_shortages(voters, learners)}
+    for voter, learner in itertools.product(voters, learners):
+        if voter.id != leader_id:
+            shortages[Replacement(voter, learner)] = count_shortages(
+                [*exclude_member(voters, voter), learner],
+                [*exclude_member(learners, learner), voter],
+            )
+    return min(shortages, key=shortages.__getitem__)
 
 
 def _choose_moved_learners(

@@ -22,6 +22,13 @@ def find_critical_domains(voters: Sequence[Member]) -> dict[str, str]:
     }
 
 
+def count_missing_voters(candidates: Sequence[Member], kind: str, group_count: int = 1) -> int:
+    """Return how many voters of `group_count` groups exceed the limit of a `kind` of domain."""
+    counts = Counter(getattr(each.peer, kind) for each in candidates).values()
+    eligible_count = sum(min(count, group_count * MAX_VOTERS_PER_DOMAIN) for count in counts)
+    return max(0, group_count * VOTER_COUNT - eligible_count)
+
+
 def find_region_aliases(members: Iterable[Member]) -> dict[str, str]:
     """Map each region of only one member to the largest region, unless the voters need it.
 

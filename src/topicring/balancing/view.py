@@ -35,6 +35,11 @@ def compute_group_size(manifest: Manifest, peer_count: int) -> int:
     return min(MAX_GROUP_SIZE, max(MIN_GROUP_SIZE, round(peer_count / AUTO_RANGE_COUNT)))
 
 
+def compute_member_limit(group_size: int) -> int:
+    """Return the number of members that a group admits."""
+    return 4 * group_size + 10
+
+
 def compute_range_count(manifest: Manifest, peer_count: int) -> int:
     """Return the number of ranges that `peer_count` live peers split into."""
     if manifest.group_size == "auto":

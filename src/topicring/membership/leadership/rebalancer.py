@@ -162,7 +162,8 @@ class Rebalancer:
                     await self._hand_off_edge(own, target, own.interval)
             case Split(cut=cut, member_count=member_count):
                 if edge := self._find_edge(own, cut):
-                    await self._split_group(own, edge, member_count)
+                    async with self._reconfigurator.prepare_split():
+                        await self._split_group(own, edge, member_count)
             case Donate():
                 await self._donate_learners(action)
 

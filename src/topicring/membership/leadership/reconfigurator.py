@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import logging
-from collections.abc import Sequence
+from collections.abc import AsyncIterator, Sequence
 
 import msgspec
 
@@ -14,9 +14,10 @@ from topicring.balancing.placement import (
     find_demotion_cause,
     is_leader_blocking_spread,
     list_successors,
+    needs_split_preparation,
     plan_members,
 )
-from topicring.balancing.view import compute_group_size
+from topicring.balancing.view import compute_group_size, compute_member_limit
 from topicring.curve.interval import KEY_SPACE
 from topicring.gossip.range_map import RangeMap
 from topicring.membership.messages import (
@@ -33,7 +34,7 @@ from topicring.model.errors import (
     TopicringError,
     UnavailableError,
 )
-from topicring.model.ring import COPY_COUNT, GroupId, Member, MemberId
+from topicring.model.ring import COPY_COUNT, VOTER_COUNT, GroupId, Member, MemberId
 from topicring.model.slots import assign_slots
 from topicring.raft.core.state import Configuration
 from topicring.replica.context import ReplicaContext
@@ -75,6 +76,7 @@ class Reconfigurator:
         self._leave_expiries: dict[MemberId, float] = {}
         self._next_spread_check = context.runtime.get_time() + SPREAD_CHECK_PERIOD
         self._unwilling_transfer_time = context.runtime.get_time() + UNWILLING_TRANSFER_DELAY
+        self._is_splitting = False
         self._has_requests = Signal()
         # Held from reading the configuration until its successor is applied.
         self._change_lock = asyncio.Lock()
@@ -151,6 +153,19 @@ class Reconfigurator:
         names = {state.member.peer.name for state in others if not state.is_faulty}
         is_irreplaceable = self._is_only_group() and len(names) < COPY_COUNT
         return MemberStatus.IRREPLACEABLE if is_irreplaceable else MemberStatus.MEMBER
+
+    @contextlib.asynccontextmanager
+    async def prepare_split(self) -> AsyncIterator[None]:
+        """Exchange voters and learners, so that each half could lose any failure domain."""
+        self._is_splitting = True  # Otherwise `run` could undo an exchange.
+        try:
+            for _ in range(VOTER_COUNT):
+                if not needs_split_preparation(self.get_states(), self._replica.identity.member_id):
+                    break
+                await self._reconcile_configuration()
+            yield
+        finally:
+            self._is_splitting = False
 
     async def remove_learners(self, learners: Sequence[Member], command: bytes = b"") -> None:
         """Commit the removal of `learners`, and `command` in the same entry."""
@@ -288,8 +303,7 @@ class Reconfigurator:
         A configuration takes effect when it is appended. If it relies on a member whose failure
         is undetected, it may have no live majority, and could then never be undone.
         """
-        own_id = self._replica.identity.member_id
-        planned = plan_members(self.get_states(), own_id, self._is_only_group())
+        planned = self._plan_members(self.get_states())
         if planned is None or _get_voter_ids(planned) == _get_voter_ids(
             self._log.configuration.members
         ):
@@ -297,8 +311,12 @@ class Reconfigurator:
         voter_ids = _get_voter_ids(planned)
         if (states := await self.confirm_states(voter_ids)) is None:
             return None
-        planned = plan_members(states, own_id, self._is_only_group())
+        planned = self._plan_members(states)
         return planned if planned and _get_voter_ids(planned) == voter_ids else None
+
+    def _plan_members(self, states: Sequence[MemberState]) -> tuple[Member, ...] | None:
+        own_id = self._replica.identity.member_id
+        return plan_members(states, own_id, self._is_only_group(), self._is_splitting)
 
     async def confirm_states(self, voter_ids: set[MemberId]) -> list[MemberState] | None:
         """Return the states once each of `voter_ids` has synced a new entry, or is unhealthy."""
@@ -334,7 +352,7 @@ class Reconfigurator:
     def _check_capacity(self) -> None:
         """Refuse more members than a leader can replicate to; the group splits, and they retry."""
         peer_count = sum(len(record.members) for record in self._range_map.get_records())
-        capacity = 4 * compute_group_size(self._context.manifest, peer_count) + 10
+        capacity = compute_member_limit(compute_group_size(self._context.manifest, peer_count))
         member_count = sum(not member.is_absent for member in self._log.configuration.members)
         if member_count + len(self._joiners) >= capacity:
             raise OverloadedError(f"the group has its limit of {capacity} members")
