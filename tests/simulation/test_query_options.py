@@ -5,6 +5,7 @@ import json
 
 import pytest
 
+from tests.simulation.runtime import SimulatedRuntime
 from tests.simulation.script import define_script_test, run_script
 from topicring.curve.interval import KEY_SPACE
 from topicring.model.errors import UnavailableError
@@ -150,6 +151,25 @@ def test_replica_at_its_limit_refuses_and_opens_no_breaker(monkeypatch, attribut
         monkeypatch.undo()
 
     run_script(send_batches, [5])
+
+
+def test_search_in_a_worker_is_cancelled_at_its_timeout(monkeypatch):
+    searches = []
+
+    async def hold_search(_, search):
+        searches.append(search)
+        await asyncio.Future()
+
+    async def send_query(controller):
+        vector = controller.client.history.get_vector(controller.get_key(KEY_SPACE))
+        with monkeypatch.context() as patch:
+            patch.setattr(selection, "SLICE_WORK", 1)
+            patch.setattr(SimulatedRuntime, "run_at_low_priority", hold_search)
+            assert await controller.client.query_many([(vector, 20, ALL_ROWS)]) == [None]
+        views = [search.func.__self__ for search in searches]
+        assert views and all(view.is_cancelled for view in views)
+
+    run_script(send_query, [5], initial_row_count=1000)
 
 
 @define_script_test(5)

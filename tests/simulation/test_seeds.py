@@ -35,6 +35,17 @@ def test_promises_hold_under_faults(seed, peer_count):
     assert counters["rows.acknowledged"] > 0 and counters["queries.complete"] > 0
 
 
+def test_random_scenarios_draw_limits_unwilling_peers_and_slow_links():
+    scenarios = list(map(generate_scenario, range(100)))
+    assert sum(each.no_vote_fraction > 0 for each in scenarios) >= 10
+    assert sum(each.has_resource_limits for each in scenarios) >= 10
+    slow = [each for each in scenarios if each.link_bytes_per_second]
+    assert len(slow) >= 5
+    for scenario in slow:
+        assert scenario.link_bytes_per_second <= 10e6 / 8
+        assert scenario.initial_row_count * scenario.metadata_bytes > 7e6
+
+
 @pytest.mark.parametrize("seed", [1, 2])
 def test_damage_beyond_the_limits_of_service_gives_no_wrong_answer(seed):
     faults = ("excess_damage", "wipe", "blackout_and_wipe", "clone", "replace", "power_loss")
