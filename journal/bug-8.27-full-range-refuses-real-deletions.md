@@ -11,3 +11,6 @@
 **Cost and limits.** A full range takes 20,000 repeated ids a second.
 
 **Test.** `tests/simulation/test_record_limits.py`.
+
+**With several ranges**, the refund went to the range of the descriptor, but the guard key to any range. A full range that had none of the publisher's descriptors
+still answered 507. It now answers `overloaded`, which is retried, so such deletions slow down to the allowance: about 90 a second in that range.

@@ -151,6 +151,39 @@ async def test_only_its_publisher_or_an_administrator_cancels_a_write(controller
         assert await writer.delete_keys(*request) == {expected}
 
 
+@define_script_test(5, 5)
+async def test_full_range_only_slows_deletions_by_source_in_another_range(controller):
+    """Their guard keys are spread over all ranges, and only the other one gets the refunds."""
+    full_id, other_id = controller.get_group_ids()
+    client, node = controller.client, controller.get_voters(other_id)[0]
+    vector = client.history.get_vector(controller.get_key(controller.get_interval(other_id)))
+    sources = list(map(str, range(100)))
+    await controller.send_write(client.create_registration("lab", [vector] * 100, sources), node)
+    await fill_disks(controller.get_voters(full_id))
+    delete_source, error_types = node.peer.coordinator.delete_source, set()
+
+    async def record_errors(*arguments, **options):
+        try:
+            return await delete_source(*arguments, **options)
+        except Exception as error:
+            error_types.add(type(error))
+            raise
+
+    with (
+        mock.patch.object(record_limits, "_MARGIN_BYTES_PER_ID", 32 << 10),  # 26 ids.
+        mock.patch.object(node.peer.coordinator, "delete_source", record_errors),
+    ):
+        for source in sources:
+            request = client.create_source_deletion("lab", source)
+            while not await client.send_source_deletion(request, node=node):
+                await asyncio.sleep(1.0)
+    assert error_types <= {OverloadedError}
+    assert not await node.peer.coordinator.count_descriptors("lab", 5)
+    for voter in controller.get_voters(full_id):
+        voter.drive.capacity_bytes *= 2
+    await asyncio.sleep(5.0)
+
+
 @define_script_test(3)
 async def test_full_range_takes_repeats_and_deletions_by_source(controller):
     [group_id] = controller.get_group_ids()

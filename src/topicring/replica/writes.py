@@ -35,6 +35,7 @@ from topicring.replica.eviction import compute_eviction_time_ms, propose_evictio
 from topicring.replica.history import MAX_RECORD_ROWS, RETENTION_MS, SCOPE_OFFSET
 from topicring.replica.lost_writes import may_undo_later_write
 from topicring.replica.messages import (
+    GUARD_PREFIX,
     DeadlinePassed,
     Deletion,
     Redirect,
@@ -292,6 +293,11 @@ def _check_room(replica: Replica, write: Write) -> None:
         margin_bytes = min(margin_bytes, compute_early_margin(spare_bytes, key_count))
     limiter.admit_repeated_keys(write.row_count - key_count - matched_count)
     if not limiter.acquire_unmatched_keys(write.scope, key_count, matched_count, margin_bytes):
+        if write.publisher and write.publisher.startswith(GUARD_PREFIX):
+            # The descriptors of this deletion by source may be in other ranges.
+            raise OverloadedError(
+                "the range is nearly full, and records deletions by source slowly"
+            )
         raise InsufficientStorageError(
             f"the range is nearly full, and {key_count} of these ids would delete nothing, which "
             "also takes space; send only ids of your stored descriptors, or retry later"
