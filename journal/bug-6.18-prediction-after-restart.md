@@ -11,8 +11,13 @@ double from 20 ms, while its links open. New peers wait as before, so founding c
 **A failed attempt.** Waiting for `is_complete` left every map with gaps for good: `merge_record` evaluated the waiters' conditions between
 clearing the cached gaps and replacing the routes. No earlier condition read the gaps. It now notifies last.
 
-**Cost and limits.** About 8 more checks for each restart. Ranges are fetched one after the other, so a query in the first round trips, or
-on a large ring in the first seconds, still takes two rounds. Readiness does not wait for a hint.
+**A second cause.** The script still showed runs with 8 and 20 of 24 queries in two rounds. A fetch needed a link to the chosen member, but a restarted peer
+dials no partner for 6 s, and never dials a member that it reaches through a relay. A restarted peer now fetches without a link, as its queries do, and any peer fetches through a connected partner.
 
-**Test.** `test_restart_prediction.py` failed under 6 of 6 seeds before the fix, and under none after it. Its second test shows the
-remainder, and is expected to fail. On real processes, the first of 24 queries took two rounds, in one run.
+**The first query.** Readiness now waits for the landmarks, for at most 2 s after the map is complete. Taking the decision to predict from the last check failed:
+that check often precedes the first link, so readiness estimates the round trip itself. The nearest links open first, so unmeasured partners in other regions count as distant meanwhile.
+
+**Cost and limits.** About 8 more checks for each restart, and up to 2 s until a peer that predicts is ready. Ranges are fetched one after the other, so a ring with more
+ranges than fit in those 2 s still has queries of two rounds in the first seconds.
+
+**Test.** `test_restart_prediction.py`. Its test of readiness failed under 5 of 6 seeds before the fix. An expected failure shows the limit.

@@ -1,10 +1,12 @@
 """A restarted peer fetches landmarks as soon as it knows the ranges."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
-from tests.simulation.script import define_script_test
+from tests.simulation.script import define_script_test, run_script
+from topicring.coordinator.landmarks import LandmarkCache
 from topicring.model.read_policy import ReadPolicy
 
 define_test = define_script_test(5, 5, region_count=4, dimensions=16, uniform_fraction=1.0)
@@ -30,8 +32,36 @@ async def test_restarted_peer_predicts_a_second_after_it_is_ready(controller):
     assert (len(answer.searched), answer.rounds) == (2, 1)
 
 
-@pytest.mark.xfail(strict=True, reason="landmarks are not stored on disk")
+@pytest.mark.parametrize("seed", range(6))
+def test_restarted_peer_has_all_landmarks_once_it_is_ready(seed):
+    async def check_landmarks(controller):
+        node = await restart_follower(controller)
+        await controller.exchange.wait_until(lambda: node.is_ready, 0.001)
+        landmarks = node.peer.coordinator._context.landmarks
+        assert landmarks.is_predicting
+        assert landmarks._entries.keys() == set(controller.get_group_ids())
+
+    run_script(check_landmarks, (5, 5), seed=seed, region_count=3)
+
+
 @define_test
-async def test_restarted_peer_predicts_as_soon_as_it_listens(controller):
-    node = await restart_follower(controller)
-    assert node.peer.coordinator._context.landmarks.is_predicting
+async def test_silent_range_does_not_keep_a_restarted_peer_unready(controller):
+    with mock.patch.object(LandmarkCache, "_fetch_landmarks", lambda *_: asyncio.sleep(60)):
+        node = await restart_follower(controller)
+        await asyncio.sleep(4.0)
+        assert node.is_ready
+
+
+@pytest.mark.xfail(strict=True, reason="readiness waits at most 2 s for sequential fetches")
+@define_test
+async def test_restarted_peer_has_all_landmarks_although_fetching_them_takes_seconds(controller):
+    fetch_landmarks = LandmarkCache._fetch_landmarks
+
+    async def fetch_late(*arguments):
+        await asyncio.sleep(2.0)  # As 100 other ranges would take.
+        await fetch_landmarks(*arguments)
+
+    with mock.patch.object(LandmarkCache, "_fetch_landmarks", fetch_late):
+        node = await restart_follower(controller)
+        await controller.exchange.wait_until(lambda: node.is_ready, 0.01)
+    assert len(node.peer.coordinator.landmarks._entries) == 2

@@ -63,6 +63,7 @@ class Coordinator:
         self.admission = self._context.admission
         self.retry_budget = self._context.retry_budget
         self.witnesses = self._context.witnesses
+        self.landmarks = self._context.landmarks
         self.topology = self._context.topology
 
     def start(self) -> None:

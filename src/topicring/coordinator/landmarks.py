@@ -3,7 +3,7 @@
 import asyncio
 import contextlib
 import math
-from collections.abc import Collection
+from collections.abc import Collection, Iterable
 
 from topicring.curve.interval import Interval
 from topicring.gossip.range_map import RangeMap
@@ -20,8 +20,10 @@ from topicring.transport.endpoint import Endpoint
 
 # With a shorter round trip, the additional calls cost more than the round that they save.
 MIN_ROUND_TRIP = 0.008
+ASSUMED_REMOTE_ROUND_TRIP = 0.02
 CHECK_DELAY = 5.0
 RESTART_CHECK_DELAY = 0.02  # It doubles up to CHECK_DELAY, while the links open.
+MAX_READINESS_DELAY = 2.0  # After a restart, from when the map is complete.
 RECHECK_INTERVAL = 60.0
 MAX_FETCHES_PER_CHECK = 50
 # A ring whose size changes by more between two checks is being founded or loaded. Partners and
@@ -51,7 +53,17 @@ class LandmarkCache:
         self._check_time = self._query_time = -math.inf
         self._ring_size = 0, 0, 0  # Ranges, members and rows, at the last check.
         self._is_check_due = True
+        self._is_restoring = False  # From a restart until no landmarks are missing.
+        self._readiness_deadline = -math.inf
         self._entries: dict[GroupId, CachedLandmarks] = {}
+
+    @property
+    def delays_readiness(self) -> bool:
+        if not self._is_restoring or self._runtime.get_time() >= self._readiness_deadline:
+            return False
+        # Links may have opened since the last check.
+        records = (route.record for route in self._range_map.routes)
+        return self._should_predict(self._estimate_round_trip(records) or 0.0)
 
     def estimate_radius(self, vector: bytes, home: Interval) -> float:
         """Return the radius that few top-20 queries at `vector` exceed; infinite if unknown."""
@@ -77,8 +89,10 @@ class LandmarkCache:
 
         delay = CHECK_DELAY
         if is_restart:  # Its clients may return at once, so it counts as having queries.
+            self._is_restoring, self._readiness_deadline = self._mode != "never", math.inf
             await range_map.structure_changed.wait_for(lambda: range_map.is_complete, CHECK_DELAY)
             delay, self._query_time = RESTART_CHECK_DELAY, self._runtime.get_time()
+            self._readiness_deadline = self._query_time + MAX_READINESS_DELAY
         while self._mode != "never":
             await range_map.structure_changed.wait_until(needs_check)
             await asyncio.sleep(delay * self._runtime.rng.uniform(0.8, 1.2))
@@ -92,9 +106,9 @@ class LandmarkCache:
         has_queries = self._check_time < self._query_time + RECHECK_INTERVAL
         if not (self._update_ring_size(records.values()) or has_queries):
             return False
-        round_trip = self._selector.estimate_round_trip(records.values())
+        round_trip = self._estimate_round_trip(records.values())
         self.round_trip = round_trip or 0.0
-        self.is_predicting = self._mode == "always" or self.round_trip > MIN_ROUND_TRIP
+        self.is_predicting = self._should_predict(self.round_trip)
         if not self.is_predicting:
             return round_trip is not None
         self._entries = {key: entry for key, entry in self._entries.items() if key in records}
@@ -102,7 +116,17 @@ class LandmarkCache:
         for record in self._runtime.rng.sample(outdated, min(len(outdated), MAX_FETCHES_PER_CHECK)):
             if not self._endpoint.overload.is_lagging():
                 await self._fetch_landmarks(record)
+        self._is_restoring &= len(self._entries) < len(records)
         return not outdated
+
+    def _estimate_round_trip(self, records: Iterable[RangeRecord]) -> float | None:
+        """After a restart, the nearest links open first, and would lower the median."""
+        is_linking = self._runtime.get_time() < self._readiness_deadline + CHECK_DELAY
+        assumed = ASSUMED_REMOTE_ROUND_TRIP if is_linking else None
+        return self._selector.estimate_round_trip(records, assumed)
+
+    def _should_predict(self, round_trip: float) -> bool:
+        return self._mode == "always" or round_trip > MIN_ROUND_TRIP
 
     def _update_ring_size(self, records: Collection[RangeRecord]) -> bool:
         """Return whether it has been stable since the last check."""
@@ -120,12 +144,17 @@ class LandmarkCache:
         return not (is_current or record.load.handoff)
 
     async def _fetch_landmarks(self, record: RangeRecord) -> None:
-        """A hint is worth no handshake and no retry before the next check."""
+        """A hint is worth no handshake and no retry before the next check.
+
+        A restarted peer has no links for seconds, and its first queries would open the same ones.
+        """
         endpoint, now = self._endpoint, self._runtime.get_time()
         if (cached := self._entries.get(record.group_id)) and cached.is_current(record, now):
             return
         peer = self._selector.choose_peer(record, ())
-        if peer and self._selector.is_reachable(record, peer):
+        if peer is None or endpoint.is_suspected(peer):
+            return
+        if self._is_restoring or self._selector.is_reachable(record, peer):
             with contextlib.suppress(TopicringError):
                 reply = await endpoint.call(peer, GET_LANDMARKS, record.group_id, FETCH_TIMEOUT)
                 self._entries[record.group_id] = CachedLandmarks(reply, now)

@@ -64,12 +64,23 @@ class ReplicaSelector:
 
     def is_reachable(self, record: RangeRecord, peer: PeerInfo) -> bool:
         """Return whether `peer` has not failed, and has a link or needs none to be dialed."""
-        has_path = self._endpoint.is_connected(peer) or not self._topology.get_paths(record).linked
+        partners = [member.peer for member in self._topology.get_paths(record).linked]
+        has_path = not partners or any(map(self._endpoint.is_connected, [peer, *partners]))
         return has_path and not self._endpoint.is_suspected(peer)
 
-    def estimate_round_trip(self, records: Iterable[RangeRecord]) -> float | None:
-        """Return the median round-trip time to the partners in `records`, if any is known."""
+    def estimate_round_trip(
+        self, records: Iterable[RangeRecord], remote_default: float | None = None
+    ) -> float | None:
+        """Return the median round-trip time to the partners in `records`, if any is known.
+
+        `remote_default` stands for each unmeasured partner in another region.
+        """
+
+        def get_sample(peer: PeerInfo) -> float | None:
+            sample = self._endpoint.get_round_trip(peer)
+            return remote_default if sample is None and peer.region != self._region else sample
+
         paths = map(self._topology.get_paths, records)
         peers = (member.peer for each in paths for member in each.linked)
-        samples = [each for each in map(self._endpoint.get_round_trip, peers) if each is not None]
+        samples = [each for each in map(get_sample, peers) if each is not None]
         return statistics.median_high(samples) if samples else None

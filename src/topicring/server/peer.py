@@ -262,4 +262,6 @@ class Peer:
             return "catching up, or the group has no leader"
         if not self.gossip.range_map.is_complete:
             return "the range map has gaps"
+        if self.coordinator.landmarks.delays_readiness:
+            return "fetching the landmarks that predict a query's ranges"
         return None
