@@ -6,13 +6,25 @@
 
 **Cause.** A starting peer asked about fences for 1 s, and then served whether or not anyone had answered. A resumed peer did not ask.
 
-**Fix.** A member that starts from its disk, or finds a timer over 5 s late, does not lead or answer quorum reads until a leader confirms it, it has the fences of all its voters,
+**Fix.** A member that starts from its disk, or finds a timer over 15 s late, does not lead or answer quorum reads until a leader confirms it, it has the fences of all its voters,
 or it has those of an *informed* peer: a member of any group that has passed this check and run since. A recovery tells every running peer, so an informed peer knows all fences.
 Votes need no gate, because an informed candidate implies that there is no fence. `recover` accepts a group that cannot pass the check.
 
-**What has no fix.** Run 1: voters D and E crash, and A, B and C must go on serving. Run 2: D and E are only cut off, and their operator confirms `recover`. A, B and C get the same messages
-and clock readings in both, so they serve in run 2 as well. A pause that stops the clock is the same. Likewise, a group whose voters all return, and reach nobody else, sees what it would see if all other peers were down.
+**Corrected later.** The first limit was 5 s, and assumed that a recovery waits longer for a paused peer. Nothing ensured that, and the fence went only to the surveyed peers.
+`formal/fences.pml` finds a violation without the repeated calls, and in the simulator a majority that returned just after the fence lost its writes.
+A recovery now calls the unreachable peers for 22 s, and stops if one returns with a copy. The old limit also left 4 of 5 voters waiting after a stall of 7 s or a laptop's suspend, where 0.4.0 served.
+The kernel reports a suspend, in which no voter on that host can have run, so those voters need not answer.
 
-**Cost.** If every peer of the exchange was stopped or paused, and every group lacks a voter, the ranges wait for it or for `recover`. A leader steps down after such a pause. One new method.
+**Rejected.** Serving once all voters but one have answered: `recover` runs on a single survivor (`WITHOUT_EVERY_VOTER` in the model). A limit of minutes: every recovery would take as long.
 
-**Tests.** `tests/simulation/test_returning_majority.py`. Its case `only partitioned` is expected to fail. So is `test_four_of_five_voters_serve_after_a_common_pause`, which shows the cost: 0.4.0 served there.
+**What has no fix.** In each pair, the serving peers have the same disks, messages and clock readings.
+
+| Run 1 | Run 2 | In both |
+|---|---|---|
+| D and E lose power. A, B and C are promised to go on. | D and E are cut off, and their operator confirms `recover`. | A, B and C serve. A pause that stops their clocks is the same. |
+| All peers stop, and only one group's voters start again. They are promised to serve. | Meanwhile other peers, now out of reach, have recovered the range. | The voters serve. |
+| E is dead. The other four pause for a minute. | In that minute E starts, recovers the range, gains members, and is cut off. | The four wait. |
+
+**Cost.** If every peer of the exchange was stopped or paused, and every group lacks a voter, the ranges wait for it or for `recover`. A leader steps down after such a pause. `recover` takes 18 s longer. One new method.
+
+**Tests.** `tests/simulation/test_returning_majority.py`. The cases `only partitioned` and the pause of 60 s are expected to fail.

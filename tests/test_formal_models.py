@@ -22,6 +22,7 @@ BOUNDS = {
     "evidence": "PEERS=4 ENTRIES=4",
     "forks": "LENGTH=3",
     "rivals": "",
+    "fences": "VOTERS=3 COLOCATED=2",
     "recoveries": "RUNS=2 GENERATIONS=4",
     "handoff": "GROUPS=3 HANDOFFS=2 WRITES=2 OTHER_HANDOFFS=1",
 }

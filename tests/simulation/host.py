@@ -20,6 +20,7 @@ class Host:
         self.processor = None  # Of the processes that start from now on.
         self.processes = []  # The live ones.
         self.boot_count = 0
+        self.suspend_time = 0.0
         self.wall_clock_error = 0.0  # Seconds. Assign to it to make the wall clock jump.
         self._rng = scheduler.create_rng(f"host {name}")
         self._rate = 1.0 + drift
@@ -106,6 +107,13 @@ class Host:
     async def stop_clock(self, duration, *, stop_wall_clock=False):
         self.pause(stop_clock=True, stop_wall_clock=stop_wall_clock)
         await asyncio.sleep(duration)
+        self.resume()
+
+    async def suspend_processes(self, duration):
+        """Sleep as a laptop does: unlike after a pause, the kernel reports for how long."""
+        self.pause(stop_clock=False)
+        await asyncio.sleep(duration)
+        self.suspend_time += duration * self._rate
         self.resume()
 
     def power_off(self):

@@ -15,6 +15,9 @@ class SimulatedRuntime:
         self._mean_worker_delay = mean_worker_delay
         self._worker_rng = process.scheduler.create_rng(f"worker {process.name}")
 
+    def get_suspend_time(self):
+        return self._process.host.suspend_time
+
     def get_cpu_time(self):
         return self._process.cpu_time
 

@@ -290,12 +290,10 @@ def test_a_recovery_continues_an_earlier_one_that_its_peer_missed(harness, monke
     async def run_steps():
         first, second, others = await harness.start_groups(3)
         uninformed = sort_leader_last(others)[0]
-        partition = Partition(frozenset([uninformed.name]))
-        harness.exchange.fabric.add_partition(partition)
-        harness.destroy_nodes(first[2:])
-        await harness.recover_ranges(first[0])
-        harness.destroy_nodes(second[2:])
-        harness.exchange.fabric.remove_partition(partition)
+        with harness.refuse_connections([uninformed]):  # A partition would deliver the fence late.
+            harness.destroy_nodes(first[2:])
+            await harness.recover_ranges(first[0])
+            harness.destroy_nodes(second[2:])
         await asyncio.sleep(LEADER_LOSS_DELAY)
         assert uninformed.peer.membership.fences.fences == []
         await harness.recover_ranges(uninformed)

@@ -1,6 +1,7 @@
 """A majority that was down together may have missed a recovery, and serves only after a check."""
 
 import asyncio
+from dataclasses import replace
 
 import pytest
 
@@ -9,6 +10,7 @@ from tests.simulation.recovery_harness import LEADER_LOSS_DELAY, sort_leader_las
 from tests.simulation.scheduler import SimulationError
 from tests.simulation.test_recovery import harness  # noqa: F401
 from tests.simulation.test_required_waits import mark_open_bug
+from topicring.model.errors import UnavailableError
 
 # ruff: noqa: F811
 
@@ -89,17 +91,79 @@ def test_one_peer_that_kept_running_lets_a_restarted_majority_serve(harness, gro
         await harness.register_rows(20)
 
 
-@mark_open_bug("the absent voter may have recovered the range during the pause")
-def test_four_of_five_voters_serve_after_a_common_pause(harness):
+@pytest.mark.parametrize(
+    ("duration", "is_host_suspended"),
+    [
+        (7, False),
+        (14, False),
+        (3600, True),
+        pytest.param(
+            60, False, marks=mark_open_bug("the absent voter may have recovered the range")
+        ),
+    ],
+)
+def test_four_of_five_voters_serve_after_a_common_pause(harness, duration, is_host_suspended):
     @harness.run_test
     async def run_steps():
+        if is_host_suspended:
+            harness.exchange.scenario = replace(harness.exchange.scenario, peers_per_host=5)
         [[absent, *others]] = await harness.start_groups(1)
         harness.destroy_nodes([absent])
         await asyncio.sleep(LEADER_LOSS_DELAY)
-        for node in others:
-            node.process.pause()
-        await asyncio.sleep(60)
-        for node in others:
-            node.process.resume()
+        if is_host_suspended:
+            await absent.host.suspend_processes(duration)
+        else:
+            await pause_nodes(others, duration)
         await asyncio.sleep(60)
         assert all(node.is_ready for node in others), "open bug"
+        await harness.register_rows(1)
+
+
+async def pause_nodes(nodes, duration):
+    for node in nodes:
+        node.process.pause()
+    await asyncio.sleep(duration)
+    for node in nodes:
+        node.process.resume()
+
+
+@pytest.mark.parametrize("reason", ["other host", "earlier restart", "previous release"])
+def test_a_pause_needs_the_absent_voter_if_that_may_have_recovered(harness, reason):
+    @harness.run_test
+    async def run_steps():
+        if reason == "earlier restart":
+            harness.exchange.scenario = replace(harness.exchange.scenario, peers_per_host=5)
+        harness.exchange.older_names = {"p0"} if reason == "previous release" else set()
+        [[absent, *others]] = await harness.start_groups(1)
+        harness.destroy_nodes([absent])
+        if reason == "earlier restart":
+            harness.destroy_nodes(others)
+            harness.restore_nodes(others)
+        await asyncio.sleep(LEADER_LOSS_DELAY)
+        if reason == "previous release":
+            await pause_nodes(others, 12)
+        else:
+            hosts = dict.fromkeys(node.host for node in others)
+            await asyncio.gather(*(host.suspend_processes(60) for host in hosts))
+        await asyncio.sleep(30)
+        assert not any(node.is_ready for node in others)
+
+
+@pytest.mark.parametrize("delay", [0.0, 10.0, 14.0])
+def test_a_majority_that_returns_during_a_recovery_keeps_its_writes(harness, delay):
+    @harness.run_test
+    async def run_steps():
+        [nodes] = await harness.start_groups(1)
+        stale, *majority = sort_leader_last(nodes)
+        stale.kill()
+        await harness.register_rows(20)
+        harness.destroy_nodes(majority)
+        stale.start()
+        recovery = asyncio.ensure_future(harness.recover_ranges(stale))
+        await harness.wait_until(lambda: stale.peer and stale.peer.membership.fences.fences)
+        await asyncio.sleep(delay)
+        harness.restore_nodes(majority)
+        with pytest.raises(UnavailableError, match="has changed since the survey"):
+            await recovery
+        await harness.recover_ranges(stale)
+        await harness.check_nothing_is_lost()

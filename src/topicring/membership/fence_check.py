@@ -6,7 +6,8 @@ wins an election nor answers a quorum read, until it has the fences of
 - an *informed* peer: a member of any group that has passed this check, and has run since; or
 - all peers with a slot in its group, of which any survivor took part in the recovery.
 
-A leader that confirms the member has passed the check itself.
+A leader that confirms the member has passed the check itself. A voter on a suspended host has
+taken part in nothing meanwhile, so the other members on that host need no reply from it.
 """
 
 import contextlib
@@ -26,8 +27,10 @@ from topicring.transport.method import Method
 
 # The receiver's fences if it is informed, and otherwise None. Needs protocol version 5.
 GET_CHECKED_FENCES: Method[None, list[Fence] | None] = Method(82, None, list[Fence] | None)
-# A recovery waits longer than this for a paused peer, before it takes the peer for lost.
-MAX_UNCHECKED_PAUSE = 5.0
+# A recovery keeps sending its fence to the unreachable peers for longer than this.
+MAX_UNCHECKED_PAUSE = 15.0
+# One of release 0.4 waits only for the timeouts of its surveys.
+MAX_UNCHECKED_PAUSE_IN_UPGRADE = 5.0
 CALL_TIMEOUT = 5.0
 FIRST_RETRY_DELAY = 0.1
 MAX_RETRY_DELAY = 1.0
@@ -44,6 +47,7 @@ class FenceCheck:
         self._replica = replica
         self._log = replica.log
         self._heard_names: set[str] = set()  # A new set for each check.
+        self._optional_names: set[str] = set()  # Voters whose failed call counts as a reply.
         self._log.on_stall = self._handle_stall
 
     def list_unheard_voters(self) -> list[PeerInfo]:
@@ -61,10 +65,26 @@ class FenceCheck:
             finally:
                 await tasks.close()
 
-    def _handle_stall(self, duration: float) -> None:
-        if duration > MAX_UNCHECKED_PAUSE:
-            self._heard_names = set()
-            self._log.suspend_service()
+    def _handle_stall(self, duration: float, suspend_duration: float) -> None:
+        if not self._may_miss_recovery(duration):
+            return
+        local, names = self._endpoint.local, set[str]()
+        if local.boot_id and not self._may_miss_recovery(duration - suspend_duration):
+            peers = (member.peer for member in self._log.latest_configuration.get_slots())
+            names = {p.name for p in peers if (p.host, p.boot_id) == (local.host, local.boot_id)}
+        if self._log.is_suspended:  # An earlier check is unfinished.
+            names &= self._heard_names | self._optional_names
+        self._heard_names, self._optional_names = set(), names
+        self._log.suspend_service()
+
+    def _may_miss_recovery(self, pause: float) -> bool:
+        if not MAX_UNCHECKED_PAUSE_IN_UPGRADE < pause <= MAX_UNCHECKED_PAUSE:
+            return pause > MAX_UNCHECKED_PAUSE
+        return any(peer.version < PROTOCOL_VERSION_5 for peer in self._list_members())
+
+    def _list_members(self) -> list[PeerInfo]:
+        groups = [each.members for each in self._gossip.range_map.get_records()]
+        return [m.peer for each in (self._log.latest_configuration.members, *groups) for m in each]
 
     async def _ask_until_resumed(self, tasks: TaskSet) -> None:
         log, delay, pending = self._log, FIRST_RETRY_DELAY, dict[PeerInfo, None]()
@@ -83,18 +103,14 @@ class FenceCheck:
 
     def _choose_peers(self) -> Iterator[PeerInfo]:
         yield from self.list_unheard_voters()
-        records = self._gossip.range_map.get_records()
-        members = [
-            *self._log.latest_configuration.members,
-            *(m for r in records for m in r.members),
-        ]
-        known_peers = [*self._gossip.contacts, *(member.peer for member in members)]
+        known_peers = [*self._gossip.contacts, *self._list_members()]
         for peers in filter(None, (self._endpoint.get_connected_peers(), known_peers)):
             yield self._rng.choice(peers)
 
     async def _ask_peer(self, peer: PeerInfo) -> None:
         heard_names, fences = self._heard_names, None
         if not await self._fences.exchange_fences(peer, CALL_TIMEOUT):
+            heard_names.update(self._optional_names & {peer.name})
             return
         heard_names.add(peer.name)
         link = self._endpoint.get_link(peer.name)

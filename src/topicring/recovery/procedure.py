@@ -1,6 +1,7 @@
 """The steps of a recovery, on the peer that the operator chose. README.md explains them."""
 
 import asyncio
+import contextlib
 import hashlib
 import logging
 import random
@@ -13,6 +14,7 @@ import msgspec
 from topicring.curve.interval import KEY_SPACE
 from topicring.gossip.gossip import Gossip
 from topicring.membership.fence import CopyVersion, Fence, Restoration
+from topicring.membership.fence_check import MAX_UNCHECKED_PAUSE
 from topicring.membership.fences import FenceSet
 from topicring.model.errors import (
     ForbiddenError,
@@ -31,6 +33,7 @@ from topicring.recovery.messages import (
     TAKE_OVER,
     TAKE_OVER_IMPORTS,
     ImportRequest,
+    SurveyReply,
     SurveyRequest,
     TakeoverRequest,
 )
@@ -39,7 +42,7 @@ from topicring.recovery.ranking import Choice
 from topicring.recovery.survey import SURVEY_TIMEOUT, Survey, SurveyedCopy, survey_peers
 from topicring.replica.commands import Takeover
 from topicring.replica.context import ReplicaContext
-from topicring.runtime.tasks import gather_results
+from topicring.runtime.tasks import TaskSet, gather_results
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.hello import describe_revocation
 from topicring.transport.method import CallError
@@ -50,6 +53,9 @@ logger = logging.getLogger(__name__)
 GENERATION_INCREMENT = 1_000_000
 REFRESH_TIMEOUT = 2.0
 IMPORT_TIMEOUT = 1800.0
+# A member times a pause from its next timer, and a dial may be between two attempts at its end.
+LOST_PEER_TIMEOUT = MAX_UNCHECKED_PAUSE + 7.0
+FENCE_RETRY_DELAY = 0.5
 
 
 class RecoveryProcedure:
@@ -64,7 +70,7 @@ class RecoveryProcedure:
 
     async def recover_if(self, is_allowed: Callable[[Survey, Plan], bool]) -> None:
         """Execute the current plan without an operator's confirmation."""
-        await self._execute_plan(is_allowed, ())
+        await self._execute_plan(is_allowed, (), may_lose_peers=False)
 
     async def recover_ranges(self, plan_id: str, kept_names: Sequence[str] = ()) -> None:
         """Execute the previewed plan `plan_id`, unless the exchange has changed since."""
@@ -72,14 +78,17 @@ class RecoveryProcedure:
         def is_previewed(_: Survey, plan: Plan) -> bool:
             return _compute_plan_id(plan) == plan_id
 
-        if not await self._execute_plan(is_previewed, kept_names):
+        if not await self._execute_plan(is_previewed, kept_names, may_lose_peers=True):
             raise UnavailableError(
                 "the exchange has changed since the survey, so no range was recovered; "
                 "run `topicring recover` again"
             )
 
     async def _execute_plan(
-        self, is_allowed: Callable[[Survey, Plan], bool], kept_names: Sequence[str]
+        self,
+        is_allowed: Callable[[Survey, Plan], bool],
+        kept_names: Sequence[str],
+        may_lose_peers: bool,
     ) -> bool:
         survey, plan = await self._create_plan(None, kept_names)
         if not is_allowed(survey, plan):
@@ -98,33 +107,57 @@ class RecoveryProcedure:
             return True
         fence = _build_fence(survey, plan, generation)
         logger.warning("recovering %s at generation %d", list(fence.intervals), generation)
-        self._fences.add_fences([fence])
-        await asyncio.gather(
-            *(
-                self._fences.exchange_fences(reply.peer, SURVEY_TIMEOUT)
-                for reply in survey.replies.values()
-            )
-        )
-        # An unreachable member may still hold a lease, which no leader can renew.
-        await asyncio.sleep(add_drift(self._context.timing.max_lease_duration))
+        has_new_copy = await self._publish_fence(fence, survey, may_lose_peers)
         if self._fences.has_rivals:
             # Both runs have published. The one that holds the promises starts again.
             is_highest = self._fences.fences[0] == fence
-            return is_highest and await self._execute_plan(is_allowed, kept_names)
-        if not all(await gather_results(*map(self._verify_copy, survey.copies))):
+            return is_highest and await self._execute_plan(is_allowed, kept_names, may_lose_peers)
+        if has_new_copy or not all(await gather_results(*map(self._verify_copy, survey.copies))):
             return False
         # The median, because a floor from one fast clock would refuse all writes.
         wall_time = statistics.median_low(reply.wall_time for reply in survey.replies.values())
         await self._send_takeovers(plan.assignments, fence, wall_time)
         return True
 
+    async def _publish_fence(self, fence: Fence, survey: Survey, may_lose_peers: bool) -> bool:
+        """Wait until no fenced group can serve. Return whether a lost member has come back."""
+        fences, peers = self._fences, [reply.peer for reply in survey.replies.values()]
+        fences.add_fences([fence])
+        results = await asyncio.gather(*(fences.exchange_fences(p, SURVEY_TIMEOUT) for p in peers))
+        # An unreachable member may still hold a lease, which no leader can renew.
+        duration = add_drift(self._context.timing.max_lease_duration)
+        lost_peers = survey.find_unaccounted_peers(self._gossip.range_map.get_records())
+        tasks, has_new_copy = TaskSet(), False
+
+        async def call_until_answered(peer: PeerInfo) -> None:
+            nonlocal has_new_copy
+            while True:
+                with contextlib.suppress(TopicringError):
+                    reply = await self._survey_peer(peer)
+                    if reply.tombstones is None or (reply.member and reply.member.is_fenced):
+                        has_new_copy |= peer in lost_peers
+                    return
+                await asyncio.sleep(FENCE_RETRY_DELAY)
+
+        if may_lose_peers and lost_peers:
+            duration = max(duration, LOST_PEER_TIMEOUT)
+            missed = (peer for peer, has_fence in zip(peers, results, strict=True) if not has_fence)
+            for peer in (*survey.unreachable_peers, *missed):
+                tasks.spawn(call_until_answered(peer))
+        try:
+            await asyncio.sleep(duration)
+        finally:
+            await tasks.close()
+        return has_new_copy
+
+    async def _survey_peer(self, peer: PeerInfo) -> SurveyReply:
+        request = SurveyRequest(self._fences.fences, None)
+        return await self._context.endpoint.call(peer, SURVEY_PEER, request, SURVEY_TIMEOUT)
+
     async def _verify_copy(self, copy: SurveyedCopy) -> bool:
         """A group may have regained its majority, and taken writes, until the fence arrived."""
-        request = SurveyRequest(self._fences.fences, None)
         try:
-            reply = await self._context.endpoint.call(
-                copy.member.peer, SURVEY_PEER, request, SURVEY_TIMEOUT
-            )
+            reply = await self._survey_peer(copy.member.peer)
         except CallError:
             return True  # If the plan needs this copy, its takeover fails.
         if reply.member is None or reply.member.identity.group_id != copy.group_id:

@@ -34,6 +34,9 @@ class Runtime(Protocol):
     def get_time(self) -> float:
         """Return monotonic seconds. Comparable only within this process."""
 
+    def get_suspend_time(self) -> float:
+        """Return a counter that rises with `get_time` while the whole host is suspended."""
+
     def get_wall_time(self) -> float:
         """Return Unix seconds. May be wrong by any amount, and may jump."""
 
@@ -76,6 +79,9 @@ class SystemRuntime:
 
     # Unlike CLOCK_MONOTONIC, CLOCK_BOOTTIME advances during a suspend, so leases expire.
     get_time = staticmethod(functools.partial(time.clock_gettime, time.CLOCK_BOOTTIME))
+
+    def get_suspend_time(self) -> float:
+        return self.get_time() - time.monotonic()
 
     def get_wall_time(self) -> float:
         return time.time()

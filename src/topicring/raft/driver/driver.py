@@ -112,7 +112,9 @@ class Driver:
         self._notified_control: tuple[object, ...] = ()
         # Like `changed`, but not for applied commands, unless the state machine notifies it.
         self.control_changed = Signal()
-        self.on_stall: Callable[[float], None] = lambda _: None  # Gets a late timer's delay.
+        # Gets a late timer's delay, and the time for which the host was suspended meanwhile.
+        self.on_stall: Callable[[float, float], None] = lambda *_: None
+        self._armed_suspend_time = runtime.get_suspend_time()
 
     async def start(self) -> None:
         snapshot, self._stored_snapshot = self._stored_snapshot, None
@@ -161,6 +163,11 @@ class Driver:
             self._schedule_flush()
         else:
             self._flush_effects()
+
+    def detect_stall(self) -> None:
+        """After a pause, requests may be handled before the timer that reveals it."""
+        if (delay := self._runtime.get_time() - self._timer_deadline) > 0:
+            self.on_stall(delay, self._runtime.get_suspend_time() - self._armed_suspend_time)
 
     def handle_position_request(self) -> tuple[int, int]:
         return self._log.last_position
@@ -310,6 +317,7 @@ class Driver:
                 return
             self._timer.cancel()
         self._timer_deadline = max(deadline, now)
+        self._armed_suspend_time = self._runtime.get_suspend_time()
         delay = self._timer_deadline - now + _TIMER_RESOLUTION
         self._timer = asyncio.get_running_loop().call_later(delay, self._handle_timer)
 
@@ -321,7 +329,7 @@ class Driver:
     def _expire_timer(self, now: float) -> None:
         if now - self._timer_deadline > _MIN_STALL:
             self._node.handle_stall(now - self._timer_deadline, now)
-            self.on_stall(now - self._timer_deadline)
+            self.detect_stall()
         if self._timer is not None:
             self._timer.cancel()
             self._timer = None

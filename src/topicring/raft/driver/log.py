@@ -373,11 +373,6 @@ class ReplicatedLog(Driver):
             raise UnavailableError("the replica was stopped, and may have missed a recovery")
         return self._poller.request_poll()
 
-    def detect_stall(self) -> None:
-        """After a pause, requests may be handled before the timer that reveals it."""
-        if (delay := self._runtime.get_time() - self._timer_deadline) > 0:
-            self.on_stall(delay)
-
     def request_commit_index(self) -> None:
         """Have each entry that is now in the log applied as soon as it has committed."""
         if self._node.leader is None and self._log.commit_index < self._log.last_index:
