@@ -1,15 +1,15 @@
-"""With 3 voters, an entry commits on 2 disks, and is lost with them."""
+"""With 3 voters, a write on the 2 disks of a majority is lost with them."""
+
+import asyncio
 
 import pytest
 
 from tests.simulation.script import run_script
 from topicring.model.errors import UnavailableError
+from topicring.recovery.service import _confirm_leadership
 
 
-@pytest.mark.parametrize(
-    "is_durable",
-    [True, pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="2 of 3 serve reads"))],
-)
+@pytest.mark.parametrize("is_durable", [True, False])
 def test_row_on_two_disks_is_not_listed(is_durable):
     async def script(controller):
         client, group_id = controller.client, controller.get_group_ids()[1]
@@ -33,3 +33,65 @@ def test_row_on_two_disks_is_not_listed(is_durable):
         third.start()
 
     run_script(script, [5, 3])
+
+
+async def write_to_two_disks(controller, row_count=1):
+    """Return a key of the write, and the voters, of which the last is down."""
+    client = controller.client
+    leader, _, third = voters = controller.get_voters(controller.get_group_ids()[0])
+    vectors = [client.history.get_vector(client.history.keys[0])] * row_count
+    request = client.create_registration("lab", vectors, list(map(str, range(row_count))))
+    third.kill()
+    assert not await client.send_write(request, 8.0, leader)
+    return request.writes[0].key, voters
+
+
+async def expect_durable_listing_to_fail(node):
+    listing = node.peer.coordinator.list_descriptors(bytes(48), 9, "lab", None, 3.0, True)
+    with pytest.raises(UnavailableError):
+        await node.process.run(listing)
+
+
+@pytest.mark.parametrize("row_count", [1, 1000])
+def test_two_voters_answer_without_the_write_until_the_third_has_it(row_count):
+    async def script(controller):
+        client = controller.client
+        key, (leader, second, third) = await write_to_two_disks(controller, row_count)
+        vector = client.history.get_vector(key)
+        await asyncio.sleep(70.0)
+        for node in (leader, second):
+            answers = await client.query_many([(vector, 5, {}), (-vector, 1, {})], node=node)
+            assert not any(answer.missing for answer in answers)
+            assert await client.get_descriptor(key, node) is False
+            assert await client.query(vector, 5, 0.2, node)
+            await expect_durable_listing_to_fail(node)
+        assert await leader.process.run(_confirm_leadership(leader.replica))
+        third.start()
+        await asyncio.sleep(10.0)
+        assert await client.get_descriptor(key, second)
+
+    run_script(script, [3], request_rate=0.001)
+
+
+@pytest.mark.parametrize(
+    "is_durable",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(strict=True, reason="it may have been acknowledged")
+        ),
+    ],
+)
+def test_write_on_two_disks_is_not_returned_after_an_election(is_durable):
+    async def script(controller):
+        key, (leader, second, third) = await write_to_two_disks(controller)
+        leader.kill()
+        leader.start()
+        await asyncio.sleep(15.0)
+        if is_durable:
+            await expect_durable_listing_to_fail(second)
+        else:
+            assert not await controller.client.get_descriptor(key, second)
+        third.start()
+
+    run_script(script, [3])

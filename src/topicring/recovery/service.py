@@ -13,7 +13,7 @@ from topicring.recovery import messages
 from topicring.recovery.copies import CopyReader, describe_stored_copy
 from topicring.recovery.imports import CommandSink, import_intervals
 from topicring.recovery.messages import ImportRequest, MemberReport, StateSummary, SurveyReply
-from topicring.replica.commands import Takeover, encode_command
+from topicring.replica.commands import Takeover, Write, encode_command
 from topicring.replica.context import ReplicaContext
 from topicring.replica.handoff.messages import STEP_TIMEOUT
 from topicring.replica.handoff.steps import TargetStep
@@ -178,7 +178,10 @@ async def _confirm_leadership(replica: Replica) -> bool:
     try:
         async with asyncio.timeout(CONFIRMATION_TIMEOUT):
             await replica.log.confirm_read()
-            await replica.wait_for_pending_entries()
+            await replica.wait_for_committed_entries()
+            # In a live group of 3, writes stay pending for as long as a voter is down.
+            if any(type(command) is not Write for command in replica.machine.pending.values()):
+                await replica.wait_for_pending_entries()
     except (TimeoutError, UnavailableError):
         return False
     return True

@@ -18,6 +18,7 @@ from topicring.model.batch import DescriptorBatch
 from topicring.model.descriptor import encode_payload_prefix, encode_source_field
 from topicring.model.errors import UnavailableError
 from topicring.model.keys import KEY_STRING, decode_keys, search_keys
+from topicring.model.ring import COPY_COUNT
 from topicring.raft.core import rules
 from topicring.replica.commands import DecodedCommand, Write
 from topicring.replica.handoff.steps import Release
@@ -143,6 +144,8 @@ async def read_acknowledged(
     log = replica.log
     try:
         async with asyncio.timeout(request.timeout):
+            if len(log.configuration.get_voter_ids()) <= COPY_COUNT:
+                await replica.wait_for_pending_entries()  # They commit once a voter returns.
             result = read_fresh(replica, request, attempt)
             reply: Reply = await result if isinstance(result, Awaitable) else result
             index, delay = log.applied_index, 0.0

@@ -66,6 +66,7 @@ class Replica:
         self._directory = context.directory
         self._tasks = TaskSet()
         self._shared_proposals: dict[bytes, asyncio.Future[object]] = {}
+        self._stalled_index = -1  # The applied index when a read last gave up waiting for a commit.
 
     @property
     def state(self) -> RangeState:
@@ -98,9 +99,9 @@ class Replica:
     async def propose(self, command: Command | None, timeout: float) -> object:
         """Return the result of `command` once it is applied and on 3 disks. None is a barrier."""
         encoded = encode_command(command) if command else b""
-        if len(encoded) >= MIN_SHARED_PROPOSAL_BYTES:
-            return await self._share_proposal(encoded, timeout)
         is_write = isinstance(command, (TimedWrite, Registration, Deletion))
+        if len(encoded) >= MIN_SHARED_PROPOSAL_BYTES:
+            return await self._share_proposal(encoded, is_write, timeout)
         result = self.log.submit_command(encoded, is_write)
         timer = asyncio.get_running_loop().call_later(timeout, _expire_proposal, result, timeout)
         try:
@@ -117,10 +118,10 @@ class Replica:
         if self.log.acknowledged_index < self.log.applied_index:
             await self.propose(None, timeout)
 
-    async def _share_proposal(self, encoded: bytes, timeout: float) -> object:
+    async def _share_proposal(self, encoded: bytes, is_write: bool, timeout: float) -> object:
         """Let a retry wait for the entry that is in flight, instead of replicating it again."""
         if (result := self._shared_proposals.get(encoded)) is None:
-            result = self._shared_proposals[encoded] = self.log.submit_command(encoded)
+            result = self._shared_proposals[encoded] = self.log.submit_command(encoded, is_write)
             result.add_done_callback(lambda _: self._shared_proposals.pop(encoded).exception())
         await asyncio.wait([result], timeout=timeout)
         if not result.done():
@@ -149,7 +150,10 @@ class Replica:
         def is_finished() -> bool:
             return self.is_closed or log.applied_index >= min(barrier, log.last_index)
 
-        if not await self.changed.wait_for(is_finished, COMMIT_WAIT_TIMEOUT):
+        if log.applied_index != self._stalled_index:
+            await self.changed.wait_for(is_finished, COMMIT_WAIT_TIMEOUT)
+        if not is_finished():
+            self._stalled_index = log.applied_index
             with contextlib.suppress(UnavailableError):
                 barrier = min(barrier, await log.confirm_read())
         await self.wait_until(is_finished)

@@ -51,6 +51,8 @@ class Leader:
         self._needs_broadcast = True
         self._broadcast_index = 0  # The last index at the last `advance`.
         self._non_routine_index = 0
+        # Of the last proposal with `is_routine`, and of the last without.
+        self._write_index = self._control_index = 0
         self._scheduled: dict[MemberId, Progress] = {}
         self._awaiting_grant: dict[MemberId, Progress] = {}
         # Ends the joint configuration. An inherited one keeps a removed voter as a learner.
@@ -99,8 +101,13 @@ class Leader:
         self._check_available(now)
         if not self.tracker.has_reachable_copies(now):
             raise UnavailableError(f"fewer than {COPY_COUNT} voters of the group are reachable")
-        is_routine &= self._local.is_low_latency and len(command) <= _MAX_ROUTINE_BYTES
-        return self._append_entry(command, now, is_routine=is_routine)
+        is_short = self._local.is_low_latency and len(command) <= _MAX_ROUTINE_BYTES
+        index = self._append_entry(command, now, is_routine=is_routine and is_short)
+        if is_routine:
+            self._write_index = index
+        else:
+            self._control_index = index
+        return index
 
     def prepare_change(self, members: tuple[Member, ...], now: float) -> int | None:
         """If `members` rule out the lease mode, append the quorum mode and return its index."""
@@ -375,6 +382,7 @@ class Leader:
         if majority_index <= self._local.log.commit_index:
             return majority_index
         self.health.record_majority(majority_index, now)
+        majority_index = self._limit_commit_by_copies(majority_index)
         index = rules.limit_commit_by_leases(majority_index, followers, now)
         if index < majority_index:
             self.grants.expire_deadlines(now)
@@ -387,6 +395,18 @@ class Leader:
                 reading_time = self._request_readings(expiry - _READING_LEAD, now)
                 self._commit_deadline = min(self._commit_deadline, reading_time)
         return index
+
+    def _limit_commit_by_copies(self, index: int) -> int:
+        """Keep a write unreadable while it is on 2 disks, a majority of 3 voters.
+
+        An election, a transfer, a membership change or a control command must not wait for a
+        third disk, and commits the earlier writes too.
+        """
+        log = self._local.log
+        if self._write_index <= log.commit_index or self.successor_id is not None:
+            return index
+        required_index = max(self.first_index, log.configuration.index, self._control_index)
+        return min(index, max(self.tracker.get_copied_index(), required_index))
 
     def _request_readings(self, start_time: float, now: float) -> float:
         """Ask all members for their clocks, from `start_time` on. Return when to call again."""
