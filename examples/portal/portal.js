@@ -7,6 +7,7 @@ import createClient from "openapi-fetch";
 /** @import { components, paths } from "./schema.js" */
 
 const MAX_ATTEMPTS = 4;
+const MAX_DIMENSIONS = 32;
 const RETRY_DELAY_MS = 1000;
 const RETRYABLE_STATUSES = [429, 502, 503, 504];
 
@@ -17,7 +18,8 @@ const client = createClient({
 });
 
 /** @typedef {Record<string, string>} WriteHeaders */
-/** @typedef {{ source: string, headers: WriteHeaders, getId: () => Promise<string | null> }} Write */
+/** @typedef {{ source: string, cancel: () => Promise<void> }} Write */
+/** @typedef {{ source: string, except?: string, publisher?: string }} DeletionQuery */
 
 /**
  * The writes that a proxy may still deliver. A portal that restarts must keep them in its database.
@@ -33,7 +35,7 @@ const unknownWrites = new Set();
 export async function publishDataset(dataset) {
   const body = structuredClone(dataset);
   const { source, publisher } = body;
-  const { id } = await sendWrite(source, "id", () => computeId(body), (headers) =>
+  const { id } = await sendWrite(source, "id", (key) => cancelRegistration(body, key), (headers) =>
     client.POST("/v1/descriptors", { body, headers }));
   await deleteSource({ source, except: id, publisher: publisher ?? undefined });
   return id;
@@ -60,17 +62,12 @@ export async function findRelatedDatasets(source, vector, k = 5) {
   return { datasets: data.results, partial: data.partial };
 }
 
-/** @param {{ source: string, except?: string, publisher?: string }} query */
+/** @param {DeletionQuery} query */
 async function deleteSource(query) {
-  /** @param {string} key */
-  async function computeGuardId(key) {
-    const prefix = query.except?.slice(0, 64) ?? "";
-    const hash = createHash("shake128", { outputLength: 48 - prefix.length / 2 });
-    return prefix + hash.update(key.replaceAll("-", ""), "hex").digest("hex");
-  }
+  const cancel = cancelDeletion.bind(null, query);
   // Only the first attempt with a key deletes, so each attempt to finish is a new write.
   for (let attempt = 1; attempt <= MAX_ATTEMPTS; attempt++) {
-    const { partial } = await sendWrite(query.source, "partial", computeGuardId, (headers) =>
+    const { partial } = await sendWrite(query.source, "partial", cancel, (headers) =>
       client.DELETE("/v1/descriptors", { params: { query }, headers }));
     if (!partial) return;
     await sleep(Math.random() * RETRY_DELAY_MS); // Separates overlapping updates.
@@ -84,10 +81,10 @@ async function deleteSource(query) {
  * @template T
  * @param {string} source
  * @param {keyof T} field Only a response with this field comes from a peer.
- * @param {(key: string) => Promise<string | null>} getId Returns the id to cancel.
+ * @param {(key: string) => Promise<void>} cancel
  * @param {(headers: WriteHeaders) => Promise<{ data?: T, error?: unknown, response?: Response }>} send
  */
-async function sendWrite(source, field, getId, send) {
+async function sendWrite(source, field, cancel, send) {
   await cancelWrites(source);
   const headers = createHeaders();
   for (let attempt = 1; ; attempt++) {
@@ -95,7 +92,9 @@ async function sendWrite(source, field, getId, send) {
       .catch((cause) => ({ data: undefined, error: String(cause), response: undefined }));
     if (data && data[field] !== undefined) return data;
     if (attempt === MAX_ATTEMPTS || (response && !RETRYABLE_STATUSES.includes(response.status))) {
-      unknownWrites.add({ source, headers, getId: () => getId(headers["Idempotency-Key"]) });
+      // Every copy with a key from a fast clock is refused, and so is its cancellation.
+      const isRefused = attempt === 1 && Object(error).error?.code === "clock_skew";
+      if (!isRefused) unknownWrites.add({ source, cancel: () => cancel(headers["Idempotency-Key"]) });
       const suffix = await cancelWrites(source).then(() => "", (cause) => `; ${cause.message}`);
       throw new Error(`the write failed: HTTP ${response?.status} ${JSON.stringify(error)}${suffix}`);
     }
@@ -106,26 +105,56 @@ async function sendWrite(source, field, getId, send) {
 /** @param {string} source */
 async function cancelWrites(source) {
   for (const write of [...unknownWrites].filter((each) => each.source === source)) {
-    const id = await write.getId();
-    if (id !== null) {
-      const request = { body: { ids: [id] }, headers: write.headers };
-      const result = (await client.POST("/v1/descriptors/cancel", request)).data?.results?.[0];
-      if (!result || result.error) throw new Error(`a write of ${source} may still take effect`);
-    }
+    await write.cancel().catch((cause) => {
+      throw new Error(`a write of ${source} may still take effect`, { cause });
+    });
     unknownWrites.delete(write);
   }
 }
 
 /**
- * Returns null for a descriptor that no peer accepts.
  * @param {components["schemas"]["RegisterRequest"]} descriptor
+ * @param {string} key
  */
-async function computeId({ vector, source, publisher }) {
+async function cancelRegistration({ vector, source, publisher }, key) {
+  if (vector?.length > MAX_DIMENSIONS) return; // A proxy may refuse the request for its id too.
   const body = { descriptors: [{ vector, source, publisher }] };
   const { data, error } = await client.POST("/v1/descriptors/ids", { body, headers: createHeaders() });
-  if (data?.results) return data.results[0].id;
-  if (/^(row 0: |descriptors\[0\]|publisher must )/.test(error?.error?.message ?? "")) return null;
-  throw new Error(`a write of ${source} may still take effect`);
+  const isInvalid = /^(row 0: |descriptors\[0\]|publisher must )/.test(error?.error?.message ?? "");
+  if (data?.results) await cancelIds([data.results[0].id], key);
+  else if (!isInvalid) throw new Error(`the request for the id failed: ${JSON.stringify(error)}`);
+}
+
+/**
+ * The guard id stops a deletion that has not started. One that has is cancelled for each descriptor.
+ * @param {DeletionQuery} query
+ * @param {string} key
+ */
+async function cancelDeletion({ source, except, publisher }, key) {
+  const prefix = except?.slice(0, 64) ?? "";
+  const hash = createHash("shake128", { outputLength: 48 - prefix.length / 2 });
+  if (await cancelIds([prefix + hash.update(key.replaceAll("-", ""), "hex").digest("hex")], key)) return;
+  const query = { source, publisher, cursor: "" };
+  do {
+    const { data, error } = await client.GET("/v1/descriptors", { params: { query } });
+    if (!data?.descriptors) throw new Error(`the listing failed: ${JSON.stringify(error)}`);
+    await cancelIds(data.descriptors.map(({ id }) => id), key);
+    query.cursor = data.next_cursor ?? "";
+  } while (query.cursor);
+}
+
+/**
+ * Returns whether the write with `key` has changed none of `ids`.
+ * @param {string[]} ids
+ * @param {string} key
+ */
+async function cancelIds(ids, key) {
+  const headers = { ...createHeaders(), "Idempotency-Key": key }; // Its own token may have expired.
+  const { data, error } = await client.POST("/v1/descriptors/cancel", { body: { ids }, headers });
+  if (data?.results?.length !== ids.length || data.results.some((result) => result.error)) {
+    throw new Error(`the cancellation failed: ${JSON.stringify(error ?? data)}`);
+  }
+  return data.results.every((result) => result.prevented);
 }
 
 function createHeaders() {

@@ -12,9 +12,10 @@ import pytest
 
 from tests.unit.http.conftest import authority, server, verifier
 from tests.unit.http.fake_peer import FakePeer, create_intervals, serve_peer
-from topicring import Client, LocalCluster, OutcomeUnknownError, RequestExpiredError
+from topicring import Client, ClockSkewError, LocalCluster, OutcomeUnknownError, RequestExpiredError
 from topicring.model.manifest import Manifest
 from topicring.model.request_id import compute_guard_key
+from topicring.replica.messages import RowOutcome
 from topicring.server.http.responses import Response
 from topicring.server.http.writes import WriteHandlers
 from topicring.trust.authority import Authority
@@ -76,10 +77,13 @@ def test_example_retries_with_one_key_and_marks_a_partial_answer(tmp_path):
     assert partial[0] == repeat[0] and partial[1] != repeat[1]  # The selector and the request id.
 
 
-def publish_dataset(url, token, **fields):
-    """Return whether `publishDataset` succeeded."""
+def publish_dataset(url, token, retry_token=None, **fields):
+    """Return whether `publishDataset` succeeded, or its second call with `retry_token`."""
     body = json.dumps({"source": "s", "vector": [1, 2, 3], **fields})
     program = f'await (await import("./portal.js")).publishDataset({body})'
+    if retry_token:
+        assignment = f"process.env.TOPICRING_TOKEN = {json.dumps(retry_token)}"
+        program = f"{program}.catch(() => null); {assignment}; {program}"
     environment = {**os.environ, "TOPICRING_URL": url, "TOPICRING_TOKEN": token}
     command = ["node", "--input-type=module", "--eval", program]
     return (
@@ -117,3 +121,30 @@ def test_failed_writes_are_cancelled(server):
     [key] = coordinator.rows
     (_, descriptor_id), (request_id, guard_id) = coordinator.cancelled
     assert (descriptor_id, guard_id) == (key.hex(), compute_guard_key(request_id, key).hex())
+
+
+def test_started_deletion_is_cancelled_for_each_descriptor_of_its_source(server, monkeypatch):
+    monkeypatch.setattr("topicring.model.api.DEFAULT_PAGE_SIZE", 2)
+    coordinator = server.coordinator
+    for index in range(4):
+        server.register_descriptor([index, 0, 0], "s")
+    coordinator.delete_source = AsyncMock(side_effect=RequestExpiredError("final"))
+    coordinator.cancel_request = AsyncMock(
+        side_effect=lambda keys, *_: [RowOutcome.CONFLICT] * len(keys)
+    )
+    assert not publish_dataset(server.url, server.token)
+    calls = [call.args for call in coordinator.cancel_request.call_args_list]
+    assert {key for keys, *_ in calls for key in keys} > set(coordinator.rows)
+    assert {request_id for _, request_id, _ in calls} == {coordinator.delete_source.call_args[0][1]}
+
+
+def test_key_from_a_fast_clock_does_not_block_its_source(server):
+    server.coordinator.row_errors = [ClockSkewError("ahead")]
+    server.coordinator.cancel_request = AsyncMock(return_value=[ClockSkewError("ahead")])
+    assert publish_dataset(server.url, server.token, retry_token=server.token)
+
+
+def test_write_with_an_expired_token_is_cancelled_with_the_next(authority, server):
+    expired_token = authority.issue_token("alice", lifetime=0)
+    assert publish_dataset(server.url, expired_token, retry_token=server.token)
+    assert len(server.coordinator.cancelled) == 1

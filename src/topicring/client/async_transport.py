@@ -14,8 +14,8 @@ from topicring.client.effects import (
     Reply,
     TransportFailure,
     check_picklable,
+    is_direct_response,
 )
-from topicring.model.api import DIRECT_HEADER
 from topicring.model.errors import InvalidRequestError
 
 # Further requests wait for a connection. For each peer, so that a silent one cannot block failover.
@@ -72,7 +72,7 @@ class AsyncTransport:
                 ) as response,
             ):
                 retry_after = response.headers.get("Retry-After", "")
-                is_direct = DIRECT_HEADER in response.headers
+                is_direct = is_direct_response(response.headers)
                 return HttpResponse(response.status, await response.read(), retry_after, is_direct)
         except (aiohttp.ClientError, OSError) as error:
             return TransportFailure(error, may_have_arrived=attempt.is_sent)

@@ -4,10 +4,12 @@ A procedure is a generator. It yields an `HttpRequest` and is sent the reply, or
 of seconds to sleep and is sent None.
 """
 
-from collections.abc import Generator
+from collections.abc import Generator, Iterable
 from typing import TypeVar
 
 from msgspec import Struct
+
+from topicring.model.api import DIRECT_HEADER
 
 T = TypeVar("T")
 
@@ -42,6 +44,12 @@ class TransportFailure(Struct, frozen=True):
 
 Reply = HttpResponse | TransportFailure
 Procedure = Generator[HttpRequest | float, Reply | None, T]
+
+
+def is_direct_response(header_names: Iterable[str]) -> bool:
+    """No peer sends `Server` or `Via`, so they reveal a proxy that has forwarded `Connection`."""
+    names = set(map(str.lower, header_names))
+    return DIRECT_HEADER.lower() in names and names.isdisjoint(("server", "via"))
 
 
 def check_picklable(ssl_context: object) -> None:

@@ -121,13 +121,16 @@ def _may_share_ids(first: UnknownWrite, second: UnknownWrite) -> bool:
     return not (sources and other_sources and sources.isdisjoint(other_sources))
 
 
-def settle_source(session: Session, call: Call, source: str) -> Procedure[None]:
+def settle_source(
+    session: Session, call: Call, source: str, kept_key: bytes | None
+) -> Procedure[None]:
     """Cancel the unknown registrations of `source`, and the unknown deletions by it."""
     with _refuse_on_failure():
         for key, write in session.unknown_writes.copy().items():
-            # The guard key of an earlier deletion keeps it from deleting what this one keeps.
             if source in write.registered_sources or source == write.deleted_source:
                 yield from _compute_ids(session, call, [write])
+                if kept_key is not None and write.deleted_source is not None:
+                    write.ids.add(kept_key.hex())  # The guard key stops no started attempt.
                 yield from _cancel_write(session, call, key, write, write.ids.copy())
 
 

@@ -31,7 +31,7 @@ def delete_source(
         parameters["publisher"] = publisher
     target = f"/v1/descriptors?{urlencode(parameters)}"
     call = Call(session, timeout, is_write=True)
-    yield from settle_source(session, call, source)
+    yield from settle_source(session, call, source, kept_key)
     deleted: list[str] = []
     partial_error: PartialDeletionError | None = None
     untried_url_count = min(len(session.write_urls), URLS_PER_ROUND)

@@ -17,8 +17,8 @@ from topicring.client.effects import (
     Reply,
     TransportFailure,
     check_picklable,
+    is_direct_response,
 )
-from topicring.model.api import DIRECT_HEADER
 
 MAX_IDLE_CONNECTIONS = 32
 
@@ -161,5 +161,5 @@ def _exchange_messages(
         if response.length:
             raise http.client.IncompleteRead(b"".join(chunks), response.length)
         retry_after = response.getheader("Retry-After", "")
-        is_direct = DIRECT_HEADER in response.headers
+        is_direct = is_direct_response(response.headers)
         return HttpResponse(response.status, b"".join(chunks), retry_after, is_direct)

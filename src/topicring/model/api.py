@@ -23,8 +23,8 @@ MAX_BODY_BYTES = 32 << 20
 # For the JSON text of one query, descriptor or batch item: over 10 times the largest valid one.
 MAX_ITEM_BYTES = 256 << 10
 
-# Every HTTP proxy rewrites `Connection`. A write that arrives with this value has passed none, so
-# it has no other copy. The peer confirms that with the header.
+# An HTTP proxy must rewrite `Connection`. A write that arrives with this value, and with no other
+# sign of a proxy, has no other copy. The peer confirms that with the header.
 DIRECT_CONNECTION = "keep-alive, topicring-direct"
 DIRECT_HEADER = "Topicring-Direct"
 

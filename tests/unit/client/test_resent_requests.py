@@ -9,8 +9,9 @@ from tests.unit.client.test_retry import ScriptedShell
 from tests.unit.client.test_write_outcomes import create_id_response, delete_source, proxied_server
 from topicring import BulkWriteError, Client
 from topicring.client.effects import HttpResponse
-from topicring.model import errors
+from topicring.model import api, errors
 from topicring.model.manifest import Manifest
+from topicring.server.http import responses
 from topicring.trust.authority import Authority
 from topicring.trust.revocation import RevocationList
 
@@ -90,3 +91,20 @@ def test_absent_kept_descriptor_is_a_refusal_only_for_the_first_copy(suffix):
     refusal = create_forwarded_error(errors.NotFoundError, message)
     with pytest.raises(errors.OutcomeUnknownError if suffix else errors.NotFoundError):
         delete_source(ScriptedShell(refusal, create_id_response()))
+
+
+@pytest.mark.parametrize(
+    "name", ["Accept", "Forwarded", "Via", "X-Forwarded-For", "X-Forwarded-Proto", "X-Real-IP"]
+)
+def test_forwarded_connection_header_is_not_confirmed(server, name):
+    headers = {"Connection": api.DIRECT_CONNECTION, name: "127.0.0.1"}
+    response = server.send_request("DELETE", f"/v1/descriptors/{'0' * 96}", headers=headers)
+    assert (api.DIRECT_HEADER in response.headers) == (name == "Accept")
+
+
+@pytest.mark.parametrize("name", ["Server", "Via"])
+def test_confirmation_that_passed_a_proxy_is_ignored(client_type, server, monkeypatch, name):
+    monkeypatch.setattr(responses, "_JSON_HEADERS", (*responses._JSON_HEADERS, (name, "proxy")))
+    server.coordinator.error = errors.RequestExpiredError("too old")
+    with client_type(server.url, server.token) as client, pytest.raises(errors.OutcomeUnknownError):
+        client.delete("0" * 96)

@@ -87,3 +87,13 @@ def test_unknown_registration_is_cancelled_before_a_deletion(server, client):
     assert server.coordinator.cancelled == []
     client.delete_source(SOURCE)
     assert len(server.coordinator.cancelled) == 1
+
+
+def test_unknown_deletion_is_cancelled_for_the_descriptor_that_a_later_one_keeps(server, client):
+    [kept] = register_vectors(client, 1)
+    server.coordinator.error = OutcomeUnknownError("lost")
+    with pytest.raises(OutcomeUnknownError):
+        client.delete_source(SOURCE, timeout=0.3)
+    server.coordinator.error = None
+    client.delete_source(SOURCE, keep=kept.upper())
+    assert kept in [key for _, key in server.coordinator.cancelled]
