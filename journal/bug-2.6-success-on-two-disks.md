@@ -5,6 +5,15 @@
 - **Cause.** `sync` and `delete --publisher` used an ordinary listing, and an entry is readable once a majority has it.
 - **Fix.** They, and `import`, list with `durable=true`, which fails unless the state is on 3 disks. With a peer of 0.4.0, which lacks the parameter, they require 5 voters in every range.
 - **Failed attempt.** Making every read wait for 3 disks made lookups fail in the simulator while one of 3 voters was down, which the fault table forbids.
-  Hiding the entry is no option either: two voters cannot tell whether the silent third one stored and acknowledged it. An ordinary read can therefore still return such a row.
+- **Wrong guess.** Hiding the entry seemed impossible. But only a leader acknowledges, so it knows that it has not.
+- **Second fix.** A leader commits its own writes only once they are on 3 disks. Meanwhile reads ask it for the commit index, and answer from the earlier state.
+  In the simulator, the row stayed hidden for the 11 minutes that the third voter was down.
+- **What the first version broke.** Each affected lookup waited 0.25 s for a commit; now only the first does. `recover` took the group for dead, because its survey
+  waited for all pending entries; it now ignores pending writes. A durable listing in a group of 3 waits for them, so that `sync` still fails there.
+- **Remainder.** An election, a membership change or a control command commits the earlier entries on 2 disks. A new leader cannot tell whether the silent voter
+  stored the entry and it was acknowledged, so it must return it or refuse the read. Refusing would also hit the last acknowledged writes after any leader's crash.
+  Telling them apart needs a leader that syncs before it sends, a second sync that records the acknowledgement, and a way to commit a term's first entry past an
+  undecided write. That changes every write and the log's format, for a write that nobody was promised, and was not built.
 - **Cost.** These commands fail while a group of 3 lacks a voter, even if they have nothing to write there.
+  A read that a hidden write could change takes a round trip to the leader, and the write appears only when the voter returns.
 - **Tests.** `tests/simulation/test_reads_from_two_disks.py`, `tests/unit/client/test_command_failures.py`.

@@ -12,6 +12,7 @@ from tests.simulation.recovery_operator import recover_blocked_groups
 from tests.simulation.run import apply_load, run_scenario
 from tests.simulation.scenario import build_plain_scenario
 from tests.simulation.script import define_script_test, run_script, skip_fence_check
+from tests.simulation.test_reads_from_two_disks import commit_on_two_disks
 from tests.simulation.workload import Workload
 from topicring.membership.messages import FoundRequest, RemovalNotice
 from topicring.model.errors import TopicringError, UnavailableError
@@ -199,6 +200,7 @@ async def test_starting_peer_does_not_vote_as_one_without_a_copy(controller):
     learner.start()
 
 
+@commit_on_two_disks
 @define_script_test(3)
 async def test_two_lost_disks_of_three_drop_only_unacknowledged_entries(controller):
     leader, follower, survivor = get_voters(controller)

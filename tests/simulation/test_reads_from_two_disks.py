@@ -1,12 +1,17 @@
 """With 3 voters, a write on the 2 disks of a majority is lost with them."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
 from tests.simulation.script import run_script
 from topicring.model.errors import UnavailableError
+from topicring.raft.core.leader import Leader
 from topicring.recovery.service import _confirm_leadership
+
+# As a new leader does with the entries that it finds, and one of release 0.4.0 with all.
+commit_on_two_disks = mock.patch.object(Leader, "_limit_commit_by_copies", lambda _, index: index)
 
 
 @pytest.mark.parametrize("is_durable", [True, False])

@@ -4,6 +4,7 @@ import pytest
 
 from tests.simulation.recovery_operator import recover_blocked_groups
 from tests.simulation.script import define_script_test
+from tests.simulation.test_reads_from_two_disks import commit_on_two_disks
 from topicring.coordinator import source_deletion
 from topicring.coordinator.source_deletion import SourceSelector
 from topicring.model.errors import InvalidRequestError, NotFoundError, UnavailableError
@@ -108,6 +109,7 @@ async def test_listing_past_the_limit_is_reported_as_missing(controller):
     assert remaining in interval and await portal.has_key(remaining)
 
 
+@commit_on_two_disks
 @define_script_test(5, 3)
 async def test_key_whose_deletion_is_on_only_two_disks_is_not_reported_as_deleted(controller):
     portal, client = Portal(controller), controller.client
