@@ -21,6 +21,7 @@ Metadata = dict[str, Any]
 _JSON_SCALAR_TYPES = frozenset((str, int, float, bool, type(None), msgspec.Raw))
 _BYTES_TYPES = (bytes, bytearray, memoryview)
 _NON_VECTOR_TYPES = (str, bytes, dict, set, frozenset)
+_BOUND_SELECTORS = {"gt": max, "gte": min, "lt": min, "lte": max}
 
 
 def convert_vector(vector: Any) -> list[float]:
@@ -74,6 +75,13 @@ def copy_as_json(value: object) -> Any:
         raise InvalidRequestError(f"the value cannot be encoded as JSON: {error}") from None
 
 
+def copy_filter(conditions: object) -> Any:
+    """Like `copy_as_json`, but a float32 also matches the float64 to which pandas may widen it."""
+    if isinstance(conditions, Mapping):
+        conditions = {name: _add_widened_floats(value) for name, value in conditions.items()}
+    return copy_as_json(conditions)
+
+
 def format_nanoseconds(value: datetime.datetime | datetime.time, nanoseconds: int) -> str:
     text: str = msgspec.to_builtins(value)
     if not nanoseconds:
@@ -97,6 +105,27 @@ def read_records(frame: Any) -> list[Metadata]:
             for record, value in zip(records, _read_array(column), strict=True):
                 record[name] = value
     return records
+
+
+def _add_widened_floats(condition: Any) -> Any:
+    if not isinstance(condition, Mapping):
+        forms = _list_stored_forms(condition)
+        return {"in": forms} if len(forms) > 1 else condition
+    operands = dict(condition)
+    for name, operand in condition.items():
+        if name in _BOUND_SELECTORS:
+            operands[name] = _BOUND_SELECTORS[name](_list_stored_forms(operand))
+        elif isinstance(operand, list | tuple | set | frozenset):
+            operands[name] = [form for item in operand for form in _list_stored_forms(item)]
+        elif _find_narrow_float_type(operand) and operand.ndim == 1:
+            operands[name] = list(dict.fromkeys([*_read_array(operand), *operand.tolist()]))
+    return operands
+
+
+def _list_stored_forms(value: Any) -> list[Any]:
+    if _find_narrow_float_type(value) and value.ndim == 0 and math.isfinite(value):
+        return sorted({_read_array(value), float(value)})
+    return [value]
 
 
 def _convert_value(value: Any) -> Any:

@@ -13,7 +13,7 @@ import msgspec
 from msgspec.structs import replace
 
 from topicring.client.effects import Procedure
-from topicring.client.encoding import Vector, convert_vector, copy_as_json, encode_body
+from topicring.client.encoding import Vector, convert_vector, copy_filter, encode_body
 from topicring.client.errors import PartialResultError, PartialResultWarning
 from topicring.client.retry import Call, Session, is_retryable
 from topicring.model import api
@@ -64,7 +64,7 @@ def build_request(
         raise InvalidRequestError(
             f"after must be a Hit, or a mapping with distance and id, got {reprlib.repr(after)}"
         )
-    filter_object = copy_as_json(conditions)
+    filter_object = copy_filter(conditions)
     return api.QueryRequest(None, None, k, explain, filter_object, distinct, max_distance, position)
 
 
