@@ -1,7 +1,7 @@
 """A registration replaces all metadata, so the commands first check what it would remove."""
 
 from collections import Counter
-from collections.abc import Callable, Collection, Iterable, Sequence
+from collections.abc import Callable, Collection, Iterable, Iterator, Sequence
 from typing import Any
 
 from topicring.client.errors import PartialResultError
@@ -28,6 +28,7 @@ class FieldRemovals:
         self.ambiguous_na_fields: Collection[str] = ()  # In which "NA" may be an empty cell.
         self._allowed_names = allowed_names
         self._example_sources: dict[str, str] = {}
+        self._refused_paths: set[str] = set()
         self._na_replacement: str | None = None
 
     def add_replacement(self, source: str, old: dict[str, Any], new: dict[str, Any]) -> None:
@@ -41,12 +42,12 @@ class FieldRemovals:
             old_values, new_values = ([row.get(name) for row in rows] for rows in (old, new))
             if old_values == new_values:
                 continue
-            if removal_count := max(
-                _count_losses(old_values, new_values, _is_empty),
-                _count_losses(old_values, new_values, lambda value: value is None),
-            ):
-                self.counts[name] += removal_count
-                self._example_sources.setdefault(name, source)
+            if removals := dict(_find_removals(name, old_values, new_values)):
+                for path, removal_count in removals.items():
+                    self.counts[path] += min(removal_count, len(old))
+                    self._example_sources.setdefault(path, source)
+                    if name not in self._allowed_names and path not in self._allowed_names:
+                        self._refused_paths.add(path)
             elif name in self.ambiguous_na_fields and _count_losses(
                 old_values, new_values, lambda value: value in (None, "NA")
             ):
@@ -59,7 +60,7 @@ class FieldRemovals:
                 f"{self._na_replacement}, and may be text or a missing value; "
                 f"nothing was written. To decide, {NA_HINT}"
             )
-        names = sorted(name for name in self.counts if name not in self._allowed_names)
+        names = sorted(self._refused_paths)
         if self.is_any_allowed or not names:
             return
         names = names[:_MAX_REPORTED_FIELDS]
@@ -76,7 +77,34 @@ class FieldRemovals:
 
 def has_values(metadata: dict[str, Any], names: Iterable[str]) -> bool:
     """Return whether `metadata` removes none of these fields, whatever it replaces."""
-    return not any(_is_empty(value := metadata.get(name)) or value == "NA" for name in names)
+    return not any(
+        isinstance(value, dict | list) or _is_empty(value) or value == "NA"
+        for value in map(metadata.get, names)
+    )
+
+
+def _find_removals(path: str, old: list[Any], new: list[Any]) -> Iterator[tuple[str, int]]:
+    """Yield the outermost paths that lose values, with their counts. A list's items share one."""
+    if old == new:
+        return
+    if removal_count := max(
+        _count_losses(old, new, _is_empty), _count_losses(old, new, lambda value: value is None)
+    ):
+        yield path, removal_count
+        return
+    old_items, new_items = (
+        [item for value in values if isinstance(value, list) for item in value]
+        for values in (old, new)
+    )
+    added_items = set(map(repr, new_items)).difference(map(repr, old_items))
+    if added_items or len(new_items) >= len(old_items):  # Otherwise the list is only shortened.
+        yield from _find_removals(path, old_items, new_items)
+    old, new = ([value for value in values if isinstance(value, dict)] for values in (old, new))
+    old_keys, new_keys = set[str]().union(*old), set[str]().union(*new)
+    # An object that gains a key may be a map whose entries are replaced.
+    for key in old_keys if new and new_keys <= old_keys else old_keys & new_keys:
+        old_values, new_values = ([value.get(key) for value in values] for values in (old, new))
+        yield from _find_removals(f"{path}.{key}", old_values, new_values)
 
 
 def _is_empty(value: object) -> bool:
