@@ -10,4 +10,9 @@ or new vectors, whichever are more. Deleting in small rounds needs no state, but
 nothing is deleted before every registration is acknowledged. Still open, with an expected-failure test: a
 repetition without that directory needs `--max-delete`.
 
+**Why that stays.** Another test shows that the interrupted state equals a whole catalog with both topics of each source,
+of which the repeated file is the first half. Accepting it would let that truncated file delete half the descriptors. Only
+a record in the exchange could tell them apart. Deduplication records expire, and a marker descriptor would appear
+in answers. The refusal now names this cause, and the `--max-delete` that completes the run.
+
 **Test.** `tests/unit/files/test_repetition.py`

@@ -88,6 +88,19 @@ def test_interrupted_sync_is_completed_on_another_machine(
     assert run_command("sync", content=create_topics(2)).exit_code == 0
 
 
+def test_interrupted_sync_equals_catalog_that_a_truncated_file_would_halve(
+    run_command, interrupt_sync, monkeypatch, tmp_path
+):
+    run_command("sync", content=create_topics(1))
+    interrupt_sync(create_topics(2), "register_many", 400)
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
+    whole_file = create_topics(2) + create_topics(1).removeprefix(HEADER)
+    assert "0 registered, 0 deleted" in run_command("sync", content=whole_file).stdout
+    refusal = run_command("sync", content=create_topics(2)).stderr
+    assert "interrupted sync" in refusal
+    assert run_command("sync", *refusal.split()[-2:], content=create_topics(2)).exit_code == 0
+
+
 COMMANDS = [["sync"], ["import"], ["import", "--remove-field", "*"]]
 
 

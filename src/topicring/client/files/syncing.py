@@ -236,7 +236,8 @@ class SyncPlan:
         if omitted_count > (max_delete or 0) and _is_large_loss(omitted_count, published_count):
             return (
                 f"the file omits {omitted_count:,} of {published_count:,} descriptors "
-                f"without a replacement, more than {MAX_LARGE_LOSS_PERCENT}%"
+                f"without a replacement, more than {MAX_LARGE_LOSS_PERCENT}% (an import or an "
+                "interrupted sync on another machine may have left them)"
             )
         return None
 
