@@ -16,3 +16,7 @@ line break or in the title of a new row: the same bytes are also a valid whole f
 **Test.** `tests/unit/files/test_export_completeness.py`
 
 **Open.** An expected failure in that file shows the truncated export by 0.4.0.
+Checked with the real release, in CSV, TSV and JSON Lines: the first 20 rows of an export of 50 equal, byte for byte,
+its whole export after the other 30 are deleted. A restore starts from an empty exchange, so there is no other evidence.
+Guessing from the last id fails too, because clustered ids end anywhere in the key space. Refusing that file would refuse
+every text backup by 0.4.0.

@@ -8,10 +8,14 @@ its first character.
 **Fix.** A cell that is quoted as `export` quotes it is never an error value. Both releases can write
 `'#MeToo' tweets` for different titles, and nothing else in their files need differ, so no reader can be right
 for both unaided. `--apostrophes` selects either release's exact rule. The first fix kept every apostrophe
-that another closes, which changed the 0.4.0 title `#1 farmers' market`. Such a cell is now refused, except
-a quoted hashtag without a final `s`: that refusal would stop a restore for the far likelier reading. So the
-0.4.0 title `#rockin' data` still gains an apostrophe, and the result names its row (an expected failure).
-A 0.3.0 title such as `'NA` needs the option. New exports write no closed quotation of this
-kind.
+that another closes, which changed the 0.4.0 title `#1 farmers' market`. The second refused such a cell, except
+a quoted hashtag without a final `s`, and still changed `#rockin' data`. Now a possible elision or prime is refused too.
+So is a file that would be read by both rules, such as `'NA` beside an unescaped `#N/A`, which only 0.3.0 writes.
+New exports write no closed quotation of this kind.
+
+**Open.** A stray apostrophe is still misread without the option: the 0.4.0 title `#MeToo' tweets`, and the 0.3.0 title `'#MeToo`.
+Exports of them by the real releases equal, byte for byte, the other release's exports of the ordinary titles
+`'#MeToo' tweets` and `#MeToo`. Refusing the first pair would refuse those backups, which is this bug's first symptom.
+An expected failure shows both.
 
 **Test.** `tests/unit/files/test_dialects.py`

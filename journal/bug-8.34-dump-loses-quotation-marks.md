@@ -6,9 +6,14 @@ format was published without them.
 **Cause.** That format quotes nothing, but only backslashes made the reader ask whether a file has it.
 
 **Fix.** A needlessly quoted cell beside an unquoted source is refused in a file that has `\N` and a
-dump's delimiter, until `--backslashes` decides. A dump without any `\N` or escape is also valid quoted
-TSV, so it is read as such without the option.
+dump's delimiter, until `--backslashes` decides. That first fix missed a dump without any `\N`.
+Refusing every such cell would stop ordinary files, because Excel quotes a cell for a comma, and PHP for a space.
+So such a file is refused unless its quoting follows a rule: a quoted header, a cell that needs its quoting,
+Excel's commas with its line breaks, or at least 3 quoted values and no like one unquoted. Cost: a TSV file
+with one or two needlessly quoted values needs `--backslashes text`.
 
 **Test.** `tests/unit/files/test_dialects.py`
 
-**Open.** A dump without backslashes still loses the marks; an expected failure in that file shows it.
+**Open.** A dump without backslashes, in which 3 or more titles are in quotation marks and no like title is without them,
+still loses the marks. It has the bytes of an ordinary quoted file, so refusing it would refuse those.
+An expected failure in that file shows it.

@@ -2,6 +2,7 @@
 
 import contextlib
 import io
+import itertools
 import json
 import os
 import select
@@ -48,7 +49,18 @@ def test_option_decides_cell_that_both_releases_could_have_written(cell):
     assert read_texts(format_old_export(cell), has_apostrophe_escapes=True)[1] == cell[1:]
 
 
-@pytest.mark.parametrize("text", ["#1 farmers' market", "#farmers' market", "#2 5' end", "// a' b"])
+@pytest.mark.parametrize(
+    "text",
+    [
+        "#1 farmers' market",
+        "#farmers' market",
+        "#2 5' end",
+        "// a' b",
+        "#rockin' data",
+        "#5' UTR",
+        "#l' eau",
+    ],
+)
 def test_export_whose_apostrophe_may_be_an_escape_is_refused(text):
     content = format_old_export(f"'{text}")
     with pytest.raises(InvalidFileError, match=r"row 2.*--apostrophes escape"):
@@ -56,9 +68,26 @@ def test_export_whose_apostrophe_may_be_an_escape_is_refused(text):
     assert read_texts(content, has_apostrophe_escapes=True) == (text, text)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="0.3.0 writes a quoted hashtag so")
-def test_export_of_release_0_4_restores_hashtag_before_apostrophe():
-    assert read_texts(format_old_export("'#rockin' data"))[1] == "#rockin' data"
+@pytest.mark.parametrize(
+    "cells", list(itertools.permutations(["'NA", "'#MeToo' tweets", "#N/A"], 2))
+)
+def test_export_is_read_by_the_rule_of_one_release(cells):
+    content = EXPORT_HEADER + "".join(
+        f'"{ID}","alice","s","{cell}",,{x},2\n' for x, cell in enumerate(cells)
+    )
+    expected = [{"title": cell} for cell in cells]
+    assert read_metadata(content, has_apostrophe_escapes=False) == expected
+    if "'NA" in cells:
+        with pytest.raises(InvalidFileError, match=r"row \d, column 'title'.*--apostrophes"):
+            read_rows(content)
+    else:
+        assert read_metadata(content) == expected
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the other release writes it too")
+@pytest.mark.parametrize(("cell", "text"), [("'#MeToo' x", "#MeToo' x"), ("'#MeToo", "'#MeToo")])
+def test_old_export_restores_stray_apostrophe(cell, text):
+    assert read_texts(format_old_export(cell))[1] == text
 
 
 @given(
@@ -133,14 +162,55 @@ def test_quotation_marks_in_text_dump_require_option():
         read_rows(content)
     assert read_texts(content, has_backslash_escapes=True) == ("s", '"Sea ice"')
     assert read_texts(content, has_backslash_escapes=False) == ("s", "Sea ice")
-    for old, new in [("\ns\t", '\n"s"\t'), ("\\N", ""), ("\t", ",")]:
+    for old, new in [("\ns\t", '\n"s"\t'), ("\t", ",")]:
         assert read_texts(content.replace(old, new)) == ("s", "Sea ice")
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the dump is also valid quoted TSV")
-def test_text_dump_without_backslashes_keeps_quotation_marks_or_is_refused():
+def format_titles(titles, line_break="\n"):
+    rows = ["source\ttitle\tv0\tv1", *(f"s\t{title}\t{x}\t2" for x, title in enumerate(titles)), ""]
+    return line_break.join(rows)
+
+
+QUOTED_TITLES = ['"Sea ice"', '"Land ice"', '"Shelf ice"']
+
+
+@pytest.mark.parametrize("delimiter", "|\t")
+@pytest.mark.parametrize(
+    "titles",
+    [
+        ['"Sea ice"'] * 5,
+        ['"Ice"', "Snow"],
+        ["Sea ice", '"Ice, ice"'],
+        [*QUOTED_TITLES, "Snow depth"],
+        ['12"', *QUOTED_TITLES],
+    ],
+)
+def test_quotation_marks_in_dump_without_backslashes_require_option(titles, delimiter):
+    content = format_titles(titles).replace("\t", delimiter)
+    with pytest.raises(InvalidFileError, match=r"row \d, column 'title'.*--backslashes"):
+        read_rows(content)
+    for options in ({"has_backslash_escapes": True}, {"has_quoting": False}):
+        assert read_metadata(content, **options) == [{"title": title} for title in titles]
+
+
+@pytest.mark.parametrize(
+    "content",
+    [
+        format_titles([*QUOTED_TITLES, "Snow", ""]),  # PHP quotes each cell with a space.
+        format_titles(['"Ice, Arctic"', "Sea ice"], "\r\n"),  # Excel, each with a comma.
+        format_titles(['"Sea ice"', '"12"" core"', "Snow depth"]),
+        format_titles(['"NA"', '" Ice"', "Sea ice"]),
+        format_titles(['"Sea ice"']).replace("title", '"title"'),
+    ],
+)
+def test_quoting_that_follows_a_rule_needs_no_option(content):
+    assert read_rows(content) == read_rows(content, has_backslash_escapes=False)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals ordinary quoted TSV")
+def test_dump_with_quotation_marks_in_every_title_keeps_them_or_is_refused():
     with contextlib.suppress(InvalidFileError):
-        assert read_texts('source\ttitle\tv0\tv1\ns\t"Sea ice"\t1\t2\n') == ("s", '"Sea ice"')
+        assert read_metadata(format_titles(QUOTED_TITLES))[0] == {"title": '"Sea ice"'}
 
 
 @pytest.mark.parametrize(("delimiter", "source"), [("\t", r"\\host\data"), (",", r"C:\new")])

@@ -4,6 +4,7 @@ The evidence is how the cells are quoted, and which backslash sequences occur. W
 an option, a cell with two meanings is refused.
 """
 
+import itertools
 import re
 import reprlib
 from collections.abc import Sequence
@@ -11,8 +12,10 @@ from collections.abc import Sequence
 from topicring.client.files.columns import Layout
 from topicring.client.files.completeness import is_exported_line
 from topicring.client.files.formats import NA_HINT, CellError, InvalidFileError, ReadOptions
+from topicring.client.files.quoting import OptionalQuoting
 from topicring.client.files.spreadsheet import (
     describe_placeholder,
+    escape_cell,
     is_always_escaped,
     is_error_value,
     is_escaped,
@@ -27,6 +30,13 @@ NULL_CELLS = frozenset(("NULL", "\\N", "NaN", "<NA>"))
 # The first characters of these, of NA, of spreadsheet errors and of an escape.
 _MARKER_INITIALS = "N\\<#E'"
 _ESCAPE_HINT = "remove it, or start the cell with an apostrophe to keep it"
+_DUMP_HINT = (
+    "pass --backslashes escape for a text dump by PostgreSQL or MySQL, or else --backslashes text"
+)
+_AMBIGUOUS_APOSTROPHE = (
+    "starts with an apostrophe that may be an escape; pass --apostrophes escape "
+    "for an export by 0.4.0, or --apostrophes text for one by 0.3.0"
+)
 # What PostgreSQL's COPY and MySQL write after a backslash.
 _BACKSLASH_ESCAPES = dict(zip("\\bfnrtv0", "\\\b\f\n\r\t\v\0", strict=True))
 _BACKSLASH_PATTERN = re.compile(r"\\(.?)", re.DOTALL)
@@ -54,6 +64,12 @@ class Dialect:
         self._has_dump_null = False
         self._has_literal_backslash = False
         self._possible_escapes: dict[bool, str] = {}  # The first cell, by whether it is quoted.
+        self._has_required_quoting = '"' in header_line  # A text dump has no such cell.
+        self._optional_quoting = {
+            index: OptionalQuoting() for index in layout.metadata_fields.values()
+        }
+        self._has_release_0_3_cell = False
+        self._release_0_4_escape: str | None = None  # The first that 0.3.0 did not write.
 
     def join_escaped_cells(self, cells: list[str]) -> list[str]:
         """Undo each split at a delimiter that a backslash escapes."""
@@ -71,8 +87,13 @@ class Dialect:
         if self._options.has_backslash_escapes is None:
             if "\\" in row_text:
                 self._record_backslashes()
-            if self._delimiter in _DUMP_DELIMITERS and '"' in row_text:
+            if self._delimiter in _DUMP_DELIMITERS:
                 self._record_quotation_marks()
+        # Later releases quote the id only in the last row.
+        if self._has_export_header and row_text.startswith('"'):
+            for index in (self._layout.source, *self._layout.metadata_fields.values()):
+                if not cells[index].startswith("'") and escape_cell(cells[index]) != cells[index]:
+                    self._has_release_0_3_cell |= self._is_written_by_export(index)
 
     def decode_source(self, is_exported: bool) -> str:
         """A row that `is_exported` was published, so a label such as "Total" is its source."""
@@ -114,13 +135,22 @@ class Dialect:
 
     def check_ambiguity(self) -> None:
         """Call after the last row."""
+        if self._release_0_4_escape and (self._has_release_0_3_cell or self.quotation_row_numbers):
+            raise InvalidFileError(self._release_0_4_escape)
         if self._has_literal_backslash:
             return
         for is_quoted, location in self._possible_escapes.items():
             if self._has_dump_null or (not is_quoted and self._delimiter in _DUMP_DELIMITERS):
+                raise InvalidFileError(f"{location}; {_DUMP_HINT}")
+        if self._has_required_quoting and not self._has_dump_null:
+            return
+        for index, column in self._optional_quoting.items():
+            example = column.first_quoted if self._has_dump_null else column.find_unexplained_cell()
+            if example:
                 raise InvalidFileError(
-                    f"{location}; pass --backslashes escape for a text dump by PostgreSQL or "
-                    "MySQL, or else --backslashes text"
+                    f"row {example[0]}, column {self._layout.names[index]!r}: "
+                    f"{reprlib.repr(example[1])} is in quotation marks that may be text; "
+                    f"{_DUMP_HINT}, which removes them"
                 )
 
     def _record_backslashes(self) -> None:
@@ -138,18 +168,20 @@ class Dialect:
                     self._possible_escapes[is_quoted] = f"row {self._row_number}, {error}"
 
     def _record_quotation_marks(self) -> None:
-        """A text dump quotes nothing. Other writers quote all strings, or those that need it."""
-        if (
-            True in self._possible_escapes
-            or f'"{self._cells[self._layout.source]}"' in self._row_text
-        ):
+        """A text dump quotes nothing. A writer that quotes the source quotes all strings."""
+        is_quoted = self._find_quoted_cells() if '"' in self._row_text else []
+        if is_quoted and is_quoted[self._layout.source]:
             return
-        is_quoted = self._find_quoted_cells()
-        for index in self._layout.metadata_fields.values():
+        for index in itertools.compress(itertools.count(), is_quoted):
             cell = self._cells[index]
-            if is_quoted[index] and cell and set(cell).isdisjoint(f'{self._delimiter}"\r\n'):
-                error = self._build_error(index, "is in quotation marks that may be text")
-                self._possible_escapes[True] = f"row {self._row_number}, {error}"
+            if not set(cell).isdisjoint(f'{self._delimiter}"\r\n'):
+                self._has_required_quoting = True
+            elif index in self._optional_quoting and _is_plain_text(cell):
+                column = self._optional_quoting[index]
+                column.add_quoted_cell(self._row_number, cell, "\r" in self._row_text)
+        for index, column in self._optional_quoting.items():
+            if not (is_quoted and is_quoted[index]) and _is_plain_text(self._cells[index]):
+                column.add_unquoted_cell(self._cells[index])
 
     def _has_apostrophe_escape(self, index: int, is_exported: bool) -> bool:
         cell = self.decode_backslashes(index)
@@ -161,11 +193,7 @@ class Dialect:
             return self._options.has_apostrophe_escapes
         if is_quotation(cell):
             if is_exported and not is_quoted_hashtag(cell):
-                raise self._build_error(
-                    index,
-                    "starts with an apostrophe that may be an escape; pass --apostrophes escape "
-                    "for an export by 0.4.0, or --apostrophes text for one by 0.3.0",
-                )
+                raise self._build_error(index, _AMBIGUOUS_APOSTROPHE)
             if is_exported:
                 self.quotation_row_numbers.add(self._row_number)
             return False
@@ -175,6 +203,9 @@ class Dialect:
                 "starts with an apostrophe that may only keep a spreadsheet from evaluating it; "
                 "pass --apostrophes escape to remove it, or --apostrophes text to keep it",
             )
+        if is_exported and not self._release_0_4_escape:
+            error = self._build_error(index, _AMBIGUOUS_APOSTROPHE)
+            self._release_0_4_escape = f"row {self._row_number}, {error}"
         return True
 
     def _is_na_empty(self, key: str, index: int) -> bool:
@@ -212,3 +243,8 @@ class Dialect:
 
     def _build_error(self, index: int, reason: str) -> CellError:
         return CellError(self._layout.names[index], f"{reprlib.repr(self._cells[index])} {reason}")
+
+
+def _is_plain_text(cell: str) -> bool:
+    """Return whether `cell` has the same value with and without quoting."""
+    return cell == cell.strip() and cell not in ("", "NA") and cell not in NULL_CELLS

@@ -30,8 +30,8 @@ _ERROR_PATTERN = re.compile(r"#(?:[¡¿]?[A-ZÀ-ÝЀ-Я/0]{3,12}[!?]|N/[ABD]|NV|
 _ROUNDED_INTEGER_PATTERN = re.compile(r"[1-9][.,]\d{1,5}E\+\d\d")
 # An apostrophe inside a word neither opens nor closes a quotation.
 _QUOTATION_PATTERN = re.compile(r"'[^'\s](?:[^']|(?<=\w)'(?=\w))*(?<!\s)'(?!\w)")
-# After "s", the second apostrophe may be a possessive.
-_QUOTED_HASHTAG_PATTERN = re.compile(r"'#\w+(?<![sS])'(?!\w)")
+# The second apostrophe could be a possessive, an elision or a prime: #farmers', #rockin', #l', #5'.
+_QUOTED_HASHTAG_PATTERN = re.compile(r"'#(?!\d+')\w{3,}(?<!s)(?<!in)'(?!\w)", re.IGNORECASE)
 # The only placeholders that release 0.3.0 escaped.
 _ALWAYS_ESCAPED_LABELS = frozenset(
     ("total", "totals", "subtotal", "grand total", "sum", "summe", "ergebnis", "totale", "totaal")
