@@ -10,3 +10,8 @@ of bug 5.8 avoids most such merges.
 **Cost.** A nearly full member that takes updates writes more checkpoints.
 
 **Test.** `tests/simulation/test_capacity.py`.
+
+**Refusals with room to spare.** The script's initial load got `insufficient_storage` for over 10 s in 2 runs. In both, the boundary had shifted during the load.
+A larger load showed why: shifts and retries leave obsolete entries, and the early checkpoint waited for a size check every 5 to 15 s, or on an idle follower for up to 37 s.
+A measurement of low space now starts it at once. The snapshot that a checkpoint is writing also counted against the reserve that is kept for it, and no longer does.
+Its log entries still count until they are deleted. Tests: `test_early_checkpoints.py`, `test_checkpoint_space.py`.

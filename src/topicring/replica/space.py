@@ -144,7 +144,7 @@ class SpaceMonitor:
         self._bytes_until_check = space.margin_bytes // _CHECKS_PER_MARGIN
         size = self._machine.estimate_size()
         reserve_bytes = size.byte_count + space.margin_bytes
-        spare_disk_bytes = space.free_bytes - reserve_bytes
+        spare_disk_bytes = space.free_bytes + space.checkpoint_bytes - reserve_bytes
         if spare_disk_bytes >= 0:
             self.warning.clear()
         else:

@@ -69,7 +69,8 @@ class ReplicatedLog(Driver):
 
     def record_space(self, space: DiskSpace) -> None:
         """The owner measures the disk. If it is nearly full, a checkpoint frees what it can."""
-        self._snapshots.record_space(space)
+        if self._snapshots.record_space(space, is_job_running=self._snapshot_job is not None):
+            self._schedule_flush()  # An idle follower would wait for its next maintenance.
 
     @property
     def acknowledged_index(self) -> int:

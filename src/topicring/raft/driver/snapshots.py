@@ -60,15 +60,20 @@ class SnapshotManager:
         """Install the snapshot that was loaded from the disk."""
         self._install_state(snapshot, await self._decode_state(snapshot))
 
-    def record_space(self, space: DiskSpace) -> None:
+    def record_space(self, space: DiskSpace, is_job_running: bool) -> bool:
+        """Return whether the reserve is in use, so that a checkpoint may be due."""
         byte_count = self._applier.machine.estimate_size().byte_count
         self._applier.stored_ratio = min(1.0, (1 + space.replica_bytes) / (1 + byte_count))
         period = space.replica_bytes / _VERIFIED_BYTES_PER_SECOND
         self._verification_period = max(period, _MIN_VERIFICATION_PERIOD)
-        is_low = space.free_bytes < byte_count + space.margin_bytes
+        # A job's own files must not call for the next checkpoint.
+        is_low = not is_job_running and space.free_bytes < byte_count + space.margin_bytes
+        if is_low or self._max_obsolete_bytes < math.inf:
+            self._next_size_check = -math.inf
         self._max_obsolete_bytes = (
             _MIN_FREED_MARGIN_SHARE * space.margin_bytes if is_low else math.inf
         )
+        return is_low
 
     def has_job(self, now: float) -> bool:
         if now >= self._next_size_check:

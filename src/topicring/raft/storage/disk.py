@@ -53,6 +53,7 @@ class DiskSpace:
     used_bytes: int = 0  # By this peer's files.
     is_over_limit: bool = False  # Over the operator's limit, which the other fields respect.
     replica_bytes: int = 0  # Of the open replica's snapshot and log.
+    checkpoint_bytes: int = 0  # Of the second snapshot, while a checkpoint is in progress.
 
     @property
     def margin_bytes(self) -> int:

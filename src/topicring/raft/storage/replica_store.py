@@ -184,6 +184,15 @@ class ReplicaStore:
             paths = map(Path, self._files if self._log or self._corruption else ())
             return sum(status.st_size for status in map(files.find_status, paths) if status)
 
+    def count_checkpoint_bytes(self) -> int:
+        """Return the size of the snapshot that a checkpoint is writing, or is about to delete."""
+        byte_count = 0
+        with self._log_lock, suppress(OSError):  # The snapshot thread renames and deletes it.
+            for path in self._directory.glob("snapshot-*") if self._log else ():
+                if str(path) not in self._files:
+                    byte_count += path.stat().st_size
+        return byte_count
+
     def delete(self) -> None:
         self.close()
         if directory := self._delete_obsolete_replicas():

@@ -160,6 +160,7 @@ class SqliteDisk:
                 used_bytes=used_bytes,
                 is_over_limit=used_bytes >= max_bytes,
                 replica_bytes=self._store.count_bytes(),
+                checkpoint_bytes=self._store.count_checkpoint_bytes(),
             )
 
         return await self._submit_operation(measure)
