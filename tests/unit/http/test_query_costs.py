@@ -2,9 +2,12 @@
 
 import json
 
+import msgspec
 import pytest
 
 from topicring.coordinator.admission import MAX_COST, RequestClass
+from topicring.model.errors import InvalidRequestError
+from topicring.server.http.decoding import decode_body
 from topicring.server.http.queries import _estimate_batch, _estimate_query
 
 
@@ -30,3 +33,15 @@ def test_the_cost_of_a_batch_grows_with_its_queries_and_is_admissible():
     assert {request_class for request_class, _ in demands} == {RequestClass.LARGE_READ}
     costs = [cost for _, cost in demands]
     assert costs == sorted(set(costs)) and costs[-1] < MAX_COST
+
+
+@pytest.mark.parametrize("estimator", [_estimate_query, _estimate_batch])
+def test_a_large_invalid_body_is_charged_for_its_size(estimator):
+    request_class, cost = estimate_demand(estimator, {"vector": [[0] * 16] * 5000})
+    assert request_class is RequestClass.LARGE_READ and cost > 10_000
+
+
+def test_the_search_for_an_invalid_value_is_bounded():
+    body = json.dumps([[[]] * 200] * 200 + [float("nan")]).encode()
+    with pytest.raises(InvalidRequestError, match="not valid JSON"):
+        decode_body(msgspec.json.Decoder(), body)

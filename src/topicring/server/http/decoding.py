@@ -1,5 +1,6 @@
 """Request bodies: typed decoding with errors that name the field and value, and batch slicing."""
 
+import itertools
 import json
 import re
 import reprlib
@@ -19,6 +20,8 @@ T = TypeVar("T")
 # A slice, the work between two yields to the event loop, ends at either bound: 1 to 2 ms.
 SLICE_ITEM_COUNT = 256
 WINDOW_BYTES = 64 << 10
+# Strings, lists and objects that are searched for the cause of an error.
+_MAX_SEARCHED_VALUES = 32_768
 
 _DECODE_ERRORS = (msgspec.DecodeError, UnicodeDecodeError, RecursionError)
 _BLANK_PATTERN = re.compile(rb"[ \t\r\n]++")
@@ -140,7 +143,8 @@ def _describe_failure(error: Exception, text: Body, first_index: int) -> str:
                 document = document[name or int(index)]
             field = _format_path(error_path, first_index)
             return f"{field} is invalid ({reason[:200]}): {reprlib.repr(document)}"
-        for path, problem in _find_invalid_values(document, ""):
+        values = _find_invalid_values(document, "")
+        for path, problem in filter(None, itertools.islice(values, _MAX_SEARCHED_VALUES)):
             return f"{_format_path(path, first_index)} {problem}"
     except (ValueError, LookupError, TypeError, RecursionError):
         pass
@@ -148,8 +152,12 @@ def _describe_failure(error: Exception, text: Body, first_index: int) -> str:
     return f"body is not valid JSON{position}: {str(error)[:200]}"
 
 
-def _find_invalid_values(value: Any, path: str) -> Iterator[tuple[str, str]]:
-    """Yield the path and the problem of each value that `json` accepts and msgspec refuses."""
+def _find_invalid_values(value: Any, path: str) -> Iterator[tuple[str, str] | None]:
+    """Yield the path and the problem of each value that `json` accepts and msgspec refuses.
+
+    Also yields None for each visited value, by which the caller bounds the search.
+    """
+    yield None
     if isinstance(value, _NonFiniteLiteral):
         yield path, f"must be finite, got {value}"
     elif isinstance(value, str) and re.search(r"[\ud800-\udfff]", value):
@@ -159,7 +167,8 @@ def _find_invalid_values(value: Any, path: str) -> Iterator[tuple[str, str]]:
             yield from _find_invalid_values(child, f"{path}.{name[:40]}")
     elif isinstance(value, list):
         for index, child in enumerate(value[:SLICE_ITEM_COUNT]):
-            yield from _find_invalid_values(child, f"{path}[{index}]")
+            if not isinstance(child, (int, float)):
+                yield from _find_invalid_values(child, f"{path}[{index}]")
 
 
 def _format_path(path: str, first_index: int) -> str:

@@ -37,6 +37,8 @@ from topicring.server.views import describe_interval
 OPTION_COST = 1_000
 WIDENING_COST = 5_000
 BATCH_QUERY_COST = 100
+PLAIN_QUERY_BYTES = 2048
+PARSED_BYTES_PER_COST = 10
 # Every range may receive all of a batch's different filters.
 MAX_BATCH_FILTER_BYTES = 2 * MAX_FILTER_BYTES
 # The queries, or the hits, between two yields to the event loop.
@@ -76,14 +78,18 @@ _MAX_ESTIMATED_BYTES = 512 << 10
 _MAX_ESTIMATED_OBJECTS = 4 * api.MAX_BATCH_QUERIES
 
 
-def _estimate_query(_: int, body: Body, __: Mapping[str, str]) -> Demand:
+def _estimate_query(byte_count: int, body: Body, _: Mapping[str, str]) -> Demand:
     try:
         fields = _COSTLY_FIELDS_DECODER.decode(body)
     except (ValueError, RecursionError):
         fields = _CostlyFields()
-    return estimate_read(
-        fields.k if 0 < fields.k <= api.MAX_K else 0, fields.estimate_option_cost()
-    )
+    cost = max(fields.estimate_option_cost(), _estimate_parsing_cost(byte_count))
+    return estimate_read(fields.k if 0 < fields.k <= api.MAX_K else 0, cost)
+
+
+def _estimate_parsing_cost(byte_count: int) -> int:
+    """An invalid body is parsed again for its error message."""
+    return max(0, byte_count - PLAIN_QUERY_BYTES) // PARSED_BYTES_PER_COST
 
 
 def _estimate_batch(byte_count: int, body: Body, _: Mapping[str, str]) -> Demand:
@@ -96,6 +102,7 @@ def _estimate_batch(byte_count: int, body: Body, _: Mapping[str, str]) -> Demand
     # A batch shares the calls, which are most of an option's cost.
     option_cost = sum(query.estimate_option_cost() for query in queries) * BATCH_QUERY_COST
     cost = OPTION_COST + BATCH_QUERY_COST * len(queries) + option_cost // (4 * BASE_COST)
+    cost = max(cost, _estimate_parsing_cost(byte_count))
     return estimate_read(sum(max(query.k, 0) for query in queries), cost)
 
 
