@@ -105,7 +105,7 @@ class Admission:
             self._decay_flows(now)
         queue, is_read = self._queues[request_class], request_class <= _LARGE_READ
         if (flow := queue.flows.get(client)) is None:
-            flow = queue.flows[client] = Flow()
+            flow = queue.flows[client] = Flow(client)
         flow.offered_cost += cost
         if queue.cost:
             self._check_limits(request_class, flow, cost, now)

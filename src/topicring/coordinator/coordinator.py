@@ -84,8 +84,8 @@ class Coordinator:
         self, queries: Sequence[Query], timeout: float, ticket: Ticket | None = None
     ) -> list[QueryAnswer | TopicringError]:
         """Return the result of each query, in order. Only this method applies options."""
-        slots = ticket.flow.wide_search_slots if ticket else None
-        return await BatchSearch(self._context, queries, timeout, slots).run()
+        flow = ticket.flow if ticket else None
+        return await BatchSearch(self._context, queries, timeout, flow).run()
 
     async def register(
         self,

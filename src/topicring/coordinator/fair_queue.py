@@ -10,6 +10,8 @@ import heapq
 import itertools
 import math
 
+import xxhash
+
 from topicring.model.errors import OverloadedError
 from topicring.runtime.environment import Runtime
 from topicring.runtime.overload import OverloadMonitor
@@ -51,9 +53,17 @@ class WideSearchSlots:
 class Flow:
     """The requests of one client in one class."""
 
-    __slots__ = ("cost", "finish_tag", "offered_cost", "queued_cost", "wide_search_slots")
+    __slots__ = (
+        "client_id",
+        "cost",
+        "finish_tag",
+        "offered_cost",
+        "queued_cost",
+        "wide_search_slots",
+    )
 
-    def __init__(self) -> None:
+    def __init__(self, client: str = "") -> None:
+        self.client_id = xxhash.xxh3_64_intdigest(client.encode(errors="replace"))
         self.cost = 0  # Queued or running.
         self.queued_cost = 0
         self.offered_cost = 0  # Of recent requests, refused ones included.

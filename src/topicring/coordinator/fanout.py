@@ -24,6 +24,7 @@ from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.replica.messages import (
     SELECT,
     SELECT_OR_SKIP,
+    ClientSelectRequest,
     CountReply,
     CountRequest,
     Redirect,
@@ -82,9 +83,11 @@ class Fanout(Generic[Request, Reply]):
         hedge_delay: HedgeDelay,
         timeout: float,
         on_refusal: Callable[[Interval, OverloadedError], None] | None = None,
+        client_id: int = 0,
     ) -> None:
         """An overloaded range ends the read, unless `on_refusal` removes it from the plan."""
         self._on_refusal = on_refusal
+        self._client_id = client_id
         self.contacted_names: set[str] = set()
         self.round_count = 0  # The longest chain of sequential batches that has a result.
         self._context = context
@@ -258,7 +261,7 @@ class Fanout(Generic[Request, Reply]):
         subrequest.pending_names += (peer.name,)
         self.contacted_names.add(peer.name)
         timeout = self._deadline - now
-        request = self._plan.build_request(subrequest.interval, record, timeout)
+        request: Any = self._plan.build_request(subrequest.interval, record, timeout)
         if self._is_quorum_read:
             request.is_quorum_read = True
         elif record.lease_mode is LeaseMode.THREE_CLOCK:
@@ -267,6 +270,8 @@ class Fanout(Generic[Request, Reply]):
         method: Method[Any, Any] = self._plan.method
         if method is SELECT and peer.version >= PROTOCOL_VERSION_5:
             method = SELECT_OR_SKIP
+            request = ClientSelectRequest(*msgspec.structs.astuple(request))
+            request.client_id = self._client_id
         self._context.endpoint.start_call(
             peer,
             method,

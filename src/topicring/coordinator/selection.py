@@ -15,7 +15,7 @@ from msgspec.structs import replace
 
 from topicring.coordinator.context import CoordinatorContext
 from topicring.coordinator.coverage import Coverage
-from topicring.coordinator.fair_queue import WideSearchSlots
+from topicring.coordinator.fair_queue import Flow
 from topicring.coordinator.fanout import MAX_STALL_DELAY, MAX_UNANSWERED_RANGES, Fanout
 from topicring.coordinator.search import QueryAnswer
 from topicring.curve.interval import KEY_SPACE, Interval
@@ -177,10 +177,11 @@ class BatchSearch:
         context: CoordinatorContext,
         queries: Sequence[Query],
         timeout: float,
-        slots: WideSearchSlots | None = None,
+        flow: Flow | None = None,
     ) -> None:
         self._context = context
-        self._slots = slots or WideSearchSlots()
+        self._flow = flow or Flow()
+        self._slots = self._flow.wide_search_slots
         self._plans: list[_RoundPlan] = []
         self._requested: set[Interval] = set()
         self._deadline = context.runtime.get_time() + timeout
@@ -256,7 +257,9 @@ class BatchSearch:
         is_batch = len(self._searches) > 1
         hedge_delay = context.batch_hedge_delay if is_batch else context.selection_hedge_delay
         on_refusal = plan.finish_target if is_batch else None
-        self._fanouts.append(Fanout(context, plan, hedge_delay, remaining, on_refusal))
+        self._fanouts.append(
+            Fanout(context, plan, hedge_delay, remaining, on_refusal, self._flow.client_id)
+        )
         self._early_fanout_count += context.runtime.get_time() < self._half_time
         self._tasks.spawn(self._run_round(plan, self._fanouts[-1]))
         await self._changed.wait_for(can_continue, min(self._stall_delay, remaining))

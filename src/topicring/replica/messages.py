@@ -71,6 +71,10 @@ class SelectRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True)
     is_quorum_read: bool = False
 
 
+class ClientSelectRequest(SelectRequest):
+    client_id: int = 0  # A hash of the client's token id or address.
+
+
 class SelectReply(msgspec.Struct, array_like=True, tag=1):
     interval: Interval  # The requested keys that `hits` is exact for.
     hits: list[bytes]  # For each of the first one or more queries, an encoded list of RawHit.
@@ -220,8 +224,8 @@ SELECT: Method[SelectRequest, SelectReply | Redirect] = Method(
     36, SelectRequest, SelectReply | Redirect, may_forward=True
 )
 # From protocol version 5 on. Its reply has b"" for a query that must wait for a pending write.
-SELECT_OR_SKIP: Method[SelectRequest, SelectReply | Redirect] = Method(
-    110, SelectRequest, SelectReply | Redirect, may_forward=True
+SELECT_OR_SKIP: Method[ClientSelectRequest, SelectReply | Redirect] = Method(
+    110, ClientSelectRequest, SelectReply | Redirect, may_forward=True
 )
 SCAN: Method[ScanRequest, ScanReply | Redirect] = Method(
     21, ScanRequest, ScanReply | Redirect, may_forward=True

@@ -10,7 +10,7 @@ import asyncio
 import functools
 import itertools
 from collections.abc import Awaitable, Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 
 from msgspec.structs import replace
 
@@ -21,7 +21,13 @@ from topicring.model.errors import OverloadedError
 from topicring.model.query import Query
 from topicring.replica.commands import Write
 from topicring.replica.context import ReplicaContext
-from topicring.replica.messages import LeaseClaim, Redirect, SelectReply, SelectRequest
+from topicring.replica.messages import (
+    ClientSelectRequest,
+    LeaseClaim,
+    Redirect,
+    SelectReply,
+    SelectRequest,
+)
 from topicring.replica.reads import Pending, find_readable_interval, may_change_hits, read_fresh
 from topicring.replica.replica import Replica
 from topicring.runtime.tasks import cancel_tasks
@@ -30,6 +36,8 @@ from topicring.runtime.tasks import cancel_tasks
 SLICE_WORK = 30_000
 # Each view holds a byte for each row, and keeps merged segments from being freed.
 MAX_VIEW_COUNT = 32
+# A client gets another view while it holds under this multiple of the free ones: 26 if it is alone.
+CLIENT_SHARE_FACTOR = 4
 # The coordinator asks again for the queries that do not fit.
 MAX_REPLY_BYTES = 4 << 20
 # A refusal must precede the call's expiry, which would count against this peer and its range.
@@ -53,6 +61,13 @@ class DeferredSelection:
         self.reply.hits.append(b"" if is_skipped else selection.encoded_hits)
 
 
+@dataclass(slots=True)
+class _ClientState:
+    view_count: int = 0
+    # Only one search of each client waits for the worker thread, so that clients take turns.
+    worker_lock: asyncio.Lock = field(default_factory=asyncio.Lock)
+
+
 _Attempted = SelectReply | Redirect | DeferredSelection
 
 
@@ -62,6 +77,7 @@ class SelectionService:
         self._range_map = context.directory.range_map
         self._overload = context.endpoint.overload
         self._view_count = 0
+        self._clients: dict[int, _ClientState] = {}  # Those that hold views.
         self._slice_lock = asyncio.Lock()  # One slice for each iteration of the event loop.
         self._worker_lock = asyncio.Lock()  # The lag is checked just before each search.
 
@@ -149,8 +165,15 @@ class SelectionService:
             result = await result
         if not isinstance(result, DeferredSelection):
             return result
-        if self._view_count >= MAX_VIEW_COUNT:
-            raise OverloadedError(f"{MAX_VIEW_COUNT} batches or costly queries are in progress")
+        client_id = _get_client_id(request)
+        client = self._clients.get(client_id) or _ClientState()
+        if client.view_count >= CLIENT_SHARE_FACTOR * (MAX_VIEW_COUNT - self._view_count):
+            raise OverloadedError(
+                f"{self._view_count} batches or costly queries are in progress, "
+                f"{client.view_count} of them from this client"
+            )
+        self._clients[client_id] = client
+        client.view_count += 1
         self._view_count += 1
         try:
             async with asyncio.timeout(deadline - self._runtime.get_time()):
@@ -162,6 +185,9 @@ class SelectionService:
                 ) from None
         finally:
             self._view_count -= 1
+            client.view_count -= 1
+            if not client.view_count:
+                del self._clients[client_id]
             result.view.is_cancelled = True
         result.reply.lease = result.lease
         return result.reply
@@ -174,7 +200,7 @@ class SelectionService:
             if len(request.queries) == 1 or not await self._search_slice(request, deferred):
                 query = _restore_query(request, len(hits))
                 search = functools.partial(view.search, query, interval)
-                async with self._worker_lock:
+                async with self._clients[_get_client_id(request)].worker_lock, self._worker_lock:
                     await self._wait_for_spare_cpu()
                     deferred.add_hits(query, await self._runtime.run_at_low_priority(search))
             byte_count += sum(map(len, hits[first:]))
@@ -197,6 +223,11 @@ class SelectionService:
         """Plain queries come first. A thread competes with them too, if the host lacks cores."""
         while self._overload.is_lagging():
             await asyncio.sleep(LAG_POLL_INTERVAL)
+
+
+def _get_client_id(request: SelectRequest) -> int:
+    """The requests of protocol version 4 count as those of one client."""
+    return request.client_id if isinstance(request, ClientSelectRequest) else 0
 
 
 def _restore_query(request: SelectRequest, index: int) -> Query:

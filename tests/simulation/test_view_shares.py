@@ -1,0 +1,39 @@
+"""A replica shares its views and its worker thread between clients."""
+
+import asyncio
+from unittest import mock
+
+from tests.simulation.runtime import SimulatedRuntime
+from tests.simulation.script import define_script_test
+from topicring.coordinator.admission import estimate_read
+from topicring.coordinator.search import QueryAnswer
+from topicring.model.query import Query
+from topicring.replica.selection import SelectionService
+
+
+@define_script_test(5)
+async def test_costly_batches_of_one_client_neither_refuse_nor_starve_another(controller):
+    nodes = controller.get_voters(controller.get_group_ids()[0])
+
+    async def search_slowly(_, search):
+        await asyncio.sleep(0.1)
+        return search()
+
+    async def send_batch(node, client, timeout):
+        coordinator, admission = node.peer.coordinator, node.peer.coordinator.admission
+        ticket = admission.admit_request(client, estimate_read(200), node.peer.runtime.get_time())
+        try:
+            queries = [Query(bytes(8), 1)] * 2
+            return await node.process.run(coordinator.query_many(queries, timeout, ticket))
+        finally:
+            admission.release_request(ticket)
+
+    with (
+        mock.patch.object(SimulatedRuntime, "run_at_low_priority", search_slowly),
+        mock.patch.object(SelectionService, "_search_slice", return_value=False),
+    ):
+        load = asyncio.gather(*(send_batch(node, "heavy", 20.0) for node in nodes * 50))
+        await asyncio.sleep(2.0)
+        answers = await send_batch(nodes[0], "light", 2.0)
+        await load
+    assert all(isinstance(each, QueryAnswer) and not each.missing for each in answers), answers
