@@ -92,8 +92,9 @@ async function sendWrite(source, field, cancel, send) {
       .catch((cause) => ({ data: undefined, error: String(cause), response: undefined }));
     if (data && data[field] !== undefined) return data;
     if (attempt === MAX_ATTEMPTS || (response && !RETRYABLE_STATUSES.includes(response.status))) {
-      // Every copy with a key from a fast clock is refused, and so is its cancellation.
-      const isRefused = attempt === 1 && Object(error).error?.code === "clock_skew";
+      // A key from a fast clock cannot be cancelled yet. Without a proxy, it has no other copy.
+      const isOnlyCopy = attempt === 1 && !["Server", "Via"].some((name) => response?.headers.has(name));
+      const isRefused = isOnlyCopy && Object(error).error?.code === "clock_skew";
       if (!isRefused) unknownWrites.add({ source, cancel: () => cancel(headers["Idempotency-Key"]) });
       const suffix = await cancelWrites(source).then(() => "", (cause) => `; ${cause.message}`);
       throw new Error(`the write failed: HTTP ${response?.status} ${JSON.stringify(error)}${suffix}`);

@@ -138,10 +138,15 @@ def test_started_deletion_is_cancelled_for_each_descriptor_of_its_source(server,
     assert {request_id for _, request_id, _ in calls} == {coordinator.delete_source.call_args[0][1]}
 
 
-def test_key_from_a_fast_clock_does_not_block_its_source(server):
+@pytest.mark.parametrize("is_direct", [True, False])
+def test_key_from_a_fast_clock_blocks_its_source_only_behind_a_proxy(
+    server, monkeypatch, is_direct
+):
+    if not is_direct:
+        monkeypatch.setattr("topicring.server.http.responses._JSON_HEADERS", (("Via", "proxy"),))
     server.coordinator.row_errors = [ClockSkewError("ahead")]
     server.coordinator.cancel_request = AsyncMock(return_value=[ClockSkewError("ahead")])
-    assert publish_dataset(server.url, server.token, retry_token=server.token)
+    assert publish_dataset(server.url, server.token, retry_token=server.token) == is_direct
 
 
 def test_write_with_an_expired_token_is_cancelled_with_the_next(authority, server):

@@ -9,9 +9,15 @@ from typing import Any
 
 import click
 
+from topicring.cli.interruption import convert_stop_signals
 from topicring.client.claims import UnverifiedClaims, decode_claims
 from topicring.client.sync_client import Client
-from topicring.model.errors import InvalidRequestError, TopicringError, UnauthenticatedError
+from topicring.model.errors import (
+    InvalidRequestError,
+    OutcomeUnknownError,
+    TopicringError,
+    UnauthenticatedError,
+)
 
 DEFAULT_URL = "http://127.0.0.1:7400"
 
@@ -108,11 +114,22 @@ def _settle_writes_on_exit(client: Client) -> Iterator[None]:
     except BaseException as error:
         is_interrupted = KeyboardInterrupt in (type(error), type(error.__context__))
         try:
-            client.settle_writes(timeout=_INTERRUPTED_SETTLE_TIMEOUT if is_interrupted else None)
+            _settle_writes(client, _INTERRUPTED_SETTLE_TIMEOUT if is_interrupted else None)
         except TopicringError as failure:
             click.echo(f"Warning: {failure}", err=True)
         raise
-    client.settle_writes()
+    _settle_writes(client, None)
+
+
+def _settle_writes(client: Client, timeout: float | None) -> None:
+    try:
+        with convert_stop_signals():
+            client.settle_writes(timeout=timeout)
+    except KeyboardInterrupt:
+        raise OutcomeUnknownError(
+            "interrupted: requests with an unknown outcome could not be cancelled, and may still "
+            "take effect"
+        ) from None
 
 
 def parse_vector(text: str, client: Client) -> list[float]:

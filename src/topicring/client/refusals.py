@@ -4,6 +4,7 @@ import re
 
 from topicring.client.claims import decode_claims
 from topicring.model.errors import (
+    ClockSkewError,
     InsufficientStorageError,
     OverloadedError,
     QuotaExceededError,
@@ -17,6 +18,7 @@ EXPIRY_MARGIN = 120.0
 _SIGNATURE_LENGTH = 86  # ES256 in base64url.
 
 _STATE_DEPENDENT_REFUSALS = (
+    ClockSkewError,
     InsufficientStorageError,
     OverloadedError,
     QuotaExceededError,

@@ -1,6 +1,7 @@
 """What the write commands do and print when they cannot do all that was asked."""
 
 import json
+import signal
 
 import pytest
 
@@ -71,3 +72,15 @@ def test_failed_command_cancels_its_unknown_write(run_command, server, command):
         server.coordinator.row_errors.append(RequestExpiredError("final"))
     assert run_command(*command.format(id=descriptor_id).split()).exit_code == 1
     assert [key for _, key in server.coordinator.cancelled] == [descriptor_id]
+
+
+@pytest.mark.parametrize("has_failed", [False, True])
+def test_signal_during_the_cancellation_is_reported(run_command, server, monkeypatch, has_failed):
+    def receive_signal(*_, **__):
+        signal.getsignal(signal.SIGTERM)(signal.SIGTERM, None)
+
+    monkeypatch.setattr("topicring.Client.settle_writes", receive_signal)
+    server.coordinator.row_errors = [RequestExpiredError("first error")] * has_failed
+    result = run_command("delete", "0" * 96)
+    assert result.exit_code == 1 and "could not be cancelled" in result.stderr
+    assert ("first error" in result.stderr) == has_failed

@@ -6,7 +6,12 @@ import pytest
 
 from tests.unit.client.test_clients import client_type
 from tests.unit.client.test_retry import ScriptedShell
-from tests.unit.client.test_write_outcomes import create_id_response, delete_source, proxied_server
+from tests.unit.client.test_write_outcomes import (
+    create_id_response,
+    delete_source,
+    proxied_server,
+    settle_writes,
+)
 from topicring import BulkWriteError, Client
 from topicring.client.effects import HttpResponse
 from topicring.model import api, errors
@@ -108,3 +113,13 @@ def test_confirmation_that_passed_a_proxy_is_ignored(client_type, server, monkey
     server.coordinator.error = errors.RequestExpiredError("too old")
     with client_type(server.url, server.token) as client, pytest.raises(errors.OutcomeUnknownError):
         client.delete("0" * 96)
+
+
+def test_key_from_a_fast_clock_stays_unknown_until_it_can_be_cancelled():
+    refusal = create_forwarded_error(errors.ClockSkewError, "65 s ahead")
+    failure = create_id_response(error={"code": "clock_skew", "message": "65 s ahead"})
+    shell = ScriptedShell(refusal, create_id_response(), failure, failure, create_id_response())
+    for send_request in (ScriptedShell.register_row, settle_writes):
+        with pytest.raises(errors.OutcomeUnknownError, match="65 s ahead"):
+            send_request(shell)
+    settle_writes(shell)
