@@ -51,6 +51,7 @@ logger = logging.getLogger(__name__)
 
 # More handoffs than a dead group can have completed without any surveyed peer hearing of one.
 GENERATION_INCREMENT = 1_000_000
+MAJORITY_GENERATION_INCREMENT = 20 * GENERATION_INCREMENT  # Outnumbers 10 rival runs.
 REFRESH_TIMEOUT = 2.0
 IMPORT_TIMEOUT = 1800.0
 # A member times a pause from its next timer, and a dial may be between two attempts at its end.
@@ -99,6 +100,7 @@ class RecoveryProcedure:
             *(copy.state.generation for copy in survey.copies),
             0,
         ) + _draw_generation_increment(self._context.runtime.rng)
+        generation += _get_majority_increment(survey)
         # As in phase 1 of Paxos: this survey either sees a concurrent takeover or prevents it.
         survey, plan = await self._create_plan(generation, kept_names)
         if not is_allowed(survey, plan):
@@ -178,7 +180,7 @@ class RecoveryProcedure:
             *self._gossip.contacts,
         ]
         try:
-            survey = await survey_peers(endpoint, peers, SurveyRequest(fences.fences, generation))
+            survey = await survey_peers(endpoint, peers, fences, generation)
         finally:
             # The survey may be the first to learn of it, and any other error is a consequence.
             if endpoint.is_revoked:
@@ -305,6 +307,13 @@ def _check_refusals(unreachable_peers: list[PeerInfo], endpoint: Endpoint) -> No
 
 def _draw_generation_increment(rng: random.Random) -> int:
     return rng.randrange(GENERATION_INCREMENT, 2 * GENERATION_INCREMENT)
+
+
+def _get_majority_increment(survey: Survey) -> int:
+    """Peers of release 0.4 follow the higher of two rivals, which must not be the smaller side."""
+    has_older_peers = any(x.peer.version < PROTOCOL_VERSION_5 for x in survey.replies.values())
+    has_majority = len(survey.replies) > len({peer.name for peer in survey.unreachable_peers})
+    return MAJORITY_GENERATION_INCREMENT if has_older_peers and has_majority else 0
 
 
 def _compute_plan_id(plan: Plan) -> str:

@@ -7,6 +7,7 @@ from dataclasses import dataclass
 from msgspec.structs import replace
 
 from topicring.membership.fence import Fence
+from topicring.membership.fences import FenceSet
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord
 from topicring.model.versions import PROTOCOL_VERSION_5
@@ -85,8 +86,11 @@ class Survey:
         return [peer for peer in peers if peer.name not in names]
 
 
-async def survey_peers(endpoint: Endpoint, peers: list[PeerInfo], request: SurveyRequest) -> Survey:
+async def survey_peers(
+    endpoint: Endpoint, peers: list[PeerInfo], fences: FenceSet, generation: int | None
+) -> Survey:
     """Survey `peers` and, transitively, the peers that they know: a range map may be stale."""
+    request = SurveyRequest(fences.fences, generation)
     results: dict[PeerInfo, SurveyReply | None] = {}
     semaphore = asyncio.Semaphore(MAX_CONCURRENT_CALLS)
 
@@ -113,7 +117,7 @@ async def survey_peers(endpoint: Endpoint, peers: list[PeerInfo], request: Surve
     for group_id in sorted(reports):
         ranked = _rank_reports(reports[group_id], replies)
         members = [each for each in ranked if replies[each.peer.name].member is each]
-        if group := _find_live_group(members, replies):
+        if group := _find_live_group(members, replies, fences):
             groups.append(group)
             ranked = [each for each in ranked if each not in members]
         inspected = await _inspect_copies(endpoint, ranked, members)
@@ -139,15 +143,17 @@ def _rank_reports(
 
 
 def _find_live_group(
-    members: list[MemberReport], replies: dict[str, SurveyReply]
+    members: list[MemberReport], replies: dict[str, SurveyReply], fences: FenceSet
 ) -> SurveyedGroup | None:
     """Raises if the group has no confirmed leader, but is not dead either."""
     if any(member.has_rival_fork for member in members):
         return None  # Members of release 0.4 still serve, until the fence stops them.
     members = [each for each in members if not is_stale_fork(each, members)] or members
     for member in members:
-        if member.confirmed_state is not None:
-            return SurveyedGroup(member, member.confirmed_state)
+        if (state := member.confirmed_state) is not None:
+            # Release 0.4 does not fence the higher of two rivals.
+            is_fenced = fences.covers(member.identity.group_id, state.generation, state.interval)
+            return None if is_fenced else SurveyedGroup(member, state)
     unfenced = [member for member in members if not member.is_fenced]
     if any(member.has_leader or _can_win_election(member, replies) for member in unfenced):
         names = ", ".join(sorted(member.peer.name for member in unfenced))
