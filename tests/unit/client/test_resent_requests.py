@@ -118,7 +118,7 @@ def test_confirmation_that_passed_a_proxy_is_ignored(client_type, server, monkey
 def test_key_from_a_fast_clock_stays_unknown_until_it_can_be_cancelled():
     refusal = create_forwarded_error(errors.ClockSkewError, "65 s ahead")
     failure = create_id_response(error={"code": "clock_skew", "message": "65 s ahead"})
-    shell = ScriptedShell(refusal, create_id_response(), failure, failure, create_id_response())
+    shell = ScriptedShell(refusal, *[create_id_response(), failure] * 2, create_id_response())
     for send_request in (ScriptedShell.register_row, settle_writes):
         with pytest.raises(errors.OutcomeUnknownError, match="65 s ahead"):
             send_request(shell)
