@@ -351,6 +351,27 @@ def test_conditions_match_numbers_and_text_alike(page, server, publish_values):
     expect(page.get_by_text("match any of their values")).to_be_visible()
 
 
+@pytest.mark.parametrize(
+    ("conditions", "expected"),
+    [
+        (["x gte 2013", "x lt 2015-06"], [2014, "2014", "2014-03-01"]),
+        (["x gte 2015-06"], [2016, "2016"]),
+        (["x gte 2014-02", "x gt 2013"], ["2014-03-01", 2016, "2016"]),
+        (["x gt 2013-12", "x lte 2014-02", "x prefix 20"], [2014, "2014"]),
+        (["x lt 2014-02"], [2014, "2014"]),
+        (["x gte \N{MINUS SIGN}60", "x lt 50"], [-10, 40]),
+        (["x in \N{EN DASH}70"], [-70]),
+    ],
+)
+def test_date_bounds_and_typographic_minus_match_numbers(
+    page, server, publish_values, conditions, expected
+):
+    publish_values(2014, "2014", "2014-03-01", 2016, "2016", -70, -10, 40)
+    search_conditions(page, server, conditions)
+    expect(page.locator("#stats")).to_contain_text("exact result")
+    assert page.locator("#results .title").all_text_contents() == list(map(json.dumps, expected))
+
+
 def test_text_that_resembles_an_unstorable_number_is_searched(page, server):
     register_titles(server, Tides=[0, 1, 0])
     for condition in (

@@ -5,6 +5,8 @@
 import { NUMBER } from "./vector.js";
 
 const ISO_DATE = /^(\d{4})-\d\d(?!\d)/;
+const YEAR = /^\d{4}$/;
+const YEAR_RANGE = { gte: 1000, lte: 9999 };
 const NUMERIC_TEXT = { gte: "+", lt: ":" }; // It starts with a sign, a point or a digit.
 const LAST_CHARACTER = "\u{10ffff}";
 const COMPARISONS = {
@@ -19,7 +21,8 @@ const COMPARISONS = {
 export function planComparison(operands) {
   const [shared, asNumber, asText, numberTests] = [{}, {}, {}, []];
   let [mayBeNumber, hasNumber, hasDate] = [true, false, false];
-  for (const [operator, text] of Object.entries(operands)) {
+  for (const [operator, operand] of Object.entries(operands)) {
+    const text = operator in COMPARISONS ? normalizeSign(operand) : operand;
     if (Array.isArray(text)) {
       shared[operator] = text.flatMap(listSpellings);
     } else if (operator === "prefix") {
@@ -32,30 +35,44 @@ export function planComparison(operands) {
       numberTests.push((value) => COMPARISONS[operator](readNumber(value), readNumber(text)));
     } else if (/^[+-]?\d[\d.]*(,[\d.]+)+$/.test(text)) {
       throw new Error(`Write “${text}” with a decimal point and without thousands separators.`);
+    } else if (ISO_DATE.test(text)) {
+      hasDate = true;
+      const isPeriodEnd = operator === "lte" || operator === "gt";
+      asText[operator] = isPeriodEnd ? text + LAST_CHARACTER : text;
+      // As in text, a bare year precedes all its dates.
+      asNumber[operator] = readNumber(text) + (isPeriodEnd ? 0 : 1);
     } else {
       mayBeNumber = false;
-      hasDate ||= ISO_DATE.test(text);
-      const isPeriodEnd = ISO_DATE.test(text) && (operator === "lte" || operator === "gt");
-      asText[operator] = isPeriodEnd ? text + LAST_CHARACTER : text;
+      asText[operator] = text;
     }
   }
   const textAlternative = { condition: { ...shared, ...asText } };
   if (numberTests.length) {
     textAlternative.condition = { ...NUMERIC_TEXT, ...textAlternative.condition };
     textAlternative.testValue = (value) => typeof value === "string"
-      && (!hasDate || ISO_DATE.test(value)) && numberTests.every((test) => test(value));
+      && (!hasDate || ISO_DATE.test(value) || YEAR.test(value))
+      && numberTests.every((test) => test(value));
   }
-  if (!hasNumber || !mayBeNumber) return [textAlternative];
-  const numberAlternative = { condition: { ...shared, ...asNumber } };
+  if (!(hasNumber || hasDate) || !mayBeNumber) return [textAlternative];
+  const numberAlternative = { condition: { ...(hasDate && YEAR_RANGE), ...shared, ...asNumber } };
   if (operands.prefix) {
     const bound = isStorableNumber(operands.prefix) ? encodeNumber(operands.prefix) : 0;
     numberAlternative.condition[operands.prefix.startsWith("-") ? "lte" : "gte"] ??= bound;
-    numberAlternative.testValue = (value) => JSON.stringify(value).startsWith(operands.prefix);
+  }
+  if (operands.prefix || hasDate) {
+    const testDigits = (digits) => digits.startsWith(operands.prefix ?? "") && (!hasDate || YEAR.test(digits));
+    numberAlternative.testValue = (value) => testDigits(JSON.stringify(value));
   }
   return [numberAlternative, textAlternative];
 }
 
+function normalizeSign(text) {
+  const ascii = text.replace(/[\u2212\u2013]/g, "-");
+  return NUMBER.test(ascii.replaceAll(",", "")) || ISO_DATE.test(ascii) ? ascii : text;
+}
+
 function listSpellings(text) {
+  if (normalizeSign(text) !== text) return [text, ...listSpellings(normalizeSign(text))];
   if (/^(true|false)$/i.test(text)) return [text, text.toLowerCase() === "true"];
   // A leading zero or plus marks a code, such as 007.
   return isStorableNumber(text) && !/^(0\d|\+)|e.?\d{3}/i.test(text) ? [text, encodeNumber(text)] : [text];

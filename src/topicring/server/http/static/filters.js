@@ -70,7 +70,7 @@ export function buildFilter(parameters) {
         tests: testValue ? [...tests, (hit) => [hit.metadata[field]].flat().some(testValue)] : tests,
       })));
     if (alternatives.length > 2 ** MAX_COMPARED_FIELD_COUNT) {
-      throw new Error(`Compare at most ${MAX_COMPARED_FIELD_COUNT} fields with numbers.`);
+      throw new Error(`Compare at most ${MAX_COMPARED_FIELD_COUNT} fields with numbers or dates.`);
     }
   }
   return alternatives;
