@@ -15,11 +15,17 @@ not do, because the timer starts with the merge, which can take any time. The sp
 **Test.** `test_range_that_awaited_a_dissolved_group_is_not_left_out_of_the_plan`. Its script failed under 4 of 6 seeds before the fix, and under
 none after it. The test uses a seed that fails without the fix.
 
-## The moves: still open
+## A slow restart merged ranges: fixed for one voter
 
-- **A slow restart merges ranges.** A wait of 90 s instead of 15 s for groups with 4 live members avoided the merge in the test. It was dropped:
-  it failed two tests of repair, leaves a group without a fifth copy 75 s longer after a real loss, and does nothing for a group that misses two members.
-- **Uneven traffic moves learners far below a group's capacity.** No change was tried. An absolute threshold needs a measurement at that size,
-  and it was never shown that the moves caused the refusals.
+A wait of 90 s instead of 15 s for every group with 4 live members was dropped: it failed two tests of repair, and leaves a group without a fifth
+copy 75 s longer after a real loss. The wait now applies only if the voter announced its stop to the leader, as it does on SIGTERM.
 
-`test_restart_that_takes_a_minute_merges_no_ranges` and `test_query_rate_far_below_the_capacity_of_a_group_moves_no_learner` are expected to fail.
+**Cost and limit.** A peer that is stopped for good, or closes its replica for a failed disk, delays the merge by as much. A group that misses two members, or
+whose leader changes meanwhile, still merges after 15 s.
+
+**Tests.** `tests/simulation/test_unneeded_moves.py`.
+
+## Uneven traffic moves learners far below a group's capacity: open
+
+No change was tried. An absolute threshold needs a measurement at that size, and it was never shown that the moves caused the refusals.
+`test_query_rate_far_below_the_capacity_of_a_group_moves_no_learner` is expected to fail.

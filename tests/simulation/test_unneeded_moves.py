@@ -11,13 +11,13 @@ from tests.simulation.test_health import get_voters, limit_write_stall
 from topicring.balancing.placement import SLOW_APPENDS_FAILED_AFTER
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="repair merges after 15 s")
-def test_restart_that_takes_a_minute_merges_no_ranges():
+@pytest.mark.parametrize("voter_index", [0, 1], ids=["leader", "follower"])
+def test_restart_that_takes_a_minute_merges_no_ranges(voter_index):
     range_counts = []
 
     async def restart_slowly(controller):
         controller.is_balancer_enabled = True
-        node = get_voters(controller)[1]
+        node = get_voters(controller)[voter_index]
         await node.stop()
         await asyncio.sleep(60)
         range_counts.append(len(controller.get_group_ids()))
@@ -25,6 +25,20 @@ def test_restart_that_takes_a_minute_merges_no_ranges():
 
     run_script(restart_slowly, (5, 5))
     assert range_counts == [2]
+
+
+@pytest.mark.parametrize(("is_killed", "duration"), [(True, 45.0), (False, 130.0)])
+def test_group_merges_if_its_voter_does_not_return(is_killed, duration):
+    async def remove_voter(controller):
+        controller.is_balancer_enabled = True
+        node = get_voters(controller)[1]
+        if not is_killed:
+            await node.stop()
+        node.decommission()
+        await asyncio.sleep(duration)
+        assert len(controller.get_group_ids()) == 1
+
+    run_script(remove_voter, (5, 5))
 
 
 @define_script_test(7)

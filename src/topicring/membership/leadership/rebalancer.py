@@ -39,6 +39,7 @@ from topicring.membership.messages import (
 from topicring.model.errors import TopicringError
 from topicring.model.ring import (
     COPY_COUNT,
+    VOTER_COUNT,
     GroupId,
     RangeLoad,
     RangeRecord,
@@ -69,6 +70,8 @@ logger = logging.getLogger(__name__)
 MIN_PLANNING_PERIOD = 0.1
 ASSIGNED_PLANNING_PERIOD = 0.25
 IDLE_PLANNING_PERIOD = 1.0
+# After a voter's orderly stop, its group waits this long for its return before it merges.
+RESTART_TIMEOUT = 90.0
 CLAIM_TIMEOUT = 2.0
 CLAIM_RETRY_DELAY = 0.15
 RESERVATION_TIMEOUT = 4.0  # From an accepted claim until its Reserve: two commits and a handshake.
@@ -156,7 +159,7 @@ class Rebalancer:
                     participant = _build_participant(target)
                     handoff = await self._transfer_edge(own, participant, own.interval)
                 await self._claim_next_range(handoff)
-            case Merge(target=target):
+            case Merge(target=target) if not self._is_awaiting_restart(own):
                 with self._record_failure(target):
                     await self._check_merge_room(own, target)
                     await self._hand_off_edge(own, target, own.interval)
@@ -174,6 +177,13 @@ class Rebalancer:
         except TopicringError:
             self._balancer.partner_failures.record_failure(target, self._runtime.get_time())
             raise
+
+    def _is_awaiting_restart(self, own: RangeRecord) -> bool:
+        """Return whether the group lacks only one voter, which is probably restarting."""
+        healths = (self._replica.log.get_member_health(m.id) for m in own.members if m.is_voter)
+        return len(get_live_members(own)) == VOTER_COUNT - 1 and any(
+            health.has_closed and health.silence < RESTART_TIMEOUT for health in healths
+        )
 
     async def _check_merge_room(self, own: RangeRecord, target: RangeRecord) -> None:
         """Only peers that can copy the merged range can split it again.

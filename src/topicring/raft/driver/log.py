@@ -32,6 +32,7 @@ class MemberHealth:
     probation_duration: float = math.inf  # Seconds since the end of a lasting impairment.
     reported_impairment: Impairment | None = None
     is_lagging: bool = False
+    has_closed: bool = False  # It announced its stop, and did not just fall silent.
 
 
 class ReplicatedLog(Driver):
@@ -240,6 +241,7 @@ class ReplicatedLog(Driver):
             probation_duration=now - monitor.probation_start,
             reported_impairment=monitor.reported_impairment,
             is_lagging=monitor.is_lagging,
+            has_closed=progress.is_closed,
         )
 
     def count_unreplicated_bytes(self, index: int) -> int:
