@@ -49,16 +49,12 @@ class IsolatedInjector(FaultInjector):
         self.longest_stall = None  # None unless the check has run.
         self._name = None
         self._faulty_names = set()  # Of processes and hosts.
-        self._voter_sets = []  # Of names, before the fault.
+        self._voter_sets = {}  # Of names, by group id, before the fault.
 
     async def run_fault(self, name):
         exchange = self.exchange
         self._name = name
-        self._voter_sets = [
-            {member.peer.name for member in view.members if member.is_voter}
-            for view in exchange.monitor.groups.values()
-            if view.state.interval is not None
-        ]
+        self._voter_sets = self._find_voter_sets()
         nodes = list(exchange.nodes.values())
         leaders = [node for node in nodes if node.is_leader]
         await FAULTS[name](self, [self.rng.choice(self.rng.choice((leaders or nodes, nodes)))])
@@ -76,7 +72,15 @@ class IsolatedInjector(FaultInjector):
             node for node in nodes if self._faulty_names.isdisjoint((node.name, node.host.name))
         ]
         healthy_names = {node.name for node in healthy}
-        if any(len(voters & healthy_names) < COPY_COUNT for voters in self._voter_sets):
+        survivors = [voters & healthy_names for voters in self._voter_sets.values()]
+        # A split can make voters of learners that are still healthy, and that a later stage kills.
+        running_names = {node.name for node in nodes if node.is_running}
+        survivors += [
+            voters & running_names
+            for group_id, voters in self._find_voter_sets().items()
+            if group_id not in self._voter_sets
+        ]
+        if any(len(names) < COPY_COUNT for names in survivors):
             self.exchange.counters["isolated.skipped"] += 1  # No write can reach enough disks.
             return
         try:
@@ -86,3 +90,10 @@ class IsolatedInjector(FaultInjector):
             raise ViolationError(f"with only {self._name} on {faulty_names}: {error}") from error
         self.exchange.counters[f"isolated.{self._name}"] += 1
         self.exchange.counters[f"stalls.up_to_{math.ceil(self.longest_stall):02}s"] += 1
+
+    def _find_voter_sets(self):
+        return {
+            group_id: {member.peer.name for member in view.members if member.is_voter}
+            for group_id, view in self.exchange.monitor.groups.items()
+            if view.state.interval is not None
+        }
