@@ -7,7 +7,17 @@
   the entry peer the earlier, and the entry peer remembers a group whose reply came from a slower clock. A write whose key is older than its timeout undoes no request with a later key.
 - **Failed fix.** The first version measured the offset in a refusal against the raw clock, but added it to the corrected one. With two fast clocks no write then started.
 - **Not built.** Reading the leader's clock before each write would be exact, and double each write's round trips.
-- **Remainder.** A request that a proxy holds for less than its timeout looks like one from a slow clock. If most of a group's clocks step back, an entry peer learns that only from its next reply.
-  Both have a test that is expected to fail. Stalls and clock errors of up to about 0.5 s go unnoticed.
+- **Second fix.** Three gaps remained, each shown in the simulator. The first was also shown on real peers, after 120,000 rows.
+  - The comparison of keys covered 16,384 rows. The leader now scans the other records in slices, if any has a later key.
+  - A write that was older than a span of evicted records, but not in it, passed. It now gets `request_expired`.
+  - Voters whose clocks had just fallen behind extended the deadline by their whole error. Such a deadline is further away than the request's timeout, so the leader refuses it, and an entry peer that still waits retries with the offset.
+- **Failed attempt.** Comparing the keys of every write would stop one that is held for less than its timeout. But concurrent writes arrive out of key order too:
+  with 8 clients on one descriptor, one clock and no fault, 241 of 800 registrations got `request_expired`, against none. Any lower age limit refuses slow concurrent writes, which was bug 8.39.
+  Acknowledging such a write without applying it would lose the later write of a client with a slow clock.
+- **Remainder.** So a request that a proxy holds for less than its timeout is applied: the peers receive the same bytes at the same time as for a new write from a slow clock.
+  And an attempt that the network delays by about the voters' clock error, within 0.5 s and its timeout, looks punctual. Both have a test that is expected to fail.
+  In both, the late write had an unknown outcome, and cancelling its key stops it. Stalls and clock errors of up to about 0.5 s go unnoticed.
 - **Cost.** A timer wakes each peer 4 times a second. A client whose clock is behind by more than its timeout gets `request_expired` for descriptors that others have just written. `WriteReply` has one more field.
-- **Tests.** `tests/unit/http/test_late_requests.py`, `tests/simulation/test_late_writes.py`.
+  Scans run one at a time. A write with a scan took 0.1 s after 120,000 rows, and the scan alone up to 2 s at the records' limits. 400 connections whose keys were older than 40,000 rows
+  of their own publisher completed 531 writes instead of 16,596, and 116 got 429; another publisher's median stayed at 0.17 s.
+- **Tests.** `tests/unit/http/test_late_requests.py`, `tests/simulation/test_late_writes.py`, `tests/unit/replica/test_issue_times.py`.

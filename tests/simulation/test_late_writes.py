@@ -13,6 +13,7 @@ from topicring.model.errors import (
     UnavailableError,
 )
 from topicring.model.request_id import generate_request_id
+from topicring.replica import history, issue_times
 from topicring.replica.messages import (
     WRITE,
     DeadlinePassed,
@@ -72,9 +73,10 @@ async def test_leader_starts_no_write_that_the_network_delayed(controller):
         "fast entry peer",
         "slow leader",
         "slow voters that have replied",
+        "slow voters",
         pytest.param(
-            "slow voters",
-            marks=pytest.mark.xfail(strict=True, reason="no peer knows the offset yet"),
+            "voters that are slow by the delay",
+            marks=pytest.mark.xfail(strict=True, reason="the delay cancels the offset"),
         ),
     ],
 )
@@ -84,8 +86,9 @@ def test_wrong_clocks_do_not_extend_the_deadline(fault):
         await writer.delete_key()  # Opens the link.
         voters = controller.get_voters(controller.get_group_ids()[0])
         nodes = {"fast entry peer": [writer.node], "slow leader": voters[:1]}.get(fault, voters)
+        lag = 2 if fault.endswith("delay") else 20
         for node in nodes:
-            node.host.wall_clock_error = 20 if node is writer.node else -20
+            node.host.wall_clock_error = 20 if node is writer.node else -lag
         await asyncio.sleep(5.0)
         if fault.endswith("replied"):
             await writer.delete_key()
@@ -134,6 +137,38 @@ async def test_held_deletion_does_not_undo_a_later_registration(controller):
     await controller.update_key(key, writer.node)
     assert not await client.send_write(held, node=writer.node)
     await controller.send_write(client.create_deletion([key], None), writer.node)
+
+
+@mock.patch.multiple(issue_times, GENERATION_SIZE=4, SLICE_RECORD_COUNT=2)
+@define_script_test(5)
+async def test_held_write_undoes_nothing_that_has_left_the_index(controller):
+    client, node = controller.client, controller.get_voters(controller.get_group_ids()[0])[0]
+    vector = client.history.get_vector(key := client.history.keys[0])
+    registration = client.create_registration("lab", [vector] * 2, ["deleted", "untouched"])
+    deletion = client.create_deletion([key], None)
+    await asyncio.sleep(20.0)
+    await controller.send_write(client.create_deletion([registration.writes[0].key], "lab"), node)
+    await controller.update_key(key, node)
+    for index in range(20):
+        await controller.send_write(client.create_registration("lab", [vector], [str(index)]), node)
+    for held in (registration, deletion):
+        assert not await client.send_write(held, node=node)
+    assert [bool(write.attempt_starts) for write in registration.writes] == [False, True]
+
+
+@mock.patch.object(issue_times, "GENERATION_SIZE", 1)
+@mock.patch.object(history, "SOFT_REQUEST_LIMIT", 1)
+@define_script_test(5, request_rate=0.001)
+async def test_held_write_undoes_nothing_whose_record_is_evicted(controller):
+    client, node = controller.client, controller.get_voters(controller.get_group_ids()[0])[0]
+    key, other_key = client.history.keys[:2]
+    await asyncio.sleep(200.0)  # Separates the evicted spans.
+    held = client.create_deletion([key], None)
+    await asyncio.sleep(1.0)
+    await controller.update_key(key, node)
+    await asyncio.sleep(130.0)
+    await controller.update_key(other_key, node)
+    assert not await client.send_write(held, node=node)
 
 
 @define_script_test(5, 5)

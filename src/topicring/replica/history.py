@@ -14,7 +14,7 @@ the empty scope, from an administrator or from protocol version 4, matches every
 
 import heapq
 import struct
-from collections.abc import Callable, Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import pairwise
 
 import numpy as np
@@ -274,6 +274,18 @@ def _encode_record(keys: bytes, outcomes: bytes, digests: bytes) -> bytes:
 def split_record(record: bytes) -> Iterator[tuple[bytes, int, bytes]]:
     """Yield the key, the outcome and the digest of each row."""
     return struct.iter_unpack(f"{KEY_BYTES}sB{_DIGEST_BYTES}s", record[len(_VERSION) :])
+
+
+def select_rows(records: Sequence[bytes], keys: bytes) -> Iterator[tuple[int, bytes]]:
+    """Yield the index of each record that has some of the ascending `keys`, and that part of it."""
+    joined = b"".join([_VERSION, *(record[len(_VERSION) :] for record in records)])
+    rows, key_strings = _decode_record(joined), np.frombuffer(keys, KEY_STRING)
+    nearest = key_strings.take(key_strings.searchsorted(rows["key"]), mode="clip")
+    indices = np.flatnonzero(nearest == rows["key"])
+    ends = np.cumsum([len(record) // _ROW.itemsize for record in records])
+    owners = ends.searchsorted(indices, "right")
+    for index in np.unique(owners).tolist():
+        yield index, _VERSION + rows[indices[owners == index]].tobytes()
 
 
 def _decode_record(record: bytes) -> NDArray[np.void]:

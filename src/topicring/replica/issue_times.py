@@ -1,16 +1,21 @@
 """Finds the rows of a late write that would undo a request with a later issue time."""
 
+import asyncio
 import struct
 from collections.abc import Iterable
 
 from topicring.curve.interval import KEY_BYTES
 from topicring.model.request_id import ISSUE_TIME_BYTES, REQUEST_ID_BYTES
 from topicring.replica.commands import DecodedCommand, Write
-from topicring.replica.history import SCOPE_OFFSET, RequestHistory, split_record
+from topicring.replica.history import SCOPE_OFFSET, RequestHistory, select_rows, split_record
 from topicring.replica.messages import NO_PUBLISHER, RowOutcome, may_delete
 
 # The index has two generations of this many keys, each of about 130 bytes.
 GENERATION_SIZE = 16_384
+# A slice of a scan ends at either bound. The delay leaves most of the leader's time to others.
+SLICE_RECORD_COUNT = 1_024
+SLICE_BYTES = 256 << 10
+SLICE_DELAY = 0.002
 
 _HASH_BYTES = 8  # A key ends with a digest. A collision would only refuse a row.
 _CANCELLATION_DIGEST = Write(b"", b"", 1, None, NO_PUBLISHER).compute_digests()
@@ -21,7 +26,8 @@ _DIGEST = struct.Struct(f"{len(_CANCELLATION_DIGEST)}s")
 class IssueTimeIndex:
     """The latest issue times in the last deduplication records, by key.
 
-    It is built on first use, and dropped after a generation without one.
+    It is built on first use, and dropped after a generation without one. A write that is older
+    than a record outside the index needs `scan_records`.
     """
 
     def __init__(self) -> None:
@@ -31,11 +37,49 @@ class IssueTimeIndex:
         self._current: dict[bytes, bytes] = {}
         self._previous: dict[bytes, bytes] = {}
         self._is_used = False
+        # The highest request keys of the records in `_current`, in `_previous`, and in neither.
+        self._current_bound = self._previous_bound = self._omitted_bound = b""
+        self._scan_lock = asyncio.Lock()
+        self._unscanned_keys: list[bytes] | None = None  # Of the running scan.
 
     def find_overtaken_rows(self, write: Write, history: RequestHistory) -> list[bool]:
+        self._ensure_index(history)
+        return self._compare_times(write)
+
+    def needs_scan(self, write: Write, history: RequestHistory) -> bool:
+        self._ensure_index(history)
+        return self._omitted_bound > _get_last_key(write)
+
+    async def scan_records(self, write: Write, history: RequestHistory) -> list[bool]:
+        """Like `find_overtaken_rows`, for all records that exist when this returns."""
+        matches, last_key = IssueTimeIndex(), _get_last_key(write)
+        async with self._scan_lock:
+            self._ensure_index(history)
+            self._unscanned_keys = unscanned_keys = list(history.records)
+            try:
+                while unscanned_keys:
+                    keys, records, byte_count = [], [], 0
+                    for _ in range(min(SLICE_RECORD_COUNT, len(unscanned_keys))):
+                        key = unscanned_keys.pop()
+                        if key > last_key and _may_share_keys(write, key[SCOPE_OFFSET:]):
+                            keys.append(key)
+                            records.append(history.records.get(key, b""))
+                            if (byte_count := byte_count + len(records[-1])) >= SLICE_BYTES:
+                                break
+                    for index, record in select_rows(records, write.keys):
+                        matches._index_record(keys[index], record)
+                    if unscanned_keys:
+                        await asyncio.sleep(SLICE_DELAY)
+            finally:
+                self._unscanned_keys = None
+        return matches._compare_times(write)
+
+    def _ensure_index(self, history: RequestHistory) -> None:
         if history is not self._history:
             self._build_index(history)
         self._is_used = True
+
+    def _compare_times(self, write: Write) -> list[bool]:
         own_time, results = write.request_key[:ISSUE_TIME_BYTES], []
         digests = _DIGEST.iter_unpack(write.compute_digests())
         for (key_hash,), (digest,) in zip(_KEY_HASH.iter_unpack(write.keys), digests, strict=True):
@@ -54,17 +98,26 @@ class IssueTimeIndex:
 
     def _build_index(self, history: RequestHistory) -> None:
         self._history, self._current, row_count = history, {}, 0
-        for request_key, record in reversed(history.records.items()):
-            self._index_record(request_key, record)
+        for request_key in (request_keys := reversed(history.records)):
+            self._index_record(request_key, history.records[request_key])
             if (row_count := row_count + history.count_record_rows(request_key)) >= GENERATION_SIZE:
                 break
-        self._previous, self._current = self._current, {}
+        self._start_generation()
+        self._omitted_bound = max(request_keys, default=b"")
         history.on_record = self._add_record
+
+    def _start_generation(self) -> None:
+        self._omitted_bound = max(self._omitted_bound, self._previous_bound)
+        self._previous_bound, self._current_bound = self._current_bound, b""
+        self._previous, self._current = self._current, {}
 
     def _add_record(self, request_key: bytes, record: bytes) -> None:
         self._index_record(request_key, record)
+        if self._unscanned_keys is not None:
+            self._unscanned_keys.append(request_key)
+            self._is_used = True
         if len(self._current) >= GENERATION_SIZE:
-            self._previous, self._current = self._current, {}
+            self._start_generation()
             if self._history is not None and not self._is_used:
                 self._history.on_record = None
                 self._history, self._previous = None, {}
@@ -72,6 +125,7 @@ class IssueTimeIndex:
 
     def _index_record(self, request_key: bytes, record: bytes) -> None:
         time, index = request_key[:ISSUE_TIME_BYTES], self._current
+        self._current_bound = max(self._current_bound, request_key)
         is_deletion = request_key[REQUEST_ID_BYTES] == ord("d")
         for key, outcome, digest in split_record(record):
             name = key[-_HASH_BYTES:] + b"d" * is_deletion
@@ -84,12 +138,21 @@ class IssueTimeIndex:
 
 def collect_overtaking_keys(write: Write, pending: Iterable[DecodedCommand]) -> bytes:
     """Return the keys of the unapplied writes with a later issue time that `write` could undo."""
-    last_key = write.request_key[:ISSUE_TIME_BYTES] + b"\xff"  # Above every UUIDv7 of that time.
+    last_key = _get_last_key(write)
     return b"".join(
         each.keys
         for each in pending
         if type(each) is Write
         and each.request_key > last_key
-        and (not write.scope or each.scope in (b"", write.scope))
+        and _may_share_keys(write, each.scope)
         and (each.rows is not None or (write.rows is not None and may_delete(each.publisher)))
     )
+
+
+def _get_last_key(write: Write) -> bytes:
+    """Return a key above every UUIDv7 with the issue time of `write`."""
+    return write.request_key[:ISSUE_TIME_BYTES] + b"\xff"
+
+
+def _may_share_keys(write: Write, scope: bytes) -> bool:
+    return not write.scope or scope in (b"", write.scope)

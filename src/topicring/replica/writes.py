@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import math
 
 import msgspec
 import numpy as np
@@ -84,6 +85,10 @@ async def commit_write(
     deadline = runtime.get_time() + request.timeout
     if not replica.log.is_leader:
         await _wait_for_election(replica, request.timeout / 2)
+    if _is_responsible(replica, write):
+        wall_time = _get_wall_time(context, replica)
+        if _is_deadline_too_far(request, wall_time):
+            return DeadlinePassed(wall_time)  # A coordinator that still waits corrects its offset.
     if replica.log.configuration.version < PROTOCOL_VERSION_5:  # Check it as it will be logged.
         write.request_key, write.is_scope_unknown = write.request_key[:SCOPE_OFFSET], True
     if request.batching_period:
@@ -92,6 +97,9 @@ async def commit_write(
         overload.request_sample()  # Otherwise the batching could outlast the lag.
         await replica.write_batcher.wait_for_release(min(period, request.timeout / 4))
     while _is_responsible(replica, write):
+        is_overtaken = await _scan_records(replica, request, write, deadline - runtime.get_time())
+        if not _is_responsible(replica, write):
+            break
         if _is_blocked(replica, write):
             await _wait_until_unblocked(replica, write, deadline - runtime.get_time())
             continue
@@ -105,7 +113,7 @@ async def commit_write(
         wall_time = _get_wall_time(context, replica)
         if timeout <= 0 or wall_time > request.start_deadline:
             return DeadlinePassed(wall_time)  # The client may have sent a later write by now.
-        result = await _propose_write(replica, request, write, timeout)
+        result = await _propose_write(replica, request, write, is_overtaken, timeout)
         if isinstance(result, bytes):
             replica.write_meter.event_count += 1
             offset = runtime.rng.randrange(write.row_count) * KEY_BYTES
@@ -128,12 +136,47 @@ def _get_wall_time(context: ReplicaContext, replica: Replica) -> float:
     return max(own_time, replica.log.get_voter_time())
 
 
-async def _propose_write(
+def _is_deadline_too_far(request: WriteRequest, wall_time: float) -> bool:
+    """Return whether the sender's clock is ahead of `wall_time`, which would hide a delay."""
+    timeout = request.timeout / (1.0 if request.may_relay else RELAYED_TIMEOUT_FRACTION)
+    return wall_time + timeout + 2 * MAX_CLOCK_OFFSET < request.start_deadline < math.inf
+
+
+async def _scan_records(
     replica: Replica, request: WriteRequest, write: Write, timeout: float
+) -> list[bool]:
+    """Return which rows would undo a later request that the index lacks; empty if it lacks none."""
+    if not ((condition := get_condition(request)) and condition.is_ordered_by_issue_time):
+        return []
+    index, history, is_overtaken = replica.machine.issue_times, replica.state.history, []
+    if index.needs_scan(write, history) and replica.state.find_new_keys(write):
+        try:
+            async with asyncio.timeout(timeout):
+                is_overtaken = await index.scan_records(write, history)
+        except TimeoutError:
+            raise OverloadedError(
+                "the range had no time to compare an old Idempotency-Key with its later requests"
+            ) from None
+    # An evicted record may have had any key. A span in the future is from fast clocks.
+    issue_time_ms, now_ms = (
+        get_issue_time_ms(write.request_key),
+        1000 * replica.log.get_voter_time(),
+    )
+    if any(issue_time_ms < first <= now_ms - RETENTION_MS for first, _ in history.evicted_spans):
+        return [True] * write.row_count
+    return is_overtaken
+
+
+async def _propose_write(
+    replica: Replica, request: WriteRequest, write: Write, is_overtaken: list[bool], timeout: float
 ) -> object:
     """Append the rows that meet the request's condition, with no suspension after the check."""
     message, condition = request.write, get_condition(request)
-    if condition is None or not (is_omitted := _check_condition(replica, write, condition)).any():
+    if condition is not None:
+        is_omitted = _check_condition(replica, write, condition)
+        if is_overtaken:
+            is_omitted |= is_overtaken
+    if condition is None or not is_omitted.any():
         return await replica.propose(_build_command(replica, message), timeout)
     outcomes = np.full(write.row_count, RowOutcome.SUPERSEDED, np.uint8)
     if len(rows := np.flatnonzero(~is_omitted)):

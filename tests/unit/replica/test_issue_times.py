@@ -1,3 +1,4 @@
+import asyncio
 from unittest import mock
 
 from topicring.replica import issue_times
@@ -39,3 +40,22 @@ def test_unused_index_is_dropped_and_rebuilt(monkeypatch):
         register_key(history, number)
     assert history.on_record is None
     assert is_overtaken(index, history, 20, 0)
+
+
+async def test_scan_covers_omitted_records_and_those_added_meanwhile(monkeypatch):
+    monkeypatch.setattr(issue_times, "GENERATION_SIZE", 8)
+    monkeypatch.setattr(issue_times, "SLICE_RECORD_COUNT", 8)
+    index, history = issue_times.IssueTimeIndex(), RequestHistory()
+    for number in range(1, 41):
+        register_key(history, number)
+    keys = b"".join(number.to_bytes(48) for number in (2, 5, 45, 999))
+    deletion = Write(build_request_key(3, b"d"), keys, 4, None)
+    assert index.needs_scan(deletion, history)
+    assert not index.needs_scan(Write(build_request_key(35, b"d"), keys, 4, None), history)
+    scan = asyncio.ensure_future(index.scan_records(deletion, history))
+    await asyncio.sleep(0)
+    assert not scan.done()
+    for number in range(41, 101):
+        register_key(history, number)
+    assert await scan == [False, True, True, False]
+    assert index.needs_scan(Write(build_request_key(70, b"d"), keys, 4, None), history)
