@@ -1,14 +1,15 @@
-"""A handoff sends its records in the format that the target's current members can read."""
+"""Handoffs in a ring of two releases."""
 
 from unittest import mock
 
+import pytest
 from msgspec.structs import replace
 
-from tests.simulation.script import define_script_test
+from tests.simulation.script import define_script_test, run_script
 from topicring.balancing.balancer import Cut, Shift
 from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.replica.handoff import copier
-from topicring.replica.handoff.steps import Finish
+from topicring.replica.handoff.steps import Abort, Finish, Reserve
 
 
 @define_script_test(5, 6, older_names=["p10"])
@@ -22,3 +23,21 @@ async def test_source_with_an_outdated_record_uses_the_version_that_the_target_r
         await controller.begin_action(source_id, shift)
         await controller.wait_for_step(Finish)
     assert {call.args[2] for call in filter_records.call_args_list} == {record.protocol_version}
+
+
+@pytest.mark.parametrize(("peer_count", "older_count"), [(10, 1), (10, 4), (10, 5), (11, 1)])
+def test_older_learners_return_to_their_group_after_an_aborted_split(peer_count, older_count):
+    async def abort_split(controller):
+        exchange, [group_id] = controller.exchange, controller.get_group_ids()
+        await exchange.wait_until(lambda: all(node.is_ready for node in exchange.nodes.values()))
+        await controller.begin_handoff("split", group_id)
+        await controller.wait_for_step(Reserve)
+        leader = controller.get_voters(group_id)[0]
+        assert leader.replica.log.configuration.version < PROTOCOL_VERSION_5
+        leader.kill()
+        leader.start()
+        await controller.wait_for_step(Abort)
+        await exchange.wait_until(lambda: len(exchange.get_group_nodes(group_id)) == peer_count)
+
+    older_names = [f"p{5 + index}" for index in range(older_count)]
+    run_script(abort_split, (peer_count,), older_names=older_names)

@@ -164,8 +164,27 @@ def find_spreading_replacement(
 def choose_split_members(states: Sequence[MemberState], count: int) -> tuple[Member, ...] | None:
     """Return `count` learners as a new group's configuration, voters first; None if too few.
 
-    Here too, a peer becomes a voter only once it has copied a range, and if it is willing to.
+    Here too, a peer becomes a voter only once it has copied a range, and if it is willing to. One
+    member of the oldest release stays: after an abort, the group must admit the founders again.
     """
+    founders = _choose_founders(states, count)
+    members = [state.member for state in states]
+    if founders is None:
+        return None
+    founder_ids = {founder.id for founder in founders}
+    if _has_oldest_release([each for each in members if each.id not in founder_ids], members):
+        return founders
+    kept = min(reversed(founders), key=lambda founder: founder.peer.version)
+    others = [state for state in states if state.member.id != kept.id]
+    return _choose_founders(others, count - 1 if count > VOTER_COUNT else count)
+
+
+def _has_oldest_release(staying: Sequence[Member], members: Sequence[Member]) -> bool:
+    version = min(member.peer.version for member in members)
+    return any(member.peer.version == version for member in staying)
+
+
+def _choose_founders(states: Sequence[MemberState], count: int) -> tuple[Member, ...] | None:
     caught_up = [state for state in states if state.member.is_voter or state.is_healthy]
     voter_count = min(count, VOTER_COUNT)
     willing = [each for each in caught_up if not each.member.peer.avoids_voting]
@@ -315,13 +334,19 @@ def _find_split_replacement(
         each for each in DOMAIN_KINDS if not count_missing_voters(members, each, group_count=2)
     ]
 
+    def is_blocked(staying: Sequence[Member]) -> bool:
+        """Whether `choose_split_members` would have to keep one of too few learners."""
+        return len(learners) == VOTER_COUNT and not _has_oldest_release(staying, members)
+
     def count_shortages(staying: Sequence[Member], moving: Sequence[Member]) -> list[int]:
         """If the members can spread only one group over a kind of domain, it is the old one."""
-        return [count_missing_voters(staying, kind) for kind in DOMAIN_KINDS] + [
-            count_missing_voters(moving, kind) for kind in kinds
+        return [
+            is_blocked(staying),
+            *(count_missing_voters(staying, kind) for kind in DOMAIN_KINDS),
+            *(count_missing_voters(moving, kind) for kind in kinds),
         ]
 
-    if not any(count_missing_voters(learners, kind) for kind in kinds):
+    if not (is_blocked(voters) or any(count_missing_voters(learners, kind) for kind in kinds)):
         return None
     shortages: dict[Replacement | None, list[int]] = {None: count_shortages(voters, learners)}
     for voter, learner in itertools.product(voters, learners):
