@@ -13,4 +13,4 @@ reports still stands, also after a restart.
 **Cost and limit.** A new peer that joins while a range is down cannot leave until that range is back. The reports take about 20 s to reach the other side of a
 partition, so a peer that becomes a voter, loses its disk and rejoins within that time is still treated like a dead voter.
 
-**Test.** `test_diskless_voter_that_is_cut_off_from_its_group_does_not_leave`.
+**Test.** `test_diskless_voter_that_is_cut_off_from_its_group_does_not_leave`. The next test shows the limit, and is expected to fail.

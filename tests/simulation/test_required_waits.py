@@ -1,6 +1,7 @@
 """Outages that remain, because ending them could give a wrong answer or lose a needed vote."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
@@ -59,8 +60,7 @@ async def test_four_of_five_voters_serve_after_a_power_cut(controller):
     dead.start()
 
 
-@define_script_test(5, 5)
-async def test_diskless_voter_that_is_cut_off_from_its_group_does_not_leave(controller):
+async def check_diskless_voter_stays(controller):
     exchange, (group_id, other_id) = controller.exchange, controller.get_group_ids()
     voters, others = controller.get_voters(group_id), controller.get_voters(other_id)
     node = exchange.create_node()
@@ -80,7 +80,7 @@ async def test_diskless_voter_that_is_cut_off_from_its_group_does_not_leave(cont
                 await asyncio.sleep(30.0)
             for _ in range(2):  # A restart changes nothing.
                 await asyncio.wait([asyncio.create_task(node.leave())], timeout=30.0)
-                assert node.is_running
+                assert node.is_running, "open bug"
                 node.kill()
                 node.start()
                 await asyncio.sleep(10.0)
@@ -89,3 +89,15 @@ async def test_diskless_voter_that_is_cut_off_from_its_group_does_not_leave(cont
     async with asyncio.timeout(90.0):
         await node.leave()
     assert not node.is_running
+
+
+@define_script_test(5, 5)
+async def test_diskless_voter_that_is_cut_off_from_its_group_does_not_leave(controller):
+    await check_diskless_voter_stays(controller)
+
+
+@mark_open_bug("only the reports that exist when the peer rejoins are stored")
+@define_script_test(5, 5)
+async def test_diskless_voter_that_rejoins_before_the_partition_is_reported_stays(controller):
+    with mock.patch("topicring.membership.liveness.LEADERLESS_AFTER", 3600.0):
+        await check_diskless_voter_stays(controller)
