@@ -8,8 +8,15 @@
 
 **Fix.** It inspects every distinct log of a dead group. An older log ranks below the group's better ones even if it is longer, and supplies the keys that they lack.
 
-Not changed: if the old peer's own group is live, it catches up at its start, and has no such copy by the time of the survey.
+That fix missed an old peer whose own group is live: it caught up or was removed before any survey, and so dropped the keys.
+A member now captures its replica in memory whenever it is out of contact. When it has caught up, is removed or is surveyed, it asks the owners of the keys that it has lost.
+Unless they commit an entry, it quarantines the capture, which `recover` then uses. It deletes that copy once they do.
 
-**Cost.** Each distinct log is replayed in each survey, on its own peer.
+**Failed first.** A capture at every change of leader made members check owners, and keep copies, during plain balancing.
 
-**Tests.** `test_an_older_member_restores_the_keys_that_its_group_gave_away`.
+**Rejected.** Checking before the log opens: the peer's own group may come back only later. Quarantining the replica and joining as new: its group may need this vote.
+
+**Cost.** Each distinct log is replayed in each survey, on its own peer. A removed peer joins up to 4 s later while an owner is down, plus the time to write the copy.
+The capture is lost if the peer stops in the seconds after it has caught up, or before its disk has room.
+
+**Tests.** `test_an_older_member_restores_the_keys_that_its_group_gave_away`, and `tests/simulation/test_retained_copies.py`.

@@ -207,6 +207,14 @@ class SimulatedDisk:
 
         await self._submit_operation("quarantine", rename_replica)
 
+    async def save_quarantined(self, stored):
+        def write_copy():
+            snapshot = Snapshot(stored.snapshot.point, tuple(map(bytes, stored.snapshot.segments)))
+            replica = replace(stored, snapshot=snapshot, entries=tuple(stored.entries))
+            self._drive.update_image(quarantined=(*self._drive.image.quarantined, replica))
+
+        await self._submit_operation("save_quarantined", write_copy)
+
     async def list_quarantined(self):
         return list(self._get_quarantined())
 
@@ -351,7 +359,7 @@ class SimulatedDisk:
         return result
 
     def _fail_write(self, operation, message):
-        if operation.name != "write_value":
+        if operation.name not in ("write_value", "save_quarantined"):
             self._is_log_open = False
         raise DiskFailedError(message)
 

@@ -12,7 +12,6 @@ from tests.simulation.recovery_harness import (
     preview_recovery,
     sort_leader_last,
 )
-from tests.simulation.scheduler import SimulationError
 from tests.simulation.test_recovery import harness  # noqa: F401
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.raft.driver.snapshots import SnapshotManager
@@ -83,21 +82,6 @@ def test_an_older_member_restores_the_keys_that_its_group_gave_away(harness):
         harness.add_nodes(10)
         harness.is_balancing = True
         await harness.check_nothing_is_lost()
-
-
-@pytest.mark.xfail(
-    strict=True, raises=SimulationError, reason="the member catches up before any survey"
-)
-def test_an_older_member_of_a_live_group_restores_the_keys_of_a_lost_one(harness):
-    @harness.run_test
-    async def run_steps():
-        stale, groups = await split_without_one_member(harness, 2)
-        for nodes in groups:
-            if nodes[0].stored_identity.group_id != stale.stored_identity.group_id:
-                harness.destroy_nodes(nodes)
-        harness.restore_nodes([stale])
-        takeovers = await harness.recover_ranges(stale)
-        assert not any(takeover.empty_ranges for takeover in takeovers)
 
 
 @pytest.mark.parametrize("middle_survivor_count", [1, 2, 5], ids=["new", "small", "live"])

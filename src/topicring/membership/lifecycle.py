@@ -16,6 +16,7 @@ from topicring.membership.joiner import Joiner
 from topicring.membership.locator import MemberLocator
 from topicring.membership.membership import Membership
 from topicring.membership.messages import FoundRequest, RemovalNotice
+from topicring.membership.retention import CopyRetention
 from topicring.membership.unknown_slots import UnknownSlots
 from topicring.model.errors import TopicringError, UnavailableError
 from topicring.model.ring import COPY_COUNT, GroupId, Member, MemberId, generate_id
@@ -64,6 +65,7 @@ class MembershipLifecycle:
         # Frees a closed replica, which would otherwise count against the next one.
         self.release_memory: Callable[[], Awaitable[None]] | None = None
         self.tombstones = TombstoneStore(context.disk)
+        self.retention = CopyRetention(context, gossip)
         self._stored_group_id: GroupId | None = None  # Of the replica on the disk.
         self._context = context
         self._gossip = gossip
@@ -128,6 +130,7 @@ class MembershipLifecycle:
 
     async def load_stored_replica(self) -> StoredReplica | None:
         await self.tombstones.load()
+        await self.retention.load_identities()
         if stored := await load_replica(self._context.disk, self._context.runtime.rng):
             # Vote requests can arrive before the log starts, and must get no copyless vote.
             self._stored_group_id = stored.identity.group_id
@@ -145,6 +148,7 @@ class MembershipLifecycle:
             )
         await self._open_replica(stored)
         self._tasks.spawn(self._run_lifecycle())
+        self._tasks.spawn(self.retention.delete_redundant_copies())
         self._tasks.spawn(self.fences.call_missing_peers(self._context.runtime.rng))
 
     async def close(self) -> None:
@@ -293,7 +297,10 @@ class MembershipLifecycle:
                 if self.disk_error:
                     await self._reopen_disk()
                 elif self.current:
-                    await self._hold_membership(self.current)
+                    try:
+                        await self._hold_membership(self.current)
+                    finally:
+                        self.retention.discard_capture()
                     if self.release_memory:
                         await self.release_memory()
                 elif self._recovered_state:
@@ -339,7 +346,8 @@ class MembershipLifecycle:
         replica = membership.replica
         group_id, winner = replica.identity.group_id, None
         try:
-            notice = await membership.run()
+            async with self.retention.watch_replica(replica):
+                notice = await membership.run()
             if membership.is_fenced:
                 self.fenced_replica = replica
         except ForkLostError as error:
@@ -379,7 +387,10 @@ class MembershipLifecycle:
             if len(self.dissolved_groups) > MAX_DISSOLVED_GROUPS:
                 del self.dissolved_groups[next(iter(self.dissolved_groups))]
         self._joiner.next_group_id = notice.next_group_id
+        has_room = await self.retention.save_capture(None)
         await self._give_up_copy(group_id, membership.is_copy_redundant, notice.position, winner)
+        if not has_room:
+            await self.retention.save_capture(None)
 
     async def _give_up_copy(
         self,

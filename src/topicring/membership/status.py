@@ -49,6 +49,15 @@ async def fetch_member_status(
     return None
 
 
+async def fetch_fresh_record(context: ReplicaContext, hint: RangeRecord) -> RangeRecord | None:
+    """Return None unless the group of `hint` commits an entry, and owns some keys."""
+    group = GroupCaller(context, hint.group_id, hint.members)
+    try:
+        return (await group.call(GET_FRESH_RECORD, hint.group_id, CALL_TIMEOUT)).record
+    except TopicringError:
+        return None
+
+
 async def is_group_dissolved(
     context: ReplicaContext, range_map: RangeMap, group_id: GroupId
 ) -> bool:
@@ -57,17 +66,10 @@ async def is_group_dissolved(
     The sweep is not atomic. But a group that evades it has committed a handoff on 3 disks
     meanwhile, without this member, whose copy is then just as redundant.
     """
-
-    async def fetch_record(hint: RangeRecord) -> RangeRecord | None:
-        group = GroupCaller(context, hint.group_id, hint.members)
-        try:
-            return (await group.call(GET_FRESH_RECORD, hint.group_id, CALL_TIMEOUT)).record
-        except TopicringError:
-            return None
-
     if range_map.get_record(group_id) is not None or not range_map.is_complete:
         return False
-    replies = await asyncio.gather(*map(fetch_record, range_map.get_records()))
+    hints = range_map.get_records()
+    replies = await asyncio.gather(*(fetch_fresh_record(context, hint) for hint in hints))
     owned = IntervalSet()
     for record in filter(None, replies):
         if record.load.handoff and record.load.handoff.partner_id == group_id:

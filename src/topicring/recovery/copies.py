@@ -35,19 +35,28 @@ class CopyReader:
     async def load_quarantined_copy(self) -> StoredReplica | None:
         """Return the last copy that this peer gave up.
 
-        A peer that has received another since offers only one whose keys a recovery has restored.
+        A peer that has received another since offers only one whose keys a recovery has restored,
+        or one that it retains because their owner did not answer.
         """
+        retention = self._membership.retention
+        if self._membership.replica:  # It may still be catching up.
+            await retention.save_capture(self._membership.replica)
         disk, replica, fences = self._context.disk, self.get_replica(), self._membership.fences
         has_copy = replica is not None and replica.log.last_index > 0
-        if (has_copy and not fences.fences) or self._membership.is_copy_inaccessible:
+        if self._membership.is_copy_inaccessible:
+            return None
+        if has_copy and not (fences.fences or retention.intervals):
             return None
         for name in reversed(await disk.list_quarantined()):
             with contextlib.suppress(CorruptDataError):
                 stored = await disk.load_quarantined(name)
+                is_needed = stored.identity in retention.intervals or bool(
+                    fences.find_restored_intervals(stored.identity.group_id)
+                )
                 if (
                     (stored.snapshot.point.index or stored.entries)
                     and stored.identity.ring_id == self._context.endpoint.ring_id
-                    and (not has_copy or fences.find_restored_intervals(stored.identity.group_id))
+                    and (is_needed or not has_copy)
                 ):
                     return stored
         return None

@@ -43,6 +43,8 @@ async def import_intervals(
         owned = owned.join(source.interval)
         await take_interval(owned.subtract(source.interval)[0])
         source_id, generation = source.identity.group_id, takeover.previous_generation
+        if source_id in request.fence.live_ids:
+            source_id = generate_id(runtime.rng)  # A live group would deny this handoff.
         participants = (Participant(each, generation, ()) for each in (source_id, group_id))
         handoff = Handoff(generate_id(runtime.rng), source.interval, *participants)
         await commit_command(Reserve(handoff.id, handoff, 0))

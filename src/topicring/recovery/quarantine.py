@@ -92,6 +92,8 @@ class QuarantineCleaner:
                 sum(member.is_voter for member in get_live_members(record)) >= COPY_COUNT
                 for record in range_map.get_records()
             )
+        if stored.identity in self._membership.retention.intervals:
+            return False
         own = describe_stored_copy(stored, context.endpoint.local)
         owners = list(filter(None, [range_map.get_record(own.identity.group_id)]))
         peers: list[PeerInfo] = []

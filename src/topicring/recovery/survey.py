@@ -1,6 +1,7 @@
 """Asks every reachable peer which copy it holds, and finds the state of each group."""
 
 import asyncio
+import dataclasses
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
 
@@ -121,7 +122,8 @@ async def survey_peers(
             groups.append(group)
             ranked = [each for each in ranked if each not in members]
         inspected = await _inspect_copies(endpoint, ranked, members)
-        copies += inspected
+        # A live group has entries that its quarantined copies lack.
+        copies += (dataclasses.replace(c, is_complete=False) if group else c for c in inspected)
         if members and group is None:
             best = replace(inspected[0].member, confirmed_state=None)
             groups.append(SurveyedGroup(best, inspected[0].state))

@@ -16,6 +16,7 @@ from topicring.raft.core.local import LocalState
 from topicring.raft.core.log import EntryLog
 from topicring.raft.core.messages import Append, Message, ShortAppend
 from topicring.raft.core.node import Node
+from topicring.raft.core.state import HardState
 from topicring.raft.core.timing import Timing
 from topicring.raft.driver.applier import Applier
 from topicring.raft.driver.machine import StateMachine
@@ -168,6 +169,21 @@ class Driver:
         """After a pause, requests may be handled before the timer that reveals it."""
         if (delay := self._runtime.get_time() - self._timer_deadline) > 0:
             self.on_stall(delay, self._runtime.get_suspend_time() - self._armed_suspend_time)
+
+    async def wait_until_current(self) -> None:
+        """Return once a confirmed leader has found this member caught up."""
+        local = self._local
+        await self._read_progress.wait_until(lambda: self._runtime.get_time() < local.lease.expiry)
+
+    def capture_replica(self) -> StoredReplica:
+        """Return the applied state and all later entries, cheaply."""
+        indices = range(self._applier.applied_index + 1, self._log.last_index + 1)
+        return StoredReplica(
+            self.identity,
+            HardState(self._local.term, acknowledged_index=self._local.acknowledged_index),
+            self._applier.capture_snapshot(),
+            list(map(self._log.get_entry, indices)),
+        )
 
     def handle_position_request(self) -> tuple[int, int]:
         return self._log.last_position

@@ -113,6 +113,9 @@ class Disk(Protocol):
     async def quarantine(self) -> None:
         """Rename an untrusted replica, for inspection; `load` then returns None."""
 
+    async def save_quarantined(self, stored: StoredReplica) -> None:
+        """Add a quarantined copy. It neither delays an `append`, nor closes the log if it fails."""
+
     async def list_quarantined(self) -> list[str]:
         """Return the names of the quarantined copies, oldest first."""
 

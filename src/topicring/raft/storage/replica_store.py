@@ -91,6 +91,17 @@ class ReplicaStore:
         self.close()
         self._delete_obsolete_replicas()
         directory = self._find_next_path("replica")
+        self._write_directory(directory, StoredReplica(identity, hard_state, snapshot, entries))
+        self._delete_obsolete_replicas()
+        self._open_replica(directory, lambda _, log: log.load_entries())
+
+    def save_quarantined(self, stored: StoredReplica) -> None:
+        self._write_directory(self._find_next_path("quarantine"), stored)
+        self._delete_excess_copies()
+
+    def _write_directory(self, directory: Path, stored: StoredReplica) -> None:
+        identity, hard_state = stored.identity, stored.hard_state
+        snapshot, entries = stored.snapshot, stored.entries
         temporary_directory = files.get_temporary_path(directory)
         temporary_directory.mkdir()
 
@@ -112,8 +123,6 @@ class ReplicaStore:
             shutil.rmtree(temporary_directory, ignore_errors=True)  # It may have filled the disk.
             raise
         retry_without_descriptors(lambda: files.rename_path(temporary_directory, directory))
-        self._delete_obsolete_replicas()
-        self._open_replica(directory, lambda _, log: log.load_entries())
 
     def append(self, hard_state: HardState, entries: Sequence[Entry]) -> None:
         self._write_log(lambda log: log.append_entries(hard_state, entries))
@@ -205,6 +214,9 @@ class ReplicaStore:
         if directory := self._delete_obsolete_replicas():
             target = self._find_next_path("quarantine")
             retry_without_descriptors(lambda: files.rename_path(directory, target))
+        self._delete_excess_copies()
+
+    def _delete_excess_copies(self) -> None:
         for name in self.list_quarantined()[:-MAX_QUARANTINED_COPIES]:
             self.delete_quarantined(name)
 
@@ -292,10 +304,10 @@ class ReplicaStore:
         """Return the directory of the current replica."""
 
         def delete_directories() -> Path | None:
-            for path in files.list_paths(
-                self._data_directory, f"replica-*{files.TEMPORARY_SUFFIX}"
-            ):
-                shutil.rmtree(path)
+            for prefix in ("replica", "quarantine"):
+                pattern = f"{prefix}-*{files.TEMPORARY_SUFFIX}"
+                for path in files.list_paths(self._data_directory, pattern):
+                    shutil.rmtree(path)
             directories = files.list_numbered_paths(self._data_directory, "replica")
             for path in directories[:-1]:
                 files.delete_directory(path)

@@ -133,6 +133,13 @@ class SqliteDisk:
     async def quarantine(self) -> None:
         await self._submit_exclusive(self._store.quarantine)
 
+    async def save_quarantined(self, stored: StoredReplica) -> None:
+        def store_copy() -> None:
+            self._check_directory()
+            self._store.save_quarantined(stored)
+
+        await self._submit_snapshot_job(store_copy)
+
     async def list_quarantined(self) -> list[str]:
         return await self._submit_operation(self._store.list_quarantined)
 

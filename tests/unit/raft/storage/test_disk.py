@@ -113,6 +113,17 @@ async def test_quarantine_keeps_the_newest_copies(disk, tmp_path):
     assert names == [f"quarantine-{number + 2}" for number in range(MAX_QUARANTINED_COPIES)]
 
 
+async def test_saved_copy_is_quarantined_beside_the_open_replica(disk, tmp_path):
+    await create_replica(disk)
+    (tmp_path / "data/quarantine-1.tmp").mkdir()  # From a crash during an earlier save.
+    stored = await disk.load()
+    await disk.save_quarantined(stored)
+    [name] = await disk.list_quarantined()
+    saved, expected = await disk.load_quarantined(name), await disk.load()
+    assert (saved.identity, saved.entries) == (expected.identity, expected.entries)
+    assert list(saved.snapshot.segments) == list(expected.snapshot.segments)
+
+
 async def test_values_and_watermark_persist_and_read_as_absent_if_damaged(tmp_path):
     async with open_disk(tmp_path) as disk:
         assert (await disk.read_value("a/b"), disk.read_watermark()) == (None, None)

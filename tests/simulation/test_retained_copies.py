@@ -1,0 +1,72 @@
+"""A returning member keeps the keys that its group has given away, while their owner is lost."""
+
+import asyncio
+
+import pytest
+
+from tests.simulation.recovery_harness import get_keys, sort_leader_last
+from tests.simulation.test_recovery import harness  # noqa: F401
+from tests.simulation.test_recovery_copies import split_without_one_member
+
+# ruff: noqa: F811
+
+
+async def lose_other_group(harness):
+    """Return a stopped peer with all keys, and the lost group to which its own gave some."""
+    stale, groups = await split_without_one_member(harness, 2)
+    [lost] = (x for x in groups if x[0].stored_identity.group_id != stale.stored_identity.group_id)
+    harness.destroy_nodes(lost)
+    return stale, lost
+
+
+@pytest.mark.parametrize("is_restarted", [False, True])
+def test_an_older_member_of_a_live_group_restores_the_keys_of_a_lost_one(harness, is_restarted):
+    @harness.run_test
+    async def run_steps():
+        stale, _ = await lose_other_group(harness)
+        harness.restore_nodes([stale])
+        if is_restarted:
+            await asyncio.sleep(100)
+            stale.reboot()
+        takeovers = await harness.recover_ranges(stale)
+        assert not any(takeover.empty_ranges for takeover in takeovers)
+        await harness.check_nothing_is_lost()
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+def test_a_member_that_catches_up_keeps_the_keys_of_a_lost_group(harness, fault):
+    @harness.run_test
+    async def run_steps():
+        source, target = await harness.start_groups(2)
+        stale, *others = sort_leader_last(source)
+        expected_keys = get_keys(stale)
+        getattr(stale.process, fault)()
+        harness.request_handoff(others, target)
+        await asyncio.sleep(30)
+        assert len(get_keys(others[0])) < len(expected_keys)
+        harness.destroy_nodes(target)
+        stale.process.resume() if fault == "pause" else stale.start()
+        await harness.recover_ranges(others[0])
+        await harness.wait_until_settled()
+        assert harness.list_stored_keys() == expected_keys
+
+
+def test_the_old_copy_is_deleted_once_its_owner_returns(harness):
+    @harness.run_test
+    async def run_steps():
+        stale, lost = await lose_other_group(harness)
+        harness.restore_nodes([stale])
+        await asyncio.sleep(100)
+        assert stale.is_ready and len(stale.drive.image.quarantined) == 1
+        harness.restore_nodes(lost)
+        await asyncio.sleep(60)
+        assert not stale.drive.image.quarantined
+
+
+def test_no_copy_is_kept_in_a_healthy_ring(harness):
+    @harness.run_test
+    async def run_steps():
+        stale, _ = await split_without_one_member(harness, 2)
+        harness.restore_nodes([stale])
+        await asyncio.sleep(10)
+        assert stale.is_ready and not stale.drive.image.quarantined
