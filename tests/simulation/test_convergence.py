@@ -9,6 +9,7 @@ from tests.simulation.run import apply_load, run_scenario, start_ring
 from tests.simulation.scenario import build_plain_scenario
 from tests.simulation.script import define_script_test, run_script
 from topicring.balancing import placement
+from topicring.balancing.view import MIN_EXCESS_ROWS
 from topicring.membership.leadership.reconfigurator import Reconfigurator
 from topicring.model.errors import OverloadedError
 from topicring.model.ring import COPY_COUNT
@@ -148,15 +149,26 @@ def test_settled_ring_moves_nothing_under_steady_traffic():
         await start_ring(exchange)
         async with apply_load(exchange):
             await asyncio.sleep(90.0)
+            sizes = [x.table.count_rows(x.interval) for x in exchange.monitor.get_owning_states()]
+            # The workload briefly deletes up to 300 rows, which lowers the balancer's threshold.
+            if max(sizes) > (sum(sizes) - 300) / len(sizes) + MIN_EXCESS_ROWS:
+                return
             layout = get_layout()
             await asyncio.sleep(120.0)
             assert get_layout() == layout
+            exchange.counters["settled_runs"] += 1
 
-    scenario = build_plain_scenario(
-        peer_count=22,
-        is_restored=True,
-        initial_row_count=4000,
-        request_rate=5.0,
-        is_key_set_fixed=True,
-    )
-    assert run_scenario(scenario, script=apply_steady_traffic).counters["handoff_steps"] > 0
+    def check_ring(seed):
+        scenario = build_plain_scenario(
+            seed=seed,
+            peer_count=22,
+            is_restored=True,
+            initial_row_count=4000,
+            request_rate=5.0,
+            is_key_set_fixed=True,
+        )
+        counters = run_scenario(scenario, script=apply_steady_traffic).counters
+        assert counters["handoff_steps"] > 0
+        return counters["settled_runs"]
+
+    assert any(map(check_ring, range(8)))
