@@ -8,6 +8,7 @@ import logging
 
 from tests.simulation.network import Partition
 from tests.simulation.recovery_operator import recover_ranges
+from topicring.recovery.copies import describe_stored_copy
 
 logger = logging.getLogger(__name__)
 
@@ -78,15 +79,22 @@ async def _recover_twice(exchange, rng, survivors):
     exchange.counters["fault.rival_recoveries"] += 1
     first, second = survivors
     second.kill()
+    stored = describe_stored_copy(second.drive.image.replica, second.info)
+    await asyncio.sleep(1)
+    needs_choice = first.replica.log.build_lineage().command_position > stored.last_position
     await recover_ranges(exchange, first)
     exchange.monitor.fence_group(first.stored_identity.group_id)
     first.kill()
     second.start()
     await recover_ranges(exchange, second)
+    fence_count = len(second.peer.membership.fences.fences)
     for _ in range(3):
         exchange.add_node()
     await asyncio.sleep(rng.uniform(0, 20))
     first.start()
+    if needs_choice:  # No peer can know that the entry which only `first` has was unacknowledged.
+        await exchange.wait_until(lambda: len(second.peer.membership.fences.fences) > fence_count)
+        await recover_ranges(exchange, second, [second.name])
 
 
 RECOVERY_FAULTS = {

@@ -42,14 +42,14 @@ def _is_ring_waiting(exchange):
     )
 
 
-async def recover_ranges(exchange, node):
+async def recover_ranges(exchange, node, kept_names=()):
     for _ in range(_MAX_ATTEMPTS):
         await asyncio.sleep(_RETRY_DELAY)
         try:
-            report = await node.process.run(node.peer.recovery.preview_recovery())
+            report = await node.process.run(node.peer.recovery.preview_recovery(kept_names))
             if any(takeover.empty_ranges for takeover in report.takeovers):
                 raise UnavailableError(f"no copy was found: {report}")
-            await node.process.run(node.peer.recovery.recover_ranges(report.plan_id))
+            await node.process.run(node.peer.recovery.recover_ranges(report.plan_id, kept_names))
         except (UnavailableError, OutcomeUnknownError) as error:
             logger.info("recover on %s: %s", node.name, problem := error)
         else:

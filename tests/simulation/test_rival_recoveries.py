@@ -179,6 +179,28 @@ def test_a_rival_of_the_previous_release_discards_no_writes(
         await harness.check_nothing_is_lost()
 
 
+def test_a_kept_peer_names_its_side_and_not_its_quarantined_copy(harness):
+    @harness.run_test
+    async def run_steps():
+        low, high = await harness.start_groups(2)
+        harness.exchange.monitor.observe_replica = lambda _: None
+        with harness.refuse_connections(low[:3] + high[:2]):
+            for node in (low[0], high[-1]):
+                await harness.recover_ranges(node)
+            harness.exchange.choose_seeds = lambda _: [high[-1].address]
+            spares = harness.add_nodes(3)
+            await harness.wait_until(lambda: all(node.is_ready for node in spares + low[3:]))
+            await asyncio.sleep(20)
+            assert await harness.client.send_write(harness.create_registration(50), node=high[-1])
+        [survivor] = (node for node in low[3:] if node.drive.image.quarantined)
+        await asyncio.sleep(150)
+        recovery, names = survivor.peer.recovery, [survivor.name]
+        report = await survivor.process.run(recovery.preview_recovery(names))
+        await survivor.process.run(recovery.recover_ranges(report.plan_id, names))
+        harness.is_balancing = True
+        await harness.check_nothing_is_lost()
+
+
 def test_an_interrupted_settlement_still_keeps_the_writes(harness):
     @harness.run_test
     async def run_steps():

@@ -12,7 +12,7 @@ from topicring.curve.interval import Interval
 from topicring.membership.fence import CopyVersion, Fence, Restoration, find_origin, find_sides
 from topicring.raft.core import rules
 from topicring.recovery.messages import MemberReport
-from topicring.recovery.survey import Survey, SurveyedCopy, is_stale_fork
+from topicring.recovery.survey import Survey, SurveyedCopy, SurveyedGroup, is_stale_fork
 from topicring.replica.handoff.steps import SourcePhase, TargetPhase
 
 
@@ -69,14 +69,14 @@ def choose_copies(
         intervals += (*fence.intervals, *(each.interval for each in fence.restorations))
     boundaries = sorted({key for each in intervals for key in (each.start, each.end)})
     replies = (reply for name, reply in survey.replies.items() if name in kept_names)
-    kept_logs = [each for reply in replies for each in (reply.member, reply.quarantined) if each]
+    reports = (each for reply in replies for each in (reply.quarantined, reply.member) if each)
+    # A peer's present copy of a group replaces its quarantined one.
+    kept_logs = list({(each.peer.name, each.identity.group_id): each for each in reports}.values())
     for gap in gaps:
         inner = (key for key in boundaries if gap.start < key < gap.end)
         for part in itertools.starmap(Interval, itertools.pairwise([gap.start, *inner, gap.end])):
             candidates = [copy for copy in copies if copy.interval.covers(part)]
-            choice = _choose_copy(
-                part, candidates, survey, {x.identity.group_id for x in kept_logs}
-            )
+            choice = _choose_copy(part, candidates, survey, kept_names)
             yield _choose_fork(choice, candidates, kept_logs)
 
 
@@ -104,7 +104,9 @@ def _choose_fork(choice: Choice, copies: list[Copy], kept_logs: list[MemberRepor
     return choice._replace(copy=best, is_verified=False, rivals=tuple(sides))
 
 
-def _choose_copy(part: Interval, copies: list[Copy], survey: Survey, kept_ids: set[int]) -> Choice:
+def _choose_copy(
+    part: Interval, copies: list[Copy], survey: Survey, kept_names: Collection[str]
+) -> Choice:
     if not copies:
         return Choice(part, None, is_contested=False, is_verified=False)
     newest = max(copies, key=lambda copy: copy.version)
@@ -129,7 +131,15 @@ def _choose_copy(part: Interval, copies: list[Copy], survey: Survey, kept_ids: s
     for copy in [each for other in changed for each in contest.list_missed_copies(other)]:
         if copy not in changed:
             changed.append(copy)
-    kept = [copy for copy in changed if copy.holder.group_id in kept_ids]
+    members = [r.member for name, r in survey.replies.items() if name in kept_names and r.member]
+    kept_ids = {member.identity.group_id for member in members}
+    kept_groups = [group for group in survey.groups if group.id in kept_ids]
+    # The closest match decides, so that an operator can keep different sides of different ranges.
+    kept = (
+        [copy for copy in changed if copy.holder.group_id in kept_ids]
+        or [copy for copy in changed if any(contest.is_same_side(copy, g) for g in kept_groups)]
+        or [copy for copy in changed if copy.holder.name in kept_names]
+    )
     return Choice(part, kept[0] if len(kept) == 1 else None, True, False, tuple(changed))
 
 
@@ -180,6 +190,17 @@ class _Contest:
             if copy and copy is not best and source and not own_source.includes(source):
                 missed.append(copy)
         return missed
+
+    def is_same_side(self, copy: Copy, group: SurveyedGroup) -> bool:
+        """Whether `group` was serving on a side whose newest copy is `copy`."""
+        generation, interval = group.state.generation, group.state.interval
+        origin = self._find_rival_origin(CopyVersion(generation, 0))
+        return interval is not None and any(
+            self._find_newest_copy(side) is copy
+            and origin in (None, *side)
+            and not any(fence.covers(group.id, generation, interval) for fence in side)
+            for side in self.sides
+        )
 
     def is_verified(self, surveyed_names: Collection[str]) -> bool:
         """Whether the survey has reached each side's owner, or shows that it never took over."""
