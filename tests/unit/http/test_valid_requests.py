@@ -18,6 +18,7 @@ from tests.unit.client.test_clients import write_self_signed_certificate
 from tests.unit.http.fake_peer import FakePeer, serve_peer
 from topicring.server.http import connections
 from topicring.server.http.responses import Response
+from topicring.server.http.tls import TlsTransport
 
 ITEM = '{"vector": [0, 0, 0], "source": "%s"}'
 PADDING = " \n" * 600_000
@@ -48,12 +49,7 @@ def tls_contexts(tmp_path):
     return server_context, ssl.create_default_context(cafile=path)
 
 
-_NO_TLS_HALF_CLOSE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the event loop closes a TLS transport at EOF"
-)
-
-
-@pytest.mark.parametrize("is_half_closed", [False, pytest.param(True, marks=_NO_TLS_HALF_CLOSE)])
+@pytest.mark.parametrize("is_half_closed", [False, True])
 def test_tls_connection_gets_its_response(authority, verifier, tls_contexts, is_half_closed):
     (server_context, context), peer = tls_contexts, FakePeer(authority.manifest)
     list_descriptors, input_ended = peer.coordinator.list_descriptors, threading.Event()
@@ -76,7 +72,45 @@ def test_tls_connection_gets_its_response(authority, verifier, tls_contexts, is_
         assert client.recv(4096).startswith(b"HTTP/1.1 200")
 
 
-def test_tls_response_outlasts_the_shutdown_timeout(tls_contexts):
+@pytest.mark.parametrize("has_close_notify", [False, True])
+def test_close_notify_abandons_a_write_but_gets_its_response(
+    authority, verifier, tls_contexts, has_close_notify
+):
+    (server_context, context), peer = tls_contexts, FakePeer(authority.manifest)
+    incoming, outgoing, reports = ssl.MemoryBIO(), ssl.MemoryBIO(), []
+    client, body = context.wrap_bio(incoming, outgoing, server_hostname="localhost"), ITEM % "s"
+
+    async def report_write(batch, request_id, timeout, is_abandoned, full_timeout):
+        reports.append(is_abandoned())
+        return [0]
+
+    def run_operation(operation):
+        while True:
+            try:
+                return operation()
+            except ssl.SSLWantReadError:
+                plain.sendall(outgoing.read())
+                assert incoming.write(plain.recv(65536))
+
+    peer.coordinator.register = report_write
+    with (
+        serve_peer(peer, verifier, server_context) as port,
+        socket.create_connection(("127.0.0.1", port), 60) as plain,
+    ):
+        run_operation(client.do_handshake)
+        client.write(
+            f"POST /v1/descriptors HTTP/1.1\r\nContent-Length: {len(body)}\r\n"
+            f"Authorization: Bearer {authority.issue_token('alice')}\r\n\r\n{body}".encode()
+        )
+        if has_close_notify:
+            with pytest.raises(ssl.SSLWantReadError):
+                client.unwrap()
+        plain.sendall(outgoing.read())
+        assert run_operation(client.read).startswith(b"HTTP/1.1 200")
+    assert reports == [has_close_notify]
+
+
+def test_closing_tls_connection_waits_for_a_late_reader(tls_contexts):
     (server_context, context), body = tls_contexts, bytes(60_000)
 
     async def read_late():
@@ -86,9 +120,7 @@ def test_tls_response_outlasts_the_shutdown_timeout(tls_contexts):
         accepted, plain = socket.socketpair()
         accepted.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4096)
         _, client = await asyncio.gather(
-            asyncio.get_running_loop().connect_accepted_socket(
-                manager, accepted, ssl=server_context, ssl_shutdown_timeout=0.01
-            ),
+            TlsTransport(server_context, manager).run_handshake(accepted, 60),
             asyncio.to_thread(
                 functools.partial(context.wrap_socket, plain, server_hostname="localhost")
             ),

@@ -24,7 +24,6 @@ CONNECTION_DESCRIPTOR_SHARE = 1 / 4
 KEEPALIVE_TIMEOUT = 120.0
 # For a TLS handshake, and for a request or response body that makes no progress.
 STALL_TIMEOUT = 15.0
-_DELIVERY_POLL_INTERVAL = 0.1
 # Parsing stops at the first slice that completes a request, which bounds the pipelined ones.
 PARSE_SLICE_BYTES = 8 << 10
 # Each chunk or trailer costs a call. After this many, a connection waits for its turn to parse.
@@ -162,9 +161,9 @@ class Connection(asyncio.Protocol):
             self._advance_requests()
 
     def eof_received(self) -> bool:
-        """A client that has only ended its input gets its responses. TLS has no such state."""
+        """A client that has only ended its input gets its responses."""
         self._has_received_eof = True
-        if self._is_closing or not self.transport.can_write_eof():
+        if self._is_closing:
             return False
         self._advance_requests()
         return True
@@ -177,7 +176,7 @@ class Connection(asyncio.Protocol):
             self._stall_timer.cancel()
             self._stall_timer = None
         self._progress.notify()
-        self._loop.call_soon(self._close_transport if self._is_flushing else self._advance_requests)
+        self._loop.call_soon(self.transport.close if self._is_flushing else self._advance_requests)
 
     def _advance_requests(self) -> None:
         """Parse what may be parsed, and start the next request if none is in progress."""
@@ -274,8 +273,7 @@ class Connection(asyncio.Protocol):
             self._close_after_flush()
         elif not self.transport.is_closing():
             self._set_reading_paused(False)
-            if self.transport.can_write_eof():
-                self.transport.write_eof()
+            self.transport.write_eof()
             self._idle_timer.cancel()
             self._idle_timer = self._loop.call_later(STALL_TIMEOUT, self._close_after_flush)
 
@@ -288,24 +286,7 @@ class Connection(asyncio.Protocol):
             self._is_flushing = True
             self.transport.set_write_buffer_limits(0)  # Pauses writing until the buffer is empty.
         else:
-            self._close_transport()
-
-    def _close_transport(self, previous_count: int = 0, deadline: float = math.inf) -> None:
-        """TLS hides a second buffer, which `close` discards after a fixed time. It is empty once
-        the kernel's is."""
-        is_tls = not self.transport.can_write_eof()
-        byte_count = count_unacknowledged_bytes(self.transport) if is_tls else 0
-        if byte_count != previous_count:
-            deadline = self._loop.time() + STALL_TIMEOUT
-        if not byte_count:
             self.transport.close()
-        elif self._loop.time() > deadline:
-            self.abort()
-        else:
-            self._idle_timer.cancel()
-            self._idle_timer = self._loop.call_later(
-                _DELIVERY_POLL_INTERVAL, self._close_transport, byte_count, deadline
-            )
 
     def _check_idle_time(self) -> None:
         idle_since = self._idle_since if self._request is None else math.inf

@@ -13,6 +13,7 @@ from ssl import SSLContext
 
 from topicring.runtime.tasks import TaskSet
 from topicring.server.http.connections import STALL_TIMEOUT
+from topicring.server.http.tls import TlsTransport
 from topicring.transport.sockets import bind_sockets, limit_connection_count
 
 # A connection that overflows the backlog waits a second for its retransmission.
@@ -31,7 +32,6 @@ class Listener:
     ) -> None:
         self._create_protocol = create_protocol
         self._ssl_context = ssl_context
-        self._handshake_timeout = None if ssl_context is None else STALL_TIMEOUT
         self._sockets: list[socket.socket] = []
         self._opening: dict[socket.socket, None] = {}  # Oldest first.
         self._max_opening_count = limit_connection_count(
@@ -83,13 +83,13 @@ class Listener:
 
     async def _open_transport(self, accepted: socket.socket) -> None:
         try:
-            await asyncio.get_running_loop().connect_accepted_socket(
-                self._create_protocol,
-                accepted,
-                ssl=self._ssl_context,
-                ssl_handshake_timeout=self._handshake_timeout,
-            )
+            if self._ssl_context is None:
+                loop = asyncio.get_running_loop()
+                await loop.connect_accepted_socket(self._create_protocol, accepted)
+            else:
+                transport = TlsTransport(self._ssl_context, self._create_protocol)
+                await transport.run_handshake(accepted, STALL_TIMEOUT)
         except OSError:
-            pass  # The client disconnected or failed the TLS handshake.
+            pass  # The client disconnected, or the TLS handshake timed out.
         finally:
             del self._opening[accepted]

@@ -11,6 +11,8 @@ import struct
 import termios
 from collections import deque
 
+from topicring.server.http.tls import TlsTransport
+
 _TCP_ESTABLISHED = 1
 # Linux's `struct tcp_info` up to `tcpi_last_data_recv`, which is in milliseconds.
 _TCP_INFO = struct.Struct("B51xI")
@@ -45,15 +47,15 @@ class StallClock:
 
 
 def has_unread_input(transport: asyncio.Transport) -> bool:
-    """Return whether the kernel or the TLS layer holds bytes from the client."""
+    """Return whether the kernel holds bytes from the client."""
     if transport.is_closing():
         return False
-    if hasattr(transport, "get_read_buffer_size") and transport.get_read_buffer_size():
-        return True
     return any(fcntl.ioctl(transport.get_extra_info("socket").fileno(), termios.FIONREAD, bytes(4)))
 
 
 def has_client_closed(transport: asyncio.Transport) -> bool:
+    if isinstance(transport, TlsTransport) and transport.has_received_eof:
+        return True
     return _read_tcp_info(transport)[0] != _TCP_ESTABLISHED
 
 
