@@ -42,6 +42,21 @@ def test_burst_of_connections_is_accepted_in_few_iterations():
     assert len(transports) == client_count
 
 
+def test_all_waiting_plain_connections_are_accepted_in_one_iteration():
+    async def accept_burst(stack):
+        listener = Listener(asyncio.Protocol, None)
+        address = "127.0.0.1", await listener.start("127.0.0.1", 0)
+        for _ in range(MAX_ACCEPTS_PER_ITERATION + 1):
+            stack.enter_context(socket.create_connection(address, 60))
+        listener._accept_connections(listener._sockets[0])
+        accepted_count = len(listener._opening)
+        await listener.close()
+        return accepted_count
+
+    with contextlib.ExitStack() as stack:
+        assert uvloop.run(accept_burst(stack)) == MAX_ACCEPTS_PER_ITERATION + 1
+
+
 def test_burst_of_https_uploads_is_served_beside_failed_handshakes(
     authority, verifier, tmp_path, caplog
 ):

@@ -63,7 +63,9 @@ class Listener:
         if len(self._opening) >= self._max_opening_count and self._ssl_context is not None:
             self._abort_oldest_handshake()
         free_count = self._max_opening_count - len(self._opening)
-        for _ in range(min(free_count, MAX_ACCEPTS_PER_ITERATION)):
+        if self._ssl_context is not None:
+            free_count = min(free_count, MAX_ACCEPTS_PER_ITERATION)
+        for _ in range(free_count):
             try:
                 accepted, _ = listening.accept()
             except (BlockingIOError, ConnectionAbortedError):
