@@ -13,6 +13,7 @@ from topicring.balancing.spread import Spread
 from topicring.balancing.view import RingView
 from topicring.model.manifest import MAX_GROUP_SIZE
 from topicring.model.ring import (
+    COPY_COUNT,
     VOTER_COUNT,
     GroupId,
     PeerInfo,
@@ -206,6 +207,8 @@ def choose_range(
     avoided_ids: Container[GroupId],
 ) -> int:
     """Return the index of the range that `peer` should join, at random so that joiners disperse."""
+    if unwritable := _find_unwritable_ranges(view, avoided_ids):
+        return rng.choice(unwritable)  # Elsewhere the peer may become a voter, which never moves.
     indices = [
         index
         for index, record in enumerate(view.records)
@@ -222,6 +225,17 @@ def choose_range(
         preference = 3 ** spreads[index].compute_gain(peer) * REGION_PREFERENCE**deficit
         weights[index] *= preference / (1 + host_count)
     return rng.choices(list(weights), list(weights.values()))[0]
+
+
+def _find_unwritable_ranges(view: RingView, avoided_ids: Container[GroupId]) -> list[int]:
+    """Return the ranges with a majority that lack the fewest members for a write, if any do."""
+    counts = {
+        index: count
+        for index, (record, count) in enumerate(zip(view.records, view.live_counts, strict=True))
+        if sum(member.is_voter for member in record.members) / 2 < count < COPY_COUNT
+        and not (view.is_leaderless[index] or record.group_id in avoided_ids)
+    }
+    return [index for index, count in counts.items() if count == max(counts.values())]
 
 
 def _compute_join_weights(

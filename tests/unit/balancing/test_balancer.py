@@ -234,6 +234,13 @@ def test_joiner_prefers_repair_and_its_previous_group_but_not_always():
     assert choose_group(MANIFEST, build_map([]), build_member(1).peer, random.Random(1)) is None
 
 
+def test_joiner_always_chooses_a_group_that_needs_it_for_writes():
+    records, peer = build_ring([10_000] * 4, [3, 2, 1, 5]), build_member(1).peer
+    set_load(records, 3, unreachable_ids=tuple(each.id for each in records[3].members[2:]))
+    assert count_choices(records, peer) == {2: 200}
+    assert choose_group(MANIFEST, build_map(records), peer, random.Random(1), [2]) == records[2]
+
+
 def test_joiner_avoids_failed_groups_unless_there_is_no_other():
     records, rng = build_ring([10_000] * 2), random.Random(1)
     set_load(records, 0, unreachable_ids=(101,))
