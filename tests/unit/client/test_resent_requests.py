@@ -123,3 +123,13 @@ def test_key_from_a_fast_clock_stays_unknown_until_it_can_be_cancelled():
         with pytest.raises(errors.OutcomeUnknownError, match="65 s ahead"):
             send_request(shell)
     settle_writes(shell)
+
+
+def test_direct_refusal_of_a_token_is_proof(client_type, server, authority, monkeypatch):
+    with client_type(server.url, authority.issue_token("alice", lifetime=0)) as client:
+        with pytest.raises(errors.UnauthenticatedError):
+            client.register([1, 2, 3], "s")
+        monkeypatch.setattr("topicring.server.http.parameters._is_from_local_host", lambda _: False)
+        with pytest.raises(errors.ForbiddenError):
+            client.register([1, 2, 3], "s")
+        client.settle_writes()

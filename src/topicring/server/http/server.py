@@ -228,7 +228,7 @@ class HttpServer:
             logger.error("operation %s failed", call.operation.name, exc_info=outcome)
             error_type = OutcomeUnknownError if call.operation.kind == "write" else TopicringError
             response = self._report_error(error_type("internal error; see the peer's log"))
-        if call.request_id and self._is_direct(call.request):
+        if call.operation.kind == "write" and self._is_direct(call.request):
             headers = *response.headers, (DIRECT_HEADER, "true")
             response = Response(response.body, response.status, headers)
         if self._cors:
