@@ -166,6 +166,9 @@ def _check_map(session: TrustSession, added: RevocationList) -> None:
         added.institutions or not added.peer_names <= listed_names
     ):
         problem = problem or "a range is being handed to a group whose members are not known yet"
+    # After a restart, such a record has the members of the last checkpoint.
+    if intervals := [record.interval for record in records if record.leader_id is None]:
+        problem = problem or f"range {intervals[0]} has no leader that confirms its members"
     if problem:
         raise UnavailableError(
             f"nothing is revoked, because not all ranges could be checked: {problem}. Try again, "

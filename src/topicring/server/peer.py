@@ -14,7 +14,7 @@ from topicring.membership.service import MembershipService
 from topicring.model.errors import TopicringError
 from topicring.model.manifest import Manifest
 from topicring.model.read_policy import DEFAULT_READ_POLICY, ReadPolicy
-from topicring.model.ring import GroupId, PeerInfo
+from topicring.model.ring import GroupId, PeerInfo, RangeRecord
 from topicring.model.status import PeerStatus, Role
 from topicring.raft.core.timing import Timing
 from topicring.raft.driver.router import LogRouter
@@ -127,6 +127,16 @@ class Peer:
         current = self.membership.current
         local_reports = current.liveness.leaderless_groups if current else ()
         return find_leaderless_ids(self.gossip.range_map, local_reports)
+
+    def apply_logged_members(self, record: RangeRecord) -> RangeRecord:
+        """For display only. Without a leader, a restarted member has applied only a checkpoint."""
+        replica = self.membership.replica
+        if not replica or replica.identity.group_id != record.group_id or replica.log.leader:
+            return record
+        if (configuration := replica.log.latest_configuration).index <= record.configuration_index:
+            return record
+        members = tuple(member for member in configuration.members if not member.is_absent)
+        return msgspec.structs.replace(record, members=members)
 
     def get_closed_replica_count(self) -> int:
         return self._context.router.closed_log_count

@@ -21,11 +21,12 @@ def describe_interval(interval: Interval) -> api.KeyRange:
 
 def describe_ring(peer: Peer) -> api.Ring:
     range_map, leaderless_ids = peer.gossip.range_map, peer.find_leaderless_ids()
+    records = [peer.apply_logged_members(route.record) for route in range_map.routes]
     ranges = [
-        _describe_range(route.interval, route.record, route.record.group_id in leaderless_ids)
-        for route in range_map.routes
+        _describe_range(route.interval, record, record.group_id in leaderless_ids)
+        for route, record in zip(range_map.routes, records, strict=True)
     ]
-    peers = [member.peer for route in range_map.routes for member in route.record.members]
+    peers = [member.peer for record in records for member in record.members]
     domain_counts = {kind: len({getattr(each, kind) for each in peers}) for kind in DOMAIN_KINDS}
     versions = {each.name: each.version for each in peers}
     version_counts = Counter(versions.values())

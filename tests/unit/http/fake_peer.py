@@ -181,6 +181,9 @@ class FakePeer:
             range_map.merge_record(record)
         self.gossip = SimpleNamespace(range_map=range_map, has_shared_sets=True)
 
+    def apply_logged_members(self, record):
+        return record
+
     def find_leaderless_ids(self):
         return self.leaderless_ids
 
