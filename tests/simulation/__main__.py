@@ -8,6 +8,7 @@ import click
 from tests.simulation.campaign import run_campaign
 from tests.simulation.faults import FAULT_NAMES, ISOLATED_FAULTS
 from tests.simulation.recoveries import RECOVERY_FAULTS
+from tests.simulation.rollbacks import ROLLBACK_FAULTS
 from tests.simulation.run import run_scenario
 from tests.simulation.scenario import generate_scenario
 
@@ -49,7 +50,9 @@ def run_seed(overrides, is_logging, seed):
 @click.option("--faults", callback=parse_faults, help="Comma-separated fault names, or 'none'.")
 @click.option("--extra-faults", callback=parse_faults, help="Faults to add to the seed's own.")
 @click.option("--isolated-faults", callback=parse_faults, help="One runs alone, at the end.")
-@click.option("--recovery-fault", type=click.Choice(list(RECOVERY_FAULTS)), help="Runs last.")
+@click.option(
+    "--recovery-fault", type=click.Choice([*RECOVERY_FAULTS, *ROLLBACK_FAULTS]), help="Runs last."
+)
 def main(seeds, job_count, is_logging, **options):
     """Simulate an exchange under faults. The seed determines each option that is not given."""
     overrides = {name: value for name, value in options.items() if value is not None}

@@ -59,6 +59,7 @@ class Exchange:
         self.nodes = {}  # By name, without the decommissioned ones.
         self.drives = []  # With those of decommissioned nodes.
         self.watermarks = {}  # By peer name and host, for the nodes whose drives were copied.
+        self.founder_images = {}  # The oldest backups.
         self.has_seeds = True  # Whether the nodes that start from now on get `--join` addresses.
         self.older_names = set()  # Of the nodes that are created with the previous version.
         self._clones = []
@@ -71,6 +72,7 @@ class Exchange:
         """Start `founder_count` peers, found the ring on them, and wait until they are ready."""
         await self.run_bootstrap(await self.start_founders(founder_count))
         await self._wait_for_nodes(lambda node: node.is_ready, "is not ready after founding")
+        self.founder_images = {node: node.drive.image for node in self.nodes.values()}
 
     async def start_founders(self, founder_count):
         founders = [self.add_node() for _ in range(founder_count)]

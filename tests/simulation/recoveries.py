@@ -12,12 +12,12 @@ from topicring.recovery.copies import describe_stored_copy
 
 logger = logging.getLogger(__name__)
 
-_SYNC_DELAY = 8.0  # Until every member has synced all entries.
+SYNC_DELAY = 8.0  # Until every member has synced all entries.
 
 
 async def run_recovery_fault(exchange, workload):
     rng, name = exchange.scheduler.create_rng("recovery"), exchange.scenario.recovery_fault
-    await asyncio.sleep(_SYNC_DELAY)
+    await asyncio.sleep(SYNC_DELAY)
     await exchange.wait_until_converged()
     group_id = rng.choice(list(exchange.nodes.values())).stored_identity.group_id
     nodes = exchange.get_group_nodes(group_id)

@@ -17,6 +17,7 @@ from tests.simulation.logs import capture_logs
 from tests.simulation.random_balancer import patch_balancer
 from tests.simulation.recoveries import run_recovery_fault
 from tests.simulation.recovery_operator import recover_blocked_groups
+from tests.simulation.rollbacks import ROLLBACK_FAULTS, run_rollback_fault
 from tests.simulation.scheduler import Scheduler
 from tests.simulation.workload import Workload
 from topicring.balancing.view import compute_range_count
@@ -121,7 +122,9 @@ async def apply_load(exchange):
         await isolated_injector.run_fault(injector.rng.choice(names))
         exchange.replace_stale_seeds()
         await exchange.wait_until_converged()
-    if exchange.scenario.recovery_fault:
+    if exchange.scenario.recovery_fault in ROLLBACK_FAULTS:
+        await run_rollback_fault(exchange, workload)
+    elif exchange.scenario.recovery_fault:
         await run_recovery_fault(exchange, workload)
     await workload.check_service()
     for state in exchange.monitor.get_owning_states():

@@ -5,6 +5,7 @@ from dataclasses import dataclass, replace
 
 from tests.simulation.faults import DEFAULT_FAULTS, ISOLATED_FAULTS
 from tests.simulation.recoveries import RECOVERY_FAULTS
+from tests.simulation.rollbacks import ROLLBACK_FAULTS
 
 MIN_BYTES_PER_SECOND = 1.25e6  # The documented minimum bandwidth.
 
@@ -67,7 +68,9 @@ def generate_scenario(seed, extra_faults=(), **overrides):
         institution_count=rng.choice((0, 0, 0, 6, 3, 1)),
         isolated_faults=ISOLATED_FAULTS,
         update_share=0.1,
-        recovery_fault=random.Random(f"{seed}/recovery").choice((*RECOVERY_FAULTS, *[None] * 8)),
+        recovery_fault=random.Random(f"{seed}/recovery").choice(
+            (*RECOVERY_FAULTS, *ROLLBACK_FAULTS, *[None] * 5)
+        ),
     )
     if "faults" in overrides:
         scenario = replace(scenario, isolated_faults=(), recovery_fault=None)

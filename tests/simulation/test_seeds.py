@@ -11,6 +11,7 @@ from pathlib import Path
 import pytest
 
 from tests.simulation.faults import DEFAULT_FAULTS
+from tests.simulation.rollbacks import ROLLBACK_FAULTS
 from tests.simulation.run import run_scenario
 from tests.simulation.scenario import generate_scenario
 from topicring.transport.calls import Call
@@ -54,6 +55,13 @@ def test_damage_beyond_the_limits_of_service_gives_no_wrong_answer(seed):
     )
     counters = run_scenario(scenario).counters
     assert counters["rows.acknowledged"] > 0 and any(name.startswith("fault.") for name in counters)
+
+
+@pytest.mark.parametrize("name", ROLLBACK_FAULTS)
+def test_rollbacks_beyond_the_fault_model_lose_nothing(name):
+    options = {"peer_count": 7, "founder_fraction": 0.0, "duration": 15.0, "request_rate": 3.0}
+    scenarios = (generate_scenario(x, faults=(), recovery_fault=name, **options) for x in range(3))
+    assert sum(run_scenario(each).counters[f"fault.{name}"] for each in scenarios) > 0
 
 
 def get_replay_digest(hash_seed, *options):
