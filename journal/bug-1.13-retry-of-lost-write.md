@@ -10,8 +10,9 @@
 The original floor applies again once the voters' clocks have passed it. Raising the floor by 60 s was rejected, because it refuses all writes for that long. Admitting keys that look fresh was
 rejected too: a retry can arrive just at its issue time.
 
-**What has no fix.** Run 1: the recovery's clocks were an hour fast, and a new write arrives with a correct key. Run 2: they were correct, the voters' clocks step back an hour, and a lost write from an hour
-before is retried. The leader sees the same floor, time and key, and must accept the write of run 1.
+**What stays open.** Run 1: the recovery's clocks were an hour fast, and a new write arrives with a correct key. Run 2: they were correct, the voters' clocks step back an hour, and a lost write from an hour
+before is retried. In both, the leader has the same floor and records, sees its wall clock step back by an hour, and gets the same key. So a rule accepts both or neither.
+Neither is possible, and was not chosen: after a recovery under clocks that were years ahead, no descriptor could be changed twice for those years.
 
 **Cost.** For 60 s after a recovery, a second, different write of one descriptor gets `request_expired`. The leader indexes the keys written in that time.
 

@@ -11,6 +11,8 @@
   1. Voter 3 is paused, and 4 and 5 are down. Then 1 and 2 crash, and the others run again.
   2. Voter 3 is snapshotted, and acknowledges a write with 1 and 2. Then 1 and 2 crash, 3 resumes from the snapshot, and 4 and 5 start.
 
-  The first must elect a leader, so the second does. A rollback across a change of leader is not detected either, nor is a read under a lease that is younger than 3.5 s.
+  Both pauses stop the clocks of voter 3. A rule that refuses the first run would refuse every election after 2 crashes, since that pause leaves no trace. So the second elects a leader too.
+  The same holds if voter 2 is only slow, and for a read under a lease that is younger than 3.5 s.
+- **Fixed later.** That slow voter 2 can tell afterwards, but took its committed entries for the new leader's, and so diverged for good. It now compares their terms, quarantines the copy with the lost write, and joins as new.
 - **Cost.** One integer in each append.
 - **Tests.** `tests/unit/raft/core/test_memory_snapshots.py`, whose last test is expected to fail, and `test_member_behind_its_own_reports_joins_under_a_new_id`.

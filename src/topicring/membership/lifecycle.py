@@ -366,7 +366,7 @@ class MembershipLifecycle:
             await self.tombstones.record_rival(group_id, error.rival)
         except StateRollbackError as error:
             logger.error(
-                "quarantining the replica of group %x, and copying it anew: %s. This process has "
+                "quarantining the replica of group %x, and copying it anew: %s. A member has "
                 "resumed from a memory snapshot, or its disk has lost synced writes",
                 group_id,
                 error,

@@ -12,11 +12,11 @@ class InvariantError(Exception):
 
 
 class StateRollbackError(Exception):
-    """Another member has seen a later state of this id, as after a resume from a memory snapshot.
+    """This id or its leader lacks entries that it must have, as after a memory snapshot.
 
     The id must end. Its log is not reused: a leader may have rewritten entries of its own term.
     """
 
     def __init__(self, position: tuple[int, int]) -> None:
-        super().__init__(f"its id had already reached (term, index) {position}")
+        super().__init__(f"it or its leader has lost the entry at (term, index) {position}")
         self.position = position

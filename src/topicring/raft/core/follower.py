@@ -118,6 +118,8 @@ class Follower:
         local, log = self._local, self._local.log
         if append.reported_index > log.last_index:
             raise StateRollbackError((append.term, append.reported_index))
+        if append.term > log.last_term:
+            self._check_committed_entries(append)
         if log.has_entry(append.previous_index, append.previous_term):
             self._append_entries(append.entries)
             matched_index = append.previous_index + len(append.entries)
@@ -217,6 +219,13 @@ class Follower:
         self._round = append.round
         self._local.highest_deadline = append.highest_deadline
         self._local.set_voter_time(append.voter_time)
+
+    def _check_committed_entries(self, append: Append) -> None:
+        """A voter that resumed from a memory snapshot may have elected a leader without them."""
+        log, positions = self._local.log, [(entry.term, entry.index) for entry in append.entries]
+        for term, index in [(append.previous_term, append.previous_index), *positions]:
+            if log.base_index <= index <= log.commit_index and log.get_term(index) != term:
+                raise StateRollbackError((log.get_term(index), index))
 
     def _append_entries(self, entries: tuple[Entry, ...]) -> None:
         log = self._local.log

@@ -47,6 +47,23 @@ def test_member_that_is_behind_its_own_reports_loses_its_id(member_id, is_restar
         group.run_for(2)
 
 
+def test_witness_of_a_lost_write_does_not_mix_it_with_the_new_log():
+    group = start_group_with_lagging_voters()
+    resume_member = take_snapshot(group, 3)
+    group.commit_write()
+    group.run_for(1)
+    group[1].crash()
+    group.isolate_members(2)
+    group.checker.is_enabled = False  # The next election loses the write.
+    resume_member()
+    group[4].start()
+    group[5].start()
+    assert group.run_for(30, lambda: has_leader(group))
+    with pytest.raises(StateRollbackError):
+        group.heal_partitions()
+        group.run_for(5)
+
+
 @pytest.mark.xfail(strict=True, reason="no running member has seen the voter's later state")
 def test_unobserved_memory_snapshot_forms_no_quorum_with_lagging_voters():
     group = start_group_with_lagging_voters()

@@ -12,7 +12,7 @@ from tests.unit.raft.core import test_leases as leases
 from tests.unit.raft.core import test_membership as membership
 from tests.unit.raft.core import test_recovery as recovery
 from topicring.raft.core import rules
-from topicring.raft.core.errors import InvariantError
+from topicring.raft.core.errors import InvariantError, StateRollbackError
 
 
 def allow_all(*_):
@@ -161,5 +161,5 @@ MUTATIONS = {
 def test_scenario_fails_without_its_rule(rule, monkeypatch):
     replacement, run_scenario = MUTATIONS[rule]
     monkeypatch.setattr(rules, rule, replacement)
-    with pytest.raises((AssertionError, InvariantError, pytest.fail.Exception)):
+    with pytest.raises((AssertionError, InvariantError, StateRollbackError, pytest.fail.Exception)):
         run_scenario()
