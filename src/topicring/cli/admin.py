@@ -109,18 +109,19 @@ def _resolve_institution(authority: Authority, name: str, given: str | None, out
     issuances = authority.read_issuances()
     institutions = {each.peer_name: each.institution for each in authority.read_subjects()}
     is_issued = any(each.is_peer and each.name == name for each in issuances)
-    previous = institutions.get(name) if is_issued else ""
+    previous = institutions.get(name) if is_issued else None
     if previous is None and path_exists(output):
         with contextlib.suppress(InvalidRequestError):
             credentials = Credentials.load(output)
-            previous = credentials.institution if credentials.name == name else None
+            is_own = credentials.manifest.exchange_id == authority.manifest.exchange_id
+            previous = credentials.institution if is_own and credentials.name == name else None
     if given is None:
-        if previous is None:
+        if previous is None and is_issued:
             raise InvalidRequestError(
                 f"an earlier release issued peer {name}, and did not record its institution; pass "
                 "--institution, or --institution '' if it has none"
             )
-        return previous
+        return previous or ""
     known_names = {each.name for each in issuances if each.institution_digest}
     known_names |= authority.read_revocations().institutions
     if given not in (previous, given.lower()) and given.lower() in known_names:

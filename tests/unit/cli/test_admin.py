@@ -103,6 +103,14 @@ def test_reissued_peer_keeps_its_institution():
     assert Credentials.load(Path("oslo.credentials.json")).institution == "polar"
 
 
+def test_peer_keeps_its_institution_when_a_backup_overwrites_its_credentials():
+    run_command("issue-peer --name oslo --institution polar")
+    for name in ("issued.jsonl", "subjects.jsonl"):
+        Path("exchange", name).unlink()
+    run_command("issue-peer --name oslo --overwrite")
+    assert Credentials.load(Path("oslo.credentials.json")).institution == "polar"
+
+
 def test_other_spelling_does_not_escape_the_revocation_of_an_institution(authority):
     run_command("issue-peer --name oslo --institution Polar")
     run_command("revoke --institution polar --force")
