@@ -212,11 +212,11 @@ class Authority:
         return read_issuances(self._subjects_path, Subject)
 
     def record_subject(self, subject: Subject) -> None:
-        append_issuance(self._subjects_path, subject)
+        append_issuance(self._subjects_path, subject, self.directory / AUTHORITY_FILE)
 
     def record_issuance(self, issuance: Issuance) -> None:
         issuance = msgspec.structs.replace(issuance, root_number=self.roots.newest_root.number)
-        append_issuance(self._issuances_path, issuance)
+        append_issuance(self._issuances_path, issuance, self.directory / AUTHORITY_FILE)
 
     def read_signed_revocations(self) -> bytes:
         return self._revocations_path.read_bytes() if path_exists(self._revocations_path) else b""

@@ -1,5 +1,6 @@
 """`issued.jsonl`: one line for each certificate and token of a directory, without secrets."""
 
+import contextlib
 import fcntl
 import os
 from pathlib import Path
@@ -8,7 +9,7 @@ from typing import Literal, TypeVar
 import msgspec
 
 from topicring.model.errors import InvalidRequestError
-from topicring.runtime.files import sync_directory
+from topicring.runtime.files import path_exists, sync_directory, write_private_file
 
 
 class Issuance(msgspec.Struct, frozen=True):
@@ -46,8 +47,11 @@ def read_issuances(path: Path, line_type: type[_Line]) -> list[_Line]:
         raise InvalidRequestError(f"cannot read {path}: {error}") from error
 
 
-def append_issuance(path: Path, issuance: Issuance | Subject) -> None:
+def append_issuance(path: Path, issuance: Issuance | Subject, owner_path: Path) -> None:
     """Without its record, a token would escape the revocation of its publisher."""
+    if not path_exists(path):
+        with contextlib.suppress(FileExistsError):  # From a concurrent command.
+            write_private_file(path, b"", overwrite=False, owner_path=owner_path)
     with path.open("a+b") as file:
         fcntl.flock(file, fcntl.LOCK_EX)
         file.seek(max(0, file.tell() - 1))

@@ -127,7 +127,8 @@ def test_root_keeps_the_owner_of_the_directory_files(authority):
     os.chown(authority.directory / "authority.json", 65534, 65534)
     replacement.introduce_root(authority)
     authority.revoke(token_ids=["a"])
-    for name in ("authority.json", "revocations.jwt"):
+    authority.issue_peer("oslo")
+    for name in ("authority.json", "revocations.jwt", "issued.jsonl", "subjects.jsonl"):
         assert (authority.directory / name).stat().st_uid == 65534
 
 
