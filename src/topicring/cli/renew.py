@@ -124,10 +124,20 @@ async def _finish_replacement(authority: Authority, addresses: Sequence[str], fo
                 )
             await session.exchange_roots(session.peer)
         await session.exchange_revocations()
+    finished_count = authority.roots.newest_root.number
+    if finished_count and session.ring_id is None:
+        raise UnavailableError(
+            f"{session.find_map_problem()}, so a retirement that only it has is not in force. "
+            "Deliver it with `topicring renew --via ADDRESS`, through a peer of the ring"
+        )
     if not was_in_progress:
+        # This may be the repeat of a run that failed after it saved the retirement.
+        outcome = (
+            f", and peer {session.peer.name} refuses all earlier keys" if finished_count else ""
+        )
         raise InvalidRequestError(
-            f"no replacement is in progress ({authority.roots.newest_root.number} are finished), "
-            "so the current keys stay valid; to replace them, run without --finish first"
+            f"no replacement is in progress: {finished_count} are finished{outcome}. The newest "
+            "keys stay valid; to replace them, run without --finish first"
         )
 
 
@@ -136,6 +146,12 @@ def _check_dependents(report: RenewalReport, publishers: Sequence[str]) -> None:
         raise UnavailableError(
             f"the keys are unchanged: {report.map_problem}, so not all peers could be checked. "
             "Use another --via, or pass --force"
+        )
+    if report.certified_institutions:
+        raise InvalidRequestError(
+            "the keys are unchanged, because these institutions got a certificate of the new root "
+            f"only now: {_join_names(report.certified_institutions)}. Repeat the command once each "
+            "has fetched it with `renew`"
         )
     are_links_reported = report.version >= PROTOCOL_VERSION_5
     peer_names = [*report.failures, *([] if are_links_reported else report.missing_names)]

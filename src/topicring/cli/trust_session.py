@@ -51,6 +51,8 @@ class RenewalReport:
     missing_names: list[str] = field(default_factory=list)
     version: int = PROTOCOL_VERSION_5  # The lowest of any peer.
     outdated_institutions: list[str] = field(default_factory=list)
+    # Certified under the new root by this command, so their directories lack that certificate.
+    certified_institutions: list[str] = field(default_factory=list)
     map_problem: str | None = None
 
 
@@ -189,6 +191,7 @@ class TrustSession:
         report.missing_names = sorted(due_names.difference(known_peers))
         if is_replacing_root:
             report.outdated_institutions = await self._exchange_institutions()
+            report.certified_institutions = sorted(renewer.certified_institutions)
         return report
 
     async def _exchange_institutions(self) -> list[str]:

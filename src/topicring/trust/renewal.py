@@ -17,6 +17,7 @@ RENEWAL_FRACTION = 1 / 3
 class Renewer:
     def __init__(self, authority: Authority) -> None:
         self._authority = authority
+        self.certified_institutions: set[str] = set()  # By `list_institution_offers`.
         issuances = authority.read_issuances()
         self._lifetimes = {
             issuance.name: issuance.lifetime or PEER_LIFETIME_DAYS * SECONDS_PER_DAY
@@ -61,6 +62,7 @@ class Renewer:
             else:
                 renewed = self._certify_institution(_decode_chain(each.pem.decode())[0])
                 offers.append(certificates.encode_chain(renewed).encode())
+                self.certified_institutions.add(each.institution)
         return sorted(set(offers).difference(held_pems))
 
     def list_outdated_institutions(self, held_pems: list[bytes]) -> set[str]:
