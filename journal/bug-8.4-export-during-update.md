@@ -8,8 +8,8 @@ ahead of it.
 
 **Fix.** An update registers before it deletes, so every listing that ends before that moment has the whole old
 version, and every one that starts after it the whole new one. The export is the union of several listings,
-merged from temporary files. It ends once a listing adds no id and equals the published count. Otherwise it takes
-4 listings, or 3 for each consecutive one from which a source was seen to hide, up to 12.
+merged from temporary files. It ends once a listing adds no id and equals the published count. Otherwise it took
+4 listings, or 3 for each consecutive one from which a source was seen to hide, up to 12. [8.84](bug-8.84-export-omits-hot-source.md) replaced that rule.
 
 Sources absent from an export of 101,000, on 10 peers:
 

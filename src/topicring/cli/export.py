@@ -63,6 +63,7 @@ def run_export(
     if file_format == "parquet" and output.suffix.lower() == ".gz":
         raise click.UsageError("Parquet is already compressed; remove .gz from --output")
     is_compressed = file_format != "parquet" and output.suffix.lower() in GZIP_SUFFIXES
+    changing_publishers: list[str] = []
     with (
         _open_descriptor(descriptor_path) if descriptor_path else _open_output(output) as file,
         _compress_output(file) if is_compressed else contextlib.nullcontext(file) as stream,
@@ -71,14 +72,28 @@ def run_export(
         if file_format == "parquet" and file.isatty():
             raise click.UsageError("Parquet is binary; pass --output FILE")
         descriptor_count = export_descriptors(
-            client, stream, file_format, publisher=publisher, source=source, on_progress=on_progress
+            client,
+            stream,
+            file_format,
+            publisher=publisher,
+            source=source,
+            on_progress=on_progress,
+            on_listing_limit=changing_publishers.extend,
         )
     if output == STANDARD_STREAM or (descriptor_path and _is_standard_output(descriptor_path)):
         return
     if as_json:
-        print_json({"exported": descriptor_count, "output": str(output), "format": file_format})
-    else:
-        print_line(f"Descriptors exported to {output}: {descriptor_count:,}.")
+        summary = {"exported": descriptor_count, "output": str(output), "format": file_format}
+        if changing_publishers:
+            summary["changing_publishers"] = changing_publishers
+        print_json(summary)
+        return
+    print_line(f"Descriptors exported to {output}: {descriptor_count:,}.")
+    if changing_publishers:
+        print_line(
+            "These publishers wrote throughout the export, so it may lack a source whose vectors "
+            f"changed during every listing: {', '.join(changing_publishers)}."
+        )
 
 
 def _compress_output(file: BinaryIO) -> BinaryIO:

@@ -5,12 +5,18 @@ import io
 import itertools
 import json
 import tempfile
+from collections import Counter
+from string import ascii_letters
+from unittest import mock
 
 import pytest
 
 from tests.unit.files.test_export_completeness import client
 from topicring.client.files import listing
 from topicring.client.files.exporting import export_descriptors
+from topicring.client.files.formats import ignore_progress
+from topicring.client.sync_client import Client
+from topicring.model.api import Descriptor
 from topicring.model.errors import OverloadedError
 
 __all__ = ["client"]
@@ -64,10 +70,14 @@ def test_unchanged_index_is_listed_twice(client, monkeypatch):
     assert export_during_updates(client, monkeypatch, ())[1] == 2
 
 
-@pytest.mark.parametrize(
-    ("numbers", "expected_count"), [((), 4), ({2}, 4), ({2, 3}, 6), ({2, 3, 5}, 6)]
-)
-def test_hidden_source_prolongs_export_of_busy_index(client, monkeypatch, numbers, expected_count):
+@pytest.mark.parametrize("stable_topic_count", [0, 2])
+def test_export_continues_while_count_shows_hidden_topic(client, monkeypatch, stable_topic_count):
+    rows, _ = export_during_updates(client, monkeypatch, range(12), stable_topic_count)
+    assert len(rows) == 1 + stable_topic_count
+
+
+@pytest.mark.parametrize("numbers", [(), {2}, {2, 3}, {2, 3, 5}, range(12)])
+def test_registrations_do_not_mask_hidden_source(client, monkeypatch, numbers):
     def list_after_registration(**filters):
         if filters:
             client.register([0, 0, 0], f"new{next(indices)}")
@@ -75,7 +85,52 @@ def test_hidden_source_prolongs_export_of_busy_index(client, monkeypatch, number
 
     list_descriptors, indices = client.list_descriptors, itertools.count()
     monkeypatch.setattr(client, "list_descriptors", list_after_registration)
-    assert export_during_updates(client, monkeypatch, numbers)[1] == expected_count
+    rows, listing_count = export_during_updates(client, monkeypatch, numbers)
+    assert (len(rows), listing_count) == (1, 12)
+
+
+class GrowingExchange:
+    """Each of the `busy_publishers` gains a descriptor whenever it is listed."""
+
+    def __init__(self, busy_publishers):
+        self.busy_publishers, self.filters = busy_publishers, []
+        self.rows = [Descriptor("0" * 96, "s", "idle", {}, [0, 0])]
+
+    def list_descriptors(self, publisher, source):
+        self.filters.append(publisher)
+        for name in [publisher] if publisher else self.busy_publishers:
+            self.rows.append(Descriptor(f"{len(self.rows):096}"[::-1], "s", name, {}, [0, 0]))
+        rows = [row for row in self.rows if publisher in (None, row.publisher)]
+        return iter(sorted(rows, key=lambda row: row.id))
+
+    def count_descriptors(self, **options):
+        return Counter(row.publisher for row in self.rows)
+
+
+@pytest.mark.parametrize(("publishers", "full_listing_count"), [("ab", 2), (ascii_letters, 12)])
+def test_only_changing_publishers_are_listed_again(publishers, full_listing_count):
+    exchange, reported_names = GrowingExchange(publishers), []
+    (rows,) = listing.list_batches(exchange, None, None, ignore_progress, reported_names.extend)
+    assert rows == sorted(exchange.rows, key=lambda row: row.id)
+    assert exchange.filters.count(None) == full_listing_count
+    assert "idle" not in exchange.filters
+    assert reported_names == sorted(publishers)
+
+
+def test_summary_names_publisher_that_changed_in_every_listing(run_command, monkeypatch, tmp_path):
+    exchange = GrowingExchange(["portal"])
+    monkeypatch.setattr(Client, "list_descriptors", exchange.list_descriptors)
+    monkeypatch.setattr(Client, "count_descriptors", exchange.count_descriptors)
+    arguments = "export", "--output", tmp_path / "backup.jsonl"
+    assert "portal" in run_command(*arguments).stdout
+    assert json.loads(run_command(*arguments, "--json").stdout)["changing_publishers"] == ["portal"]
+
+
+def test_export_of_one_source_continues_while_it_is_absent(client, monkeypatch):
+    row = next(client.list_descriptors())
+    listings = itertools.chain([[]] * 6, itertools.repeat([row]))
+    monkeypatch.setattr(client, "list_descriptors", lambda **filters: iter(next(listings)))
+    assert export_descriptors(client, io.BytesIO(), "jsonl", source=row.source) == 1
 
 
 def test_refused_count_confirms_no_listing(client, monkeypatch):
@@ -84,6 +139,12 @@ def test_refused_count_confirms_no_listing(client, monkeypatch):
 
     monkeypatch.setattr(client, "count_descriptors", refuse_count)
     assert export_during_updates(client, monkeypatch, {1, 2})[0]
+
+
+def test_refused_count_does_not_retract_earlier_mismatch(client, monkeypatch):
+    counts = mock.Mock(side_effect=[{"alice": 5}, *[OverloadedError("busy")] * 10])
+    monkeypatch.setattr(client, "count_descriptors", counts)
+    assert export_during_updates(client, monkeypatch, range(12))[0]
 
 
 def test_full_temporary_directory_fails_export(client, run_command, monkeypatch):

@@ -4,7 +4,7 @@ import contextlib
 import errno
 import secrets
 import shutil
-from collections.abc import Iterable, Iterator
+from collections.abc import Callable, Iterable, Iterator
 from pathlib import Path
 from typing import BinaryIO
 
@@ -30,6 +30,7 @@ def export_descriptors(
     publisher: str | None = None,
     source: str | None = None,
     on_progress: ProgressCallback = ignore_progress,
+    on_listing_limit: Callable[[list[str]], None] | None = None,
 ) -> int:
     """Write the matching descriptors in id order, and return their count.
 
@@ -39,7 +40,7 @@ def export_descriptors(
 
     def count_batches() -> Iterator[list[Descriptor]]:
         nonlocal descriptor_count
-        for batch in list_batches(client, publisher, source, on_progress):
+        for batch in list_batches(client, publisher, source, on_progress, on_listing_limit):
             descriptor_count += len(batch)
             yield batch
 

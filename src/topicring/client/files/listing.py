@@ -10,7 +10,8 @@ import heapq
 import itertools
 import tempfile
 import threading
-from collections.abc import Iterable, Iterator
+from collections import Counter
+from collections.abc import Callable, Iterable, Iterator
 from concurrent.futures import Future
 from typing import IO
 
@@ -21,11 +22,10 @@ from topicring.client.sync_client import Client
 from topicring.model.api import Descriptor
 from topicring.model.errors import TopicringError
 
-# While publishers keep registering, every listing has new ids. The number of listings then follows
-# the longest gap: the most consecutive listings that lacked a source between two that had it.
-_BUSY_LISTING_COUNT = 4
-_LISTINGS_PER_GAP = 3
+# A listing misses a source that moves at random with a probability of at most 1/e.
 _MAX_LISTING_COUNT = 12
+_UNCOUNTED_LISTING_COUNT = 4  # The minimum where no published count can confirm a listing.
+_MAX_FILTER_COUNT = 16  # Each filter scans every range, so more publishers share one full listing.
 _MAX_BUFFERED_BYTES = 4 << 20  # A smaller export needs no writable directory.
 _COUNT_TIMEOUT = 5.0
 
@@ -33,24 +33,38 @@ _DECODER = msgspec.json.Decoder(Descriptor)
 
 
 def list_batches(
-    client: Client, publisher: str | None, source: str | None, on_progress: ProgressCallback
+    client: Client,
+    publisher: str | None,
+    source: str | None,
+    on_progress: ProgressCallback,
+    on_listing_limit: Callable[[list[str]], None] | None = None,
 ) -> Iterator[list[Descriptor]]:
-    """Yield non-empty batches in id order, once the last listing has ended."""
+    """Yield non-empty batches in id order, once the last listing has ended.
+
+    A publisher is listed until a listing adds none of its ids and equals its published count.
+    `on_listing_limit` receives the publishers for which none did.
+    """
     with contextlib.closing(_ListingUnion()) as union:
+        pending: set[str] | None = None  # None stands for all selected publishers.
+        has_counts = False
         for number in range(1, _MAX_LISTING_COUNT + 1):
-            previous_count = union.row_count
-            descriptors = client.list_descriptors(publisher=publisher, source=source)
-            phase = f"Listing, pass {number}"
-            listed_count = union.add_listing(_fetch_batches(descriptors, phase, on_progress))
-            if number >= max(_BUSY_LISTING_COUNT, _LISTINGS_PER_GAP * union.longest_gap):
+            filters = pending if pending and len(pending) <= _MAX_FILTER_COUNT else [publisher]
+            listings = [client.list_descriptors(publisher=name, source=source) for name in filters]
+            rows = iter(heapq.merge(*listings, key=lambda descriptor: descriptor.id))
+            batches = _fetch_batches(rows, f"Listing, pass {number}", on_progress)
+            listed_counts, changed = union.add_listing(batches)
+            if number == 1:
+                continue
+            if source is None and (counts := _fetch_counts(client, publisher)) is not None:
+                has_counts = True
+                changed.update(name for name, _ in counts.items() ^ listed_counts.items())
+            elif has_counts or number < _UNCOUNTED_LISTING_COUNT or not union.row_count:
+                continue
+            pending = changed if pending is None else pending & changed
+            if not pending:
                 break
-            if (
-                number > 1
-                and union.row_count == previous_count
-                and source is None  # A source has no count.
-                and _matches_published_count(client, publisher, listed_count)
-            ):
-                break
+        if pending and on_listing_limit:
+            on_listing_limit(sorted(pending))
         descriptors = map(_DECODER.decode, union.read_lines())
         for start in range(0, union.row_count, BATCH_ROW_COUNT):
             on_progress("Writing", start, union.row_count)
@@ -62,54 +76,37 @@ class _ListingUnion:
 
     def __init__(self) -> None:
         self.row_count = 0
-        self.longest_gap = 0
         self._files: list[IO[bytes]] = []
-        self._gaps: dict[str, int] = {}  # The current gap of each source whose ids have changed.
 
     def close(self) -> None:
         for file in self._files:
             with contextlib.suppress(OSError):  # A failed flush fails again.
                 file.close()
 
-    def add_listing(self, batches: Iterable[list[Descriptor]]) -> int:
-        """Return the number of descriptors in `batches`, which are in id order."""
-        is_first = not self._files
+    def add_listing(self, batches: Iterable[list[Descriptor]]) -> tuple[Counter[str], set[str]]:
+        """Return each publisher's count, and those with a new id. `batches` are in id order."""
         known_lines = iter(self.read_lines())
-        known_line, listed_count = next(known_lines, b""), 0
-        listed_sources = set[str]()
+        known_line = next(known_lines, b"")
+        listed_counts, changed_publishers = Counter[str](), set[str]()
         self._files.append(tempfile.SpooledTemporaryFile(_MAX_BUFFERED_BYTES))  # noqa: SIM115
         for batch in batches:
             new_lines = []
             for descriptor in batch:
                 prefix = f'{{"id":"{descriptor.id}"'.encode()
                 while known_line and known_line < prefix:
-                    self._record_deletion(known_line)
                     known_line = next(known_lines, b"")
-                if known_line.startswith(prefix):
-                    known_line = next(known_lines, b"")
-                else:
+                if not known_line.startswith(prefix):
                     new_lines.append(msgspec.json.encode(descriptor) + b"\n")
-                    if not is_first:
-                        self._gaps.setdefault(descriptor.source, 0)
-                if descriptor.source in self._gaps:
-                    listed_sources.add(descriptor.source)
+                    changed_publishers.add(descriptor.publisher)
             self._append_lines(new_lines)
-            listed_count += len(batch)
-        for line in filter(None, itertools.chain([known_line], known_lines)):
-            self._record_deletion(line)
-        self.longest_gap = max([self.longest_gap, *(self._gaps[each] for each in listed_sources)])
-        for source, gap in self._gaps.items():
-            self._gaps[source] = 0 if source in listed_sources else gap + 1
-        return listed_count
+            listed_counts.update(descriptor.publisher for descriptor in batch)
+        return listed_counts, changed_publishers
 
     def read_lines(self) -> Iterable[bytes]:
         for file in self._files:
             file.seek(0)
         # An abandoned merge would close a file that it iterates directly.
         return heapq.merge(*(iter(file.readline, b"") for file in self._files))
-
-    def _record_deletion(self, line: bytes) -> None:
-        self._gaps.setdefault(_DECODER.decode(line).source, 0)
 
     def _append_lines(self, lines: list[bytes]) -> None:
         try:
@@ -123,13 +120,12 @@ class _ListingUnion:
         self.row_count += len(lines)
 
 
-def _matches_published_count(client: Client, publisher: str | None, listed_count: int) -> bool:
+def _fetch_counts(client: Client, publisher: str | None) -> dict[str, int] | None:
     """A count reads all ranges concurrently, so it includes a source that keeps moving."""
     try:
-        counts = client.count_descriptors(publisher=publisher, timeout=_COUNT_TIMEOUT)
+        return client.count_descriptors(publisher=publisher, timeout=_COUNT_TIMEOUT)
     except TopicringError:  # If the cause lasts, the next listing reports it.
-        return False
-    return sum(counts.values()) == listed_count
+        return None
 
 
 def _fetch_batches(
