@@ -2,6 +2,8 @@
 
 import json
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 
 from tests.unit.files.test_commands import export_rows
@@ -36,6 +38,7 @@ def replace_value(request, run_command, tmp_path):
         (CONTACT, CONTACT | {"email": None}, "a.email"),
         (CONTACT, CONTACT | {"email": " ", "phone": "1"}, "a.email"),
         (CONTACT, {"name": "Ana"}, "a.email"),  # A null in a Parquet struct.
+        (CONTACT, {"name": "Ana", "phone": None}, "a.email"),
         ({"b": [CONTACT] * 2}, {"b": [CONTACT, CONTACT | {"email": None}]}, "a.b.email"),
         (["ice", "snow"], ["ice", None], "a"),
     ],
@@ -52,6 +55,33 @@ def test_option_for_field_covers_its_members(run_command, replace_value):
     arguments = replace_value(CONTACT, dict.fromkeys(CONTACT))
     assert run_command(*arguments, "--remove-field", "a.name").exit_code != 0
     assert run_command(*arguments, "--remove-field", "a").exit_code == 0
+
+
+def test_option_for_member_covers_its_members(run_command, replace_value):
+    arguments = replace_value({"bc": CONTACT}, {"bc": CONTACT | {"email": None}})
+    assert run_command(*arguments, "--remove-field", "a.b").exit_code != 0
+    assert run_command(*arguments, "--remove-field", "a.bc").exit_code == 0
+
+
+@pytest.mark.parametrize("command", ["import", "sync"])
+@pytest.mark.parametrize("column", ["metadata", "a"])
+@pytest.mark.parametrize("is_map", [False, True])
+def test_struct_member_that_becomes_null_is_a_removal(
+    run_command, tmp_path, command, column, is_map
+):
+    def publish_value(value):
+        struct_type = pa.struct({"email": pa.string(), "phone": pa.string()})
+        item_type = pa.map_(pa.string(), pa.string()) if is_map else struct_type
+        array = pa.array([[value]], pa.list_(item_type))
+        if column == "metadata":
+            array = pa.StructArray.from_arrays([array], ["a"])
+        pq.write_table(pa.table({"source": ["s"], "vector": [[0, 0, 0]], column: array}), path)
+        return run_command(command, path, *["--metadata-column", "a"] * (column == "a"))
+
+    path = tmp_path / "catalog.parquet"
+    assert publish_value({"email": "ana@data.example"}).exit_code == 0
+    result = publish_value({"phone": "1"})
+    assert result.exit_code == 0 if is_map else "--remove-field 'a.email'" in result.stderr
 
 
 @pytest.mark.parametrize(

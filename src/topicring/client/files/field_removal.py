@@ -26,7 +26,8 @@ class FieldRemovals:
         self.is_any_allowed = ANY_FIELD in allowed_names
         self.counts: Counter[str] = Counter()
         self.ambiguous_na_fields: Collection[str] = ()  # In which "NA" may be an empty cell.
-        self._allowed_names = allowed_names
+        self.struct_fields: Collection[str] = ()  # In which an absent member is a null.
+        self._allowed_prefixes = tuple(f"{name}." for name in allowed_names)
         self._example_sources: dict[str, str] = {}
         self._refused_paths: set[str] = set()
         self._na_replacement: str | None = None
@@ -42,11 +43,12 @@ class FieldRemovals:
             old_values, new_values = ([row.get(name) for row in rows] for rows in (old, new))
             if old_values == new_values:
                 continue
-            if removals := dict(_find_removals(name, old_values, new_values)):
+            is_struct = name in self.struct_fields
+            if removals := dict(_find_removals(name, old_values, new_values, is_struct)):
                 for path, removal_count in removals.items():
                     self.counts[path] += min(removal_count, len(old))
                     self._example_sources.setdefault(path, source)
-                    if name not in self._allowed_names and path not in self._allowed_names:
+                    if not self._is_allowed(name, path):
                         self._refused_paths.add(path)
             elif name in self.ambiguous_na_fields and _count_losses(
                 old_values, new_values, lambda value: value in (None, "NA")
@@ -74,6 +76,13 @@ class FieldRemovals:
             f"was written. To keep them, {remedy}. To remove them, pass {options}"
         )
 
+    def _is_allowed(self, name: str, path: str) -> bool:
+        """`path` is in the field `name`. The option `dc` does not cover a field `dc.title`."""
+        return any(
+            len(prefix) > len(name) and f"{path}.".startswith(prefix)
+            for prefix in self._allowed_prefixes
+        )
+
 
 def has_values(metadata: dict[str, Any], names: Iterable[str]) -> bool:
     """Return whether `metadata` removes none of these fields, whatever it replaces."""
@@ -83,7 +92,9 @@ def has_values(metadata: dict[str, Any], names: Iterable[str]) -> bool:
     )
 
 
-def _find_removals(path: str, old: list[Any], new: list[Any]) -> Iterator[tuple[str, int]]:
+def _find_removals(
+    path: str, old: list[Any], new: list[Any], is_struct: bool
+) -> Iterator[tuple[str, int]]:
     """Yield the outermost paths that lose values, with their counts. A list's items share one."""
     if old == new:
         return
@@ -98,13 +109,16 @@ def _find_removals(path: str, old: list[Any], new: list[Any]) -> Iterator[tuple[
     )
     added_items = set(map(repr, new_items)).difference(map(repr, old_items))
     if added_items or len(new_items) >= len(old_items):  # Otherwise the list is only shortened.
-        yield from _find_removals(path, old_items, new_items)
+        yield from _find_removals(path, old_items, new_items, is_struct)
     old, new = ([value for value in values if isinstance(value, dict)] for values in (old, new))
     old_keys, new_keys = set[str]().union(*old), set[str]().union(*new)
-    # An object that gains a key may be a map whose entries are replaced.
-    for key in old_keys if new and new_keys <= old_keys else old_keys & new_keys:
+    # An object that gains a value may be a map whose entries are replaced.
+    may_be_map = not is_struct and any(
+        not _is_empty(value[key]) for value in new for key in value.keys() - old_keys
+    )
+    for key in old_keys if new and not may_be_map else old_keys & new_keys:
         old_values, new_values = ([value.get(key) for value in values] for values in (old, new))
-        yield from _find_removals(f"{path}.{key}", old_values, new_values)
+        yield from _find_removals(f"{path}.{key}", old_values, new_values, is_struct)
 
 
 def _is_empty(value: object) -> bool:

@@ -55,6 +55,7 @@ def import_file(
             if reader.records.is_blank:
                 raise InvalidFileError("the file is empty, as a failed export or copy leaves it")
             removals.ambiguous_na_fields = reader.ambiguous_na_fields
+            removals.struct_fields = reader.records.struct_fields
             replaced, added = comparison.find_required_writes(
                 rows.find_distinct_rows(), on_progress
             )

@@ -40,6 +40,7 @@ class ParquetReader(RecordReader):
         self._row_count = file.metadata.num_rows
         layout = self._resolve_layout(file.schema_arrow.names)
         fields = _get_used_fields(layout, file.schema_arrow)
+        self.struct_fields = _find_struct_fields(layout, file.schema_arrow)
         names = [field.name for field in fields.values()]
         for batch in file.iter_batches(BATCH_ROW_COUNT, columns=names, use_threads=False):
             columns: list[Iterable[Any]] = [itertools.repeat(None)] * len(layout.names)
@@ -50,6 +51,19 @@ class ParquetReader(RecordReader):
             for row_number, cells in enumerate(zip(*columns, strict=False), first_row_number):
                 if cells[layout.source] or any(cell is not None for cell in cells):
                     yield row_number, layout, cells
+
+
+def _find_struct_fields(layout: Layout, schema: Any) -> frozenset[str]:
+    fields = [(name, schema[index]) for name, index in layout.metadata_fields.items()]
+    if layout.metadata is not None and pa.types.is_struct(schema[layout.metadata].type):
+        fields += [(field.name, field) for field in schema[layout.metadata].type]
+    return frozenset(name for name, field in fields if _holds_structs(field.type))
+
+
+def _holds_structs(data_type: Any) -> bool:
+    while hasattr(data_type, "value_type") and not pa.types.is_map(data_type):
+        data_type = data_type.value_type
+    return bool(pa.types.is_struct(data_type))
 
 
 def _get_used_fields(layout: Layout, schema: Any) -> dict[int, Any]:

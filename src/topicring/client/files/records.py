@@ -26,6 +26,7 @@ class RecordReader(ABC):
     is_blank = False  # Not even a header. Valid once every record has been read.
     conventional_decimal_separator = "."
     title_row_count = 0
+    struct_fields: frozenset[str] = frozenset()  # The metadata fields that hold Parquet structs.
     may_end_mid_row = False  # Valid once every record has been read.
 
     def __init__(self, stream: BinaryIO, exchange: api.Exchange, options: ReadOptions) -> None:

@@ -53,6 +53,7 @@ class SyncPlan:
     ) -> None:
         self.removals = FieldRemovals(options.removable_fields)
         self.removals.ambiguous_na_fields = reader.ambiguous_na_fields
+        self.removals.struct_fields = reader.records.struct_fields
         self._checkpoint = SyncCheckpoint(reader.exchange_id, reader.publishers.token_publisher)
         # The checks see the catalog as it was before an unfinished run.
         self._is_original = ~self._checkpoint.find_registrations(published.hashes["identity"])
