@@ -6,6 +6,7 @@ import { NUMBER } from "./vector.js";
 
 const ISO_DATE = /^(\d{4})-\d\d(?!\d)/;
 const YEAR = /^\d{4}$/;
+const PERIOD_START = /^(\d{4}(?:-\d\d)*?)(-01){0,2}([T ]00(:00)*(\.0+)?Z?)?$/;
 const YEAR_RANGE = { gte: 1000, lte: 9999 };
 const NUMERIC_TEXT = { gte: "+", lt: ":" }; // It starts with a sign, a point or a digit.
 const LAST_CHARACTER = "\u{10ffff}";
@@ -38,9 +39,9 @@ export function planComparison(operands) {
     } else if (ISO_DATE.test(text)) {
       hasDate = true;
       const isPeriodEnd = operator === "lte" || operator === "gt";
-      asText[operator] = isPeriodEnd ? text + LAST_CHARACTER : text;
-      // As in text, a bare year precedes all its dates.
-      asNumber[operator] = readNumber(text) + (isPeriodEnd ? 0 : 1);
+      // A stored year, month or day counts as its start, so 2015 is not before 2015-01-01.
+      asText[operator] = isPeriodEnd ? text + LAST_CHARACTER : text.replace(PERIOD_START, "$1");
+      asNumber[operator] = readNumber(text) + (isPeriodEnd || YEAR.test(asText[operator]) ? 0 : 1);
     } else {
       mayBeNumber = false;
       asText[operator] = text;
