@@ -199,12 +199,25 @@ def test_quotation_marks_in_dump_without_backslashes_require_option(titles, deli
         format_titles([*QUOTED_TITLES, "Snow", ""]),  # PHP quotes each cell with a space.
         format_titles(['"Ice, Arctic"', "Sea ice"], "\r\n"),  # Excel, each with a comma.
         format_titles(['"Sea ice"', '"12"" core"', "Snow depth"]),
+        format_titles(["Sea ice", '"Ice, Arctic"'], "\r\n").rstrip(),
         format_titles(['"NA"', '" Ice"', "Sea ice"]),
         format_titles(['"Sea ice"']).replace("title", '"title"'),
     ],
 )
 def test_quoting_that_follows_a_rule_needs_no_option(content):
     assert read_rows(content) == read_rows(content, has_backslash_escapes=False)
+
+
+def test_quoting_rule_of_one_column_explains_another():
+    def format_licences(*licences):
+        rows = (f"{x}\t{QUOTED_TITLES[x]}\t{cell}\t1\t2\n" for x, cell in enumerate(licences))
+        return "source\ttitle\tlicence\tv0\tv1\n" + "".join(rows)
+
+    options = {"metadata_columns": ("licence",)}
+    metadata = read_metadata(format_licences('"CC BY"', "CC0", '"CC BY"'), **options)
+    assert metadata[0] == {"title": "Sea ice", "licence": "CC BY"}
+    with pytest.raises(InvalidFileError, match=r"row 2, column 'licence'.*--backslashes"):
+        read_metadata(format_licences('"CC BY"', "CC0", "CC BY"), **options)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals ordinary quoted TSV")

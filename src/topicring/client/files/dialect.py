@@ -65,6 +65,7 @@ class Dialect:
         self._has_literal_backslash = False
         self._possible_escapes: dict[bool, str] = {}  # The first cell, by whether it is quoted.
         self._has_required_quoting = '"' in header_line  # A text dump has no such cell.
+        self._has_carriage_return = "\r" in header_line  # The last row may have no line break.
         self._optional_quoting = {
             index: OptionalQuoting() for index in layout.metadata_fields.values()
         }
@@ -144,8 +145,13 @@ class Dialect:
                 raise InvalidFileError(f"{location}; {_DUMP_HINT}")
         if self._has_required_quoting and not self._has_dump_null:
             return
+        has_rule = any(column.has_enough_examples() for column in self._optional_quoting.values())
         for index, column in self._optional_quoting.items():
-            example = column.first_quoted if self._has_dump_null else column.find_unexplained_cell()
+            example = (
+                column.first_quoted
+                if self._has_dump_null
+                else column.find_unexplained_cell(has_rule)
+            )
             if example:
                 raise InvalidFileError(
                     f"row {example[0]}, column {self._layout.names[index]!r}: "
@@ -178,7 +184,7 @@ class Dialect:
                 self._has_required_quoting = True
             elif index in self._optional_quoting and _is_plain_text(cell):
                 column = self._optional_quoting[index]
-                column.add_quoted_cell(self._row_number, cell, "\r" in self._row_text)
+                column.add_quoted_cell(self._row_number, cell, self._has_carriage_return)
         for index, column in self._optional_quoting.items():
             if not (is_quoted and is_quoted[index]) and _is_plain_text(self._cells[index]):
                 column.add_unquoted_cell(self._cells[index])

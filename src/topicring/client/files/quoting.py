@@ -29,11 +29,15 @@ class OptionalQuoting:
         if len(self._examples) < _MIN_EXAMPLE_COUNT:
             self._examples.add(cell)
 
-    def find_unexplained_cell(self) -> tuple[int, str] | None:
+    def has_enough_examples(self) -> bool:
+        return len(self._examples) == _MIN_EXAMPLE_COUNT
+
+    def find_unexplained_cell(self, has_enough_examples: bool) -> tuple[int, str] | None:
+        """`has_enough_examples` tells whether any column of the file shows a rule."""
         for triggers, location in self._quoted.items():
             if any(triggers <= others for others in self._unquoted):
                 return location
-        has_rule = self._follows_excel or len(self._examples) == _MIN_EXAMPLE_COUNT
+        has_rule = self._follows_excel or has_enough_examples
         return None if has_rule and not self._has_unquoted_mark else self.first_quoted
 
 
