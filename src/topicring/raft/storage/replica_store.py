@@ -197,7 +197,7 @@ class ReplicaStore:
         """Return the size of the snapshot that a checkpoint is writing, or is about to delete."""
         byte_count = 0
         with self._log_lock, suppress(OSError):  # The snapshot thread renames and deletes it.
-            for path in self._directory.glob("snapshot-*") if self._log else ():
+            for path in files.list_paths(self._directory, "snapshot-*") if self._log else ():
                 if str(path) not in self._files:
                     byte_count += path.stat().st_size
         return byte_count
