@@ -63,6 +63,16 @@ class IsolatedInjector(FaultInjector):
         super().record_fault(name, targets)
         self._faulty_names.update(target.name for target in targets)
 
+    def can_kill(self, node):
+        """A split during the fault may have made `node` a voter that the new group needs."""
+        nodes = self.exchange.nodes.values()
+        running_names = {each.name for each in nodes if each.is_running and each is not node}
+        return all(
+            len(voters & running_names) >= COPY_COUNT
+            for group_id, voters in self._find_voter_sets().items()
+            if group_id not in self._voter_sets and node.name in voters
+        )
+
     async def hold_fault(self, duration=None):
         if duration is not None:
             await asyncio.sleep(duration)
@@ -72,15 +82,7 @@ class IsolatedInjector(FaultInjector):
             node for node in nodes if self._faulty_names.isdisjoint((node.name, node.host.name))
         ]
         healthy_names = {node.name for node in healthy}
-        survivors = [voters & healthy_names for voters in self._voter_sets.values()]
-        # A split can make voters of learners that are still healthy, and that a later stage kills.
-        running_names = {node.name for node in nodes if node.is_running}
-        survivors += [
-            voters & running_names
-            for group_id, voters in self._find_voter_sets().items()
-            if group_id not in self._voter_sets
-        ]
-        if any(len(names) < COPY_COUNT for names in survivors):
+        if any(len(voters & healthy_names) < COPY_COUNT for voters in self._voter_sets.values()):
             self.exchange.counters["isolated.skipped"] += 1  # No write can reach enough disks.
             return
         try:

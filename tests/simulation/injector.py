@@ -75,6 +75,10 @@ class FaultInjector:
         self.exchange.counters[f"fault.{name}"] += 1
         logger.info("fault %s: %s", name, " ".join(target.name for target in targets))
 
+    def can_kill(self, node):
+        """Return whether a later stage of a fault may kill `node`."""
+        return True
+
     async def hold_fault(self, duration=None):
         """Wait until the faults stop, or for `duration`: by default up to 40 s, mostly less."""
         duration = duration or self.rng.uniform(0, self.rng.choice((0.5, 3.0, 10.0, 10.0, 40.0)))

@@ -38,10 +38,12 @@ class OwnershipMonitor:
         self.rollback_listeners = []  # Called with the `GroupView` whose entries were dropped.
 
     def retire_group(self, group_id):
-        """Let `recover` drop the group's unacknowledged entries. That needs the loss of 2 disks."""
-        if group_id in self.groups:
-            for listener in self.rollback_listeners:
-                listener(self.groups[group_id])
+        """Let `recover` drop the group's unacknowledged entries. That needs 2 lost disks of 3."""
+        view = self.groups.get(group_id)
+        if view is None or _has_over_three_voters(view.configuration):
+            raise ViolationError(f"group {group_id:x} must elect a leader without `recover`")
+        for listener in self.rollback_listeners:
+            listener(view)
 
     def observe_replica(self, replica):
         log, state = replica.log, replica.state
@@ -112,6 +114,10 @@ class OwnershipMonitor:
                 )
 
 
+def _has_over_three_voters(configuration):
+    return all(len(voter_ids) > COPY_COUNT for voter_ids in configuration.get_voter_sets())
+
+
 def _find_fork_index(view, log):
     if log.configuration.settings.recoveries == view.configuration.settings.recoveries:
         return None
@@ -128,7 +134,7 @@ def _replaces_fork(log, view, fork_index):
         return False
     if rules.is_fork_newer(view.log.build_lineage(), log.build_lineage(), fork_index):
         return False
-    if all(len(voter_ids) > COPY_COUNT for voter_ids in view.configuration.get_voter_sets()):
+    if _has_over_three_voters(view.configuration):
         raise ViolationError(
             f"a recovery at index {fork_index} dropped entries that over {COPY_COUNT} voters had "
             f"committed, up to index {view.applied_index}"

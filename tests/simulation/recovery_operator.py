@@ -16,14 +16,19 @@ _MIN_BLOCKED_DURATION = 30.0
 
 
 async def recover_blocked_groups(exchange):
-    """Run `recover` wherever a peer's status keeps asking for it. No fault may be in progress."""
+    """Run `recover` in the two cases that docs/promises.md allows. No fault may be in progress."""
     blocked_since = {}
     while True:
         await asyncio.sleep(_POLL_INTERVAL)
         now, nodes = exchange.scheduler.now, exchange.nodes.values()
         members = [node for node in nodes if node.replica]
         damaged = [node for node in members if node.replica.log.lacks_election_evidence]
-        blocked = members if _is_ring_waiting(exchange) else damaged
+        # `recover` replaces every leaderless group, and would hide another one that is stuck.
+        group_ids = {n.replica.identity.group_id for n in members if n.is_leader or n in damaged}
+        owner_ids = {key for key, view in exchange.monitor.groups.items() if view.state.interval}
+        blocked = damaged if owner_ids <= group_ids else []
+        if _is_ring_waiting(exchange):
+            blocked = members
         blocked_since = {node: blocked_since.get(node, now) for node in blocked}
         if blocked and now - max(blocked_since.values()) > _MIN_BLOCKED_DURATION:
             for node in damaged:
@@ -33,13 +38,15 @@ async def recover_blocked_groups(exchange):
 
 
 def _is_ring_waiting(exchange):
-    """Whether all peers were down together, and wait for a voter that has been destroyed."""
+    """Whether all peers were down together, and each group has a voter that was destroyed."""
     memberships = [node.peer.membership.current for node in exchange.nodes.values() if node.replica]
-    return all(each.replica.log.is_suspended for each in memberships) and any(
-        peer.name not in exchange.nodes
+    waiting_ids = {
+        each.replica.identity.group_id
         for each in memberships
-        for peer in each.fence_check.list_unheard_voters()
-    )
+        if any(peer.name not in exchange.nodes for peer in each.fence_check.list_unheard_voters())
+    }
+    logs = [each.replica.log for each in memberships]
+    return all(log.is_suspended and log.identity.group_id in waiting_ids for log in logs)
 
 
 async def recover_ranges(exchange, node, kept_names=()):

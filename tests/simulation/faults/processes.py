@@ -24,10 +24,13 @@ async def crash_in_stages(injector, nodes):
     for node in voters:
         node.kill()
     await injector.hold_fault(injector.rng.uniform(0.2, 4.0))
+    killed_nodes = list(voters)
     for node in learners:
-        node.kill()
+        if injector.can_kill(node):
+            node.kill()
+            killed_nodes.append(node)
     await injector.hold_fault(injector.rng.uniform(0.1, 10.0))
-    await injector.restart_later(voters + learners)
+    await injector.restart_later(killed_nodes)
 
 
 async def restart_node(injector, nodes):

@@ -139,3 +139,13 @@ def test_repaired_disk_does_not_excuse_a_rollback():
     check_rollback(configuration, nodes, lambda _: 5.0)
     with pytest.raises(ViolationError, match=r"only \['p2'\] lost data"):
         check_rollback(configuration, nodes, lambda _: 20.0)
+
+
+def test_only_a_group_of_three_voters_may_need_recover():
+    monitor = OwnershipMonitor()
+    monitor.observe_replica(build_replica(1, 5, KEY_SPACE))
+    monitor.retire_group(1)
+    monitor.groups[1].configuration = Configuration(1, build_members(4))
+    for group_id in (1, 2):
+        with pytest.raises(ViolationError, match="without `recover`"):
+            monitor.retire_group(group_id)
