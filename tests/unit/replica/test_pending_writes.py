@@ -6,8 +6,9 @@ import pytest
 
 from tests.unit.replica.support import Group, build_deletion, build_registration, generate_rows
 from topicring.curve.interval import KEY_SPACE, Interval, increment_key
+from topicring.replica.handoff.steps import Adopt
 from topicring.replica.messages import ScanRequest, SearchRequest
-from topicring.replica.reads import scan_table, search_table
+from topicring.replica.reads import may_change_count, scan_table, search_table
 
 ROWS = generate_rows(400)
 OTHER_ROWS = generate_rows(400, seed=1, publisher="bob")
@@ -63,3 +64,18 @@ def test_search_with_fewer_than_k_hits_waits_for_a_registration_beyond_its_last_
         request = SearchRequest(vector, k, math.inf, KEY_SPACE.start, KEY_SPACE.end, 0, 0, 1.0)
         hits = search_table(group.state, group.machine.pending.values(), request, KEY_SPACE)
         assert (hits is None) == is_waiting
+
+
+@pytest.mark.parametrize(
+    ("command", "expected"),
+    [
+        (build_registration(2, ROWS), True),
+        (build_registration(2, OTHER_ROWS), False),
+        (build_deletion(2, ROWS), True),
+        (build_deletion(2, ROWS, None), True),
+        (build_deletion(2, ROWS, "bob"), False),
+        (Adopt(1), True),
+    ],
+)
+def test_count_of_a_publisher_waits_for_commands_that_may_change_it(command, expected):
+    assert may_change_count(create_group(command).machine.pending.values(), "alice") == expected

@@ -1,0 +1,56 @@
+"""What the rules accept as proof that a log has every acknowledged entry."""
+
+import pytest
+
+from topicring.model.ring import Member, PeerInfo
+from topicring.raft.core import rules
+from topicring.raft.core.state import (
+    Configuration,
+    Lineage,
+    Recovery,
+    Settings,
+    WatermarkEvidence,
+)
+
+MEMBERS = tuple(Member(ord(name), PeerInfo(name, name, name, ""), True) for name in "abcde")
+INTACT, EMPTY = (False, WatermarkEvidence()), (True, WatermarkEvidence())
+
+
+@pytest.mark.parametrize("is_vacant", [False, True])
+def test_watermark_of_a_vacant_slot_does_not_vouch(is_vacant):
+    configuration = Configuration(1, MEMBERS[:3], Settings(vacant_ids=(ord("b"),) * is_vacant))
+    electors = {"a": INTACT, "b": (True, WatermarkEvidence(ord("b"), (1, 5))), "c": EMPTY}
+    assert rules.has_vouching_electors(configuration, (1, 5), electors) != is_vacant
+
+
+@pytest.mark.parametrize(
+    ("is_first_group", "last_index", "expected"),
+    [(True, 1, True), (True, 2, False), (False, 1, False)],
+)
+def test_one_copy_suffices_only_for_the_first_state_of_a_ring(is_first_group, last_index, expected):
+    configuration = Configuration(1, MEMBERS, Settings(is_first_group=is_first_group))
+    electors = {"a": INTACT} | dict.fromkeys("bcde", EMPTY)
+    assert rules.has_vouching_electors(configuration, (1, last_index), electors) == expected
+
+
+def test_watermarks_do_not_replace_three_lost_copies():
+    electors = {name: (name > "b", WatermarkEvidence(ord(name), (1, 5))) for name in "abcde"}
+    assert not rules.has_vouching_electors(Configuration(1, MEMBERS), (1, 5), electors)
+
+
+@pytest.mark.parametrize(
+    ("previous_term", "acknowledged_index", "expected"),
+    [(2, 0, False), (3, 5, False), (3, 4, True)],
+)
+def test_command_before_a_fork_is_shared_only_with_proof(
+    previous_term, acknowledged_index, expected
+):
+    other = Lineage((Recovery(8, 1, previous_term, acknowledged_index),), 9, 9)
+    assert rules.has_own_commands(Lineage((), 9, 9, (2, 5)), other, 8) == expected
+
+
+def test_forks_are_no_rivals_if_only_one_has_writes():
+    written = Lineage((Recovery(8, 1, 2),), 9, 9, (3, 9))
+    unwritten = Lineage((Recovery(8, 2, 2),), 9, 9, (2, 5))
+    assert not rules.are_forks_rivals(written, unwritten)
+    assert not rules.are_forks_rivals(unwritten, written)

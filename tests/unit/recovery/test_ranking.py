@@ -1,0 +1,166 @@
+"""Which copy a recovery restores, and when it may do so without an operator."""
+
+import dataclasses
+from types import SimpleNamespace
+
+import pytest
+
+from tests.unit.recovery.support import (
+    HIGH,
+    LOW,
+    MIDDLE,
+    PEERS,
+    build_copy,
+    build_replies,
+    build_report,
+    build_state,
+)
+from topicring.curve.interval import KEY_SPACE
+from topicring.membership.fence import CopyVersion, Fence, Restoration
+from topicring.model.errors import UnavailableError
+from topicring.raft.core.state import Lineage
+from topicring.recovery.planner import Plan, _merge_choices, plan_recovery
+from topicring.recovery.ranking import Choice, choose_copies, list_copies
+from topicring.recovery.settlement import can_settle_rivals
+from topicring.recovery.survey import Survey, SurveyedCopy, SurveyedGroup
+from topicring.replica.handoff.steps import Incoming, Outgoing, SourcePhase, TargetPhase
+
+HANDOFF = SimpleNamespace(interval=HIGH, generation=2, source=SimpleNamespace(generation=1))
+
+
+def choose_copy(holders, fences=(), kept_names=(), groups=()):
+    reports = [*(each.member for each in holders), *(group.best for group in groups)]
+    survey = Survey(build_replies(*reports), [], list(groups), list(fences))
+    [choice] = choose_copies([HIGH], list(list_copies(holders)), survey, kept_names)
+    return choice
+
+
+def build_fence(generation, known=(), live_ids=(), **options):
+    return Fence(generation, (KEY_SPACE,), (1,), live_ids, (), 0, known, **options)
+
+
+def build_complete_copy(name, group_id, generation):
+    report = build_report(name, group_id)
+    return SurveyedCopy(report, build_state(generation=generation), is_complete=True)
+
+
+def build_live_group(name, group_id, interval):
+    state = build_state(interval)
+    return SurveyedGroup(build_report(name, group_id, confirmed_state=state), state)
+
+
+def create_plan(reports, groups, copies):
+    return plan_recovery(Survey(build_replies(*reports), [], groups, [], copies), [], PEERS["a"])
+
+
+@pytest.mark.parametrize(
+    ("source_phase", "target_phase", "expected_name"),
+    [
+        (SourcePhase.COPYING, TargetPhase.RESERVED, "a"),
+        (SourcePhase.COPYING, TargetPhase.SEALED, "b"),
+        (SourcePhase.FROZEN, TargetPhase.SEALED, "a"),
+    ],
+)
+def test_sealed_target_ranks_between_a_copying_and_a_frozen_source(
+    source_phase, target_phase, expected_name
+):
+    source = build_copy(build_report("a"), outgoing=Outgoing(HANDOFF, 5, source_phase))
+    target = build_copy(build_report("b", 2), None, incoming=Incoming(HANDOFF, 5, target_phase))
+    assert choose_copy([source, target]).copy.holder.name == expected_name
+
+
+def test_released_keys_are_restored_from_their_source():
+    source = build_copy(build_report("a"), LOW, outgoing=Outgoing(HANDOFF, 5, SourcePhase.RELEASED))
+    assert choose_copy([source]).copy.holder is source
+
+
+def test_copies_of_different_groups_compare_by_version_and_not_by_log_position():
+    old = Restoration(LOW, CopyVersion(1, 90), 1, (7, 90), 0, Lineage((), 90, 90, (7, 90)))
+    new = Restoration(LOW, CopyVersion(2, 5), 2, (1, 5), 0, Lineage((), 5, 5, (1, 5)))
+    assert new.includes(old) and not old.includes(new)
+
+
+@pytest.mark.parametrize(("owner_name", "expected"), [("a", True), ("d", False)])
+def test_rival_side_without_a_copy_is_verified_only_if_its_owner_replied(owner_name, expected):
+    fences = [build_fence(200, owner_names=(owner_name,)), build_fence(100)]
+    copies = [build_complete_copy("a", 2, 100), build_complete_copy("b", 1, 1)]
+    assert choose_copy(copies, fences).is_verified == expected
+
+
+def test_rival_side_of_unknown_owners_is_not_verified():
+    fences = [build_fence(200), build_fence(100)]
+    assert not choose_copy([build_complete_copy("a", 2, 100)], fences).is_verified
+
+
+@pytest.mark.parametrize("fences", [[], [build_fence(200, owner_names=("a",)), build_fence(100)]])
+def test_incomplete_copy_is_not_verified(fences):
+    copy = build_complete_copy("a", 2, 100)
+    assert choose_copy([copy], fences).is_verified
+    assert not choose_copy([dataclasses.replace(copy, is_complete=False)], fences).is_verified
+
+
+def test_settlement_that_left_no_copy_does_not_choose_between_written_rivals():
+    fences = [build_fence(300, (200, 100), is_settlement=True), build_fence(200), build_fence(100)]
+    copies = [build_complete_copy("a", 2, 100), build_complete_copy("b", 3, 200)]
+    choice = choose_copy(copies, fences)
+    assert choice.copy is None and len(choice.rivals) == 2
+
+
+@pytest.mark.parametrize(("live_generation", "expected_name"), [(100, "a"), (200, "b")])
+def test_kept_peer_of_another_range_selects_its_own_side(live_generation, expected_name):
+    fences = [build_fence(x, live_ids=(4,) if x == live_generation else ()) for x in (200, 100)]
+    copies = [build_complete_copy("a", 2, 100), build_complete_copy("b", 3, 200)]
+    choice = choose_copy(copies, fences, ["c"], [build_live_group("c", 4, LOW)])
+    assert choice.copy.holder.name == expected_name
+
+
+@pytest.mark.parametrize("is_first_safe", [False, True])
+def test_merged_choice_is_only_as_safe_as_each_part(is_first_safe):
+    first = Choice(LOW, None, not is_first_safe, is_first_safe)
+    [merged] = _merge_choices([first, Choice(MIDDLE, None, is_first_safe, not is_first_safe)])
+    assert merged.is_contested and not merged.is_verified
+
+
+def test_undecided_rivals_are_not_merged_into_keys_without_a_copy():
+    rivals = tuple(list_copies([build_complete_copy("a", 2, 100)]))
+    choices = [Choice(LOW, None, False, False), Choice(MIDDLE, None, True, False, rivals)]
+    assert _merge_choices(choices) == choices
+
+
+def test_one_copy_does_not_take_the_live_range_between_two_gaps():
+    live, copy = build_live_group("b", 2, MIDDLE), build_copy(build_report("a"))
+    plan = create_plan([live.best, copy.member], [live], [copy])
+    assert [each.interval for each in plan.assignments] == [LOW, MIDDLE.join(HIGH)]
+
+
+def test_member_of_a_live_group_exports_its_quarantined_copy():
+    live = build_live_group("b", 2, LOW)
+    copy = SurveyedCopy(build_report("a"), build_state(), is_quarantined=True)
+    [assignment] = create_plan([live.best, build_report("a", 2)], [live], [copy]).assignments
+    assert assignment.peer.name == "b" and [each.peer.name for each in assignment.imports] == ["a"]
+
+
+def test_ring_does_not_restart_empty_while_a_joining_peer_has_a_copy():
+    live = build_live_group("b", 2, None)
+    copy = SurveyedCopy(build_report("a"), build_state(), is_quarantined=True)
+    with pytest.raises(UnavailableError, match="joining a group"):
+        create_plan([live.best, build_report("a", 2)], [live], [copy])
+
+
+def test_second_copy_on_one_peer_is_imported():
+    current = build_copy(build_report("a", 2), LOW, 2)
+    quarantined = SurveyedCopy(build_report("a"), build_state(), is_quarantined=True)
+    [assignment] = create_plan([current.member], [], [current, quarantined]).assignments
+    assert assignment.own_interval == LOW
+    assert [each.identity for each in assignment.imports] == [quarantined.member.identity]
+
+
+@pytest.mark.parametrize("is_verified", [False, True])
+@pytest.mark.parametrize("is_holder_fenced", [False, True])
+def test_settlement_restores_only_verified_copies_of_fenced_groups(is_verified, is_holder_fenced):
+    executor = build_report("b", 2, is_fenced=True)
+    holder = build_copy(build_report("a", is_fenced=is_holder_fenced))
+    without_copy = build_report("c", 2, (0, 0), is_fenced=True)
+    survey = Survey(build_replies(executor, holder.member, without_copy), [], [], [])
+    plan = Plan([], [], [Choice(KEY_SPACE, *list_copies([holder]), True, is_verified)])
+    assert can_settle_rivals(executor.identity, survey, plan) == (is_verified and is_holder_fenced)

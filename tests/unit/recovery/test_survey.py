@@ -1,0 +1,45 @@
+"""A group that can still elect a leader is not dead, and a minority's copy is not complete."""
+
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from tests.unit.recovery.support import PEERS, build_replies, build_report, build_state
+from topicring.model.errors import UnavailableError
+from topicring.recovery.messages import SURVEY_PEER
+from topicring.recovery.survey import survey_peers
+
+SUSPENDED_MAJORITY = [build_report(name, is_suspended=True) for name in "ab"]
+
+
+async def run_survey(*reports):
+    replies = build_replies(*reports)
+
+    async def call_peer(peer, method, *_):
+        return replies.get(peer.name) if method is SURVEY_PEER else build_state()
+
+    fences = mock.Mock(fences=[], covers=lambda *_: False)
+    return await survey_peers(mock.Mock(call=call_peer), list(PEERS.values()), fences, None)
+
+
+@pytest.mark.parametrize("report", [build_report("c", is_suspended=True), build_report("d", 2)])
+async def test_suspended_majority_with_its_last_voter_or_an_informed_peer_is_not_dead(report):
+    with pytest.raises(UnavailableError, match="can still elect one"):
+        await run_survey(*SUSPENDED_MAJORITY, report)
+
+
+@pytest.mark.parametrize(
+    "change",
+    [{"is_suspended": True}, {"is_fenced": True}, {"peer": replace(PEERS["d"], version=4)}],
+)
+async def test_suspended_majority_with_only_uninformed_peers_can_be_recovered(change):
+    survey = await run_survey(*SUSPENDED_MAJORITY, build_report("d", 2, **change))
+    assert [group.is_live for group in survey.groups] == [False, False]
+
+
+@pytest.mark.parametrize(("position", "expected"), [((1, 9), True), ((0, 0), False)])
+async def test_best_copy_is_complete_only_if_a_majority_has_shown_its_logs(position, expected):
+    reports = build_report("a", is_fenced=True), build_report("b", 1, position, is_fenced=True)
+    survey = await run_survey(*reports)
+    assert [copy.is_complete for copy in survey.copies] == [expected, False]

@@ -1,0 +1,63 @@
+"""An id that a recovery may have lost must not overwrite a write from after the recovery."""
+
+import pytest
+
+from tests.unit.replica.support import (
+    MANIFEST,
+    Group,
+    build_deletion,
+    build_registration,
+    generate_rows,
+)
+from topicring.replica.commands import decode_write
+from topicring.replica.history import RETENTION_MS
+from topicring.replica.lost_writes import may_undo_later_write
+
+RECOVERY_MS, MAX_LEAD_MS = 10**9, 60_000
+ROWS = generate_rows(1)
+RETRY = build_registration(RECOVERY_MS + 5000, ROWS)
+
+
+@pytest.fixture
+def group():
+    group = Group()
+    group.state.history.raise_floor(RECOVERY_MS.to_bytes(6))
+    return group
+
+
+def is_retry_refused(group, elapsed_ms=10_000):
+    write, pending = decode_write(RETRY, MANIFEST.dimensions), group.machine.pending.values()
+    voter_time = (RECOVERY_MS + elapsed_ms) / 1000
+    return may_undo_later_write(group.state, pending, write, voter_time, MAX_LEAD_MS / 1000)
+
+
+@pytest.mark.parametrize("add_command", [Group.append_command, Group.apply_command])
+@pytest.mark.parametrize(
+    ("command", "expected"),
+    [
+        pytest.param(build_deletion(RECOVERY_MS + 1000, ROWS), True, id="deletion"),
+        pytest.param(build_deletion(RECOVERY_MS - 1000, ROWS), False, id="expired deletion"),
+        pytest.param(build_registration(RECOVERY_MS + 1000, ROWS), False, id="equal row"),
+        pytest.param(RETRY, False, id="first attempt"),
+    ],
+)
+def test_only_a_different_write_refuses_the_retry(group, add_command, command, expected):
+    add_command(group, command)
+    assert is_retry_refused(group) == expected
+
+
+def test_pending_guard_does_not_refuse_the_retry(group):
+    group.append_command(build_deletion(RECOVERY_MS + 1000, ROWS, "#attempt"))
+    assert not is_retry_refused(group)
+
+
+def test_retry_is_refused_if_a_later_record_was_evicted(group):
+    group.state.history.add_evicted_spans([(RECOVERY_MS + 1, RECOVERY_MS + 2)])
+    assert is_retry_refused(group)
+
+
+def test_only_a_recorded_retry_is_accepted_after_the_retention(group):
+    elapsed_ms = MAX_LEAD_MS + RETENTION_MS + 1000
+    assert is_retry_refused(group, elapsed_ms)
+    group.apply_command(RETRY)
+    assert not is_retry_refused(group, elapsed_ms)
