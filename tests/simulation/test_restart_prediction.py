@@ -40,6 +40,7 @@ def test_restarted_peer_has_all_landmarks_once_it_is_ready(seed):
         landmarks = node.peer.coordinator._context.landmarks
         assert landmarks.is_predicting
         assert landmarks._entries.keys() == set(controller.get_group_ids())
+        assert sum(each.landmarks.row_count for each in landmarks._entries.values()) == 300
 
     run_script(check_landmarks, (5, 5), seed=seed, region_count=3)
 
