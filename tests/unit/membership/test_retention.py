@@ -3,9 +3,14 @@
 from types import SimpleNamespace
 from unittest import mock
 
+import pytest
+
+from tests.unit.recovery.support import LOW, MIDDLE
+from tests.unit.replica.support import Group
 from topicring.curve.interval import KEY_SPACE
 from topicring.membership.retention import CopyRetention
 from topicring.raft.storage.disk import DiskSpace, Identity
+from topicring.replica.handoff.steps import Adopt, Incoming, Seal
 
 
 def create_retention(disk):
@@ -29,3 +34,34 @@ async def test_only_the_redundant_copy_is_deleted():
     await retention._delete_copy(identities["redundant"])
     disk.delete_quarantined.assert_called_once_with("redundant")
     assert list(retention.intervals) == [identities["needed"]]
+
+
+def build_replica(group, is_suspended=True, silence=0.0):
+    log = mock.Mock(is_suspended=is_suspended, leader=None, unapplied_bytes=0)
+    log.get_leader_silence.return_value = silence
+    return mock.Mock(log=log, state=group.state, machine=group.machine, is_closed=False)
+
+
+@pytest.mark.parametrize(
+    ("is_suspended", "silence", "expected"),
+    [(True, 0.0, True), (False, 9.0, True), (False, 0.0, False)],
+)
+def test_member_captures_its_copy_when_it_is_out_of_contact(is_suspended, silence, expected):
+    retention = create_retention(None)
+    retention._capture_replica(build_replica(Group(), is_suspended, silence=silence))
+    assert (retention._capture is not None) == expected
+
+
+def test_second_loss_of_contact_keeps_the_unsaved_capture():
+    retention = create_retention(None)
+    for interval in (KEY_SPACE, LOW):
+        retention._capture_replica(build_replica(Group(interval)))
+    assert retention._capture.interval == KEY_SPACE
+
+
+def test_capture_includes_the_keys_of_an_unapplied_adoption():
+    group, retention = Group(LOW), create_retention(None)
+    group.state.incoming = Incoming(mock.Mock(id=7, interval=MIDDLE, generation=2), 5)
+    group.machine.pending.update({6: mock.Mock(Seal), 7: Adopt(7)})
+    retention._capture_replica(build_replica(group))
+    assert retention._capture.interval == LOW.join(MIDDLE)

@@ -1,11 +1,13 @@
 """A recovery sends no takeover once its plan may be outdated or incomplete."""
 
+import dataclasses
 from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
 from tests.unit.recovery.support import HIGH, LOW, PEERS, build_copy, build_replies, build_report
+from topicring.membership.fence import Fence
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.recovery import procedure
 from topicring.recovery.messages import SURVEY_PEER, Import
@@ -99,3 +101,14 @@ async def test_copy_is_trimmed_only_after_its_import(ring, is_import_failing):
     else:
         await takeovers
     assert ring.takeover_names == ([] if is_import_failing else ["b", "a"])
+
+
+async def test_survey_is_repeated_if_it_finds_a_new_fence(ring):
+    fence = Fence(100, (LOW,), (7,), (), ())
+    ring.fences.fences = [fence]
+    procedure.survey_peers.side_effect = [
+        ring.survey,
+        dataclasses.replace(ring.survey, fences=[fence]),
+    ]
+    survey, _ = await ring.procedure._create_plan(None, ())
+    assert survey.fences == [fence]

@@ -18,7 +18,7 @@ from tests.unit.recovery.support import (
 from topicring.curve.interval import KEY_SPACE
 from topicring.membership.fence import CopyVersion, Fence, Restoration
 from topicring.model.errors import UnavailableError
-from topicring.raft.core.state import Lineage
+from topicring.raft.core.state import Lineage, Recovery
 from topicring.recovery.planner import Plan, _merge_choices, plan_recovery
 from topicring.recovery.ranking import Choice, choose_copies, list_copies
 from topicring.recovery.settlement import can_settle_rivals
@@ -164,3 +164,22 @@ def test_settlement_restores_only_verified_copies_of_fenced_groups(is_verified, 
     survey = Survey(build_replies(executor, holder.member, without_copy), [], [], [])
     plan = Plan([], [], [Choice(KEY_SPACE, *list_copies([holder]), True, is_verified)])
     assert can_settle_rivals(executor.identity, survey, plan) == (is_verified and is_holder_fenced)
+
+
+def test_owner_that_one_side_never_fenced_may_have_writes():
+    fences = [Fence(200, (LOW,), (5,), (1,), (), 0, ()), build_fence(100)]
+    choice = choose_copy([build_complete_copy("a", 2, 100), build_complete_copy("b", 1, 1)], fences)
+    assert choice.copy is None and len(choice.rivals) == 2
+
+
+def test_settlement_that_left_no_copy_does_not_verify_an_unreachable_side():
+    settlement = build_fence(300, (200, 100), is_settlement=True)
+    fences = [settlement, build_fence(200, owner_names=("d",)), build_fence(100)]
+    assert not choose_copy([build_complete_copy("a", 2, 100)], fences).is_verified
+
+
+def test_logs_of_different_groups_are_not_forks():
+    old = build_copy(build_report("a", 1, recoveries=(Recovery(5, 77),)))
+    new = build_copy(build_report("b", 2), generation=2)
+    choice = choose_copy([old, new])
+    assert not choice.rivals and choice.copy.holder is new

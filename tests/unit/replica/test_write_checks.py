@@ -1,6 +1,5 @@
 """What a leader verifies before it appends a write."""
 
-
 import pytest
 from msgspec.structs import replace
 

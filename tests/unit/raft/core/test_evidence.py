@@ -1,9 +1,12 @@
 """What the rules accept as proof that a log has every acknowledged entry."""
 
+from types import SimpleNamespace
+
 import pytest
 
 from topicring.model.ring import Member, PeerInfo
 from topicring.raft.core import rules
+from topicring.raft.core.progress import Progress
 from topicring.raft.core.state import (
     Configuration,
     Lineage,
@@ -54,3 +57,18 @@ def test_forks_are_no_rivals_if_only_one_has_writes():
     unwritten = Lineage((Recovery(8, 2, 2),), 9, 9, (2, 5))
     assert not rules.are_forks_rivals(written, unwritten)
     assert not rules.are_forks_rivals(unwritten, written)
+
+
+def test_election_is_later_than_a_log_that_the_configured_ids_continued():
+    own = Lineage((Recovery(8, 1),), 20, 20)
+    for acknowledged_index, expected in [(7, False), (8, True)]:
+        other = Lineage((Recovery(12, 2, 0, acknowledged_index),), 20, 20)
+        assert rules.is_later_election(own, other, 8) == expected
+
+
+def test_leader_remembers_a_synced_index_that_a_member_has_lost():
+    progress = Progress(MEMBERS[0], 1, None, 0.0)
+    for sequence, index in enumerate((9, 4)):
+        reply = SimpleNamespace(sequence=sequence, appended_index=index, synced_index=index)
+        progress.record_indices(reply, 0.0)
+    assert (progress.synced_index, progress.earlier_synced_index) == (4, 9)
