@@ -22,3 +22,9 @@ This changes no verdict, lease or vote, and only the peer itself reports it. It 
   5 s, which no leader can tell from a crash.
 
 The run with 882 peers on 14 hosts was not repeated.
+
+A second attempt pinned 4 of 12 real peers to one core and 8 to another, under writes for 150 s. With 40 busy loops on the first core, and
+on both, the voters were the same in all 51 samples, and no write failed. Each is one run.
+
+**Open.** A voter that is late for 60 s is replaced if the leader's host has spare CPU, even if its own is only saturated. An expected failure in
+`test_health.py` shows it. It was not changed: the group would then rely on a late voter indefinitely, beside a timely learner.

@@ -11,6 +11,8 @@ import pytest
 from tests.simulation.interface import Shaper
 from tests.simulation.runtime import SimulatedRuntime
 from tests.simulation.script import define_script_test, run_script
+from tests.simulation.test_required_waits import mark_open_bug
+from topicring.balancing.placement import SLOW_APPENDS_FAILED_AFTER
 from topicring.membership import health
 from topicring.model.impairment import Impairment
 from topicring.replica.handoff.steps import Commit
@@ -407,3 +409,17 @@ def test_learner_that_dies_after_the_voters_of_its_host_is_not_promoted(delay):
             node.start()
 
     run_script(run_steps, (9,), peers_per_host=3)
+
+
+@mark_open_bug("only the saturation of the leader's host excuses late appends")
+@define_script_test(7)
+async def test_late_voter_stays_while_only_its_own_host_is_saturated(controller):
+    voters = _, writer, late, *_ = get_voters(controller)
+    await asyncio.sleep(5)
+    with (
+        mock.patch.object(late.peer.runtime, "get_spare_cpu_time", lambda: 0.0),
+        controller.degrade_interface(late.host, extra_delay=0.3),
+    ):
+        async with limit_write_stall(controller, writer):
+            await asyncio.sleep(1.5 * SLOW_APPENDS_FAILED_AFTER)
+        assert get_voters(controller) == voters, "open bug"
