@@ -5,7 +5,7 @@
 - **Cause.** The export ended after 4 listings, even if the published count was higher. Only a source that it had seen could prolong it.
 - **Fix.** Each publisher is listed until a listing adds none of its ids and equals its count, up to 12 times. The result names those
   that reach the limit. Then 0 of 300 exports lacked a source. Failing at the limit would let any steady publisher stop all backups.
-  The message is not on standard error, which `nohup` merges into a redirected export.
+  An export to standard output has the message on standard error, unless that is the same file, as under `nohup`.
 - **Cost.** During a `sync` of all 1,000,000 vectors, one export took 98 s instead of 57 s, but 76 MB of memory instead of 297 MB.
   Idle publishers are listed only twice.
 - **Test.** `tests/unit/files/test_export_during_updates.py`. The remainder of 8.4 stays open: a source can hide from all 12 listings.

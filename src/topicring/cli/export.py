@@ -2,11 +2,12 @@
 
 import contextlib
 import gzip
+import io
 import os
 import sys
 from collections.abc import Iterator
 from pathlib import Path
-from typing import BinaryIO, cast
+from typing import BinaryIO, TextIO, cast
 
 import click
 
@@ -19,7 +20,7 @@ from topicring.cli.file_options import (
 from topicring.cli.interruption import report_interruption
 from topicring.cli.options import add_client_options
 from topicring.cli.progress import show_progress
-from topicring.cli.terminal import print_json, print_line
+from topicring.cli.terminal import check_standard_stream, print_json, print_line
 from topicring.client.files.exporting import export_descriptors, open_atomically
 from topicring.client.files.formats import GZIP_SUFFIXES, FileFormat
 from topicring.client.files.streams import find_descriptor_path
@@ -80,7 +81,17 @@ def run_export(
             on_progress=on_progress,
             on_listing_limit=changing_publishers.extend,
         )
-    if output == STANDARD_STREAM or (descriptor_path and _is_standard_output(descriptor_path)):
+        # A message in the same file would corrupt the export. `nohup` merges both streams.
+        is_in_stdout, is_in_stderr = (
+            _is_same_file(file, each) for each in (sys.stdout, sys.stderr)
+        )
+    warning = (
+        "These publishers wrote throughout the export, so it may lack a source whose vectors "
+        f"changed during every listing: {', '.join(changing_publishers)}."
+    )
+    if is_in_stdout:
+        if changing_publishers and not is_in_stderr:
+            print_line(warning, is_error=True)
         return
     if as_json:
         summary = {"exported": descriptor_count, "output": str(output), "format": file_format}
@@ -90,10 +101,7 @@ def run_export(
         return
     print_line(f"Descriptors exported to {output}: {descriptor_count:,}.")
     if changing_publishers:
-        print_line(
-            "These publishers wrote throughout the export, so it may lack a source whose vectors "
-            f"changed during every listing: {', '.join(changing_publishers)}."
-        )
+        print_line(warning)
 
 
 def _compress_output(file: BinaryIO) -> BinaryIO:
@@ -101,8 +109,11 @@ def _compress_output(file: BinaryIO) -> BinaryIO:
     return cast(BinaryIO, gzip.GzipFile("", "wb", compresslevel=1, fileobj=file))
 
 
-def _is_standard_output(path: Path) -> bool:
-    return sys.stdout is not None and os.path.samestat(path.stat(), os.fstat(1))
+def _is_same_file(file: BinaryIO, stream: TextIO | None) -> bool:
+    try:
+        return stream is not None and os.path.sameopenfile(file.fileno(), stream.fileno())
+    except io.UnsupportedOperation:  # A stream in memory.
+        return stream is not None and file is stream.buffer
 
 
 def _open_descriptor(path: Path) -> contextlib.AbstractContextManager[BinaryIO]:
@@ -113,6 +124,7 @@ def _open_descriptor(path: Path) -> contextlib.AbstractContextManager[BinaryIO]:
         return _open_output(STANDARD_STREAM)
     if not path_exists(path):
         raise click.BadParameter(f"file descriptor {path.name} is not open", param_hint="--output")
+    check_standard_stream(int(path.name))
     return open(int(path.name), "wb", buffering=0, closefd=False)
 
 
@@ -121,6 +133,7 @@ def _open_output(path: Path) -> Iterator[BinaryIO]:
     if not is_directory(path.parent):
         raise click.BadParameter(f"{str(path.parent)!r} is not a directory", param_hint="--output")
     if path == STANDARD_STREAM:
+        check_standard_stream(1)
         # Bytes that a buffer could not write would fail again at exit, with exit code 120.
         yield getattr(sys.stdout.buffer, "raw", sys.stdout.buffer)
     else:

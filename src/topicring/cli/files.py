@@ -11,6 +11,7 @@ from typing import Any, BinaryIO, cast, get_args
 import click
 
 from topicring.cli.file_options import (
+    STANDARD_STREAM,
     add_format_option,
     add_remove_field_option,
     defer_garbage_collection,
@@ -19,7 +20,7 @@ from topicring.cli.file_options import (
 from topicring.cli.interruption import report_interruption
 from topicring.cli.options import add_client_options, read_claims
 from topicring.cli.progress import show_progress
-from topicring.cli.terminal import escape_text, print_json, print_line
+from topicring.cli.terminal import check_standard_stream, escape_text, print_json, print_line
 from topicring.client.files.formats import GZIP_SUFFIXES, FileFormat, InvalidFileError, ReadOptions
 from topicring.client.files.importing import import_file
 from topicring.client.files.limits import WriteLimits
@@ -137,6 +138,8 @@ def _add_input_options(command: Callable[..., None]) -> Callable[..., None]:
         claims = read_claims(click.get_current_context().params["token"])
         publishers = PublisherResolver(claims.publisher, claims.is_administrator)
         limits = WriteLimits(claims.quota, claims.write_rate)
+        if file == STANDARD_STREAM:
+            check_standard_stream(0)
         with click.open_file(file, "rb") as stream:
             exchange = client.get_exchange()
             reader = DescriptorReader(cast(BinaryIO, stream), exchange, options, publishers)

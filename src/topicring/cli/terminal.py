@@ -4,11 +4,20 @@ Tables are laid out here because importing `rich` would slow the start of `topic
 """
 
 import json
+import sys
 import unicodedata
 from collections.abc import Collection, Sequence
 
 import click
 import msgspec
+
+
+def check_standard_stream(descriptor: int) -> None:
+    """Refuse a stream that was closed at the start, whose descriptor is now the null device."""
+    streams = {"input": sys.stdin, "output": sys.stdout, "error": sys.stderr}
+    for index, (name, stream) in enumerate(streams.items()):
+        if index == descriptor and stream is None:
+            raise click.UsageError(f"standard {name} is closed")
 
 
 def print_json(value: object) -> None:

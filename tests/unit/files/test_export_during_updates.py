@@ -124,6 +124,9 @@ def test_summary_names_publisher_that_changed_in_every_listing(run_command, monk
     arguments = "export", "--output", tmp_path / "backup.jsonl"
     assert "portal" in run_command(*arguments).stdout
     assert json.loads(run_command(*arguments, "--json").stdout)["changing_publishers"] == ["portal"]
+    result = run_command("export")
+    assert "portal" in result.stderr
+    assert all(json.loads(line) for line in result.stdout.splitlines())
 
 
 def test_export_of_one_source_continues_while_it_is_absent(client, monkeypatch):

@@ -70,3 +70,23 @@ def test_pause_within_gzip_signature_is_not_truncation(monkeypatch):
         writer.write(content[:1])
         (rows,) = DescriptorReader(stream, EXCHANGE, ReadOptions("csv")).read_batches()
     assert len(rows) == 2
+
+
+@pytest.mark.parametrize(
+    ("arguments", "expected_error"),
+    [
+        ("export >&-", "standard output is closed"),
+        ("export --output /dev/stdout >&-", "standard output is closed"),
+        ("export --output /dev/stderr 2>&-", ""),
+        ("import - --format csv <&-", "standard input is closed"),
+    ],
+)
+def test_closed_standard_stream_is_refused(server, arguments, expected_error):
+    result = subprocess.run(
+        ["sh", "-c", f'"$0" -m topicring {arguments}', sys.executable],
+        env={**os.environ, "TOPICRING_URL": server.url, "TOPICRING_TOKEN": server.token},
+        capture_output=True,
+        text=True,
+    )
+    assert result.returncode == 2
+    assert expected_error in result.stderr
