@@ -6,7 +6,7 @@ without any group.
 **Cause.** A group admits no peer below its version, and nothing in the balancer knew that.
 
 **Fix.** Donations and joins choose only groups that admit the peer. A merge that would leave a peer without such a group is neither proposed nor
-accepted, unless the source has only 3 live members.
+accepted.
 
 **Cost.** The last old group stays at 4 live voters, and `leave` waits in it, until a peer joins or its own upgrade.
 

@@ -1,11 +1,13 @@
 """Handoffs in a ring of two releases."""
 
+import asyncio
 from unittest import mock
 
 import pytest
 from msgspec.structs import replace
 
 from tests.simulation.script import define_script_test, run_script
+from tests.simulation.test_repair import TIMEOUT
 from topicring.balancing.balancer import Cut, Shift
 from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.replica.handoff import copier
@@ -41,3 +43,21 @@ def test_older_learners_return_to_their_group_after_an_aborted_split(peer_count,
 
     older_names = [f"p{5 + index}" for index in range(older_count)]
     run_script(abort_split, (peer_count,), older_names=older_names)
+
+
+@pytest.mark.parametrize("older_count", [3, 5])
+def test_last_older_group_keeps_its_range_while_2_voters_are_down(older_count):
+    async def restart_voters(controller):
+        exchange, group_ids = controller.exchange, controller.get_group_ids()
+        voters = controller.get_voters(group_ids[1])
+        for voter in voters[-2:]:
+            voter.kill()
+        controller.is_balancer_enabled = True
+        await asyncio.sleep(60.0)
+        assert controller.get_group_ids() == group_ids
+        for voter in voters[-2:]:
+            voter.start()
+        await exchange.wait_until(lambda: all(node.is_ready for node in exchange.nodes.values()))
+
+    older_names = [f"p{5 + index}" for index in range(older_count)]
+    run_script(restart_voters, (5, 5), older_names=older_names, **TIMEOUT)

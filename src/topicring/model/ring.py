@@ -129,7 +129,7 @@ def would_merge_exclude_peers(source: RangeRecord, records: Sequence[RangeRecord
     members = get_live_members(source)
     versions = [each.protocol_version for each in records if each.group_id != source.group_id]
     lowest_version = min(versions, default=0)
-    return len(members) > COPY_COUNT and any(m.peer.version < lowest_version for m in members)
+    return any(member.peer.version < lowest_version for member in members)
 
 
 def get_expected_members(record: RangeRecord) -> Sequence[Member]:
