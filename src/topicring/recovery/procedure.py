@@ -24,7 +24,7 @@ from topicring.model.errors import (
 )
 from topicring.model.recovery import ImportReport, RecoveryReport, TakeoverReport
 from topicring.model.request_id import ISSUE_TIME_BYTES
-from topicring.model.ring import PeerInfo
+from topicring.model.ring import COPY_COUNT, PeerInfo
 from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.raft.core.rules import add_drift
 from topicring.recovery.copies import COPY_TIMEOUT
@@ -122,7 +122,7 @@ class RecoveryProcedure:
         return True
 
     async def _publish_fence(self, fence: Fence, survey: Survey, may_lose_peers: bool) -> bool:
-        """Wait until no fenced group can serve. Return whether a lost member has come back."""
+        """Wait until no fenced group can serve. Return whether a lost copy has come back."""
         fences, peers = self._fences, [reply.peer for reply in survey.replies.values()]
         fences.add_fences([fence])
         results = await asyncio.gather(*(fences.exchange_fences(p, SURVEY_TIMEOUT) for p in peers))
@@ -136,8 +136,13 @@ class RecoveryProcedure:
             while True:
                 with contextlib.suppress(TopicringError):
                     reply = await self._survey_peer(peer)
-                    if reply.tombstones is None or (reply.member and reply.member.is_fenced):
+                    # A former member of a live group may hold keys that the group gave away.
+                    member = reply.member
+                    has_copy = member and (member.is_fenced or member.last_position > (0, 0))
+                    if has_copy or reply.tombstones is None:
                         has_new_copy |= peer in lost_peers
+                    if reply.quarantined:
+                        has_new_copy |= peer.name not in survey.replies
                     return
                 await asyncio.sleep(FENCE_RETRY_DELAY)
 
@@ -176,7 +181,7 @@ class RecoveryProcedure:
         peers = [
             endpoint.local,
             *(member.peer for record in range_map.get_records() for member in record.members),
-            *(peer for f in fences.fences if fences.is_pending(f) for peer in f.peers),
+            *(peer for f in fences.fences if self._needs_survivors(f) for peer in f.peers),
             *self._gossip.contacts,
         ]
         try:
@@ -199,6 +204,13 @@ class RecoveryProcedure:
             _check_rivals(plan.undecided_choices)
             _check_versions(plan.assignments)
         return survey, plan
+
+    def _needs_survivors(self, fence: Fence) -> bool:
+        """Until a new owner has 3 voters, an unlisted survivor may have the last copy."""
+        owners = (r for each in fence.intervals for r in self._gossip.range_map.get_records(each))
+        return self._fences.is_pending(fence) or any(
+            sum(member.is_voter for member in record.members) < COPY_COUNT for record in owners
+        )
 
     async def _send_takeovers(
         self, assignments: list[Assignment], fence: Fence, wall_time: float
@@ -253,8 +265,8 @@ def _check_disks(uninspected_peers: list[PeerInfo]) -> None:
     if names := ", ".join(sorted(peer.name for peer in uninspected_peers)):
         raise UnavailableError(
             f"nothing was done: these peers run, but cannot read their copies now: {names}. If "
-            "`topicring status` shows a failed disk there, free or repair it; a peer retries its "
-            "disk every 20 s. Only if their data is to be given up, stop or revoke them"
+            "`topicring status` shows a failed or slow disk there, free or repair it; a peer "
+            "retries its disk every 20 s. Only if their data is to be given up, stop or revoke them"
         )
 
 

@@ -47,7 +47,10 @@ class RecoveryService:
     async def _handle_survey(self, request: messages.SurveyRequest, _: Sender) -> SurveyReply:
         self._fences.add_fences(request.fences)
         if self._takeover_lock.locked():
-            raise self._build_conflict_error()
+            raise UnavailableError(
+                f"peer {self._name} takes part in another recovery, and is still storing its "
+                "takeover; if this persists, check its disk"
+            )
         if request.generation is not None:
             if request.generation < self._promised_generation:
                 raise self._build_conflict_error()

@@ -1,6 +1,7 @@
 """Asks every reachable peer which copy it holds, and finds the state of each group."""
 
 import asyncio
+import contextlib
 import dataclasses
 from collections.abc import Iterable, Sequence
 from dataclasses import dataclass
@@ -25,9 +26,10 @@ from topicring.recovery.messages import (
 )
 from topicring.runtime.tasks import gather_results
 from topicring.transport.endpoint import Endpoint
-from topicring.transport.method import CallError
+from topicring.transport.method import CallError, NoReplyError
 
 SURVEY_TIMEOUT = 10.0
+PROBE_TIMEOUT = 3.0
 MAX_CONCURRENT_CALLS = 64
 
 
@@ -69,15 +71,16 @@ class Survey:
     fences: list[Fence]  # Each peer knew these when it replied.
     # The distinct copies outside the live groups. Those of one group are in order, best first.
     copies: Sequence[SurveyedCopy] = ()
+    stalled_peers: Sequence[PeerInfo] = ()  # The unreachable peers that accept new connections.
 
     def find_unaccounted_peers(self, records: Iterable[RangeRecord]) -> list[PeerInfo]:
         """Return the unreachable peers, except members of live groups, whose copies are known."""
         return self._exclude_live_members(self.unreachable_peers, records)
 
     def find_uninspected_peers(self, records: Iterable[RangeRecord]) -> list[PeerInfo]:
-        """Return the peers outside the live groups that have replied, but not read their disks."""
+        """Return the peers outside the live groups that run, but have not read their disks."""
         peers = [reply.peer for reply in self.replies.values() if reply.tombstones is None]
-        return self._exclude_live_members(peers, records)
+        return self._exclude_live_members([*peers, *self.stalled_peers], records)
 
     def _exclude_live_members(
         self, peers: list[PeerInfo], records: Iterable[RangeRecord]
@@ -94,13 +97,19 @@ async def survey_peers(
     request = SurveyRequest(fences.fences, generation)
     results: dict[PeerInfo, SurveyReply | None] = {}
     semaphore = asyncio.Semaphore(MAX_CONCURRENT_CALLS)
+    stalled_peers: list[PeerInfo] = []
 
     async def survey_peer(peer: PeerInfo) -> SurveyReply | None:
         async with semaphore:
-            try:
-                return await endpoint.call(peer, SURVEY_PEER, request, SURVEY_TIMEOUT)
-            except CallError:
-                return None
+            # A reply may wait for the disk, so a peer that still accepts connections is not lost.
+            with contextlib.suppress(CallError):
+                for timeout in (SURVEY_TIMEOUT, COPY_TIMEOUT):
+                    with contextlib.suppress(NoReplyError):
+                        return await endpoint.call(peer, SURVEY_PEER, request, timeout)
+                    if peer.name != endpoint.local.name:
+                        await endpoint.probe_address(peer, PROBE_TIMEOUT)
+                stalled_peers.append(peer)
+            return None
 
     while peers := [peer for peer in dict.fromkeys(peers) if peer not in results]:
         batch = await asyncio.gather(*map(survey_peer, peers))
@@ -128,7 +137,8 @@ async def survey_peers(
             best = replace(inspected[0].member, confirmed_state=None)
             groups.append(SurveyedGroup(best, inspected[0].state))
     unreachable_peers = [peer for peer in results if peer.name not in replies]
-    return Survey(replies, unreachable_peers, groups, request.fences, copies)
+    stalled_peers = [peer for peer in stalled_peers if peer.name not in replies]
+    return Survey(replies, unreachable_peers, groups, request.fences, copies, stalled_peers)
 
 
 def _rank_reports(

@@ -1,0 +1,108 @@
+"""`topicring recover` gives up no copy on a peer that answers slowly, or returns while it waits."""
+
+import asyncio
+
+import pytest
+
+from tests.simulation.disk import SimulatedDisk
+from tests.simulation.recovery_harness import LEADER_LOSS_DELAY, get_keys, sort_leader_last
+from tests.simulation.test_recovery import harness  # noqa: F401
+from tests.simulation.test_retained_copies import lose_other_group
+from topicring.model.errors import UnavailableError
+from topicring.raft.driver.snapshots import SnapshotManager
+
+# ruff: noqa: F811
+
+
+async def check_late_return(harness, returning, delay=0.0):
+    """Start `returning` after a recovery has published its fence, and repeat that recovery."""
+    node = next(node for node in harness.exchange.nodes.values() if node.peer)
+    fences = node.peer.membership.fences
+    fence_count = len(fences.fences)
+    recovery = asyncio.ensure_future(harness.recover_ranges(node))
+    await harness.wait_until(lambda: len(fences.fences) > fence_count)
+    await asyncio.sleep(delay)
+    harness.restore_nodes([returning])
+    with pytest.raises(UnavailableError, match="has changed since the survey"):
+        await recovery
+    assert not any(takeover.empty_ranges for takeover in await harness.recover_ranges(node))
+
+
+async def lose_founder(harness, monkeypatch):
+    """Return a survivor whose quarantined copy is the last one, and a peer without a copy."""
+    [nodes] = await harness.start_groups(1)
+    harness.destroy_nodes(nodes[2:])
+    with monkeypatch.context() as patch:
+        patch.setattr(SnapshotManager, "_needs_download", lambda _: False)
+        [takeover] = await harness.recover_ranges(nodes[0])
+        survivor, founder = sorted(nodes[:2], key=lambda node: node.name == takeover.peer)
+        [spare] = harness.add_nodes(1)
+        await harness.wait_until(lambda: survivor.replica and spare.replica)
+        harness.destroy_nodes([founder])
+    return survivor, spare
+
+
+# With seed 1, only the earlier fence names the survivor.
+@pytest.mark.parametrize("harness", [0, 1], indirect=True)
+def test_recovery_stops_for_a_returning_quarantined_copy(harness, monkeypatch):
+    @harness.run_test
+    async def run_steps():
+        survivor, _ = await lose_founder(harness, monkeypatch)
+        survivor.decommission()
+        survivor.drive.update_image(replica=None)  # It stopped before it had joined.
+        await check_late_return(harness, survivor)
+        harness.add_nodes(1)
+        await harness.check_nothing_is_lost()
+
+
+@pytest.mark.parametrize("delay", [0.0, 5.0, 10.0])
+def test_recovery_stops_for_a_returning_former_member_of_a_live_group(harness, delay):
+    @harness.run_test
+    async def run_steps():
+        stale, _ = await lose_other_group(harness)
+        await check_late_return(harness, stale, delay)
+        await harness.check_nothing_is_lost()
+
+
+def delay_quarantine_reads(monkeypatch, delay):
+    load_quarantined = SimulatedDisk.load_quarantined
+
+    async def load_after_delay(disk, name):
+        await asyncio.sleep(delay)
+        return await load_quarantined(disk, name)
+
+    monkeypatch.setattr(SimulatedDisk, "load_quarantined", load_after_delay)
+
+
+def test_recovery_waits_for_a_slow_read_of_a_quarantined_copy(harness, monkeypatch):
+    @harness.run_test
+    async def run_steps():
+        _, spare = await lose_founder(harness, monkeypatch)
+        delay_quarantine_reads(monkeypatch, 30)
+        [takeover] = await harness.recover_ranges(spare)
+        assert takeover.descriptor_count == 200
+        harness.add_nodes(1)
+        await harness.check_nothing_is_lost()
+
+
+def test_recovery_is_refused_while_the_only_copy_is_on_a_hung_disk(harness, monkeypatch):
+    @harness.run_test
+    async def run_steps():
+        survivor, spare = await lose_founder(harness, monkeypatch)
+        delay_quarantine_reads(monkeypatch, 3600)
+        with pytest.raises(UnavailableError, match=f"cannot read their copies.*{survivor.name}"):
+            await harness.recover_ranges(spare)
+
+
+def test_a_paused_peer_still_counts_as_unreachable(harness):
+    @harness.run_test
+    async def run_steps():
+        [nodes] = await harness.start_groups(1)
+        survivor, paused, *lost = sort_leader_last(nodes)
+        expected_keys = get_keys(survivor)
+        harness.destroy_nodes(lost)
+        recovery = asyncio.ensure_future(harness.recover_ranges(survivor))
+        await asyncio.sleep(LEADER_LOSS_DELAY - 0.1)
+        paused.process.pause()
+        await recovery
+        assert get_keys(survivor) == expected_keys
