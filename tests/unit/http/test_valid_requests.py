@@ -7,7 +7,7 @@ import resource
 import socket
 import ssl
 import threading
-from contextlib import closing
+from contextlib import closing, suppress
 from http.client import HTTPConnection
 from unittest import mock
 
@@ -19,6 +19,7 @@ from tests.unit.http.fake_peer import FakePeer, serve_peer
 from topicring.server.http import connections
 from topicring.server.http.responses import Response
 from topicring.server.http.tls import TlsTransport
+from topicring.transport.sockets import count_unacknowledged_bytes
 
 ITEM = '{"vector": [0, 0, 0], "source": "%s"}'
 PADDING = " \n" * 600_000
@@ -133,6 +134,86 @@ def test_closing_tls_connection_waits_for_a_late_reader(tls_contexts):
         return len(received.partition(b"\r\n\r\n")[2])
 
     assert uvloop.run(read_late()) == len(body)
+
+
+def test_late_close_notify_does_not_truncate_the_response(tls_contexts):
+    (server_context, context), body = tls_contexts, bytes(30_000)
+    incoming, outgoing, response_sent = ssl.MemoryBIO(), ssl.MemoryBIO(), threading.Event()
+    client = context.wrap_bio(incoming, outgoing, server_hostname="localhost")
+
+    def send_response(connection, request):
+        connection.send_response(request, Response(body))
+        asyncio.get_running_loop().call_later(0.05, response_sent.set)
+
+    def fetch_response():
+        while not client.version():
+            try:
+                client.do_handshake()
+            except ssl.SSLWantReadError:
+                plain.sendall(outgoing.read())
+                assert incoming.write(plain.recv(65536))
+        client.write(b"GET / HTTP/1.1\r\nConnection: close\r\n\r\n")
+        plain.sendall(outgoing.read())
+        assert response_sent.wait(60)
+        with pytest.raises(ssl.SSLWantReadError):
+            client.unwrap()
+        plain.sendall(outgoing.read())
+        incoming.write(plain.makefile("rb").read())
+        received = b""
+        with suppress(ssl.SSLZeroReturnError):
+            while chunk := client.read():
+                received += chunk
+        return received
+
+    async def serve_client():
+        manager = connections.ConnectionManager(send_response)
+        _, received = await asyncio.gather(
+            TlsTransport(server_context, manager).run_handshake(listening.accept()[0], 60),
+            asyncio.to_thread(fetch_response),
+        )
+        await manager.shutdown(60)
+        return received
+
+    with socket.create_server(("127.0.0.1", 0)) as listening, socket.socket() as plain:
+        plain.settimeout(60)
+        plain.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        plain.connect(listening.getsockname())
+        assert uvloop.run(serve_client()).endswith(body)
+
+
+@pytest.mark.parametrize("is_reading", [False, True])
+def test_eof_during_flush_disconnects_only_a_stalled_reader(is_reading):
+    body = bytes(60_000)
+
+    async def read_slowly():
+        loop, response_sent, received = asyncio.get_running_loop(), asyncio.Event(), b""
+
+        def send_response(connection, request):
+            connection.send_response(request, Response(body))
+            response_sent.set()
+
+        manager = connections.ConnectionManager(send_response)
+        _, connection = await loop.connect_accepted_socket(manager, accepted)
+        client.sendall(b"GET / HTTP/1.1\r\nConnection: close\r\n\r\n")
+        await response_sent.wait()
+        client.shutdown(socket.SHUT_WR)
+        while not connection._has_received_eof:
+            await asyncio.sleep(0.01)
+        # One STALL_TIMEOUT passes.
+        previous_count = count_unacknowledged_bytes(connection.transport)
+        while is_reading and len(received) < len(body) // 4:
+            received += await loop.sock_recv(client, 4096)
+        connection._check_progress(previous_count)
+        while chunk := await loop.sock_recv(client, 65536):
+            received += chunk
+        await manager.shutdown(60)
+        return received
+
+    accepted, client = socket.socketpair()
+    with client:
+        client.setblocking(False)
+        accepted.setsockopt(socket.SOL_SOCKET, socket.SO_SNDBUF, 4096)
+        assert uvloop.run(read_slowly()).endswith(body) == is_reading
 
 
 @pytest.mark.parametrize("template", ['_{"descriptors":[a,b]}', '{"descriptors":[a_,_b_]}_'])

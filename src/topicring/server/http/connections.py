@@ -16,6 +16,7 @@ from topicring.runtime.tasks import Signal
 from topicring.server.http.parsing import Request, RequestParser
 from topicring.server.http.responses import Response, build_error_response, format_head
 from topicring.server.http.tcp_state import StallClock, has_unread_input, measure_receive_age
+from topicring.server.http.tls import TlsTransport
 from topicring.transport.sockets import count_unacknowledged_bytes, limit_connection_count
 
 MAX_CONNECTIONS = 4096
@@ -164,8 +165,9 @@ class Connection(asyncio.Protocol):
         """A client that has only ended its input gets its responses."""
         self._has_received_eof = True
         if self._is_closing:
-            return False
-        self._advance_requests()
+            self._close_after_flush()
+        else:
+            self._advance_requests()
         return True
 
     def pause_writing(self) -> None:
@@ -254,6 +256,8 @@ class Connection(asyncio.Protocol):
         if request.is_keep_alive:
             if self._is_reading_paused or self._has_received_eof:
                 self._loop.call_soon(self._advance_requests)
+        elif isinstance(self.transport, TlsTransport):
+            self._start_lingering()  # Unlike a FIN, the client's close_notify is input.
         elif request.is_complete and not self._is_reading_paused:
             self.close_after_response()
         else:
