@@ -1,6 +1,6 @@
 # Under overload, responses come long after `timeout_ms`
 
-**Found by** `benchmarks/overload.py`. **Partly fixed.**
+**Found by** `benchmarks/overload.py`. **Still open.**
 
 **Cause.** Nearly all late responses are refusals. A peer that cannot even refuse requests as fast as they arrive reads them after their
 deadlines. It then holds each refusal for up to 0.25 s more, to slow clients that ignore `Retry-After`.
@@ -18,9 +18,9 @@ The change was dropped. Its gain is within the variation, and any client with a 
 remains without the pacing, and no rule of the peer bounds the wait of a request that it has not read.
 
 **The listen backlog.** With one entry peer, about 2,000 responses were late at every rate, which pointed to the clients' new connections. The limit of 64 accepts
-in an iteration is meant for TLS handshakes, and now applies only to them. The load was as above. Each cell has three runs, as a share of the offered requests; those of the first three rows did not alternate between the first two columns.
+in an iteration was removed for plain HTTP. The load was as above. Each cell has three runs, as a share of the offered requests; those of the first three rows did not alternate between the first two columns.
 
-| Later than 750 ms | Before | **Without the limit** | Also refusing at the deadline |
+| Later than 750 ms | Before | Without the limit | Also refusing at the deadline |
 |---|---|---|---|
 | One entry peer, 8,000/s | 6.8, 4.9, 5.2% | 0, 0, 0% | 1.2, 0, 0% |
 | 16,000/s | 3.1, 3.1, 2.9% | 0.3, 0, 0% | 0.4, 0, 0% |
@@ -29,6 +29,7 @@ in an iteration is meant for TLS handshakes, and now applies only to them. The l
 | 16,000/s | 21, 22, 22% | 59, 47, 35% | 58, 53, 54% |
 
 The last row got worse. There, either version answers at most 0.5% of the requests in time. Refusing at the deadline again added nothing, and was dropped.
-HTTPS connections can still wait in the backlog.
+This change was undone too: without the limit, [a client that reconnects for each request gets other clients refused](bug-8.108-reconnecting-client-overloads.md),
+which is worse than a late refusal.
 
-**Tests.** `test_listener.py` covers the backlog. `test_late_refusals.py` is expected to fail. It shows the part that the pacing adds.
+**Test.** `test_late_refusals.py` is expected to fail. It shows the part that the pacing adds.

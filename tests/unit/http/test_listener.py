@@ -42,7 +42,7 @@ def test_burst_of_connections_is_accepted_in_few_iterations():
     assert len(transports) == client_count
 
 
-def test_all_waiting_plain_connections_are_accepted_in_one_iteration():
+def test_accepts_per_iteration_are_limited_without_tls():
     async def accept_burst(stack):
         listener = Listener(asyncio.Protocol, None)
         address = "127.0.0.1", await listener.start("127.0.0.1", 0)
@@ -54,7 +54,7 @@ def test_all_waiting_plain_connections_are_accepted_in_one_iteration():
         return accepted_count
 
     with contextlib.ExitStack() as stack:
-        assert uvloop.run(accept_burst(stack)) == MAX_ACCEPTS_PER_ITERATION + 1
+        assert uvloop.run(accept_burst(stack)) == MAX_ACCEPTS_PER_ITERATION
 
 
 def test_burst_of_https_uploads_is_served_beside_failed_handshakes(

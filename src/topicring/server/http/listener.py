@@ -18,7 +18,7 @@ from topicring.transport.sockets import bind_sockets, limit_connection_count
 
 # A connection that overflows the backlog waits a second for its retransmission.
 LISTEN_BACKLOG = 4096
-# Bounds the TLS handshakes of one iteration.
+# Bounds the TLS handshakes of one iteration, and paces a client that reconnects for each request.
 MAX_ACCEPTS_PER_ITERATION = 64
 # Accepted, but not yet known to the protocol factory, which limits the other connections.
 MAX_OPENING_CONNECTIONS = 2048
@@ -63,9 +63,7 @@ class Listener:
         if len(self._opening) >= self._max_opening_count and self._ssl_context is not None:
             self._abort_oldest_handshake()
         free_count = self._max_opening_count - len(self._opening)
-        if self._ssl_context is not None:
-            free_count = min(free_count, MAX_ACCEPTS_PER_ITERATION)
-        for _ in range(free_count):
+        for _ in range(min(free_count, MAX_ACCEPTS_PER_ITERATION)):
             try:
                 accepted, _ = listening.accept()
             except (BlockingIOError, ConnectionAbortedError):
