@@ -225,3 +225,20 @@ async def test_last_willing_voter_can_leave(controller):
     async with asyncio.timeout(60.0):
         for node in voters:
             await node.leave()
+
+
+@define_script_test(5, **TIMEOUT)
+async def test_last_willing_voters_can_leave_together(controller):
+    voters = controller.get_voters(controller.get_group_ids()[0])
+    for _ in range(5):
+        node = controller.exchange.create_node()
+        node.avoids_voting = True
+        node.start()
+    await asyncio.sleep(20.0)
+    async with asyncio.timeout(60.0):
+        for node in voters[2:]:
+            await node.leave()
+        await asyncio.sleep(10.0)
+        first_leave = asyncio.ensure_future(voters[0].leave())
+        await asyncio.sleep(0.25)  # Half a period of the leave requests.
+        await asyncio.gather(first_leave, voters[1].leave())

@@ -61,7 +61,8 @@ IDLE_PROBE_PERIOD = 30.0
 LEAVE_REQUEST_LIFETIME = 8.0
 # How often a leader checks whether the voters' spread needs its own demotion.
 SPREAD_CHECK_PERIOD = 15.0
-# A `--no-vote` leader waits this long for leave requests, since its predecessor may be leaving.
+# A new leader that is leaving, or has `--no-vote`, waits this long for leave requests. Otherwise it
+# would transfer back to a predecessor that is leaving.
 UNWILLING_TRANSFER_DELAY = 2.0
 
 
@@ -231,11 +232,9 @@ class Reconfigurator:
         """Take one step toward a healthy configuration. Return whether there was one to take."""
         own_id = self._replica.identity.member_id
         async with self._change_lock:
-            if (
-                own_id in self._leave_expiries
-                or self._has_more_willing_voter()
-                or self._is_blocking_spread()
-            ):
+            is_due = self._context.runtime.get_time() >= self._unwilling_transfer_time
+            is_unwilling = own_id in self._leave_expiries or self._has_more_willing_voter()
+            if (is_due and is_unwilling) or self._is_blocking_spread():
                 await self.transfer_leadership()
             members = self._log.configuration.members
             planned = self._add_requested_changes(await self._plan_confirmed_members() or members)
@@ -247,8 +246,6 @@ class Reconfigurator:
         return True
 
     def _has_more_willing_voter(self) -> bool:
-        if self._context.runtime.get_time() < self._unwilling_transfer_time:
-            return False
         return self._context.endpoint.local.avoids_voting and any(
             state.member.is_voter and state.is_healthy and not state.member.peer.avoids_voting
             for state in self.get_states()
