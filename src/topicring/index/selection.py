@@ -228,11 +228,17 @@ def _offer_row(selector: Selector, columns: Columns, row: int, distance: float) 
             slot = index
     selector.hit_count += slot == count
     selector.remaining_work -= 1 + slot // BYTES_PER_WORK
-    while slot > 0:
-        if distance >= hits[slot - 1].distance and not _precedes_hit(
-            selector, columns, row, distance, slot - 1
+    low, high = 0, slot
+    while low < high:  # A binary search, because each tie costs a comparison of keys.
+        middle = (low + high) // 2
+        if distance < hits[middle].distance or (
+            distance == hits[middle].distance
+            and _precedes_hit(selector, columns, row, distance, middle)
         ):
-            break
+            high = middle
+        else:
+            low = middle + 1
+    while slot > low:
         hits[slot], hashes[slot] = hits[slot - 1], hashes[slot - 1]
         slot -= 1
     hits[slot].distance, hits[slot].row, hits[slot].segment = distance, row, selector.segment

@@ -283,3 +283,17 @@ def test_duplicate_vectors_are_not_all_read():
     hits = decode_hits(view.search(Query(bytes(8), 20), KEY_SPACE))
     assert hits == table.search(bytes(8), 20, math.inf, KEY_SPACE)
     assert view.work < 5_000
+
+
+def test_tied_row_is_not_compared_with_every_hit():
+    manifest = Manifest(exchange_id="test", dimensions=2)
+    table = DescriptorTable(manifest)
+    for publisher, row_count in ("a", 30_000), ("b", 5_000):
+        vectors = np.ones((row_count, 2))
+        vectors[1_000 if publisher == "a" else row_count :] = 2
+        batch = build_batch(manifest, publisher, vectors, list(map(str, range(row_count))))
+        table.upsert(batch.take(sort_unique_keys(batch.keys)[0]))
+    view = table.freeze_view()
+    hits = decode_hits(view.search(Query(bytes(8), 1_000), KEY_SPACE))
+    assert hits == table.search(bytes(8), 1_000, math.inf, KEY_SPACE)
+    assert view.work < 200_000
