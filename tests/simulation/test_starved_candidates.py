@@ -24,3 +24,18 @@ def test_starved_voter_that_wins_an_election_soon_hands_over(seed):
         leader.start()
 
     run_script(starve_winner, (7,), seed=seed)
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_leader_that_is_throttled_by_pauses_hands_over(seed):
+    async def throttle_leader(controller):
+        leader = get_voters(controller)[0]
+        leader.process.set_cpu_share(1.0)
+        for _ in range(6):
+            leader.process.pause()
+            await asyncio.sleep(0.6)
+            leader.process.resume()
+            await asyncio.sleep(0.002)
+        assert not leader.replica.log.is_leader
+
+    run_script(throttle_leader, (7,), seed=seed)

@@ -78,7 +78,7 @@ class Resigner:
         self._endpoint = context.endpoint
         self._replica = replica
         self._copied_at = -math.inf
-        self._lag = 0.0  # Of the last timer.
+        self._lag = self._pause_duration = 0.0  # Of the last timer.
         self._log = replica.log
         self._own_id = replica.identity.member_id
         self._reconfigurator = reconfigurator
@@ -143,7 +143,8 @@ class Resigner:
     async def _wait_until_unresponsive(self) -> Impairment:
         while True:
             # A later timer would queue behind all that arrives meanwhile.
-            delay = LAG_SAMPLE_INTERVAL if self._lag > BUSY_LAG else self._get_check_delay()
+            was_late = max(self._lag, self._pause_duration) > BUSY_LAG
+            delay = LAG_SAMPLE_INTERVAL if was_late else self._get_check_delay()
             if await self._is_unresponsive(delay):
                 return Impairment.CPU_STARVED
 
@@ -153,7 +154,10 @@ class Resigner:
         await asyncio.sleep(delay)
         readings = runtime.get_time(), runtime.get_cpu_time(), runtime.get_cpu_wait_time()
         duration, cpu_time, wait_time = map(operator.sub, readings, previous)
-        self._lag = min(duration - delay, wait_time)  # A paused process does not wait.
+        # A paused process does not wait. But repeated pauses, as by `cpulimit`, starve it too.
+        is_repeated = self._pause_duration > MIN_UNRESPONSIVE_LAG
+        self._lag = duration - delay if is_repeated else min(duration - delay, wait_time)
+        self._pause_duration = duration - delay - cpu_time - wait_time
         limit = max(UNRESPONSIVE_LAG_PER_SHARE * cpu_time / duration, MIN_UNRESPONSIVE_LAG)
         is_general = readings[0] < self._voters_starved_until
         return self._lag > limit and not (is_general or self._have_others_resigned())
