@@ -1,5 +1,6 @@
 """The cluster commands change only what belongs to their cluster, and forget none of it."""
 
+import signal
 import subprocess
 import sys
 from unittest import mock
@@ -9,7 +10,9 @@ import pytest
 
 from tests.integration.test_cluster_commands import is_ready, run_command, wait_until
 from topicring import LocalCluster
-from topicring.cluster.launcher import stop_peers
+from topicring.cli.interruption import convert_stop_signals
+from topicring.cluster.fork_server import ForkServer
+from topicring.cluster.launcher import Launcher, stop_peers
 from topicring.cluster.state import ClusterDirectory
 
 
@@ -48,7 +51,11 @@ def test_local_cluster_keeps_and_stops_the_peers_that_a_command_added(tmp_path, 
     assert (running_count, len(state.peers)) == (0, 4)
 
 
-@pytest.mark.parametrize("init", [[], ["sh", "-c", '"$@"; exit $?', "sh"]], ids=["pid_1", "init"])
+@pytest.mark.parametrize(
+    "init",
+    [[], ["sh", "-c", '"$@"; exit $?', "sh"], ["sh", "-c", '"$@" | cat', "sh"]],
+    ids=["pid_1", "init", "pipeline"],
+)
 def test_leave_reports_success_inside_the_container_of_its_peer(init):
     prefix = ["unshare", "--pid", "--fork", "--mount-proc", "--kill-child"]
     if subprocess.run([*prefix, "true"], capture_output=True).returncode:
@@ -79,3 +86,49 @@ def test_hangup_during_the_first_start_leaves_a_usable_directory(tmp_path):
     command = [sys.executable, "-c", script, "cluster", "up", "--data-dir", tmp_path]
     assert subprocess.run(command, capture_output=True).returncode == 1
     assert list(tmp_path.iterdir()) == []
+
+
+def test_second_interrupt_does_not_abort_the_cleanup_of_the_first_start(tmp_path):
+    with (
+        mock.patch.object(Launcher, "_found_ring", side_effect=KeyboardInterrupt),
+        mock.patch.object(
+            ClusterDirectory, "_delete_watermarks", side_effect=[KeyboardInterrupt, None]
+        ),
+        pytest.raises(KeyboardInterrupt),
+    ):
+        LocalCluster(3, tmp_path)
+    assert list(tmp_path.iterdir()) == []
+
+
+def test_only_the_first_hangup_interrupts_a_command():
+    previous_handler, interrupt_count = signal.signal(signal.SIGHUP, signal.SIG_DFL), 0
+    try:
+        for _ in range(2):
+            try:
+                with convert_stop_signals():
+                    signal.raise_signal(signal.SIGHUP)
+            except KeyboardInterrupt:
+                interrupt_count += 1
+    finally:
+        signal.signal(signal.SIGHUP, previous_handler)
+    assert interrupt_count == 1
+
+
+def test_fork_server_that_misses_sigterm_is_closed(tmp_path):
+    script = "trap '' TERM; read request; echo 1 0; timeout -s KILL 30 cat; echo $? >&2"
+    server = ForkServer(["sh", "-c", script], tmp_path / "log")
+    server.run_command([], "")
+    server.close()
+    assert (tmp_path / "log").read_text() == "0\n"
+
+
+def test_start_peer_saves_the_current_pids_of_other_peers(tmp_path):
+    directory = ClusterDirectory(tmp_path)
+    with LocalCluster(3, tmp_path) as cluster:
+        cluster.kill_peer("peer-000")
+        run_command("cluster", "up", "--data-dir", tmp_path)
+        expected_pid = directory.load_state().peers[0].pid
+        cluster.kill_peer("peer-001")
+        cluster.start_peer("peer-001")
+    directory.delete_cluster(state := directory.load_state())
+    assert state.peers[0].pid == expected_pid

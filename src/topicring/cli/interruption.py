@@ -28,9 +28,17 @@ def convert_stop_signals() -> Iterator[None]:
         if is_main_thread and signal.getsignal(number) == signal.SIG_DFL  # nohup ignores SIGHUP.
     ]
     for number in numbers:
-        signal.signal(number, signal.default_int_handler)
+        signal.signal(number, _raise_interrupt)
     try:
         yield
     finally:
         for number in numbers:
-            signal.signal(number, signal.SIG_DFL)
+            if signal.getsignal(number) != signal.SIG_IGN:
+                signal.signal(number, signal.SIG_DFL)
+
+
+def _raise_interrupt(number: int, frame: object) -> None:
+    if number == signal.SIGHUP:
+        # Both the shell and the kernel send it. The second would abort the cleanup.
+        signal.signal(number, signal.SIG_IGN)
+    raise KeyboardInterrupt

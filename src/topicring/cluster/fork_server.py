@@ -90,8 +90,8 @@ class ForkServer:
     def close(self) -> None:
         """Kill the children, and wait until they and the server have exited."""
         self._process.terminate()
+        self._close_pipes()  # Python discards the exception of a signal during a fork hook.
         self._process.wait()
-        self._close_pipes()
 
     def _close_pipes(self) -> None:
         self._replies.close()

@@ -80,6 +80,7 @@ class Launcher:
     def restart_peer(self, peer: ClusterPeer, timeout: float) -> None:
         with self._directory.hold_lock(is_blocking=True):
             self._reservations.reserve_ports(list_ports(self.load_added_peers()))
+            _find_running_peers(self.state.peers)  # Updates the pids, which are saved too.
             self._start_peers([peer], timeout)
 
     def load_added_peers(self) -> list[ClusterPeer]:
@@ -123,8 +124,11 @@ class Launcher:
                 self._found_ring(founders, timeout)
         except BaseException:
             # No client has seen the token yet, so there is no data to keep. The logs remain.
-            self.close()
-            self._directory.delete_cluster(self.state)
+            while True:
+                with suppress(KeyboardInterrupt):  # No command could use or delete a remainder.
+                    self.close()
+                    self._directory.delete_cluster(self.state)
+                    break
             raise
         self._directory.save_state(self.state)
         self._start_peers(peers[len(founders) :], timeout, is_new_ring=bool(founders))

@@ -251,12 +251,13 @@ def _check_memory_limit(max_bytes: int | None) -> None:
 
 
 def _is_main_process_of_container() -> bool:
-    """Return whether this is process 1, or the only child of an init that exits with it."""
+    """Return whether this is process 1, or part of the only job of an init that exits with it."""
     if os.getppid() != 1:
         return os.getpid() == 1
     try:
-        return len(psutil.Process(1).children()) == 1
-    except psutil.Error:  # /proc hides other users' processes.
+        # A pipeline shares the process group of its shell.
+        return os.getpgid(1) == os.getpgrp() or len(psutil.Process(1).children()) == 1
+    except (psutil.Error, PermissionError):  # /proc hides other users' processes.
         return False
 
 

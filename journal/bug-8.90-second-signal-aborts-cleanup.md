@@ -1,0 +1,9 @@
+# 8.90: an interrupted first `cluster up` hung, or left an unusable directory
+
+- **Found by** a model testing the fix of 8.25.
+- **Symptom.** After two signals 2 ms apart, `cluster up` and `cluster down` refused the directory. After one signal during a fork, the command never exited.
+- **Cause.** The second signal interrupted the cleanup. In the other case, the fork server got its SIGTERM within a fork hook, whose exceptions Python discards.
+- **Fix.** An interrupted cleanup is repeated. Commands that clean up after a SIGHUP ignore further ones, since a closed terminal can send two.
+  The launcher closes the fork server's pipe before it waits, which also ends that process.
+- **Cost.** Only SIGKILL aborts that cleanup.
+- **Tests.** `tests/integration/test_cluster_ownership.py`.
