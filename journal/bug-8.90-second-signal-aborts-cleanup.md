@@ -5,5 +5,6 @@
 - **Cause.** The second signal interrupted the cleanup. In the other case, the fork server got its SIGTERM within a fork hook, whose exceptions Python discards.
 - **Fix.** An interrupted cleanup is repeated. Commands that clean up after a SIGHUP ignore further ones, since a closed terminal can send two.
   The launcher closes the fork server's pipe before it waits, which also ends that process.
+- **Also fixed.** A signal between saving `cluster.json` and detaching killed the restarted peers, which made `test_terminated_restart_leaves_its_peers_running` fail once. It now waits for both steps.
 - **Cost.** Only SIGKILL aborts that cleanup.
 - **Tests.** `tests/integration/test_cluster_ownership.py`.

@@ -14,6 +14,7 @@ from topicring.cli.interruption import convert_stop_signals
 from topicring.cluster.fork_server import ForkServer
 from topicring.cluster.launcher import Launcher, stop_peers
 from topicring.cluster.state import ClusterDirectory
+from topicring.server.pid_file import wait_for_exit
 
 
 def test_interrupted_deletion_can_be_repeated_and_keeps_foreign_logs(tmp_path):
@@ -132,3 +133,22 @@ def test_start_peer_saves_the_current_pids_of_other_peers(tmp_path):
         cluster.start_peer("peer-001")
     directory.delete_cluster(state := directory.load_state())
     assert state.peers[0].pid == expected_pid
+
+
+def test_interrupt_after_a_restart_is_recorded_leaves_its_peers_running(tmp_path):
+    LocalCluster(3, tmp_path).close()
+    script = (
+        "import signal; from topicring.cli.main import main; "
+        "from topicring.cluster.launcher import Launcher; detach = Launcher.detach; "
+        "Launcher.detach = lambda self: signal.raise_signal(signal.SIGTERM) or detach(self); main()"
+    )
+    command = [sys.executable, "-c", script, "cluster", "up", "--data-dir", tmp_path]
+    result = subprocess.run(command, capture_output=True, text=True)
+    directory = ClusterDirectory(tmp_path)
+    state = directory.load_state()
+    processes = [psutil.Process(peer.pid) for peer in state.peers if psutil.pid_exists(peer.pid)]
+    for process in processes:
+        process.kill()
+    wait_for_exit(processes, 60)
+    directory.delete_cluster(state)
+    assert (result.returncode, len(processes)) == (1, 3)

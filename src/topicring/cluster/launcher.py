@@ -1,8 +1,9 @@
 """Starting and stopping the peers of one cluster directory."""
 
 import signal
-from collections.abc import Iterable, Sequence
-from contextlib import suppress
+import threading
+from collections.abc import Iterable, Iterator, Sequence
+from contextlib import contextmanager, suppress
 from pathlib import Path
 
 import psutil
@@ -145,9 +146,10 @@ class Launcher:
         try:
             self._fork_peers(peers)
         finally:
-            self._directory.save_state(self.state)
-            if self._is_background and not is_new_ring:
-                self.detach()
+            with _defer_interrupts():
+                self._directory.save_state(self.state)
+                if self._is_background and not is_new_ring:
+                    self.detach()
         wait_until_listening(peers, timeout)
 
     def _fork_peers(self, peers: Sequence[ClusterPeer]) -> None:
@@ -201,6 +203,25 @@ def stop_peers(peers: Iterable[ClusterPeer], grace_period: float = _STOP_TIMEOUT
         pids = [process.pid for process in running]
         raise TopicringError(f"processes {pids} are still running after SIGKILL")
     return len(processes)
+
+
+@contextmanager
+def _defer_interrupts() -> Iterator[None]:
+    """Run the handlers of stop signals after the block. A mask would not cover other threads."""
+    is_main_thread = threading.current_thread() is threading.main_thread()
+    received: list[int] = []
+    handlers = {
+        number: signal.signal(number, lambda caught, _: received.append(caught))
+        for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT)
+        if is_main_thread and callable(signal.getsignal(number))
+    }
+    try:
+        yield
+    finally:
+        for number, handler in handlers.items():
+            signal.signal(number, handler)
+        for caught in received:
+            signal.raise_signal(caught)
 
 
 def _signal_processes(processes: Iterable[psutil.Process], number: signal.Signals) -> None:
