@@ -87,8 +87,9 @@ class TokenVerifier:
         if entry_ids and not covers_entries(claims.epoch, entry_ids):
             raise UnauthenticatedError(
                 f"token {claims.token_id} is revoked, with all earlier tokens of publisher "
-                f"{claims.publisher!r}. If it is new, its directory lacked that revocation: run "
-                "`topicring revoke --via ADDRESS` there, and issue another"
+                f"{claims.publisher!r}. If it is new, its issuer did not know that revocation: "
+                "upgrade topicring there if it is 0.4.0, run `topicring revoke --via ADDRESS`, "
+                "and issue another"
             )
         if claims.institution in self.revocations.institutions:
             raise UnauthenticatedError(

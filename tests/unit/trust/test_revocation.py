@@ -12,6 +12,7 @@ from topicring.server.revocations import RevocationEnforcer
 from topicring.trust import replacement
 from topicring.trust.authority import Authority
 from topicring.trust.revocation import RevocationList, RevocationSet
+from topicring.trust.tokens import Claims
 
 
 def test_version_rises_only_when_the_list_changes(authority):
@@ -166,4 +167,13 @@ def test_undelivered_revocations_do_not_protect_a_token_from_another(
     verifier.verify_token(token := backup.issue_token("lab"), 0)
     verifier.revocations = authority.revoke(publishers=["lab"])
     with pytest.raises(UnauthenticatedError, match="revoked"):
+        verifier.verify_token(token, 0)
+
+
+def test_refusal_of_a_token_without_an_epoch_names_the_upgrade(authority):
+    """Release 0.4.0 writes no epoch, even in a directory that has the revocation."""
+    verifier = authority.issue_peer("oslo").create_token_verifier()
+    verifier.revocations = authority.revoke(publishers=["lab"])
+    token = authority.sign_document(Claims("lab", "5f0c1d2e3a4b6978", expires_at=1), "token")
+    with pytest.raises(UnauthenticatedError, match=r"upgrade topicring there if it is 0\.4\.0"):
         verifier.verify_token(token, 0)
