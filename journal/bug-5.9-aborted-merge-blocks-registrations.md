@@ -15,3 +15,6 @@ of bug 5.8 avoids most such merges.
 A larger load showed why: shifts and retries leave obsolete entries, and the early checkpoint waited for a size check every 5 to 15 s, or on an idle follower for up to 37 s.
 A measurement of low space now starts it at once. The snapshot that a checkpoint is writing also counted against the reserve that is kept for it, and no longer does.
 Its log entries still count until they are deleted. Tests: `test_early_checkpoints.py`, `test_checkpoint_space.py`.
+
+The simulator met the same delay (seed 201288 at eb4b497): a burst of retries after a recovery filled 3 disks of 1.1 MB with log, beside a state of 70 kB.
+With only the immediate check added, that run passes. A burst that takes three quarters of the margin before the checkpoint starts still postpones it until there is room.

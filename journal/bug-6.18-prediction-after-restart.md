@@ -21,3 +21,5 @@ that check often precedes the first link, so readiness estimates the round trip 
 ranges than fit in those 2 s still has queries of two rounds in the first seconds.
 
 **Test.** `test_restart_prediction.py`. Its test of readiness failed under 5 of 6 seeds before the fix. An expected failure shows the limit.
+
+Fetching before readiness caused [a regression](bug-8.102-landmarks-from-unreplayed-log.md), which is fixed.

@@ -25,3 +25,14 @@ With `python -m tests.simulation --seeds 1..400 --rows 30`, and `F=wipe,wipe_and
 replay, and nobody counted how often each of the four kinds, or a split at the fault's start, occurred. A split that has passed its probe of
 the founders just before their machine fails could still fail the liveness check. A founder without `--join` that stored nothing in a
 failed `bootstrap` may still need a restart with that option, which its status says.
+
+**Later narrowings**, read by another model.
+
+| Narrowing | Now | Evidence |
+|---|---|---|
+| The liveness check skipped a run whose staggered crash killed 3 voters of a group that had just split off | It hid no fault. The crash spares that group's third voter, and the check runs | Seed 1135 at eb4b497 passes with the check |
+| The simulated operator would have recovered 5 voters with 2 lost disks, a waiting ring in which one group had all voters, and any stuck group beside those | It recovers only a group of 3 that lost 2 disks, or a suspended ring in which every group lacks a voter | 160 runs with 3 and 5 peers pass, with 47 such recoveries. It still takes a peer's word that it was stopped. |
+| The test of steady traffic tried seeds until one ring was clear of the balancer's limit | It runs the original seed and one more. A handoff must directly follow a range over the documented limit, only one may occur, and 120 s without any must follow | See below |
+
+That test flipped because a range can settle a few rows below the limit, and the workload briefly deletes rows elsewhere, which lowers the mean. In 2 of 12 seeds the excess
+rose from 242 and 230 rows to over 250. One shift followed, and no other for about 5 minutes. That is the documented rule, and no oscillation.

@@ -1,6 +1,7 @@
 """An exchange under load returns to full service by itself after its peers change."""
 
 import asyncio
+import math
 from unittest import mock
 
 import pytest
@@ -9,7 +10,6 @@ from tests.simulation.run import apply_load, run_scenario, start_ring
 from tests.simulation.scenario import build_plain_scenario
 from tests.simulation.script import define_script_test, run_script
 from topicring.balancing import placement
-from topicring.balancing.view import MIN_EXCESS_ROWS
 from topicring.membership.leadership.reconfigurator import Reconfigurator
 from topicring.model.errors import OverloadedError
 from topicring.model.ring import COPY_COUNT
@@ -140,35 +140,46 @@ def test_peer_returns_after_its_group_dissolved(is_dissolution_unknown):
     run_script(merge_without_member, [5, 5], request_rate=1.0)
 
 
-def test_settled_ring_moves_nothing_under_steady_traffic():
+@pytest.mark.parametrize("seed", range(2))
+def test_settled_ring_moves_nothing_under_steady_traffic(seed):
+    """A range may settle just below the limit, which the workload's brief deletions then lower."""
+
     async def apply_steady_traffic(exchange):
-        def get_layout():
-            groups = exchange.monitor.groups.values()
-            return exchange.counters["handoff_steps"], [view.members for view in groups]
+        def get_members():
+            return [view.members for view in exchange.monitor.groups.values()]
+
+        def has_oversized_range():
+            sizes = [x.table.count_rows(x.interval) for x in exchange.monitor.get_owning_states()]
+            mean_size = sum(sizes) / len(sizes)
+            return max(sizes) > max(1.2 * mean_size, mean_size + 250)  # As documented.
+
+        async def is_layout_stable(duration):
+            """Fails at a handoff that does not directly follow an oversized range."""
+            step_count, oversized_at = exchange.counters["handoff_steps"], -math.inf
+            deadline = exchange.scheduler.now + duration
+            while (now := exchange.scheduler.now) < deadline:
+                oversized_at = now if has_oversized_range() else oversized_at
+                await asyncio.sleep(0.1)
+                if exchange.counters["handoff_steps"] != step_count:
+                    assert now - oversized_at < 5.0
+                    return False
+            return True
 
         await start_ring(exchange)
         async with apply_load(exchange):
             await asyncio.sleep(90.0)
-            sizes = [x.table.count_rows(x.interval) for x in exchange.monitor.get_owning_states()]
-            # The workload briefly deletes up to 300 rows, which lowers the balancer's threshold.
-            if max(sizes) > (sum(sizes) - 300) / len(sizes) + MIN_EXCESS_ROWS:
-                return
-            layout = get_layout()
-            await asyncio.sleep(120.0)
-            assert get_layout() == layout
-            exchange.counters["settled_runs"] += 1
+            members = get_members()
+            if not await is_layout_stable(120.0):
+                await asyncio.sleep(5.0)  # That one shift ends, and must suffice.
+                assert await is_layout_stable(120.0)
+            assert get_members() == members
 
-    def check_ring(seed):
-        scenario = build_plain_scenario(
-            seed=seed,
-            peer_count=22,
-            is_restored=True,
-            initial_row_count=4000,
-            request_rate=5.0,
-            is_key_set_fixed=True,
-        )
-        counters = run_scenario(scenario, script=apply_steady_traffic).counters
-        assert counters["handoff_steps"] > 0
-        return counters["settled_runs"]
-
-    assert any(map(check_ring, range(8)))
+    scenario = build_plain_scenario(
+        seed=seed,
+        peer_count=22,
+        is_restored=True,
+        initial_row_count=4000,
+        request_rate=5.0,
+        is_key_set_fixed=True,
+    )
+    assert run_scenario(scenario, script=apply_steady_traffic).counters["handoff_steps"] > 0
