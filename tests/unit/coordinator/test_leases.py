@@ -215,3 +215,11 @@ async def test_late_witness_is_replaced_by_one_of_another_institution():
     exchange.endpoint.faults.update({peer.name: SILENT for peer in silent})
     await exchange.run_query()
     assert exchange.get_witness_names()[1:] == [distant.name]
+
+
+@run_in_virtual_time
+async def test_readings_that_name_one_host_count_once_whatever_the_records_say():
+    exchange = LeasedExchange(range_count=1)
+    exchange._read_clock = lambda peer: ClockReading(peer.institution, NOW, "paused")
+    await exchange.run_query()
+    assert exchange.get_quorum_flags()[-1]

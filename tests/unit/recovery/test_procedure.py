@@ -112,3 +112,16 @@ async def test_survey_is_repeated_if_it_finds_a_new_fence(ring):
     ]
     survey, _ = await ring.procedure._create_plan(None, ())
     assert survey.fences == [fence]
+
+
+async def test_fence_names_every_peer_that_may_hold_a_fenced_copy(ring):
+    await ring.execute_plan()
+    [fence] = ring.fences.add_fences.call_args.args[0]
+    assert {peer.name for peer in fence.peers} == {"a", "b"}
+
+
+async def test_surveyed_peer_that_missed_the_fence_is_called_again(ring):
+    ring.fences.exchange_fences.return_value = False
+    with mock.patch.object(ring.procedure, "_survey_peer") as survey_peer:
+        await ring.procedure._publish_fence(mock.sentinel.fence, ring.survey, may_lose_peers=True)
+    survey_peer.assert_any_call(PEERS["a"])

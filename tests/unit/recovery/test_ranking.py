@@ -183,3 +183,24 @@ def test_logs_of_different_groups_are_not_forks():
     new = build_copy(build_report("b", 2), generation=2)
     choice = choose_copy([old, new])
     assert not choice.rivals and choice.copy.holder is new
+
+
+def test_unwritten_rival_keeps_writes_that_only_its_source_of_these_keys_had():
+    def describe_source(interval, index):
+        [copy] = list_copies([build_copy(build_report("c", position=(1, index)))])
+        return copy.describe_source(interval)
+
+    fences = [
+        build_fence(200, restorations=(describe_source(LOW, 5), describe_source(HIGH, 20))),
+        build_fence(100, restorations=(describe_source(LOW, 5), describe_source(HIGH, 10))),
+    ]
+    unwritten = build_complete_copy("b", 3, 200)
+    unwritten.state.is_written = False
+    choice = choose_copy([build_complete_copy("a", 2, 100), unwritten], fences)
+    assert choice.copy is None and len(choice.rivals) == 2
+
+
+def test_longer_fork_does_not_include_the_writes_of_a_shorter_one():
+    short = Restoration(LOW, CopyVersion(1, 9), 1, (1, 9), 0, Lineage((), 9, 9, (1, 9)))
+    lineage = Lineage((Recovery(5, 77),), 90, 90, (2, 90))
+    assert not Restoration(LOW, CopyVersion(1, 90), 1, (2, 90), 77, lineage).includes(short)

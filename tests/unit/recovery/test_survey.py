@@ -7,6 +7,8 @@ from msgspec.structs import replace
 
 from tests.unit.recovery.support import PEERS, build_replies, build_report, build_state
 from topicring.model.errors import UnavailableError
+from topicring.raft.core.state import Lineage, Recovery
+from topicring.raft.storage.disk import Identity
 from topicring.recovery.messages import SURVEY_PEER
 from topicring.recovery.survey import survey_peers
 
@@ -43,3 +45,18 @@ async def test_best_copy_is_complete_only_if_a_majority_has_shown_its_logs(posit
     reports = build_report("a", is_fenced=True), build_report("b", 1, position, is_fenced=True)
     survey = await run_survey(*reports)
     assert [copy.is_complete for copy in survey.copies] == [expected, False]
+
+
+async def test_leader_of_a_stale_fork_does_not_make_its_group_live():
+    lineage = Lineage((Recovery(5, 77, 1),), 6, 6, (1, 4))
+    stale = build_report("a", position=(2, 6), lineage=lineage, confirmed_state=build_state())
+    [group] = (await run_survey(stale, build_report("d"))).groups
+    assert not group.is_live and group.best.peer.name == "d"
+
+
+async def test_rebooted_group_is_dead_only_if_a_range_record_proves_its_logs_old():
+    reports = [build_report(name, identity=Identity(1, 1, 1000 + ord(name))) for name in "abc"]
+    with pytest.raises(UnavailableError, match="can still elect one"):
+        await run_survey(*reports)
+    [group] = (await run_survey(*(replace(each, published_index=11) for each in reports))).groups
+    assert not group.is_live

@@ -61,3 +61,16 @@ def test_only_a_recorded_retry_is_accepted_after_the_retention(group):
     assert is_retry_refused(group, elapsed_ms)
     group.apply_command(RETRY)
     assert not is_retry_refused(group, elapsed_ms)
+
+
+def test_deletion_after_an_equal_row_refuses_the_retry(group):
+    group.apply_command(build_registration(RECOVERY_MS + 1000, ROWS))
+    group.apply_command(build_deletion(RECOVERY_MS + 2000, ROWS))
+    assert is_retry_refused(group)
+
+
+def test_corrected_floor_admits_no_earlier_id_once_the_recovery_time_has_passed(group):
+    group.state.history.raise_floor((RECOVERY_MS + 8000).to_bytes(6))
+    group.state.history.lower_floor(RECOVERY_MS.to_bytes(6))
+    assert not is_retry_refused(group, 6000)
+    assert is_retry_refused(group, 9000)

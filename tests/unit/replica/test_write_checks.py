@@ -1,10 +1,16 @@
 """What a leader verifies before it appends a write."""
 
+from unittest import mock
+
 import pytest
 from msgspec.structs import replace
 
-from tests.unit.replica.support import MANIFEST, build_deletion, generate_rows
+from tests.unit.replica.support import MANIFEST, Group, build_deletion, generate_rows
 from topicring.model.errors import InvalidRequestError
+from topicring.model.versions import PROTOCOL_VERSION_5
+from topicring.replica import writes
+from topicring.replica.messages import ConditionalWriteRequest, WriteCondition, WriteRequest
+from topicring.replica.state import WriteRejection
 from topicring.replica.writes import MAX_PUBLISHER_BYTES, validate_write
 
 ROWS = generate_rows(2)
@@ -22,3 +28,30 @@ ROWS = generate_rows(2)
 def test_malformed_write_is_refused(change):
     with pytest.raises(InvalidRequestError):
         validate_write(replace(build_deletion(1, ROWS), **change), MANIFEST.dimensions)
+
+
+async def test_rejected_entry_of_a_partly_omitted_write_is_not_acknowledged():
+    message = build_deletion(1, ROWS)
+    request = ConditionalWriteRequest(message, 1.0, condition=WriteCondition(None, False))
+    replica = mock.Mock(propose=mock.AsyncMock(return_value=WriteRejection.EXPIRED))
+    replica.log.configuration.version = 4
+    write = validate_write(message, MANIFEST.dimensions)
+    assert (
+        await writes._propose_write(replica, request, write, [True, False], 1.0)
+        is WriteRejection.EXPIRED
+    )
+
+
+async def test_member_that_loses_the_leadership_during_a_scan_proposes_nothing(monkeypatch):
+    group, message = Group(), build_deletion(1, ROWS)
+    context = mock.Mock(**{"runtime.get_time": float, "endpoint.overload.sustained_lag": 0.0})
+    replica = mock.Mock(state=group.state, **{"log.configuration.version": PROTOCOL_VERSION_5})
+
+    async def lose_leadership(*_):
+        replica.log.is_leader = False
+
+    monkeypatch.setattr(writes, "_scan_records", lose_leadership)
+    monkeypatch.setattr(writes, "_get_wall_time", lambda *_: 0.0)
+    write = validate_write(message, MANIFEST.dimensions)
+    assert await writes.commit_write(context, replica, WriteRequest(message, 1.0), write) is None
+    assert not replica.propose.called

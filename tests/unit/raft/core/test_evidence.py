@@ -72,3 +72,7 @@ def test_leader_remembers_a_synced_index_that_a_member_has_lost():
         reply = SimpleNamespace(sequence=sequence, appended_index=index, synced_index=index)
         progress.record_indices(reply, 0.0)
     assert (progress.synced_index, progress.earlier_synced_index) == (4, 9)
+
+
+def test_log_of_an_older_release_may_have_any_command():
+    assert rules.has_own_commands(Lineage((), 9, 9), Lineage((Recovery(8, 1, 2),), 9, 9), 8)
