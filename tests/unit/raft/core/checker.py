@@ -17,6 +17,8 @@ class Checker:
         self._reads = defaultdict(list)  # By incarnation: (request, commit index at its start).
         self._synced_positions = defaultdict(set)  # By peer name: (index, term).
         self._durable_index = 0
+        self._write_positions = set()  # (index, term)
+        self._has_successor = {}  # By term, after the leader's last event.
 
     @property
     def commit_index(self):
@@ -24,6 +26,9 @@ class Checker:
 
     def record_read(self, server, request):
         self._reads[server.local.incarnation].append((request, self.commit_index))
+
+    def record_write(self, server, index):
+        self._write_positions.add((index, server.local.term))
 
     def check_server(self, server):
         log = server.log
@@ -38,6 +43,11 @@ class Checker:
         assert self._has_committed(log, server.local.acknowledged_index), "acknowledged, but absent"
         if server.node.leader is not None:
             self._check_leader(server)
+            # A transfer can time out in the same event as its last commit.
+            had_successor = self._has_successor.get(server.local.term)
+            self._has_successor[server.local.term] = server.node.leader.successor_id is not None
+            if self.commit_index > commit_index and not had_successor:
+                self._check_committed_write(server)
         for holder in self._group.running if self.commit_index > commit_index else [server]:
             if holder.can_serve_leased_read:
                 assert self._has_committed(holder.log, self.commit_index), "stale lease"
@@ -79,8 +89,17 @@ class Checker:
         index = server.node.leader.durable_index
         if index > self._durable_index and index >= server.node.leader.first_index:
             self._durable_index = index
-            copy_count = sum(
-                any(synced >= index and term == server.local.term for synced, term in positions)
-                for positions in self._synced_positions.values()
-            )
-            assert copy_count >= COPY_COUNT, "too few copies"
+            assert self._count_copies(index, server.local.term) >= COPY_COUNT, "too few copies"
+
+    def _check_committed_write(self, server):
+        """Only a transfer, or a later entry of another kind, may commit a write on 2 disks."""
+        term, indices = server.local.term, range(self.commit_index, server.log.last_index + 1)
+        has_only_writes = all((index, term) in self._write_positions for index in indices)
+        if has_only_writes and server.node.leader.successor_id is None:
+            assert self._count_copies(self.commit_index, term) >= COPY_COUNT, "early commit"
+
+    def _count_copies(self, index, leader_term):
+        return sum(
+            any(synced >= index and term == leader_term for synced, term in positions)
+            for positions in self._synced_positions.values()
+        )

@@ -178,6 +178,8 @@ class Server:
     def propose(self, command=b"command", is_routine=False, entry_count=1):
         for _ in range(entry_count):
             index = self.node.leader.propose(command, self.now, is_routine)
+            if is_routine:
+                self._group.checker.record_write(self, index)
         self.advance()
         return index
 
