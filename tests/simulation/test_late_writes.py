@@ -6,6 +6,7 @@ from unittest import mock
 import pytest
 
 from tests.simulation.script import define_script_test, run_script
+from topicring.coordinator.writes import SupersededError
 from topicring.model.errors import (
     InvalidRequestError,
     OutcomeUnknownError,
@@ -154,6 +155,24 @@ async def test_held_write_undoes_nothing_that_has_left_the_index(controller):
     for held in (registration, deletion):
         assert not await client.send_write(held, node=node)
     assert [bool(write.attempt_starts) for write in registration.writes] == [False, True]
+
+
+@mock.patch.object(issue_times, "GENERATION_SIZE", 4)
+@define_script_test(5, request_rate=0.001)
+async def test_retry_gets_the_outcome_of_a_row_that_has_left_the_index(controller):
+    client, node = controller.client, controller.get_voters(controller.get_group_ids()[0])[0]
+    vector = client.history.get_vector(client.history.keys[0])
+    held = client.create_registration("lab", [vector] * 2, ["omitted", "written"])
+    omitted_key, written_key = (write.key for write in held.writes)
+    await asyncio.sleep(20.0)
+    await controller.send_write(client.create_deletion([omitted_key], "lab"), node)
+    assert not await client.send_write(held, node=node)
+    await controller.send_write(client.create_deletion([written_key], "lab"), node)
+    for index in range(20):
+        await controller.send_write(client.create_registration("lab", [vector], [str(index)]), node)
+    results = await node.process.run(held.send(node.peer.coordinator, 5.0))
+    assert list(map(type, results)) == [SupersededError, RowOutcome]
+    assert await client.get_descriptor(written_key, node) is False
 
 
 @mock.patch.object(issue_times, "GENERATION_SIZE", 1)

@@ -3,6 +3,7 @@
 import asyncio
 import struct
 from collections.abc import Iterable
+from weakref import WeakValueDictionary
 
 from topicring.curve.interval import KEY_BYTES
 from topicring.model.request_id import ISSUE_TIME_BYTES, REQUEST_ID_BYTES
@@ -27,7 +28,7 @@ class IssueTimeIndex:
     """The latest issue times in the last deduplication records, by key.
 
     It is built on first use, and dropped after a generation without one. A write that is older
-    than a record outside the index needs `scan_records`.
+    than a record of its publisher outside the index needs `scan_records`.
     """
 
     def __init__(self) -> None:
@@ -37,9 +38,13 @@ class IssueTimeIndex:
         self._current: dict[bytes, bytes] = {}
         self._previous: dict[bytes, bytes] = {}
         self._is_used = False
-        # The highest request keys of the records in `_current`, in `_previous`, and in neither.
-        self._current_bound = self._previous_bound = self._omitted_bound = b""
+        # By scope, the highest request keys in `_current`, in `_previous`, and in neither.
+        self._current_bounds: dict[bytes, bytes] = {}
+        self._previous_bounds: dict[bytes, bytes] = {}
+        self._omitted_bounds: dict[bytes, bytes] = {}
         self._scan_lock = asyncio.Lock()
+        # Only one write of each scope waits for `_scan_lock`, so publishers are served round-robin.
+        self._scope_locks: WeakValueDictionary[bytes, asyncio.Lock] = WeakValueDictionary()
         self._unscanned_keys: list[bytes] | None = None  # Of the running scan.
 
     def find_overtaken_rows(self, write: Write, history: RequestHistory) -> list[bool]:
@@ -48,12 +53,15 @@ class IssueTimeIndex:
 
     def needs_scan(self, write: Write, history: RequestHistory) -> bool:
         self._ensure_index(history)
-        return self._omitted_bound > _get_last_key(write)
+        bounds, last_key = self._omitted_bounds, _get_last_key(write)
+        scopes = (b"", write.scope) if write.scope else bounds
+        return any(bounds.get(scope, b"") > last_key for scope in scopes)
 
     async def scan_records(self, write: Write, history: RequestHistory) -> list[bool]:
         """Like `find_overtaken_rows`, for all records that exist when this returns."""
         matches, last_key = IssueTimeIndex(), _get_last_key(write)
-        async with self._scan_lock:
+        scope_lock = self._scope_locks.setdefault(write.scope, asyncio.Lock())
+        async with scope_lock, self._scan_lock:
             self._ensure_index(history)
             self._unscanned_keys = unscanned_keys = list(history.records)
             try:
@@ -103,12 +111,13 @@ class IssueTimeIndex:
             if (row_count := row_count + history.count_record_rows(request_key)) >= GENERATION_SIZE:
                 break
         self._start_generation()
-        self._omitted_bound = max(request_keys, default=b"")
+        self._omitted_bounds = {}
+        _raise_bounds(self._omitted_bounds, request_keys)
         history.on_record = self._add_record
 
     def _start_generation(self) -> None:
-        self._omitted_bound = max(self._omitted_bound, self._previous_bound)
-        self._previous_bound, self._current_bound = self._current_bound, b""
+        _raise_bounds(self._omitted_bounds, self._previous_bounds.values())
+        self._previous_bounds, self._current_bounds = self._current_bounds, {}
         self._previous, self._current = self._current, {}
 
     def _add_record(self, request_key: bytes, record: bytes) -> None:
@@ -125,7 +134,7 @@ class IssueTimeIndex:
 
     def _index_record(self, request_key: bytes, record: bytes) -> None:
         time, index = request_key[:ISSUE_TIME_BYTES], self._current
-        self._current_bound = max(self._current_bound, request_key)
+        _raise_bounds(self._current_bounds, [request_key])
         is_deletion = request_key[REQUEST_ID_BYTES] == ord("d")
         for key, outcome, digest in split_record(record):
             name = key[-_HASH_BYTES:] + b"d" * is_deletion
@@ -147,6 +156,12 @@ def collect_overtaking_keys(write: Write, pending: Iterable[DecodedCommand]) -> 
         and _may_share_keys(write, each.scope)
         and (each.rows is not None or (write.rows is not None and may_delete(each.publisher)))
     )
+
+
+def _raise_bounds(bounds: dict[bytes, bytes], request_keys: Iterable[bytes]) -> None:
+    for key in request_keys:
+        if key > bounds.get(scope := key[SCOPE_OFFSET:], b""):
+            bounds[scope] = key
 
 
 def _get_last_key(write: Write) -> bytes:

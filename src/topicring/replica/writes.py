@@ -173,9 +173,7 @@ async def _propose_write(
     """Append the rows that meet the request's condition, with no suspension after the check."""
     message, condition = request.write, get_condition(request)
     if condition is not None:
-        is_omitted = _check_condition(replica, write, condition)
-        if is_overtaken:
-            is_omitted |= is_overtaken
+        is_omitted = _check_condition(replica, write, condition, is_overtaken)
     if condition is None or not is_omitted.any():
         return await replica.propose(_build_command(replica, message), timeout)
     outcomes = np.full(write.row_count, RowOutcome.SUPERSEDED, np.uint8)
@@ -191,7 +189,9 @@ async def _propose_write(
     return outcomes.tobytes()
 
 
-def _check_condition(replica: Replica, write: Write, condition: WriteCondition) -> Mask:
+def _check_condition(
+    replica: Replica, write: Write, condition: WriteCondition, is_overtaken: list[bool]
+) -> Mask:
     """Return which rows to omit. One that has a record changes nothing, and gets its outcome."""
     machine, is_omitted = replica.machine, np.zeros(write.row_count, np.bool_)
     if position := condition.unchanged_since:
@@ -203,6 +203,8 @@ def _check_condition(replica: Replica, write: Write, condition: WriteCondition) 
         is_omitted |= find_overtaken_rows(
             write, machine.issue_times, replica.state.history, machine.pending
         )
+    if is_overtaken:
+        is_omitted |= is_overtaken
     if is_omitted.any():
         new_keys = np.frombuffer(replica.state.find_new_keys(write), KEY_STRING)
         is_omitted &= np.isin(np.frombuffer(write.keys, KEY_STRING), new_keys)

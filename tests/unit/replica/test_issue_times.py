@@ -1,6 +1,8 @@
 import asyncio
 from unittest import mock
 
+import pytest
+
 from topicring.replica import issue_times
 from topicring.replica.commands import Write
 from topicring.replica.history import RequestHistory
@@ -10,9 +12,9 @@ def build_request_key(number, kind):
     return number.to_bytes(6) + bytes(10) + kind
 
 
-def register_key(history, number):
+def register_key(history, number, scope=b""):
     history.record_outcomes(
-        build_request_key(number, b"r"), number.to_bytes(48), b"\0", b"payload", 0
+        build_request_key(number, b"r") + scope, number.to_bytes(48), b"\0", b"payload", 0
     )
 
 
@@ -59,3 +61,33 @@ async def test_scan_covers_omitted_records_and_those_added_meanwhile(monkeypatch
         register_key(history, number)
     assert await scan == [False, True, True, False]
     assert index.needs_scan(Write(build_request_key(70, b"d"), keys, 4, None), history)
+
+
+def build_scoped_deletion(scope):
+    return Write(build_request_key(0, b"d") + scope, bytes(48), 1, None)
+
+
+@pytest.mark.parametrize("is_built_first", [False, True])
+def test_records_of_another_publisher_need_no_scan(monkeypatch, is_built_first):
+    monkeypatch.setattr(issue_times, "GENERATION_SIZE", 8)
+    index, history = issue_times.IssueTimeIndex(), RequestHistory()
+    for number in range(1, 41):
+        if is_built_first:
+            assert not index.needs_scan(build_scoped_deletion(b"other"), history)
+        register_key(history, number, b"lab")
+    for scope, expected in [(b"other", False), (b"lab", True), (b"", True)]:
+        assert index.needs_scan(build_scoped_deletion(scope), history) == expected
+
+
+async def test_scans_of_publishers_alternate(monkeypatch):
+    monkeypatch.setattr(issue_times, "SLICE_RECORD_COUNT", 1)
+    index, history, scopes = issue_times.IssueTimeIndex(), RequestHistory(), []
+    for number in range(1, 4):
+        register_key(history, number)
+
+    async def run_scan(scope):
+        await index.scan_records(build_scoped_deletion(scope), history)
+        scopes.append(scope)
+
+    await asyncio.gather(*map(run_scan, [b"lab"] * 4 + [b"other"]))
+    assert scopes.index(b"other") == 1
