@@ -12,5 +12,6 @@
 - **Regression.** At first a direct client got `OutcomeUnknownError` for a revoked token too, because a peer confirmed a direct request only after authentication.
 - **Rejected.** Letting an ended token cancel would give a definite answer, but also let a revoked token append log entries.
 - **Cost.** Behind a proxy, or with peers of 0.4.0, an outage gives `OutcomeUnknownError` instead of `UnavailableError`.
+  With peers of 0.4.0 so does an exceeded quota: they report neither a direct connection nor what a cancellation prevented.
   A revoked or just expired token gives it instead of `UnauthenticatedError`.
 - **Tests.** `tests/unit/client/test_write_outcomes.py`, `tests/unit/client/test_resent_requests.py`.

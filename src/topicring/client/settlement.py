@@ -95,7 +95,8 @@ def confirm_refusal(session: Session, call: Call, items: Iterable[Item]) -> Proc
 
 def describe_unproven_refusal(error: object) -> OutcomeUnknownError:
     return OutcomeUnknownError(
-        f"the write was refused, but a proxy may have delivered another copy of it: {error}"
+        "the write was refused, but no peer confirmed that a proxy delivered no other copy of it "
+        f"(peers of release 0.4.0 never do): {error}"
     )
 
 
