@@ -30,7 +30,7 @@ async def load_replica(disk: Disk, rng: random.Random) -> StoredReplica | None:
     legacy = watermark.decode_watermark(disk.read_legacy_watermark())
     if legacy is not None and legacy.identity != stored.identity:
         legacy = None  # It may be that of another peer.
-    # Each start deletes the legacy watermark, so one that exists is the newer of the two.
+    # The disk returns a legacy watermark only if it is the newer of the two.
     found = legacy or watermark.decode_watermark(disk.read_watermark())
     mark = continue_watermark(stored, found, rng, is_legacy=found is legacy)
     watermark.write_watermark(disk, mark)

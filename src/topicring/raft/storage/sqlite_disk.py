@@ -188,7 +188,12 @@ class SqliteDisk:
     def read_legacy_watermark(self) -> bytes | None:
         path = self._legacy_watermark_path
         try:
-            return read_legacy_watermark(path) if path else None
+            if path is None or (legacy := read_legacy_watermark(path)) is None:
+                return None
+            # It remains if the peer has since run on another directory, which outdates this one.
+            if self._watermark.read() and self._watermark.is_newer_than(path):
+                return None
+            return legacy
         except OSError as error:
             raise DiskFailedError(f"cannot read the watermark {path}: {error}") from error
 

@@ -82,6 +82,9 @@ class WatermarkFile:
         if os.pwrite(self._descriptor, data, 0) != len(data):
             raise OSError("the write of the watermark was incomplete")
 
+    def is_newer_than(self, path: Path) -> bool:
+        return os.fstat(self._descriptor).st_mtime_ns > path.stat().st_mtime_ns
+
     def delete(self) -> None:
         if files.is_file_at_path(os.fstat(self._descriptor), self.path):
             self.path.unlink()

@@ -70,3 +70,14 @@ async def test_upgrade_finds_the_legacy_watermark_and_locks_out_the_old_release(
     monkeypatch.setattr(records, "FORMAT_VERSION", 1)
     with pytest.raises(records.UnsupportedFormatError):
         SqliteDisk(sample / "data", tmp_path / "watermark")
+
+
+@pytest.mark.parametrize("is_newer", [False, True])
+async def test_legacy_watermark_counts_only_if_it_is_the_newer_one(tmp_path, is_newer):
+    sample = shutil.copytree(SAMPLE, tmp_path / "sample")
+    disk = SqliteDisk(sample / "data", tmp_path / "watermark", sample / "watermark")
+    disk.write_watermark(b"of a copy of the directory")
+    os.utime((tmp_path if is_newer else sample) / "watermark", (0, 0))
+    legacy = disk.read_legacy_watermark()
+    await disk.close()
+    assert (legacy is not None) == is_newer
