@@ -11,10 +11,7 @@ from topicring.client.sync_client import Client
 @click.option("--publisher", metavar="NAME", help="Count only this publisher's descriptors.")
 @add_client_options
 def show_publishers(client: Client, as_json: bool, publisher: str | None) -> None:
-    """Count the descriptors of each publisher, largest first.
-
-    In a large exchange, the counts can be a few seconds old.
-    """
+    """Count the descriptors of each publisher, largest first."""
     counts = client.count_descriptors(publisher=publisher)
     if as_json:
         rows = [{"name": name, "descriptor_count": count} for name, count in counts.items()]
