@@ -34,6 +34,7 @@ async def test_rejected_entry_of_a_partly_omitted_write_is_not_acknowledged():
     message = build_deletion(1, ROWS)
     request = ConditionalWriteRequest(message, 1.0, condition=WriteCondition(None, False))
     replica = mock.Mock(propose=mock.AsyncMock(return_value=WriteRejection.EXPIRED))
+    replica.state = Group().state
     replica.log.configuration.version = 4
     write = validate_write(message, MANIFEST.dimensions)
     assert (
