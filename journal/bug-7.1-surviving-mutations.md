@@ -18,3 +18,16 @@ compatibility tests missed 6. The review described seven cases, and each now has
 
 The review's patches were not kept, so the mutations were rebuilt from its cases. Each was applied to the source, and its test
 was seen to pass before and to fail after. The tests add about 2 s.
+
+**Conditions added since 0.4.0.** Each new `if`, filter and operand of `and` or `or` in `raft`, `replica`, `membership`, `recovery` and `coordinator` was wrapped in a switch
+that forces it, and that records which tests it could affect: 1,121 in all. The tests were those packages' unit tests and the simulator's, without real processes.
+
+| Mutations | Noticed before | Noticed with the new tests |
+|---|---|---|
+| 221 that a test reaches, chosen for their bearing on safety | 142 | 180 |
+| 194 that no test reaches | 0 | 63 |
+
+The other 706 were not run. A mutation got 25 s of the quickest tests that reach it, so 35 of the 79 survivors did not meet all of them. No new test found a fault of the product.
+Most conditions of `QuarantineCleaner`, which deletes copies, had no test. The remaining survivors are mostly defaults, checks for None, and conditions of availability. Still untested among the
+safety conditions: a rival fork that stays closed after a restart, the version checks of a snapshot's receiver and of a write's scope, the format upgrade at a new configuration,
+when `settle_conflicts` starts a recovery, and several of `_Contest`'s conditions for chains of rival recoveries.

@@ -36,3 +36,6 @@ failed `bootstrap` may still need a restart with that option, which its status s
 
 That test flipped because a range can settle a few rows below the limit, and the workload briefly deletes rows elsewhere, which lowers the mean. In 2 of 12 seeds the excess
 rose from 242 and 230 rows to over 250. One shift followed, and no other for about 5 minutes. That is the documented rule, and no oscillation.
+
+Two scripted faults wrongly expected service without an operator. In seed 300065, the leader appended a write after `rival_recoveries` had compared the logs; it now compares them after the first recovery.
+In seed 203258, `memory_snapshot` took a second voter of a group that still listed a destroyed one; it now runs `recover` if, and only if, no majority is left.

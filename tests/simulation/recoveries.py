@@ -81,8 +81,10 @@ async def _recover_twice(exchange, rng, survivors):
     second.kill()
     stored = describe_stored_copy(second.drive.image.replica, second.info)
     await asyncio.sleep(1)
-    needs_choice = first.replica.log.build_lineage().command_position > stored.last_position
+    log = first.replica.log
     await recover_ranges(exchange, first)
+    # A leader appends writes until it notices the loss of its majority.
+    needs_choice = log.build_lineage().command_position > stored.last_position
     exchange.monitor.fence_group(first.stored_identity.group_id)
     first.kill()
     second.start()

@@ -44,12 +44,22 @@ async def _resume_memory_snapshot(exchange, rng, workload):
         node.drive.restore(image)
         node.drive.watermarks.update(watermarks)
         node.start()
+        if not _has_majority_without(exchange, log.configuration, node):
+            await _recover_if_blocked(
+                exchange, [x for x in exchange.nodes.values() if x is not node]
+            )
         if is_observed:
             await exchange.wait_until(
                 lambda: node.replica and node.replica.identity.member_id != member_id
             )
     await asyncio.sleep(5)
     await workload.stop()
+
+
+def _has_majority_without(exchange, configuration, node):
+    """A destroyed voter keeps its slot until another peer replaces it."""
+    names = {member.peer.name for member in configuration.get_slots()}
+    return 2 * len(names.intersection(exchange.nodes) - {node.name}) > len(names)
 
 
 async def _restore_majority(exchange, rng, workload):
