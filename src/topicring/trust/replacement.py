@@ -109,10 +109,6 @@ def _append_update(
     revocations: RevocationList | None = None,
 ) -> tuple[str, ...]:
     update = RootUpdate(
-        len(authority.roots.updates),
-        tuple(roots),
-        institution_digests,
-        1 if revocations is None else 2,
-        revocations,
+        len(authority.roots.updates), tuple(roots), institution_digests, revocations=revocations
     )
     return *authority.roots.signed_updates, authority.sign_document(update, "root-update")

@@ -41,8 +41,9 @@ class RootUpdate(msgspec.Struct, frozen=True):
     roots: tuple[Root, ...]  # All that are trusted from now on, oldest first.
     # The institutions that a retired root admitted. Their tokens carry its signature.
     institution_digests: frozenset[str] = frozenset()
-    format_version: Literal[1, 2] = 1  # 2 with `revocations`. Release 0.4.0 refuses it.
+    format_version: Literal[1] = 1
     # In a retirement, all that was revoked until then. It replaces the lists of the retired keys.
+    # Release 0.4.0 ignores the field, so its commands keep working after a retirement.
     revocations: RevocationList | None = None
 
 

@@ -4,6 +4,7 @@ import shutil
 from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
+import jwt
 import pytest
 
 from tests.unit.trust.test_institutions import create_institution
@@ -177,3 +178,13 @@ def test_refusal_of_a_token_without_an_epoch_names_the_upgrade(authority):
     token = authority.sign_document(Claims("lab", "5f0c1d2e3a4b6978", expires_at=1), "token")
     with pytest.raises(UnauthenticatedError, match=r"upgrade topicring there if it is 0\.4\.0"):
         verifier.verify_token(token, 0)
+
+
+def test_retirement_has_the_format_that_older_commands_accept(authority):
+    """An institution's `renew` and `revoke` may still run release 0.4.0 after all peers upgrade."""
+    authority.revoke(peer_names=["earlier"])
+    replacement.introduce_root(authority)
+    replacement.retire_root(authority)
+    retirement = jwt.decode(authority.roots.signed_updates[-1], options={"verify_signature": False})
+    assert retirement["revocations"]["peer_names"] == ["earlier"]
+    assert retirement["format_version"] == 1
