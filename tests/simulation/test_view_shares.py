@@ -1,6 +1,7 @@
 """A replica shares its views and its worker thread between clients."""
 
 import asyncio
+import itertools
 from unittest import mock
 
 from tests.simulation.runtime import SimulatedRuntime
@@ -11,8 +12,7 @@ from topicring.model.query import Query
 from topicring.replica.selection import SelectionService
 
 
-@define_script_test(5)
-async def test_costly_batches_of_one_client_neither_refuse_nor_starve_another(controller):
+async def check_light_client_is_answered(controller, heavy_client_count, light_timeout):
     nodes = controller.get_voters(controller.get_group_ids()[0])
 
     async def search_slowly(_, search):
@@ -32,8 +32,19 @@ async def test_costly_batches_of_one_client_neither_refuse_nor_starve_another(co
         mock.patch.object(SimulatedRuntime, "run_at_low_priority", search_slowly),
         mock.patch.object(SelectionService, "_search_slice", return_value=False),
     ):
-        load = asyncio.gather(*(send_batch(node, "heavy", 20.0) for node in nodes * 50))
+        clients = itertools.cycle(f"heavy{index}" for index in range(heavy_client_count))
+        load = asyncio.gather(*(send_batch(node, next(clients), 20.0) for node in nodes * 50))
         await asyncio.sleep(2.0)
-        answers = await send_batch(nodes[0], "light", 2.0)
+        answers = await send_batch(nodes[0], "light", light_timeout)
         await load
     assert all(isinstance(each, QueryAnswer) and not each.missing for each in answers), answers
+
+
+@define_script_test(5)
+async def test_costly_batches_of_one_client_neither_refuse_nor_starve_another(controller):
+    await check_light_client_is_answered(controller, 1, 2.0)
+
+
+@define_script_test(5)
+async def test_several_clients_leave_a_view_for_another(controller):
+    await check_light_client_is_answered(controller, 12, 6.0)

@@ -36,7 +36,8 @@ from topicring.runtime.tasks import cancel_tasks
 SLICE_WORK = 30_000
 # Each view holds a byte for each row, and keeps merged segments from being freed.
 MAX_VIEW_COUNT = 32
-# A client gets another view while it holds under this multiple of the free ones: 26 if it is alone.
+RESERVED_VIEW_COUNT = 4  # These count as free only for a client that holds none.
+# A client gets another view while it holds under this multiple of the free ones: 23 if it is alone.
 CLIENT_SHARE_FACTOR = 4
 # The coordinator asks again for the queries that do not fit.
 MAX_REPLY_BYTES = 4 << 20
@@ -167,7 +168,8 @@ class SelectionService:
             return result
         client_id = _get_client_id(request)
         client = self._clients.get(client_id) or _ClientState()
-        if client.view_count >= CLIENT_SHARE_FACTOR * (MAX_VIEW_COUNT - self._view_count):
+        limit = MAX_VIEW_COUNT - (RESERVED_VIEW_COUNT if client.view_count else 0)
+        if client.view_count >= CLIENT_SHARE_FACTOR * (limit - self._view_count):
             raise OverloadedError(
                 f"{self._view_count} batches or costly queries are in progress, "
                 f"{client.view_count} of them from this client"
