@@ -16,6 +16,9 @@ from topicring.cluster.launcher import Launcher, stop_peers
 from topicring.cluster.state import ClusterDirectory
 from topicring.server.pid_file import wait_for_exit
 
+INIT = ["sh", "-c", '"$@"; exit $?', "sh"]
+PIPELINE = ["sh", "-c", '"$@" | cat', "sh"]
+
 
 def test_interrupted_deletion_can_be_repeated_and_keeps_foreign_logs(tmp_path):
     (tmp_path / "logs").mkdir()
@@ -52,19 +55,24 @@ def test_local_cluster_keeps_and_stops_the_peers_that_a_command_added(tmp_path, 
     assert (running_count, len(state.peers)) == (0, 4)
 
 
-@pytest.mark.parametrize(
-    "init",
-    [[], ["sh", "-c", '"$@"; exit $?', "sh"], ["sh", "-c", '"$@" | cat', "sh"]],
-    ids=["pid_1", "init", "pipeline"],
-)
-def test_leave_reports_success_inside_the_container_of_its_peer(init):
+@pytest.fixture
+def container_prefix():
     prefix = ["unshare", "--pid", "--fork", "--mount-proc", "--kill-child"]
     if subprocess.run([*prefix, "true"], capture_output=True).returncode:
         pytest.skip("this user cannot create a pid namespace")
+    return prefix
+
+
+@pytest.mark.parametrize(
+    "init",
+    [[], INIT, PIPELINE, INIT + INIT, INIT + PIPELINE],
+    ids=["pid_1", "init", "pipeline", "init_and_shell", "init_and_pipeline"],
+)
+def test_leave_reports_success_inside_the_container_of_its_peer(container_prefix, init):
     with LocalCluster(4) as cluster:
         peer = cluster.peers[-1]
         cluster.stop_peer(peer.name)
-        with subprocess.Popen([*prefix, *init, *peer.command]) as container:
+        with subprocess.Popen([*container_prefix, *init, *peer.command]) as container:
             try:
                 wait_until(lambda: is_ready(peer))
                 [process] = psutil.Process(container.pid).children()
@@ -73,6 +81,26 @@ def test_leave_reports_success_inside_the_container_of_its_peer(init):
                 result = subprocess.run(command, capture_output=True, text=True, timeout=300)
                 assert result.returncode == 0 and "has left" in result.stdout
                 assert container.wait(60) == 0
+            finally:
+                container.kill()
+
+
+def test_leave_waits_for_the_exit_if_the_script_of_the_container_runs_it(container_prefix):
+    script = (
+        "import subprocess, sys; peer = subprocess.Popen(sys.argv[2:]); sys.stdin.read(); "
+        "command = [sys.executable, '-m', 'topicring', 'leave', '--data-dir', sys.argv[1]]; "
+        "leave = subprocess.Popen(command, stdout=subprocess.PIPE); "
+        "assert b'has left' in leave.stdout.readline(); assert peer.poll() == 0"
+    )
+    with LocalCluster(4) as cluster:
+        peer = cluster.peers[-1]
+        cluster.stop_peer(peer.name)
+        command = [*container_prefix, sys.executable, "-c", script, peer.data_dir, *peer.command]
+        with subprocess.Popen(command, stdin=subprocess.PIPE) as container:
+            try:
+                wait_until(lambda: is_ready(peer))
+                container.stdin.close()
+                assert container.wait(300) == 0
             finally:
                 container.kill()
 

@@ -210,7 +210,7 @@ class _PeerProcess:
             await peer.leave()
             disk.delete_watermark()
             self._stop_requested.set()
-            if not _is_main_process_of_container():
+            if not _may_exit_kill_client(arguments.get("client_pid")):
                 return os.getpid()
             with suppress(KeyError, psutil.NoSuchProcess):
                 self._leave_clients.append(psutil.Process(arguments["client_pid"]))
@@ -250,14 +250,22 @@ def _check_memory_limit(max_bytes: int | None) -> None:
         )
 
 
-def _is_main_process_of_container() -> bool:
-    """Return whether this is process 1, or part of the only job of an init that exits with it."""
-    if os.getppid() != 1:
-        return os.getpid() == 1
+def _may_exit_kill_client(client_pid: int | None) -> bool:
+    """Return whether a container ends with this process, and so kills one that has entered it."""
+    if os.getpid() == 1:
+        return True
     try:
+        ancestors = psutil.Process().parents()
+        if not ancestors or ancestors[-1].pid != 1:
+            return False
+        with suppress(psutil.NoSuchProcess):
+            if client_pid and ancestors[-1] in psutil.Process(client_pid).parents():
+                return False  # The container's own script runs the command, and waits for it.
+        parent, *wrappers = ancestors
         # A pipeline shares the process group of its shell.
-        return os.getpgid(1) == os.getpgrp() or len(psutil.Process(1).children()) == 1
-    except (psutil.Error, PermissionError):  # /proc hides other users' processes.
+        is_only_job = os.getpgid(parent.pid) == os.getpgrp() or len(parent.children()) == 1
+        return is_only_job and all(len(wrapper.children()) == 1 for wrapper in wrappers)
+    except (psutil.Error, OSError):  # /proc may hide other users' processes.
         return False
 
 
