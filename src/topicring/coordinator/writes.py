@@ -91,6 +91,7 @@ _CONFLICT_MESSAGE = (
     "the Idempotency-Key was already used for this descriptor with other metadata or another "
     "token, or was cancelled; nothing was written. Send a new key with each new write"
 )
+_UNSENT_MESSAGE = "timeout_ms left this peer no time to send the rows; raise it, or send fewer rows"
 _SUPERSEDED_MESSAGE = (
     "a later request may have written this descriptor, so nothing was written. Send a new "
     "Idempotency-Key; if that fails too, check the clock that issues it"
@@ -242,7 +243,7 @@ class _SpanWrite:
         self._attempt_timeout = FIRST_ATTEMPT_TIMEOUT + ATTEMPT_TIMEOUT_PER_ROW * len(rows)
         self._leader_clock_offset: float | None = None
         self._error_type: type[TopicringError] = UnavailableError
-        self._failure = "no leader was reached before the deadline"
+        self._failure = _UNSENT_MESSAGE
 
     async def run(self) -> None:
         context = self._context
@@ -334,6 +335,8 @@ class _SpanWrite:
             self._failure = f"{peer.name}: the write reached the leader after its deadline"
             self._locator.record_redirect(peer, peer)
         else:
+            if self._failure == _UNSENT_MESSAGE:
+                self._failure = "no leader was reached before the deadline"
             self._context.gossip.merge_records(reply.records)
             self._locator.record_redirect(peer, reply.leader)
         self._error_type = UnavailableError

@@ -125,6 +125,15 @@ async def test_refusals_until_the_deadline_never_become_an_unknown_outcome(error
         assert timeout - 0.5 <= get_elapsed_time() - start_time <= timeout + 0.001
 
 
+@run_in_virtual_time
+async def test_timeout_before_the_first_attempt_is_named_as_the_cause():
+    exchange = FakeExchange()
+    for result in await register_rows(exchange, [0, 450], timeout=0.0):
+        assert type(result) is UnavailableError
+        assert "timeout_ms" in str(result) and "leader" not in str(result)
+    assert not exchange.endpoint.calls
+
+
 @pytest.mark.parametrize("error_type", [RequestExpiredError, ClockSkewError])
 @run_in_virtual_time
 async def test_refused_request_id_is_not_retried(error_type):
