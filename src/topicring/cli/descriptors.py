@@ -14,7 +14,7 @@ from topicring.cli.options import (
     read_claims,
     read_publisher,
 )
-from topicring.cli.terminal import print_json, print_line
+from topicring.cli.terminal import check_standard_stream, print_json, print_line
 from topicring.client.errors import BulkWriteError, PartialDeletionError
 from topicring.client.files.field_removal import FieldRemovals, fetch_metadata
 from topicring.client.sync_client import Client
@@ -185,6 +185,7 @@ def _purge_publisher(client: Client, publisher: str, is_confirmed: bool) -> int:
         )
     if not is_confirmed:
         count = client.count_descriptors(publisher=publisher).get(publisher, 0)
+        check_standard_stream(0)
         click.confirm(f"Delete all {count:,} descriptors of {publisher}?", abort=True, err=True)
     ids = (
         descriptor.id for descriptor in client.list_descriptors(publisher=publisher, durable=True)

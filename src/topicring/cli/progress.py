@@ -10,7 +10,7 @@ from topicring.client.files.formats import ProgressCallback, ignore_progress
 @contextlib.contextmanager
 def show_progress(is_enabled: bool = True) -> Iterator[ProgressCallback]:
     """Show the current phase while the block runs, if standard error is a terminal."""
-    if not (is_enabled and sys.stderr.isatty()):
+    if not (is_enabled and sys.stderr is not None and sys.stderr.isatty()):
         yield ignore_progress
         return
     # Imported here so that scripts, which have no terminal, start faster.

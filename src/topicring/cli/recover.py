@@ -9,7 +9,7 @@ import msgspec
 
 from topicring.cli.interruption import report_interruption
 from topicring.cli.operator_options import DIRECTORY, SECONDS
-from topicring.cli.terminal import print_json, print_line
+from topicring.cli.terminal import check_standard_stream, print_json, print_line
 from topicring.model.errors import InvalidRequestError
 from topicring.model.recovery import RecoveryReport, TakeoverReport
 from topicring.model.ring import COPY_COUNT
@@ -73,6 +73,7 @@ def recover_ranges(
     if not is_dry_run:
         _check_empty_ranges(report, is_empty_allowed)
         if not is_confirmed:
+            check_standard_stream(0)
             click.confirm("Are the unreachable peers permanently lost? Recover", abort=True)
         with report_interruption(
             "The recovery continues in the peer, and cannot be cancelled. "

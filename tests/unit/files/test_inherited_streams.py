@@ -72,6 +72,15 @@ def test_pause_within_gzip_signature_is_not_truncation(monkeypatch):
     assert len(rows) == 2
 
 
+def run_in_shell(server, arguments):
+    return subprocess.run(
+        ["sh", "-c", f'"$0" -m topicring {arguments}', sys.executable],
+        env={**os.environ, "TOPICRING_URL": server.url, "TOPICRING_TOKEN": server.token},
+        capture_output=True,
+        text=True,
+    )
+
+
 @pytest.mark.parametrize(
     ("arguments", "expected_error"),
     [
@@ -79,14 +88,14 @@ def test_pause_within_gzip_signature_is_not_truncation(monkeypatch):
         ("export --output /dev/stdout >&-", "standard output is closed"),
         ("export --output /dev/stderr 2>&-", ""),
         ("import - --format csv <&-", "standard input is closed"),
+        ("delete --publisher alice <&-", "standard input is closed"),
     ],
 )
 def test_closed_standard_stream_is_refused(server, arguments, expected_error):
-    result = subprocess.run(
-        ["sh", "-c", f'"$0" -m topicring {arguments}', sys.executable],
-        env={**os.environ, "TOPICRING_URL": server.url, "TOPICRING_TOKEN": server.token},
-        capture_output=True,
-        text=True,
-    )
+    result = run_in_shell(server, arguments)
     assert result.returncode == 2
     assert expected_error in result.stderr
+
+
+def test_export_needs_no_standard_error(server):
+    assert run_in_shell(server, "export 2>&-").returncode == 0
