@@ -1,6 +1,9 @@
 // A data portal's use of an exchange. It runs on the portal's server, which keeps the token.
 
 import { createHash, randomUUID } from "node:crypto";
+import http from "node:http";
+import https from "node:https";
+import { text } from "node:stream/consumers";
 import { setTimeout as sleep } from "node:timers/promises";
 import createClient from "openapi-fetch";
 
@@ -8,14 +11,12 @@ import createClient from "openapi-fetch";
 
 const MAX_ATTEMPTS = 4;
 const MAX_DIMENSIONS = 32;
+const REQUEST_TIMEOUT_MS = 300_000;
 const RETRY_DELAY_MS = 1000;
 const RETRYABLE_STATUSES = [429, 502, 503, 504];
 
 /** @type {import("openapi-fetch").Client<paths>} */
-const client = createClient({
-  baseUrl: process.env.TOPICRING_URL,
-  redirect: "manual", // fetch would follow a 301 or 302 with a GET, which looks like a success.
-});
+const client = createClient({ baseUrl: process.env.TOPICRING_URL, fetch: sendRequest });
 
 /** @typedef {Record<string, string>} WriteHeaders */
 /** @typedef {{ source: string, cancel: () => Promise<void> }} Write */
@@ -93,7 +94,7 @@ async function sendWrite(source, field, cancel, send) {
     if (data && data[field] !== undefined) return data;
     if (attempt === MAX_ATTEMPTS || (response && !RETRYABLE_STATUSES.includes(response.status))) {
       // A key from a fast clock cannot be cancelled yet. Without a proxy, it has no other copy.
-      const isOnlyCopy = attempt === 1 && !["Server", "Via"].some((name) => response?.headers.has(name));
+      const isOnlyCopy = attempt === 1 && response && isDirect(response.headers);
       const isRefused = isOnlyCopy && Object(error).error?.code === "clock_skew";
       if (!isRefused) unknownWrites.add({ source, cancel: () => cancel(headers["Idempotency-Key"]) });
       const suffix = await cancelWrites(source).then(() => "", (cause) => `; ${cause.message}`);
@@ -163,4 +164,28 @@ function createHeaders() {
     Authorization: `Bearer ${process.env.TOPICRING_TOKEN}`,
     "Idempotency-Key": Date.now().toString(16).padStart(12, "0") + "7" + randomUUID().slice(15),
   };
+}
+
+/** @param {Headers} headers Of a response. */
+function isDirect(headers) {
+  return headers.has("Topicring-Direct") && !headers.has("Server") && !headers.has("Via");
+}
+
+/**
+ * Replaces fetch, which refuses the `Connection` value by which a peer detects a direct request.
+ * It follows no redirect: the GET after a 301 or 302 would look like a successful write.
+ * @param {Request} request
+ */
+async function sendRequest(request) {
+  const { url, method } = request;
+  const headers = { ...Object.fromEntries(request.headers), Connection: "keep-alive, topicring-direct" };
+  const options = { method, headers, signal: AbortSignal.timeout(REQUEST_TIMEOUT_MS) };
+  const body = await request.text();
+  /** @type {http.IncomingMessage} */
+  const message = await new Promise((resolve, reject) =>
+    (url.startsWith("https:") ? https : http).request(url, options, resolve).on("error", reject).end(body));
+  return new Response((await text(message)) || null, {
+    status: message.statusCode,
+    headers: /** @type {Record<string, string>} */ (message.headers),
+  });
 }

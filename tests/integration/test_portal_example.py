@@ -149,6 +149,15 @@ def test_key_from_a_fast_clock_blocks_its_source_only_behind_a_proxy(
     assert publish_dataset(server.url, server.token, retry_token=server.token) == is_direct
 
 
+def test_key_from_a_fast_clock_blocks_its_source_if_the_proxy_adds_no_header(server, monkeypatch):
+    # Equivalent to a proxy that only rewrites `Connection`, such as HAProxy by default.
+    monkeypatch.setattr("topicring.server.http.server.DIRECT_CONNECTION", "rewritten")
+    server.coordinator.row_errors = [ClockSkewError("ahead")]
+    server.coordinator.cancel_request = AsyncMock(return_value=[ClockSkewError("ahead")])
+    assert not publish_dataset(server.url, server.token, retry_token=server.token)
+    assert server.coordinator.cancel_request.call_count == 2
+
+
 def test_write_with_an_expired_token_is_cancelled_with_the_next(authority, server):
     expired_token = authority.issue_token("alice", lifetime=0)
     assert publish_dataset(server.url, expired_token, retry_token=server.token)
