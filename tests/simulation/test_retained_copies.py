@@ -7,6 +7,7 @@ import pytest
 from tests.simulation.recovery_harness import get_keys, sort_leader_last
 from tests.simulation.test_recovery import harness  # noqa: F401
 from tests.simulation.test_recovery_copies import split_without_one_member
+from topicring.model.errors import UnavailableError
 
 # ruff: noqa: F811
 
@@ -70,3 +71,29 @@ def test_no_copy_is_kept_in_a_healthy_ring(harness):
         harness.restore_nodes([stale])
         await asyncio.sleep(10)
         assert stale.is_ready and not stale.drive.image.quarantined
+
+
+@pytest.mark.parametrize("is_listed", [False, True], ids=["removed", "still a member"])
+def test_an_old_copy_that_returns_during_a_recovery_stops_it(harness, is_listed):
+    @harness.run_test
+    async def run_steps():
+        source, target = await harness.start_groups(2)
+        stale, *others = sort_leader_last(source)
+        expected_keys = get_keys(stale)
+        stale.kill()
+        harness.request_handoff(others, target)
+        await harness.wait_until(lambda: len(get_keys(others[0])) < len(expected_keys))
+        if not is_listed:
+            harness.add_nodes(1)
+        await asyncio.sleep(5 if is_listed else 30)
+        harness.destroy_nodes(target)
+        recovery = asyncio.ensure_future(harness.recover_ranges(others[0]))
+        await harness.wait_until(lambda: others[0].peer.membership.fences.fences)
+        with harness.refuse_connections([stale]):  # Until it has read its disk.
+            stale.start()
+            await asyncio.sleep(3)
+        with pytest.raises(UnavailableError, match="has changed since the survey"):
+            await recovery
+        await harness.recover_ranges(others[0])
+        await harness.wait_until_settled()
+        assert harness.list_stored_keys() == expected_keys

@@ -167,3 +167,74 @@ def test_a_majority_that_returns_during_a_recovery_keeps_its_writes(harness, del
             await recovery
         await harness.recover_ranges(stale)
         await harness.check_nothing_is_lost()
+
+
+@pytest.mark.parametrize("fault", ["pause", "kill"])
+def test_a_whole_group_that_returns_asks_other_peers_before_it_answers(harness, fault):
+    @harness.run_test
+    async def run_steps():
+        nodes, others = await harness.start_groups(2)
+        harness.exchange.monitor.observe_replica = lambda _: None
+        with harness.refuse_connections(nodes):
+            for node in nodes:
+                getattr(node.process, fault)()
+            await harness.recover_ranges(others[0])
+            for node in nodes:
+                node.process.resume() if fault == "pause" else node.start()
+            await asyncio.sleep(1.5)  # The voters reach each other first.
+            logs = [node.replica.log for node in nodes]
+        await harness.wait_until(lambda: all(x.peer.membership.fences.fences for x in nodes))
+        assert all(log.is_suspended for log in logs)
+
+
+def test_pauses_in_quick_succession_count_as_one(harness):
+    @harness.run_test
+    async def run_steps():
+        [[survivor, _, *majority]] = await harness.start_groups(1)
+        harness.exchange.monitor.observe_replica = lambda _: None
+        with harness.refuse_connections(majority):  # No dial finishes between two pauses.
+            recovery = asyncio.ensure_future(harness.recover_ranges(survivor))
+            while not recovery.done():
+                await pause_nodes(majority, 10)
+                await asyncio.sleep(0.01)
+            await recovery
+            await asyncio.sleep(LEADER_LOSS_DELAY)
+            for node in majority:
+                registration = harness.create_registration(1)
+                assert not await harness.client.send_write(registration, 2.0, node)
+
+
+_LEADS_UNCHECKED = pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(SimulationError, match="is missing in a read"),
+    reason="a peer of 0.4.0 leads without a check",
+)
+
+
+@pytest.mark.parametrize("partition_duration", [0.3, pytest.param(20.0, marks=_LEADS_UNCHECKED)])
+def test_a_majority_with_peers_of_the_previous_release_gives_no_stale_answer(
+    harness, partition_duration
+):
+    @harness.run_test
+    async def run_steps():
+        harness.exchange.older_names = {"p3", "p4"}
+        [nodes] = await harness.start_groups(1)
+        survivor, _, *majority = sorted(nodes, key=lambda node: node.name)
+        harness.exchange.monitor.observe_replica = lambda _: None
+        for node in majority[1:]:
+            assert not node.is_leader
+            node.replica.log.on_stall = lambda *_: None  # That release has no `FenceCheck`.
+        with harness.refuse_connections(majority):
+            for node in majority:
+                node.process.pause()
+            await harness.recover_ranges(survivor)
+            harness.add_nodes(1)
+            await asyncio.sleep(2 * LEADER_LOSS_DELAY)
+            registration = harness.create_registration(1)
+            assert await harness.client.send_write(registration, node=survivor)
+            for node in majority:
+                node.process.resume()
+            key = registration.writes[0].key
+            lookup = asyncio.ensure_future(harness.client.get_descriptor(key, node=majority[-1]))
+            await asyncio.sleep(partition_duration)
+        await lookup

@@ -4,14 +4,17 @@ A recovery tells every running peer of its fence. So a member that was stopped o
 wins an election nor answers a quorum read, until it has the fences of
 
 - an *informed* peer: a member of any group that has passed this check, and has run since; or
-- all peers with a slot in its group, of which any survivor took part in the recovery.
+- all peers with a slot in its group, of which any survivor took part in the recovery. As there
+  may have been no survivor, the member then also asks other peers, for a limited time.
 
 A leader that confirms the member has passed the check itself. A voter on a suspended host has
 taken part in nothing meanwhile, so the other members on that host need no reply from it.
 """
 
+import asyncio
 import contextlib
 import functools
+import math
 from collections.abc import Iterator
 
 from topicring.gossip.gossip import Gossip
@@ -22,7 +25,7 @@ from topicring.model.ring import PeerInfo
 from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import Replica
-from topicring.runtime.tasks import TaskSet
+from topicring.runtime.tasks import TaskSet, gather_results
 from topicring.transport.method import Method
 
 # The receiver's fences if it is informed, and otherwise None. Needs protocol version 5.
@@ -31,7 +34,13 @@ GET_CHECKED_FENCES: Method[None, list[Fence] | None] = Method(82, None, list[Fen
 MAX_UNCHECKED_PAUSE = 15.0
 # One of release 0.4 waits only for the timeouts of its surveys.
 MAX_UNCHECKED_PAUSE_IN_UPGRADE = 5.0
+# Pauses count as one if the gap between them may be too short for a recovery's call.
+MIN_CUMULATIVE_PAUSE = 2.0
+MAX_PAUSE_GAP = 3.0
 CALL_TIMEOUT = 5.0
+OTHER_PEER_COUNT = 8
+OTHER_PEER_TIMEOUT = 2.0
+OTHER_PEER_RETRY_DELAY = 0.2
 FIRST_RETRY_DELAY = 0.1
 MAX_RETRY_DELAY = 1.0
 
@@ -41,6 +50,7 @@ class FenceCheck:
         self, context: ReplicaContext, gossip: Gossip, fences: FenceSet, replica: Replica
     ) -> None:
         self._endpoint = context.endpoint
+        self._runtime = context.runtime
         self._rng = context.runtime.rng
         self._gossip = gossip
         self._fences = fences
@@ -48,6 +58,8 @@ class FenceCheck:
         self._log = replica.log
         self._heard_names: set[str] = set()  # A new set for each check.
         self._optional_names: set[str] = set()  # Voters whose failed call counts as a reply.
+        self._pause_end = -math.inf
+        self._earlier_pause = self._last_pause = 0.0  # Their sum is the cumulative pause.
         self._log.on_stall = self._handle_stall
 
     def list_unheard_voters(self) -> list[PeerInfo]:
@@ -66,6 +78,9 @@ class FenceCheck:
                 await tasks.close()
 
     def _handle_stall(self, duration: float, suspend_duration: float) -> None:
+        if duration < MIN_CUMULATIVE_PAUSE:
+            return
+        self._record_pause(duration)
         if not self._may_miss_recovery(duration):
             return
         local, names = self._endpoint.local, set[str]()
@@ -77,10 +92,19 @@ class FenceCheck:
         self._heard_names, self._optional_names = set(), names
         self._log.suspend_service()
 
+    def _record_pause(self, duration: float) -> None:
+        now = self._runtime.get_time()
+        gap = now - duration - self._pause_end
+        if gap > -MIN_CUMULATIVE_PAUSE / 2:  # Otherwise this is the last pause, reported again.
+            total = self._earlier_pause + self._last_pause
+            self._earlier_pause = total if gap < MAX_PAUSE_GAP else 0.0
+        self._last_pause, self._pause_end = duration, now
+
     def _may_miss_recovery(self, pause: float) -> bool:
-        if not MAX_UNCHECKED_PAUSE_IN_UPGRADE < pause <= MAX_UNCHECKED_PAUSE:
-            return pause > MAX_UNCHECKED_PAUSE
-        return any(peer.version < PROTOCOL_VERSION_5 for peer in self._list_members())
+        return self._earlier_pause + pause > MAX_UNCHECKED_PAUSE or (
+            pause > MAX_UNCHECKED_PAUSE_IN_UPGRADE
+            and any(peer.version < PROTOCOL_VERSION_5 for peer in self._list_members())
+        )
 
     def _list_members(self) -> list[PeerInfo]:
         groups = [each.members for each in self._gossip.range_map.get_records()]
@@ -89,8 +113,10 @@ class FenceCheck:
     async def _ask_until_resumed(self, tasks: TaskSet) -> None:
         log, delay, pending = self._log, FIRST_RETRY_DELAY, dict[PeerInfo, None]()
         while log.is_suspended:
-            if log.is_current() or self._has_heard_all_voters():
+            if log.is_current():
                 self._resume_unless_fenced()
+            elif self._has_heard_all_voters():
+                await self._ask_other_peers()
             if not log.is_suspended:
                 return
             for peer in self._choose_peers() if log.leader is None else [log.leader.peer]:
@@ -118,8 +144,32 @@ class FenceCheck:
             with contextlib.suppress(TopicringError):
                 fences = await self._endpoint.call(peer, GET_CHECKED_FENCES, None, CALL_TIMEOUT)
                 self._fences.add_fences(fences or ())
-        is_informed = fences is not None or self._has_heard_all_voters()
-        if is_informed and heard_names is self._heard_names:
+        has_heard_all = self._has_heard_all_voters() and not self._list_other_peers()
+        if (fences is not None or has_heard_all) and heard_names is self._heard_names:
+            self._resume_unless_fenced()
+
+    def _list_other_peers(self) -> list[PeerInfo]:
+        heard_names = {self._endpoint.local.name, *self._heard_names}
+        peers = dict.fromkeys([*self._gossip.contacts, *self._list_members()])
+        return [peer for peer in peers if peer.name not in heard_names]
+
+    async def _ask_other_peers(self) -> None:
+        """Finish a check that has heard all voters, unless another peer knows a fence."""
+        heard_names, peers = self._heard_names, self._list_other_peers()
+        self._rng.shuffle(peers)
+        # Those on this host have probably been down too.
+        peers.sort(key=lambda peer: peer.host == self._endpoint.local.host)
+
+        async def ask_until_answered(peer: PeerInfo) -> None:
+            # After a pause, the first call may use a link that the other end has closed.
+            while not await self._fences.exchange_fences(peer, CALL_TIMEOUT):
+                await asyncio.sleep(OTHER_PEER_RETRY_DELAY)
+
+        with contextlib.suppress(TimeoutError):
+            async with asyncio.timeout(OTHER_PEER_TIMEOUT):
+                await gather_results(*map(ask_until_answered, peers[:OTHER_PEER_COUNT]))
+        self._log.detect_stall()  # Another pause may have caused the timeout.
+        if heard_names is self._heard_names:
             self._resume_unless_fenced()
 
     def _has_heard_all_voters(self) -> bool:
@@ -127,4 +177,5 @@ class FenceCheck:
 
     def _resume_unless_fenced(self) -> None:
         if not self._fences.find_covering(self._replica):
+            self._earlier_pause = self._last_pause = 0.0
             self._log.resume_service()

@@ -143,7 +143,9 @@ class RecoveryProcedure:
                         has_new_copy |= peer in lost_peers
                     if reply.quarantined:
                         has_new_copy |= peer.name not in survey.replies
-                    return
+                    # A present member retains such keys only once it has caught up.
+                    if has_new_copy or peer.name in survey.replies:
+                        return
                 await asyncio.sleep(FENCE_RETRY_DELAY)
 
         if may_lose_peers and lost_peers:

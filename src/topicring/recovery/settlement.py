@@ -21,7 +21,7 @@ from topicring.runtime.environment import Runtime
 logger = logging.getLogger(__name__)
 
 # The delay doubles after each attempt, because each surveys the whole ring.
-MIN_DELAY = 5.0  # Longer than a recovery waits between its fence and its takeovers.
+MIN_DELAY = 5.0  # Longer than a settlement waits between its fence and its takeovers.
 MAX_DELAY = 300.0
 
 

@@ -25,6 +25,7 @@ class SuspendedMember:
         self.fences = mock.Mock(exchange_fences=mock.AsyncMock(return_value=True))
         self.fences.find_covering.return_value = []
         context, replica = mock.Mock(endpoint=self.endpoint), mock.Mock(log=self.log)
+        context.runtime.get_time.return_value = 100.0
         self.check = FenceCheck(context, mock.MagicMock(), self.fences, replica)
 
     async def is_resumed_by_voters(self):

@@ -10,7 +10,9 @@ import math
 from collections.abc import Callable
 from typing import Any
 
+from topicring.model.errors import UnavailableError
 from topicring.model.ring import MemberId, PeerInfo
+from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.raft.core.forks import ForkGuard, ForkLostError, RivalForkError
 from topicring.raft.core.local import LocalState
 from topicring.raft.core.log import EntryLog
@@ -185,7 +187,11 @@ class Driver:
             list(map(self._log.get_entry, indices)),
         )
 
-    def handle_position_request(self) -> tuple[int, int]:
+    def handle_position_request(self, peer: PeerInfo) -> tuple[int, int]:
+        if peer.version < PROTOCOL_VERSION_5:  # It polls even if it may have missed a recovery.
+            self.detect_stall()
+            if self._local.is_suspended:
+                raise UnavailableError("the voter was stopped, and may have missed a recovery")
         return self._log.last_position
 
     def _accept_envelope(self, envelope: Envelope, peer: PeerInfo, now: float) -> Message | None:

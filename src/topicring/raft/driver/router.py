@@ -31,7 +31,7 @@ class LogReceiver(Protocol):
 
     def handle_envelope(self, envelope: Envelope, peer: PeerInfo) -> None: ...
 
-    def handle_position_request(self) -> tuple[int, int]: ...
+    def handle_position_request(self, peer: PeerInfo) -> tuple[int, int]: ...
 
 
 class LogRouter:
@@ -76,8 +76,10 @@ class LogRouter:
         if receiver := self._receivers.get(request.group_id):
             receiver.snapshot_source.end_transfer(request)
 
-    def _route_position_request(self, ids: tuple[GroupId, MemberId], _: Sender) -> tuple[int, int]:
-        return self._get_receiver(*ids).handle_position_request()
+    def _route_position_request(
+        self, ids: tuple[GroupId, MemberId], sender: Sender
+    ) -> tuple[int, int]:
+        return self._get_receiver(*ids).handle_position_request(sender.peer)
 
     def _get_receiver(self, group_id: GroupId, member_id: MemberId) -> LogReceiver:
         receiver = self._receivers.get(group_id)
