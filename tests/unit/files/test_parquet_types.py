@@ -75,6 +75,8 @@ def test_int96_timestamp(value, store_schema):
         pa.array([None, float("inf")]),
         pa.array([None, 1], pa.duration("ns")),
         pa.array([None, 2**62], pa.timestamp("us")),
+        pa.array([None, 86_400 * 10**6], pa.time64("us")),
+        pa.array([None, -1], pa.time64("ns")),
         pa.array([None, [("a", "b"), ("a", "c")]], STRING_MAP),
         pa.ExtensionArray.from_storage(
             pa.opaque(pa.int64(), "period", "test"), pa.array([None, 1])
@@ -87,6 +89,42 @@ def test_value_without_text_is_refused_only_if_published(array):
         read_field(array)
     content = encode_parquet(source=["a", "b"], vector=[[1, 2]] * 2, id=array, publisher=array)
     assert len(read_rows(content, "parquet")) == 2
+
+
+@pytest.mark.parametrize(
+    ("hours", "expected"), [(2, "PT7200S"), (36, "P1DT43200S"), (-1, "-PT3600S")]
+)
+def test_duration_that_fastparquet_stores_as_a_time(hours, expected):
+    times = pa.array([hours * 3600 * 10**6], pa.time64("us"))
+    columns = [
+        {"name": "span", "numpy_type": "timedelta64[ns]"},
+        {"name": "time", "numpy_type": "object"},
+    ]
+    table = pa.table(
+        {"source": ["a"], "vector": [[1, 2]], "span": times, "time": [NOON.time()]},
+        metadata={"pandas": json.dumps({"columns": columns})},
+    )
+    stream = io.BytesIO()
+    pq.write_table(table, stream)
+    [row] = read_rows(stream.getvalue(), "parquet", metadata_columns=("span", "time"))
+    assert row[2] == {"span": expected, "time": "12:00:00"}
+
+
+@pytest.mark.parametrize("is_nested", [False, True])
+def test_interval_is_refused_only_if_published(is_nested):
+    array = pa.array([np.uint32([0, 3, 0]).tobytes()], pa.binary(12))
+    name = "outer" if is_nested else "span"
+    column = pa.StructArray.from_arrays([array], ["span"]) if is_nested else array
+    stream = io.BytesIO()
+    table = pa.table({"source": ["a"], "vector": [[1, 2]], name: column})
+    pq.write_table(table, stream, store_schema=False)
+    # pyarrow cannot write the type, so add converted_type INTERVAL to the footer's schema element.
+    content = stream.getvalue().replace(b"\x18\x04span\x00", b"\x18\x04span\x25\x2a\x00")
+    footer_size = int.from_bytes(content[-8:-4], "little") + 2
+    content = content[:-8] + footer_size.to_bytes(4, "little") + content[-4:]
+    with pytest.raises(InvalidFileError, match=f"column '{name}' .* INTERVAL"):
+        read_rows(content, "parquet", metadata_columns=(name,))
+    assert len(read_rows(content, "parquet")) == 1
 
 
 HALVES = np.float16([0.1, -2])

@@ -126,11 +126,12 @@ def _convert_floats(array: Any) -> list[float | None]:
 def _convert_times(array: Any) -> list[str | None]:
     """Return ISO 8601 text, which is the same for an equal value in any unit."""
     data_type = array.type
+    if is_time := types.is_time(data_type):
+        array.validate(full=True)  # `to_pylist` takes a time modulo 24 hours.
     if getattr(data_type, "unit", None) != "ns":
         return _map_values(msgspec.to_builtins, array)
     if types.is_duration(data_type):
         return _convert_times(array.cast(pa.duration("us")))  # Raises if it would lose digits.
-    is_time = types.is_time(data_type)
     coarse_type = pa.time64("us") if is_time else pa.timestamp("us", data_type.tz)
     counts = array.view(pa.int64()).to_pylist()
     coarse = pa.array([count and count // 1000 for count in counts], pa.int64()).view(coarse_type)

@@ -42,15 +42,42 @@ class ParquetReader(RecordReader):
         fields = _get_used_fields(layout, file.schema_arrow)
         self.struct_fields = _find_struct_fields(layout, file.schema_arrow)
         names = [field.name for field in fields.values()]
+        _check_logical_types(file, names)
+        duration_names = _find_duration_columns(file.schema_arrow, fields.values())
         for batch in file.iter_batches(BATCH_ROW_COUNT, columns=names, use_threads=False):
             columns: list[Iterable[Any]] = [itertools.repeat(None)] * len(layout.names)
             for index, field in fields.items():
-                columns[index] = convert_column(field, batch[field.name], index in layout.vector)
+                array = batch[field.name]
+                if field.name in duration_names:
+                    array = array.view(pa.duration(field.type.unit))
+                columns[index] = convert_column(field, array, index in layout.vector)
             first_row_number = self._completed_count + 1
             self._completed_count += len(batch)
             for row_number, cells in enumerate(zip(*columns, strict=False), first_row_number):
                 if cells[layout.source] or any(cell is not None for cell in cells):
                     yield row_number, layout, cells
+
+
+def _check_logical_types(file: Any, names: list[str]) -> None:
+    """Refuse an INTERVAL in the columns `names`, because pyarrow reads it as plain bytes."""
+    for (name, *_), column in zip(file.reader.column_paths, file.schema, strict=True):
+        if str(column.logical_type) == "Interval" and name in names:
+            raise InvalidFileError(
+                f"column {name!r} cannot be published: Parquet's INTERVAL is not supported; "
+                "convert the column to strings or to seconds"
+            )
+
+
+def _find_duration_columns(schema: Any, fields: Iterable[Any]) -> set[str]:
+    """fastparquet stores a duration as a time of day, and its real type in the pandas metadata."""
+    time_names = {field.name for field in fields if pa.types.is_time64(field.type)}
+    if not time_names or not schema.pandas_metadata:
+        return set()
+    return time_names.intersection(
+        column["name"]
+        for column in schema.pandas_metadata["columns"]
+        if str(column["numpy_type"]).startswith("timedelta64")
+    )
 
 
 def _find_struct_fields(layout: Layout, schema: Any) -> frozenset[str]:
