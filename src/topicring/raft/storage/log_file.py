@@ -18,15 +18,17 @@ from topicring.raft.core.state import Entry, HardState
 from topicring.raft.storage.disk import CorruptDataError, Identity
 from topicring.raft.storage.records import decode_record, encode_record
 from topicring.raft.storage.snapshot_file import COMPRESSION_LEVEL, SnapshotFile
+from topicring.runtime.files import find_status
 
-_SETTINGS = """
+_MAX_WAL_BYTES = 2 << 20
+_SETTINGS = f"""
     PRAGMA locking_mode = EXCLUSIVE;  -- Before WAL is used: no shared memory, no lock calls.
     PRAGMA synchronous = FULL;        -- In WAL mode, NORMAL does not sync a commit.
     PRAGMA secure_delete = OFF;       -- Some builds default to overwriting every freed page.
     PRAGMA temp_store = MEMORY;       -- A write must need no new file descriptor.
     PRAGMA cache_size = 64;
-    PRAGMA wal_autocheckpoint = 500;
-    PRAGMA journal_size_limit = 2097152;
+    PRAGMA wal_autocheckpoint = 0;    -- SQLite ignores the errors of an automatic checkpoint.
+    PRAGMA journal_size_limit = {_MAX_WAL_BYTES};
 """
 _SCHEMA = """
     PRAGMA auto_vacuum = FULL;
@@ -65,6 +67,7 @@ class LogFile:
         self._database = sqlite3.connect(
             path, isolation_level=None, check_same_thread=False, cached_statements=8
         )
+        self._wal_path = path.with_name(f"{path.name}-wal")
         self._terms: list[int] = []  # Of the snapshot's last entry, then of each entry in the log.
         # `trailer.snapshot` lists all members, and encoding them would slow each append.
         self._encoded_snapshot: tuple[SnapshotFile | None, msgspec.Raw] = None, msgspec.Raw()
@@ -125,6 +128,8 @@ class LogFile:
             terms.append(entry.term)
         self.trailer = Trailer(trailer.identity, hard_state, trailer.snapshot, terms[-1])
         self._commit_rows(deletions, values)
+        if (wal_status := find_status(self._wal_path)) and wal_status.st_size > _MAX_WAL_BYTES:
+            self.checkpoint_wal()  # The next commit truncates the WAL to `journal_size_limit`.
 
     def set_snapshot(self, snapshot: SnapshotFile, *, keep_later_entries: bool) -> None:
         point, old_index = snapshot.point, self.trailer.snapshot.point.index

@@ -181,6 +181,32 @@ def test_full_disk_fails_writes_and_keeps_the_old_state(tmp_path):
     assert list(tmp_path.rglob("*.tmp")) == []
 
 
+async def append_until_checkpoint_fails(directory, size_limit):
+    """Return the database file's size after each successful append, and after the failed one."""
+    _, hard_limit = limits = resource.getrlimit(resource.RLIMIT_FSIZE)
+    resource.setrlimit(resource.RLIMIT_FSIZE, (size_limit, hard_limit))
+    path, sizes = directory / "data/replica-1/log.sqlite", []
+    async with open_disk(directory) as disk:
+        _, _, expected = await create_replica(disk)
+        with pytest.raises(DiskFailedError):
+            for entry in build_entries(12, 112, size=100_000):
+                await disk.append(HardState(1), [entry])
+                expected.append(entry)
+                sizes.append(path.stat().st_size)
+        final_size = path.stat().st_size
+        resource.setrlimit(resource.RLIMIT_FSIZE, limits)
+        assert (await read_state(disk))[2][: len(expected)] == expected
+    return sizes, final_size
+
+
+def test_failed_wal_checkpoint_fails_its_append(tmp_path):
+    size_limit = 3 << 20  # Above the WAL's size, so only the database file reaches it.
+    with ProcessPoolExecutor(1, SPAWN) as pool:
+        arguments = append_until_checkpoint_fails, tmp_path, size_limit
+        sizes, final_size = pool.submit(run_coroutine, *arguments).result()
+    assert sizes[0] < sizes[-1] < final_size == size_limit
+
+
 async def test_failed_fsync_of_a_snapshot_keeps_the_log(tmp_path, monkeypatch):
     def fail_fsync(descriptor):
         raise OSError(errno.EIO, "Input/output error")
