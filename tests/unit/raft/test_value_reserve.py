@@ -1,10 +1,14 @@
 import errno
 
+import pytest
+
+from topicring.raft.storage.disk import DiskFailedError
 from topicring.raft.storage.sqlite_disk import SqliteDisk
 from topicring.runtime import files
 
 
-async def test_values_are_stored_on_a_full_disk(tmp_path, monkeypatch):
+@pytest.mark.parametrize("has_failed_probe", [False, True])
+async def test_values_are_stored_on_a_full_disk(tmp_path, monkeypatch, has_failed_probe):
     directory, write_file = tmp_path / "data", files.write_file
 
     def measure_usage():
@@ -20,6 +24,10 @@ async def test_values_are_stored_on_a_full_disk(tmp_path, monkeypatch):
         await disk.write_value("example", b"old")
         capacity_bytes = measure_usage()
         monkeypatch.setattr(files, "write_file", write_within_capacity)
+        if has_failed_probe:
+            with pytest.raises(DiskFailedError):
+                await disk.write_value("probe", bytes(2 << 20))
+            capacity_bytes = measure_usage()  # Another process has taken any free space.
         for value in (b"a fence", b"a fence and a revocation"):
             await disk.write_value("example", value)
             assert await disk.read_value("example") == value

@@ -285,9 +285,10 @@ class SqliteDisk:
                 raise
             reserve_path.unlink(missing_ok=True)
             self._write_value(name, value)
-        with suppress(OSError):
-            if not files.path_exists(reserve_path):
-                files.write_file(reserve_path, [os.urandom(_RESERVE_BYTES)])  # Incompressible.
+        finally:
+            with suppress(OSError):
+                if not files.path_exists(reserve_path):
+                    files.write_file(reserve_path, [os.urandom(_RESERVE_BYTES)])  # Incompressible.
 
     def _create_future(self) -> asyncio.Future[Any]:
         if self._is_closed:
