@@ -1,12 +1,14 @@
 """The limits that an operator sets for one peer: no vote, and memory."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
 from tests.simulation.script import define_script_test
 from tests.simulation.test_health import get_key, get_voters, limit_write_stall, register_batch
 from topicring.model.errors import InsufficientStorageError
+from topicring.raft.storage.disk import DiskFailedError
 
 
 def set_available_memory(node, byte_count):
@@ -41,6 +43,20 @@ async def test_peer_without_memory_leaves_its_range_and_returns_when_it_fits(con
     node.peer.runtime.available_memory = 1 << 30
     await exchange.wait_until(lambda: node.is_ready)
     assert node.peer.membership.get_capacity_warning() is None
+
+
+@define_script_test(6)
+async def test_peer_without_a_range_survives_a_disk_failure(controller):
+    exchange, node = controller.exchange, get_voters(controller)[-1]
+    membership = node.peer.membership
+    set_available_memory(node, 0)
+    await exchange.wait_until(membership.get_capacity_warning)
+    failure = DiskFailedError("the data directory was unmounted")
+    with mock.patch.object(membership._context.disk, "measure_space", side_effect=failure):
+        await exchange.wait_until(lambda: membership.disk_error)
+    node.peer.runtime.available_memory = 1 << 30
+    await exchange.wait_until(lambda: node.is_ready)
+    assert node.peer.membership is membership
 
 
 @define_script_test(5)

@@ -15,7 +15,7 @@ from topicring.membership.fences import FenceSet
 from topicring.membership.joiner import Joiner
 from topicring.membership.locator import MemberLocator
 from topicring.membership.membership import Membership
-from topicring.membership.messages import FoundRequest, RemovalNotice
+from topicring.membership.messages import FoundRequest, JoinReply, RemovalNotice
 from topicring.membership.retention import CopyRetention
 from topicring.membership.unknown_slots import UnknownSlots
 from topicring.model.errors import TopicringError, UnavailableError
@@ -348,7 +348,8 @@ class MembershipLifecycle:
         try:
             async with self.retention.watch_replica(replica):
                 notice = await membership.run()
-            if membership.is_fenced:
+                was_fenced = membership.is_fenced  # A later fence may lift it during the exit.
+            if was_fenced or membership.is_fenced:
                 self.fenced_replica = replica
         except ForkLostError as error:
             logger.error(
@@ -468,12 +469,21 @@ class MembershipLifecycle:
             return  # Another recovery may be about to found a group on the quarantined copy.
         elif self._joiner.next_group_id is None:
             self._joiner.next_group_id = self._find_recovered_group_id(COPY_COUNT)
-        attempt = self._tasks.spawn(self._joiner.request_admission(self.dissolved_groups))
+        attempt = self._tasks.spawn(self._request_admission())
         attempt.add_done_callback(lambda _: self._changed.notify())
         await self._changed.wait_until(lambda: attempt.done() or self._elector.invitation)
         if not attempt.cancel() and (admission := attempt.result()):
+            if isinstance(admission, DiskFailedError):
+                raise admission
             identity, reply = admission
             await self._create_learner(identity, reply.configuration, reply.position)
+
+    async def _request_admission(self) -> tuple[Identity, JoinReply] | DiskFailedError | None:
+        """Return a disk failure for the main loop, because a task that raises ends the peer."""
+        try:
+            return await self._joiner.request_admission(self.dissolved_groups)
+        except DiskFailedError as error:
+            return error
 
     async def _create_learner(
         self, identity: Identity, configuration: Configuration, admission: Position | None = None
