@@ -16,7 +16,7 @@ class OptionalQuoting:
         self._unquoted: set[frozenset[str]] = set()
         self._examples: set[str] = set()
         self._has_unquoted_mark = False
-        self._follows_excel = True
+        self._matches_excel_rule = True
 
     def add_unquoted_cell(self, cell: str) -> None:
         self._unquoted.add(_find_triggers(cell))
@@ -25,7 +25,7 @@ class OptionalQuoting:
     def add_quoted_cell(self, row_number: int, cell: str, has_carriage_return: bool) -> None:
         self.first_quoted = self.first_quoted or (row_number, cell)
         self._quoted.setdefault(_find_triggers(cell), (row_number, cell))
-        self._follows_excel &= has_carriage_return and not _EXCEL_TRIGGERS.isdisjoint(cell)
+        self._matches_excel_rule &= has_carriage_return and not _EXCEL_TRIGGERS.isdisjoint(cell)
         if len(self._examples) < _MIN_EXAMPLE_COUNT:
             self._examples.add(cell)
 
@@ -37,7 +37,7 @@ class OptionalQuoting:
         for triggers, location in self._quoted.items():
             if any(triggers <= others for others in self._unquoted):
                 return location
-        has_rule = self._follows_excel or has_enough_examples
+        has_rule = self._matches_excel_rule or has_enough_examples
         return None if has_rule and not self._has_unquoted_mark else self.first_quoted
 
 

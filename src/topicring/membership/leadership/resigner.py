@@ -88,7 +88,7 @@ class Resigner:
 
     async def run(self) -> None:
         while True:
-            self._hand_over(await self._wait_for_impairment())
+            self._resign_leadership(await self._wait_for_impairment())
             await asyncio.sleep(CHECK_PERIOD)
 
     async def watch_elections(self) -> None:
@@ -101,7 +101,7 @@ class Resigner:
         while True:
             await log.control_changed.wait_until(awaits_first_commit)
             if await self._is_unresponsive(LAG_SAMPLE_INTERVAL):
-                self._hand_over(Impairment.CPU_STARVED)
+                self._resign_leadership(Impairment.CPU_STARVED)
 
     async def report_saturation(self) -> None:
         """If the leader's host is full as well as a member's, the overload is general."""
@@ -116,7 +116,7 @@ class Resigner:
                 if spare_cpu < SATURATED_SPARE_CPU:
                     log.assume_general_overload(runtime.get_time() + SATURATION_DURATION)
 
-    def _hand_over(self, impairment: Impairment) -> None:
+    def _resign_leadership(self, impairment: Impairment) -> None:
         if impairment.affects_only_leaders:
             self._health.report_leader_impairment(impairment)
         if successor_ids := self._list_successors(impairment):

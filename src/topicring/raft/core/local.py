@@ -66,9 +66,8 @@ class LocalState:
         self.newest_candidate = NewestCandidate(timing.recovery_delay)
         # Of the configuration in the newest range record of this group that the peer has.
         self.get_published_index: Callable[[], int] = lambda: 0
-        self.lacked_evidence_at = (
-            -math.inf
-        )  # When all electors last voted, without proving the log.
+        # When all electors last voted without proving that the log is complete.
+        self.lacked_evidence_at = -math.inf
         self.is_low_latency = False
         self.heartbeat_interval = timing.heartbeat_interval
         self.trim_index = 0

@@ -132,7 +132,7 @@ def has_published_configuration(last_index: int, published_index: int) -> bool:
 def needs_recovery_delay(electors: Collection[Vote]) -> bool:
     """The old disks of a small group that has since grown look like a power cut, on any hosts.
 
-    The delay lets the current members speak up.
+    The delay gives the current members time to contact the electors.
     """
     return len(electors) <= COPY_COUNT
 

@@ -54,7 +54,7 @@ class Messenger:
         )
 
     def accept_sender(self, member_id: MemberId, peer: PeerInfo) -> bool:
-        """Record where `member_id` runs. Return False if `peer` may not speak for it."""
+        """Record where `member_id` runs. Return False if `peer` has a wrong name or version."""
         if self._accepted_peers.get(member_id) is peer:
             return True
         if not self._admits_version(member_id, peer):

@@ -32,11 +32,11 @@ class OperationPacer:
         finally:
             call.connection.queued_task = None
         try:
-            return await self._run_in_turn(call)
+            return await self._run_paced_call(call)
         finally:
             client_lock.release()
 
-    async def _run_in_turn(self, call: Call) -> Response:
+    async def _run_paced_call(self, call: Call) -> Response:
         async with self._lock:
             await asyncio.sleep(self._next_start_time - time.monotonic())
             start_cpu_time = time.thread_time()

@@ -216,7 +216,7 @@ class QueryHandlers:
         self, requests: list[api.QueryRequest], call: Call
     ) -> list[QueryAnswer | TopicringError]:
         """Search together the queries whose vectors are known. Those of slow lookups follow."""
-        compiler, wait_limit = _FilterCompiler(), LOOKUP_WAIT_SHARE * call.get_timeout()
+        compiler, lookup_timeout = _FilterCompiler(), LOOKUP_WAIT_SHARE * call.get_timeout()
         results: dict[int, QueryAnswer | TopicringError] = {}
         ready: dict[int, Query] = {}
         lookups: list[asyncio.Task[None]] = []
@@ -244,11 +244,13 @@ class QueryHandlers:
                     else:
                         await prepare_query(index)
                 if started := lookups[first_lookup:]:  # Spreads the calls over time.
-                    await asyncio.wait(started, timeout=wait_limit * len(started) / len(requests))
+                    await asyncio.wait(
+                        started, timeout=lookup_timeout * len(started) / len(requests)
+                    )
                 await self._coordinator.admission.yield_to_queries()
             while (pending := [task for task in lookups if not task.done()]) or ready:
                 if pending:
-                    await asyncio.wait(pending, timeout=wait_limit)
+                    await asyncio.wait(pending, timeout=lookup_timeout)
                 if ready:
                     searches.append(asyncio.create_task(search_queries(ready.copy())))
                     ready.clear()
