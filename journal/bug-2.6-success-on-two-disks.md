@@ -10,7 +10,12 @@
   In the simulator, the row stayed hidden for the 11 minutes that the third voter was down.
 - **What the first version broke.** Each affected lookup waited 0.25 s for a commit; now only the first does. `recover` took the group for dead, because its survey
   waited for all pending entries; it now ignores pending writes. A durable listing in a group of 3 waits for them, so that `sync` still fails there.
-- **Remainder.** An election, a membership change or a control command commits the earlier entries on 2 disks. A new leader cannot tell whether the silent voter
+- **Third fix.** Any later command still committed the write. Barriers, evictions and floor corrections now wait with it: their callers need 3 disks anyway, and
+  the survey ignores them. Handoff steps and takeovers do not wait, because the survey needs their outcome. Membership changes and transfers are how a group repairs itself.
+- **Failed attempts at elections.** One prototype refused only the reads that an applied write above the member's acknowledged index could change. Another committed nothing on 2 disks.
+  Both passed the expected-failure test. Both also refused the lookup of the last acknowledged write, still 15 s after a leader's crash with no other fault: in a steady stream,
+  followers learn of an acknowledgement only from the next append. The fault table promises that read, and a test now holds it.
+- **Remainder.** An election, a leadership transfer, a configuration change, a handoff step or a takeover commits the earlier entries on 2 disks. A new leader cannot tell whether the silent voter
   stored the entry and it was acknowledged, so it must return it or refuse the read. Refusing would also hit the last acknowledged writes after any leader's crash.
   Telling them apart needs a leader that syncs before it sends, a second sync that records the acknowledgement, and a way to commit a term's first entry past an
   undecided write. That changes every write and the log's format, for a write that nobody was promised, and was not built.

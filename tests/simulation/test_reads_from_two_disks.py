@@ -6,9 +6,10 @@ from unittest import mock
 import pytest
 
 from tests.simulation.script import run_script
-from topicring.model.errors import UnavailableError
+from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.raft.core.leader import Leader
 from topicring.recovery.service import _confirm_leadership
+from topicring.replica.commands import Eviction, FloorCorrection, StrictEviction
 
 # As a new leader does with the entries that it finds, and one of release 0.4.0 with all.
 commit_on_two_disks = mock.patch.object(Leader, "_limit_commit_by_copies", lambda _, index: index)
@@ -74,6 +75,56 @@ def test_two_voters_answer_without_the_write_until_the_third_has_it(row_count):
         third.start()
         await asyncio.sleep(10.0)
         assert await client.get_descriptor(key, second)
+
+    run_script(script, [3], request_rate=0.001)
+
+
+@pytest.mark.parametrize(
+    "command", [None, Eviction(0), StrictEviction(0), FloorCorrection(bytes(6))], ids=repr
+)
+def test_barrier_or_history_command_leaves_the_write_unreadable(command):
+    async def script(controller):
+        client = controller.client
+        leader, second, third = controller.get_voters(controller.get_group_ids()[0])
+        vector = client.history.get_vector(client.history.keys[0])
+        request = client.create_registration("lab", [vector], ["s"])
+        with controller.partition_nodes([third], [leader, second]):
+            assert not await client.send_write(request, 0.5, leader)
+            with pytest.raises(OutcomeUnknownError):  # The third voter still counts as reachable.
+                await leader.process.run(leader.replica.propose(command, 8.0))
+            third.kill()
+        for node in (leader, second):
+            assert await client.get_descriptor(request.writes[0].key, node) is False
+            assert await client.query(vector, 5, 0.2, node)
+        assert await leader.process.run(_confirm_leadership(leader.replica))
+        third.start()
+        await asyncio.sleep(10.0)
+        assert await client.get_descriptor(request.writes[0].key, second)
+        assert not leader.replica.machine.pending
+
+    run_script(script, [3], request_rate=0.001)
+
+
+@pytest.mark.parametrize("failed_index", [0, 2], ids=["leader", "follower"])
+def test_last_acknowledged_write_is_returned_after_an_election_among_two_voters(failed_index):
+    """Neither voter knows of the acknowledgement, so neither can require 3 disks for the read."""
+
+    async def script(controller):
+        client = controller.client
+        leader, second, _ = voters = controller.get_voters(controller.get_group_ids()[0])
+        vector = client.history.get_vector(client.history.keys[0])
+        for source in map(str, range(20)):  # In a steady stream, notifications are deferred.
+            request = client.create_registration("lab", [vector], [source])
+            assert await client.send_write(request, 8.0, leader)
+        index = leader.replica.log.last_index
+        voters[failed_index].kill()
+        if leader.is_running:
+            leader.kill()
+            leader.start()
+        await asyncio.sleep(15.0)
+        assert all(n.replica.log.acknowledged_index < index for n in voters if n.is_running)
+        assert await client.get_descriptor(request.writes[0].key, second)
+        voters[failed_index].start()
 
     run_script(script, [3], request_rate=0.001)
 

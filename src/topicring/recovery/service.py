@@ -13,7 +13,7 @@ from topicring.recovery import messages
 from topicring.recovery.copies import CopyReader, describe_stored_copy
 from topicring.recovery.imports import CommandSink, import_intervals
 from topicring.recovery.messages import ImportRequest, MemberReport, StateSummary, SurveyReply
-from topicring.replica.commands import Takeover, Write, encode_command
+from topicring.replica.commands import HistoryCommand, Takeover, Write, encode_command
 from topicring.replica.context import ReplicaContext
 from topicring.replica.handoff.messages import STEP_TIMEOUT
 from topicring.replica.handoff.steps import TargetStep
@@ -182,8 +182,9 @@ async def _confirm_leadership(replica: Replica) -> bool:
         async with asyncio.timeout(CONFIRMATION_TIMEOUT):
             await replica.log.confirm_read()
             await replica.wait_for_committed_entries()
-            # In a live group of 3, writes stay pending for as long as a voter is down.
-            if any(type(command) is not Write for command in replica.machine.pending.values()):
+            # In a live group of 3, these types stay pending for as long as a voter is down.
+            pending = replica.machine.pending.values()
+            if not all(isinstance(command, (Write, HistoryCommand)) for command in pending):
                 await replica.wait_for_pending_entries()
     except (TimeoutError, UnavailableError):
         return False

@@ -52,6 +52,8 @@ class TimedWrite(msgspec.Struct, array_like=True, tag=60, gc=False, forbid_unkno
 
 _Control = SourceStep | TargetStep | Takeover | FloorCorrection | Eviction | StrictEviction
 Command = Registration | Deletion | _Control | TimedWrite
+# These change neither rows nor ownership, so only later writes need their commit.
+HistoryCommand = Eviction | StrictEviction | FloorCorrection
 
 _decoder: msgspec.msgpack.Decoder[Command] = msgspec.msgpack.Decoder(Command)
 

@@ -9,7 +9,14 @@ from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.model.ring import HandoffSummary, RangeLoad, RangeRecord
 from topicring.raft.driver.log import ReplicatedLog
 from topicring.raft.storage.disk import StoredReplica
-from topicring.replica.commands import Command, DecodedCommand, TimedWrite, Write, encode_command
+from topicring.replica.commands import (
+    Command,
+    DecodedCommand,
+    HistoryCommand,
+    TimedWrite,
+    Write,
+    encode_command,
+)
 from topicring.replica.compactor import Compactor
 from topicring.replica.context import ReplicaContext
 from topicring.replica.machine import RangeMachine
@@ -102,7 +109,8 @@ class Replica:
         is_write = isinstance(command, (TimedWrite, Registration, Deletion))
         if len(encoded) >= MIN_SHARED_PROPOSAL_BYTES:
             return await self._share_proposal(encoded, is_write, timeout)
-        result = self.log.submit_command(encoded, is_write)
+        is_deferrable = command is None or isinstance(command, HistoryCommand)
+        result = self.log.submit_command(encoded, is_write, is_deferrable)
         timer = asyncio.get_running_loop().call_later(timeout, _expire_proposal, result, timeout)
         try:
             return await result

@@ -51,7 +51,7 @@ class Leader:
         self._needs_broadcast = True
         self._broadcast_index = 0  # The last index at the last `advance`.
         self._non_routine_index = 0
-        # Of the last proposal with `is_routine`, and of the last without.
+        # Of the last proposal with `is_routine`, and of the last without it or `is_deferrable`.
         self._write_index = self._control_index = 0
         self._scheduled: dict[MemberId, Progress] = {}
         self._awaiting_grant: dict[MemberId, Progress] = {}
@@ -96,8 +96,13 @@ class Leader:
             self._transfer_deadline,
         )
 
-    def propose(self, command: bytes, now: float, is_routine: bool = False) -> int:
-        """`is_routine` states that only a reader needs a follower to apply `command` promptly."""
+    def propose(
+        self, command: bytes, now: float, is_routine: bool = False, is_deferrable: bool = False
+    ) -> int:
+        """`is_routine` states that only a reader needs a follower to apply `command` promptly.
+
+        With `is_deferrable`, it stays uncommitted while a routine entry waits for a third disk.
+        """
         self._check_available(now)
         if not self.tracker.has_reachable_copies(now):
             raise UnavailableError(f"fewer than {COPY_COUNT} voters of the group are reachable")
@@ -105,7 +110,7 @@ class Leader:
         index = self._append_entry(command, now, is_routine=is_routine and is_short)
         if is_routine:
             self._write_index = index
-        else:
+        elif not is_deferrable:
             self._control_index = index
         return index
 
@@ -399,8 +404,8 @@ class Leader:
     def _limit_commit_by_copies(self, index: int) -> int:
         """Keep a write unreadable while it is on 2 disks, a majority of 3 voters.
 
-        An election, a transfer, a membership change or a control command must not wait for a
-        third disk, and commits the earlier writes too.
+        An election, a transfer, a membership change or a command that is not deferrable must not
+        wait for a third disk, and commits the earlier writes too.
         """
         log = self._local.log
         if self._write_index <= log.commit_index or self.successor_id is not None:

@@ -264,7 +264,9 @@ class ReplicatedLog(Driver):
                 leader.resign(known_ids)
             self._schedule_flush()
 
-    def submit_command(self, command: bytes, is_routine: bool = False) -> asyncio.Future[object]:
+    def submit_command(
+        self, command: bytes, is_routine: bool = False, is_deferrable: bool = False
+    ) -> asyncio.Future[object]:
         """Append `command`. The future has its result once it is applied and on COPY_COUNT disks.
 
         Raises `UnavailableError` if nothing was appended. The future fails with
@@ -272,7 +274,7 @@ class ReplicatedLog(Driver):
         followers may learn of the commit late, unless they call `request_commit_index`.
         """
         leader = self._get_leader()
-        index = leader.propose(command, self._runtime.get_time(), is_routine)
+        index = leader.propose(command, self._runtime.get_time(), is_routine, is_deferrable)
         result = self._applier.add_proposal(index, leader, needs_copies=True)
         self._finish_event()
         return result

@@ -17,6 +17,7 @@ class Checker:
         self._reads = defaultdict(list)  # By incarnation: (request, commit index at its start).
         self._synced_positions = defaultdict(set)  # By peer name: (index, term).
         self._durable_index = 0
+        self._deferrable_positions = set()
         self._write_positions = set()  # (index, term)
         self._has_successor = {}  # By term, after the leader's last event.
 
@@ -29,6 +30,9 @@ class Checker:
 
     def record_write(self, server, index):
         self._write_positions.add((index, server.local.term))
+
+    def record_deferrable_entry(self, server, index):
+        self._deferrable_positions.add((index, server.local.term))
 
     def check_server(self, server):
         log = server.log
@@ -92,10 +96,13 @@ class Checker:
             assert self._count_copies(index, server.local.term) >= COPY_COUNT, "too few copies"
 
     def _check_committed_write(self, server):
-        """Only a transfer, or a later entry of another kind, may commit a write on 2 disks."""
+        """Only a transfer, or a later entry that cannot wait, may commit a write on 2 disks."""
         term, indices = server.local.term, range(self.commit_index, server.log.last_index + 1)
-        has_only_writes = all((index, term) in self._write_positions for index in indices)
-        if has_only_writes and server.node.leader.successor_id is None:
+        must_wait = (self.commit_index, term) in self._write_positions and all(
+            (index, term) in self._write_positions or (index, term) in self._deferrable_positions
+            for index in indices
+        )
+        if must_wait and server.node.leader.successor_id is None:
             assert self._count_copies(self.commit_index, term) >= COPY_COUNT, "early commit"
 
     def _count_copies(self, index, leader_term):

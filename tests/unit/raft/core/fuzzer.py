@@ -390,6 +390,18 @@ class ClockFuzzer(Fuzzer):
                     server.step_clock(self._rng.uniform(0, 5))
 
 
+class BarrierFuzzer(Fuzzer):
+    """Deferrable entries between the writes."""
+
+    def _do_propose(self):
+        for _ in range(self._rng.randint(1, 3)):
+            for server in self._sample_leaders():
+                if self._rng.random() < 0.5:
+                    server.propose(self._rng.randbytes(8), is_routine=True)
+                else:
+                    server.propose(b"", is_deferrable=True)
+
+
 def run_seeds(seeds, fuzzer_class=Fuzzer):
     counters = Counter()
     for seed in seeds:
@@ -402,5 +414,5 @@ def run_seeds(seeds, fuzzer_class=Fuzzer):
 
 
 if __name__ == "__main__":
-    for fuzzer_class in (Fuzzer, RotatingFuzzer, StreamFuzzer, ClockFuzzer):
+    for fuzzer_class in (Fuzzer, RotatingFuzzer, StreamFuzzer, ClockFuzzer, BarrierFuzzer):
         print(dict(run_seeds(range(int(sys.argv[1]), int(sys.argv[2]) + 1), fuzzer_class)))

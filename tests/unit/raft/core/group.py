@@ -175,11 +175,13 @@ class Server:
         self.member_id = next(self._group.new_ids)
         self._group.peer_names[self.member_id] = self.peer.name
 
-    def propose(self, command=b"command", is_routine=False, entry_count=1):
+    def propose(self, command=b"command", is_routine=False, entry_count=1, is_deferrable=False):
         for _ in range(entry_count):
-            index = self.node.leader.propose(command, self.now, is_routine)
+            index = self.node.leader.propose(command, self.now, is_routine, is_deferrable)
             if is_routine:
                 self._group.checker.record_write(self, index)
+            elif is_deferrable:
+                self._group.checker.record_deferrable_entry(self, index)
         self.advance()
         return index
 

@@ -1,6 +1,12 @@
 import pytest
 
-from tests.unit.raft.core.fuzzer import ClockFuzzer, RotatingFuzzer, StreamFuzzer, run_seeds
+from tests.unit.raft.core.fuzzer import (
+    BarrierFuzzer,
+    ClockFuzzer,
+    RotatingFuzzer,
+    StreamFuzzer,
+    run_seeds,
+)
 
 
 @pytest.mark.parametrize("first_seed", range(0, 240, 60))
@@ -21,6 +27,10 @@ def test_group_is_safe_under_random_faults_and_live_afterwards(first_seed):
 def test_disks_of_different_members_may_fail_one_repair_after_another():
     counters = run_seeds(range(8), RotatingFuzzer)
     assert min(counters[name] for name in ("rollbacks", "clones", "lost_disks")) > 5
+
+
+def test_deferrable_entries_commit_no_write_on_two_disks():
+    assert run_seeds(range(0, 60, 4), BarrierFuzzer)["commits"] > 100  # Seeds with 3 voters.
 
 
 def test_faulty_clocks_cause_no_stale_lease():
