@@ -214,3 +214,39 @@ def test_an_interrupted_settlement_still_keeps_the_writes(harness):
         harness.restore_nodes(nodes)
         await harness.wait_until_settled()
         assert harness.list_stored_keys() == expected_keys
+
+
+@pytest.mark.parametrize("late_count", [0, 1])
+def test_writes_that_a_settlement_restored_count_against_a_third_side(harness, late_count):
+    @harness.run_test
+    async def run_steps():
+        [nodes] = await harness.start_groups(1)
+        harness.exchange.monitor.observe_replica = lambda _: None
+        stale, third, *majority = sort_leader_last(nodes)
+        harness.destroy_nodes([stale, third])
+        await harness.register_rows(20)
+        await asyncio.sleep(10)
+        expected_keys = get_keys(current := majority[0])
+        harness.destroy_nodes(majority)
+        for node in (stale, current, third):
+            harness.restore_nodes(side := [node])
+            await harness.recover_ranges(node)
+            if node is third and late_count:
+                side += harness.add_nodes(2)
+                await harness.wait_until_settled()
+                await harness.register_rows(late_count)
+            harness.destroy_nodes(side)
+        harness.restore_nodes([stale, current])
+        await asyncio.sleep(60)
+        assert get_keys(stale) == expected_keys
+
+        harness.restore_nodes(side)
+        await asyncio.sleep(100)
+        if late_count:
+            with pytest.raises(UnavailableError, match="--keep"):
+                await preview_recovery(third)
+            recovery, names = third.peer.recovery, [current.name]
+            report = await third.process.run(recovery.preview_recovery(names))
+            await third.process.run(recovery.recover_ranges(report.plan_id, names))
+        await harness.wait_until_settled()
+        assert harness.list_stored_keys() == expected_keys

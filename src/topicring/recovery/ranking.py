@@ -185,10 +185,15 @@ class _Contest:
         own_side = [fence for fence in own_side if fence.generation <= best.version.generation]
         missed = []
         for side in self.sides:
-            copy, source = self._find_newest_copy(side), self._find_source(side, own_side)
-            own_source = self._find_source(own_side, side) or best.describe_source(self._part)
-            if copy and copy is not best and source and not own_source.includes(source):
-                missed.append(copy)
+            if (copy := self._find_newest_copy(side)) is None or copy is best:
+                continue
+            ancestries = self._trace_ancestry(own_side), self._trace_ancestry(side)
+            for own, other in ((own_side, side), ancestries):
+                source = self._find_source(other, own)
+                own_source = self._find_source(own, other) or best.describe_source(self._part)
+                if source and not own_source.includes(source):
+                    missed.append(copy)
+                    break
         return missed
 
     def is_same_side(self, copy: Copy, group: SurveyedGroup) -> bool:
@@ -212,6 +217,26 @@ class _Contest:
             elif not (fence and fence.owner_names and set(fence.owner_names) <= {*surveyed_names}):
                 return False
         return True
+
+    def _trace_ancestry(self, side: list[Fence]) -> list[Fence]:
+        """Return `side` and the shared fences, without those whose copies a settlement discarded.
+
+        After a settlement, the data of two sides can part elsewhere than their known fences do.
+        """
+        ancestry = []
+        excluded = self._rivals.keys() - {fence.generation for fence in side}
+        for fence in self._fences:
+            if fence.generation in excluded:
+                continue
+            ancestry.append(fence)
+            if fence.is_settlement and (source := self._find_source([fence], [])):
+                origin = find_origin(self._fences, source.version.generation)
+                if origin is None:
+                    excluded.update(fence.known_generations or ())
+                elif origin.known_generations is not None:  # Release 0.4 lists none.
+                    kept = {origin.generation, *origin.known_generations}
+                    excluded.update(set(fence.known_generations or ()) - kept)
+        return ancestry
 
     def _find_source(self, side: list[Fence], other_side: list[Fence]) -> Restoration | None:
         """Return the copy from which `side` first restored the keys without `other_side`."""
