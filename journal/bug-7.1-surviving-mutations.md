@@ -28,6 +28,21 @@ that forces it, and that records which tests it could affect: 1,121 in all. The 
 | 194 that no test reaches | 0 | 63 |
 
 The other 706 were not run. A mutation got 25 s of the quickest tests that reach it, so 35 of the 79 survivors did not meet all of them. No new test found a fault of the product.
-Most conditions of `QuarantineCleaner`, which deletes copies, had no test. The remaining survivors are mostly defaults, checks for None, and conditions of availability. Still untested among the
-safety conditions: a rival fork that stays closed after a restart, the version checks of a snapshot's receiver and of a write's scope, the format upgrade at a new configuration,
-when `settle_conflicts` starts a recovery, and several of `_Contest`'s conditions for chains of rival recoveries.
+Most conditions of `QuarantineCleaner`, which deletes copies, had no test. The remaining survivors are mostly defaults, checks for None, and conditions of availability.
+
+**The safety conditions that this left** got tests on simulated peers or real classes. Each mutation was applied to a copy of the source.
+
+| Condition | Test | Mutations noticed |
+|---|---|---|
+| A rival fork stays closed after a restart | `test_rival_fork_stays_closed_after_restarts_without_the_other_side` | 2 of 2 |
+| The versions of a snapshot's receiver and source | `test_transfer_versions.py` | 4 of 4 |
+| The version checks of a write's scope | `test_scope_versions.py` | 5 of 5 |
+| The format upgrade at a new configuration | `tests/compatibility/test_rollback.py`, which lacked only a replica that is created with entries | 3 of 3 |
+| When `settle_conflicts` starts a recovery | `test_settlement_start.py` | 7 of 10 |
+| `_Contest`, for chains of rival recoveries | `test_rival_chains.py`, with the package's other unit tests | 14 of 20 |
+
+The last of these found [lost writes](bug-8.126-settled-side-loses-restored-writes.md), which are fixed.
+
+Nine mutations pass those tests. In `settle_conflicts`: a settlement that has finished, a replica that changed during the delay, and a group that is not void;
+`can_settle_rivals` or `is_lossless` still checks each plan. In the ranking: the three filters of `own_side`, two checks for a repeated copy, and the fallback to a missed copy.
+The model of chains has one range, and no handoffs, forks, interrupted runs or fences of release 0.4.

@@ -72,16 +72,39 @@ def test_second_group_gives_way_although_a_member_without_proof_has_the_first_co
     harness.run_test(run_steps)
 
 
+async def create_rival_forks(harness):
+    """Return the members of the second group, and the paused members of the first."""
+    founders, images, others = await grow_from_cold_backup(harness)
+    await form_second_group(harness, founders, images, others)
+    cut_power(founders)  # With new ids, they cannot tell which history they served first.
+    start_nodes(founders)
+    await harness.wait_until(lambda: all(node.is_ready for node in founders))
+    return founders, others
+
+
+def test_rival_fork_stays_closed_after_restarts_without_the_other_side(harness):
+    async def run_steps():
+        founders, others = await create_rival_forks(harness)
+        resume_nodes(others)
+        await harness.wait_until(lambda: all(n.peer.membership.has_rival_fork for n in founders))
+        cut_power(others)  # Their announcements would close a reopened copy again.
+        for _ in range(2):
+            cut_power(founders)
+            start_nodes(founders)
+            for _ in range(300):
+                await asyncio.sleep(0.1)
+                assert not any(node.replica for node in founders)
+            assert all("--keep" in node.peer.get_status().unready_reason for node in founders)
+
+    harness.run_test(run_steps)
+
+
 @pytest.mark.parametrize("is_second_kept", [False, True])
 def test_rival_forks_stop_until_an_operator_chooses(harness, is_second_kept):
     async def run_steps():
-        founders, images, others = await grow_from_cold_backup(harness)
-        await form_second_group(harness, founders, images, others)
+        founders, others = await create_rival_forks(harness)
         nodes, kept = founders + others, founders[0] if is_second_kept else others[0]
         expected_keys = get_keys(kept)
-        cut_power(founders)  # With new ids, they cannot tell which history they served first.
-        start_nodes(founders)
-        await harness.wait_until(lambda: all(node.is_ready for node in founders))
         resume_nodes(others)
         for _ in range(2):
             await asyncio.sleep(20)

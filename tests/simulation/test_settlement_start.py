@@ -1,0 +1,96 @@
+"""Which conflicts make a fenced peer start a recovery without an operator."""
+
+import asyncio
+
+import pytest
+
+from tests.simulation.test_recovery import harness  # noqa: F401
+from topicring.curve.interval import KEY_SPACE
+from topicring.membership.fence import Fence
+from topicring.recovery.settlement import MIN_DELAY
+
+# ruff: noqa: F811
+
+
+def build_fence(generation, known_generations=None, is_settlement=False):
+    """Its run has made no takeover. Without `known_generations`, it is from release 0.4."""
+    parent_generation = max(known_generations or [0])
+    fields = generation, (KEY_SPACE,), (), (), (), parent_generation, known_generations
+    return Fence(*fields, owner_names=("p0",), is_settlement=is_settlement)
+
+
+async def publish_fences(nodes, fences):
+    async def add_fences(node):
+        node.peer.membership.fences.add_fences(fences)
+
+    for node in nodes:
+        await node.process.run(add_fences(node))
+
+
+def count_fences(nodes):
+    return max(len(node.peer.membership.fences.fences) for node in nodes)
+
+
+RIVALS = [build_fence(100, ()), build_fence(200, ())]
+SETTLED_RIVALS = [*RIVALS, build_fence(300, (200, 100), is_settlement=True)]
+
+
+@pytest.mark.parametrize("fences", [RIVALS, SETTLED_RIVALS], ids=["rivals", "settlement"])
+def test_peers_finish_interrupted_rivals_and_settlements(harness, fences):
+    @harness.run_test
+    async def run_steps():
+        [nodes] = await harness.start_groups(1)
+        await publish_fences(nodes, fences)
+        await harness.check_nothing_is_lost()
+        assert count_fences(nodes) == len(fences) + 1
+
+
+@pytest.mark.parametrize(
+    "fences",
+    [[*SETTLED_RIVALS, build_fence(400, (300,))], [build_fence(100), build_fence(200)]],
+    ids=["after a settlement", "after a void recovery"],
+)
+def test_interrupted_recovery_without_a_rival_waits_for_the_operator(harness, fences):
+    @harness.run_test
+    async def run_steps():
+        [nodes] = await harness.start_groups(1)
+        await publish_fences(nodes, fences)
+        await asyncio.sleep(60)
+        assert count_fences(nodes) == len(fences)
+        await harness.recover_ranges(nodes[0])
+        await harness.check_nothing_is_lost()
+
+
+def test_void_group_does_not_replace_a_winner_that_has_no_known_owner(harness):
+    @harness.run_test
+    async def run_steps():
+        [nodes] = await harness.start_groups(1)
+        void_fence = build_fence(nodes[0].replica.state.generation)
+        await publish_fences(nodes, [void_fence, build_fence(200)])
+        await asyncio.sleep(60)
+        assert count_fences(nodes) == 2
+        assert all(node.peer.membership.fenced_replica for node in nodes)
+
+
+def test_each_new_fence_postpones_the_settlement(harness):
+    """The run that published it may be about to send its takeovers."""
+
+    @harness.run_test
+    async def run_steps():
+        [nodes] = await harness.start_groups(1)
+        for fence_count in range(1, 10):
+            await publish_fences(nodes, [build_fence(100 * fence_count, ())])
+            await asyncio.sleep(0.9 * MIN_DELAY)
+            assert count_fences(nodes) == fence_count
+        await harness.check_nothing_is_lost()
+
+
+def test_void_group_recovers_the_keys_that_a_finished_winner_left_to_it(harness):
+    @harness.run_test
+    async def run_steps():
+        [nodes] = await harness.start_groups(1)
+        replica = nodes[0].replica
+        winner = Fence(200, (), (), (replica.identity.group_id,), (), 0)
+        await publish_fences(nodes, [build_fence(replica.state.generation), winner])
+        await harness.check_nothing_is_lost()
+        assert count_fences(nodes) == 3

@@ -1,0 +1,73 @@
+"""Snapshot transfers between peers of protocol versions 4 and 5."""
+
+from unittest import mock
+
+import pytest
+from msgspec.structs import replace
+
+from tests.simulation.runtime import SimulatedRuntime
+from tests.unit.raft.driver.cluster import Server, run_in_simulation
+from topicring.model.errors import UnavailableError
+from topicring.raft.driver.messages import ChunkRequest
+from topicring.raft.driver.transfer import MAX_CHUNK_BYTES, SnapshotSource, fetch_chunks
+
+
+def set_version(version):
+    get_peer = Server.peer.fget
+    peer = property(lambda server: replace(get_peer(server), version=version))
+    return mock.patch.object(Server, "peer", peer)
+
+
+def fetch_snapshot(receiver, leader):
+    term, source = leader.log.term, leader.endpoint.local
+    request = ChunkRequest(1, leader.id, receiver.id, 1, term, leader.id, 0, 0, MAX_CHUNK_BYTES)
+
+    async def collect_chunks():
+        runtime = SimulatedRuntime(receiver.process)
+        return [x async for x in fetch_chunks(runtime, receiver.endpoint, source, request, 10.0)]
+
+    return receiver.process.run(collect_chunks())
+
+
+async def fetch_snapshot_after_lost_reply(receiver, leader):
+    serve_chunk, requests = SnapshotSource.serve_chunk, []
+
+    async def serve_and_disconnect(source, request):
+        chunk = await serve_chunk(source, request)
+        if not requests:
+            leader.endpoint.close_bulk_links()
+        requests.append(request)
+        return chunk
+
+    with mock.patch.object(SnapshotSource, "serve_chunk", serve_and_disconnect):
+        chunks = await fetch_snapshot(receiver, leader)
+    assert len(requests) == 2
+    return chunks
+
+
+@run_in_simulation
+async def test_downgraded_member_gets_no_snapshot_of_an_upgraded_group(cluster):
+    with set_version(5):
+        await cluster.found_group()
+    assert await fetch_snapshot(cluster[2], cluster[1])
+    with set_version(4):
+        await cluster[2].restart()
+    with pytest.raises(UnavailableError, match="needs a later release"):
+        await fetch_snapshot(cluster[2], cluster[1])
+
+
+@run_in_simulation
+async def test_repeated_last_chunk_of_version_4_is_refused(cluster):
+    with set_version(4):
+        await cluster.found_group()
+    assert await fetch_snapshot(cluster[3], cluster[1])
+    with pytest.raises(UnavailableError, match="may be truncated"):
+        await fetch_snapshot_after_lost_reply(cluster[2], cluster[1])
+
+
+@run_in_simulation
+async def test_repeated_last_chunk_of_version_5_is_accepted(cluster):
+    with set_version(5):
+        await cluster.found_group()
+    expected = await fetch_snapshot(cluster[3], cluster[1])
+    assert await fetch_snapshot_after_lost_reply(cluster[2], cluster[1]) == expected
