@@ -64,13 +64,13 @@ class IsolatedInjector(FaultInjector):
         self._faulty_names.update(target.name for target in targets)
 
     def can_kill(self, node):
-        """A split during the fault may have made `node` a voter that the new group needs."""
+        """A split or a promotion during the fault may have made `node` a necessary voter."""
         nodes = self.exchange.nodes.values()
         running_names = {each.name for each in nodes if each.is_running and each is not node}
         return all(
             len(voters & running_names) >= COPY_COUNT
             for group_id, voters in self._find_voter_sets().items()
-            if group_id not in self._voter_sets and node.name in voters
+            if node.name in voters and node.name not in self._voter_sets.get(group_id, ())
         )
 
     async def hold_fault(self, duration=None):

@@ -32,6 +32,7 @@ class OwnershipMonitor:
     def __init__(self):
         self.groups = {}
         self._fenced_ids = set()
+        self.is_fault_model_exceeded = False  # Then a group of any size may need `recover`.
         self._recovering_intervals = []  # Of fenced groups, until all keys have owners again.
         self.handoff_listeners = []  # Called with the group id at each step of a handoff.
         self.configuration_listeners = []  # Called with the group id and each new configuration.
@@ -40,7 +41,9 @@ class OwnershipMonitor:
     def retire_group(self, group_id):
         """Let `recover` drop the group's unacknowledged entries. That needs 2 lost disks of 3."""
         view = self.groups.get(group_id)
-        if view is None or _has_over_three_voters(view.configuration):
+        if view is None or (
+            _has_over_three_voters(view.configuration) and not self.is_fault_model_exceeded
+        ):
             raise ViolationError(f"group {group_id:x} must elect a leader without `recover`")
         for listener in self.rollback_listeners:
             listener(view)

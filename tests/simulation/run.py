@@ -110,12 +110,12 @@ async def apply_load(exchange):
         await workload.stop()
         exchange.counters["unready_runs"] += not all(n.is_ready for n in exchange.nodes.values())
         return
-    operator = asyncio.ensure_future(recover_blocked_groups(exchange))  # A leave may wait for it.
+    # A leave may wait for the operator, whose failure ends the run at once.
+    operator = exchange.scheduler.driver.spawn(recover_blocked_groups(exchange))
     await asyncio.gather(injector.stop(), workload.stop())
 
     await exchange.wait_until_converged()
-    if not operator.cancel():
-        operator.result()
+    operator.cancel()
     logger.info("converged")
     if names := exchange.scenario.isolated_faults:
         isolated_injector = IsolatedInjector(exchange, workload, injector.model)

@@ -32,6 +32,7 @@ async def lose_majority(exchange):
                 running.append(exchange.add_node())
             await asyncio.sleep(15)
 
+        exchange.monitor.is_fault_model_exceeded = True
         *damaged, intact = running
         for node in sorted(damaged, key=lambda node: node.is_leader):
             node.kill()
