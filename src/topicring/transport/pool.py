@@ -310,10 +310,9 @@ class LinkPool:
         while True:
             await asyncio.sleep(SWEEP_INTERVAL * self.runtime.rng.uniform(0.8, 1.2))
             for link in self._find_idle_links(IDLE_TIMEOUT):
-                if link.is_finishing:
-                    link.close("the link was idle")
-                else:
-                    link.finish()
+                if link.is_finishing:  # The other side awaits a slow reply, or has failed.
+                    link.start_probe()
+                link.finish()
             now = self.runtime.get_time()
             for name, remote in list(self.remotes.items()):
                 if not (

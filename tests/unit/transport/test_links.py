@@ -183,6 +183,26 @@ async def test_call_that_races_with_an_idle_close_succeeds(fabric, a, b):
 
 
 @simulate
+async def test_call_may_last_longer_than_the_idle_timeout(fabric, a, b):
+    duration = 10 * IDLE_TIMEOUT
+    assert await a.call(b, SLEEP, duration, timeout=2 * duration) == duration
+    await asyncio.sleep(1)
+    assert not a.network.connections and not b.network.connections
+
+
+@simulate
+async def test_finishing_link_closes_after_the_caller_loses_power(fabric, a, b):
+    await a.run_function(
+        a.endpoint.start_call, b.peer, SLEEP, 1000.0, 2000.0, lambda *_: None, None
+    )
+    await asyncio.sleep(1.5 * IDLE_TIMEOUT)
+    assert b.endpoint.link_count == 1
+    a.host.power_off()
+    await asyncio.sleep(2 * IDLE_TIMEOUT)
+    assert b.endpoint.link_count == 0
+
+
+@simulate
 async def test_pinned_link_stays_open_and_carries_no_frames(fabric, a, b):
     await a.run_function(a.endpoint.pin_links, {"b"})
     await b.run_function(b.endpoint.pin_links, {"a"})
