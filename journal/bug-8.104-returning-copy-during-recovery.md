@@ -6,6 +6,9 @@
 - **Cause.** Only a fenced member or a failed disk counted as a returning copy. Besides, a survivor that no range record listed was not called once the earlier recovery had finished.
 - **Fix.** Any lost peer that returns with a log fails the command, as does any unreachable peer that returns with a quarantined copy.
   The peers of an earlier recovery are surveyed while one of its owners has fewer than 3 voters.
-- **Cost.** The command must be repeated even if the copy that returned is not needed.
-- **Limit.** A returning peer must answer within 10 s of a call, which includes reading its quarantined copy.
-- **Tests.** The first two of `tests/simulation/test_recovery_late_copies.py`.
+- **Second fix.** A peer that was still reading its quarantined copy when the 22 s ended was missed: 0 of 20,000 rows at 1 MB/s.
+  Each returned peer now gets a last survey. If that fails and the peer still completes a handshake, the command fails, and its repetition waits for the read.
+- **Cost.** The command must be repeated even if the copy that returned is not needed. The last survey takes up to 13 s.
+- **Limit.** A starting peer listens only once it has loaded its replica, and until then cannot be told from a stopped one.
+  Listening earlier was not tried: every handler assumes a loaded replica. `test_recovery_stops_for_a_peer_that_is_still_starting` is expected to fail.
+- **Tests.** `test_recovery_stops_for_*` in `tests/simulation/test_recovery_late_copies.py`.

@@ -74,6 +74,36 @@ def delay_quarantine_reads(monkeypatch, delay):
     monkeypatch.setattr(SimulatedDisk, "load_quarantined", load_after_delay)
 
 
+@pytest.mark.parametrize(("return_delay", "read_delay"), [(0.0, 30.0), (15.0, 9.0)])
+def test_recovery_stops_for_a_returning_peer_that_is_still_reading_its_copy(
+    harness, monkeypatch, return_delay, read_delay
+):
+    @harness.run_test
+    async def run_steps():
+        survivor, _ = await lose_founder(harness, monkeypatch)
+        survivor.decommission()
+        survivor.drive.update_image(replica=None)
+        delay_quarantine_reads(monkeypatch, read_delay)
+        await check_late_return(harness, survivor, return_delay)
+        harness.add_nodes(1)
+        await harness.check_nothing_is_lost()
+
+
+@pytest.mark.xfail(strict=True, reason="a peer listens only after it has loaded its replica")
+def test_recovery_stops_for_a_peer_that_is_still_starting(harness, monkeypatch):
+    load = SimulatedDisk.load
+
+    async def load_after_delay(disk):
+        await asyncio.sleep(30)
+        return await load(disk)
+
+    @harness.run_test
+    async def run_steps():
+        stale, _ = await lose_other_group(harness)
+        monkeypatch.setattr(SimulatedDisk, "load", load_after_delay)
+        await check_late_return(harness, stale)
+
+
 def test_recovery_waits_for_a_slow_read_of_a_quarantined_copy(harness, monkeypatch):
     @harness.run_test
     async def run_steps():

@@ -39,7 +39,13 @@ from topicring.recovery.messages import (
 )
 from topicring.recovery.planner import Assignment, Plan, plan_recovery
 from topicring.recovery.ranking import Choice
-from topicring.recovery.survey import SURVEY_TIMEOUT, Survey, SurveyedCopy, survey_peers
+from topicring.recovery.survey import (
+    PROBE_TIMEOUT,
+    SURVEY_TIMEOUT,
+    Survey,
+    SurveyedCopy,
+    survey_peers,
+)
 from topicring.replica.commands import Takeover
 from topicring.replica.context import ReplicaContext
 from topicring.runtime.tasks import TaskSet, gather_results
@@ -129,24 +135,37 @@ class RecoveryProcedure:
         # An unreachable member may still hold a lease, which no leader can renew.
         duration = add_drift(self._context.timing.max_lease_duration)
         lost_peers = survey.find_unaccounted_peers(self._gossip.range_map.get_records())
-        tasks, has_new_copy = TaskSet(), False
+        endpoint, tasks, has_new_copy = self._context.endpoint, TaskSet(), False
+
+        async def check_peer(peer: PeerInfo) -> None:
+            nonlocal has_new_copy
+            reply = await self._survey_peer(peer)
+            # A former member of a live group may hold keys that the group gave away.
+            member = reply.member
+            has_copy = member and (member.is_fenced or member.last_position > (0, 0))
+            if has_copy or reply.tombstones is None:
+                has_new_copy |= peer in lost_peers
+            if reply.quarantined:
+                has_new_copy |= peer.name not in survey.replies
 
         async def call_until_answered(peer: PeerInfo) -> None:
-            nonlocal has_new_copy
             while True:
                 with contextlib.suppress(TopicringError):
-                    reply = await self._survey_peer(peer)
-                    # A former member of a live group may hold keys that the group gave away.
-                    member = reply.member
-                    has_copy = member and (member.is_fenced or member.last_position > (0, 0))
-                    if has_copy or reply.tombstones is None:
-                        has_new_copy |= peer in lost_peers
-                    if reply.quarantined:
-                        has_new_copy |= peer.name not in survey.replies
+                    await check_peer(peer)
                     # A present member retains such keys only once it has caught up.
                     if has_new_copy or peer.name in survey.replies:
                         return
                 await asyncio.sleep(FENCE_RETRY_DELAY)
+
+        async def check_returned_peer(peer: PeerInfo) -> None:
+            """A peer that accepts connections but does not reply may be reading its copy."""
+            nonlocal has_new_copy
+            try:
+                await check_peer(peer)
+            except TopicringError:
+                with contextlib.suppress(CallError):
+                    await endpoint.probe_address(peer, PROBE_TIMEOUT)
+                    has_new_copy = True
 
         if may_lose_peers and lost_peers:
             duration = max(duration, LOST_PEER_TIMEOUT)
@@ -155,6 +174,10 @@ class RecoveryProcedure:
                 tasks.spawn(call_until_answered(peer))
         try:
             await asyncio.sleep(duration)
+            if may_lose_peers and lost_peers and not has_new_copy:
+                absent = (p for p in survey.unreachable_peers if p not in survey.stalled_peers)
+                returned = filter(endpoint.is_connected, absent)
+                await gather_results(*map(check_returned_peer, returned))
         finally:
             await tasks.close()
         return has_new_copy
