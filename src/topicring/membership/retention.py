@@ -3,14 +3,16 @@
 A member that catches up, or learns of its removal, drops the keys that its group has given away
 meanwhile. If their new owner is lost, that was their last copy. So a member captures its replica
 whenever it loses contact, and quarantines the capture unless the owners of those keys answer.
+The write that drops them from its disk waits for that, because the capture is only in memory.
 """
 
 import asyncio
 import contextlib
 import copy
 import dataclasses
+import functools
 import logging
-from collections.abc import AsyncIterator, Sequence
+from collections.abc import AsyncIterator, Awaitable, Sequence
 
 import msgspec
 
@@ -51,6 +53,8 @@ class CopyRetention:
         self._context = context
         self._gossip = gossip
         self._capture: _Capture | None = None
+        # The keys that the last write barrier left to the replica, or else the capture's keys.
+        self._stored_interval: Interval | None = None
         # Each quarantined capture, and the keys for which it is kept.
         self.intervals: dict[Identity, list[Interval]] = {}
         self._lock = asyncio.Lock()
@@ -69,6 +73,7 @@ class CopyRetention:
         """Surround a membership. If that ends out of contact, the capture remains."""
         tasks = TaskSet()
         self._capture_replica(replica)
+        replica.log.set_write_barrier(functools.partial(self._create_write_barrier, replica))
         tasks.spawn(self._follow_contact(replica))
         try:
             yield
@@ -80,16 +85,17 @@ class CopyRetention:
         finally:
             await tasks.close()
 
-    async def save_capture(self, replica: Replica | None) -> bool:
+    async def save_capture(self, replica: Replica | None, state: RangeState | None = None) -> bool:
         """Quarantine the capture if it is needed. Return False if the disk has no room for it.
 
         `replica` is the member that goes on with its group's keys, or None after its removal.
+        `state` is the one that it is about to store.
         """
         context = self._context
         async with self._lock:
             if (capture := self._capture) is None:
                 return True
-            intervals = self._find_dropped_intervals(capture, replica)
+            intervals = self._find_dropped_intervals(capture, replica, state)
             if await self._confirm_owners(intervals):
                 return True
             space = await context.disk.measure_space()
@@ -129,6 +135,23 @@ class CopyRetention:
             self._capture = _Capture(
                 log.capture_replica(), state.interval, state.generation, byte_count
             )
+            self._stored_interval = state.interval
+
+    def _create_write_barrier(self, replica: Replica, received: object) -> Awaitable[None] | None:
+        # `save_capture` holds the lock until the capture is on the disk.
+        if self._stored_interval is None or not (self._capture or self._lock.locked()):
+            return None
+        state = received if isinstance(received, RangeState) else _predict_ownership(replica)
+        if state.interval and not self._stored_interval.subtract(state.interval):
+            return None
+        return self._prepare_write(replica, state)
+
+    async def _prepare_write(self, replica: Replica, state: RangeState) -> None:
+        try:
+            await self.save_capture(replica, state)
+        except TopicringError as error:
+            logger.warning("cannot keep the old copy: %s", error)
+        self._stored_interval = state.interval
 
     async def _follow_contact(self, replica: Replica) -> None:
         log = replica.log
@@ -153,11 +176,14 @@ class CopyRetention:
             logger.warning("cannot keep the old copy: %s", error)
         await asyncio.sleep(OWNER_CHECK_PERIOD)
 
-    def _find_dropped_intervals(self, capture: _Capture, replica: Replica | None) -> list[Interval]:
+    def _find_dropped_intervals(
+        self, capture: _Capture, replica: Replica | None, state: RangeState | None
+    ) -> list[Interval]:
         if replica is None:
             return [capture.interval]
         newest: _Capture | RangeState | RangeRecord = capture
-        for view in (replica.state, self._gossip.range_map.get_record(replica.identity.group_id)):
+        record = self._gossip.range_map.get_record(replica.identity.group_id)
+        for view in (state, replica.state, record):
             if view is not None and view.generation > newest.generation:
                 newest = view
         return capture.interval.subtract(newest.interval) if newest.interval else [capture.interval]

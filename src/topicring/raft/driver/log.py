@@ -15,6 +15,7 @@ from topicring.raft.core.forks import ForkLostError, RivalForkError
 from topicring.raft.core.leader import Leader
 from topicring.raft.core.state import Configuration, Lineage, Position
 from topicring.raft.driver.driver import Driver
+from topicring.raft.driver.writer import WriteBarrier
 from topicring.raft.storage.disk import DiskSpace
 
 _LINK_CHECK_PERIOD = 0.1
@@ -67,6 +68,9 @@ class ReplicatedLog(Driver):
     @property
     def stored_ratio(self) -> float:
         return self._applier.stored_ratio
+
+    def set_write_barrier(self, barrier: WriteBarrier) -> None:
+        self._writer.barrier = barrier
 
     def record_space(self, space: DiskSpace) -> None:
         """The owner measures the disk. If it is nearly full, a checkpoint frees what it can."""

@@ -158,6 +158,8 @@ class SnapshotManager:
             except CorruptDataError as error:
                 await self.downloader.handle_failure(error)
                 return
+        if barrier := self._writer.barrier(state):
+            await barrier
         while local.leader_id is None:
             if self._writer.corruption:  # The election may need a vote that cannot be stored.
                 await self.downloader.finish_install()

@@ -1,13 +1,14 @@
 """Makes the core's state durable, and keeps the watermark consistent with the disk."""
 
 import asyncio
+import functools
 import logging
-from collections.abc import Callable
+from collections.abc import Awaitable, Callable
 
 from msgspec.structs import replace
 
 from topicring.raft.core.node import Node
-from topicring.raft.core.state import HardState
+from topicring.raft.core.state import Entry, HardState
 from topicring.raft.driver.watermark import build_watermark, decode_watermark, write_watermark
 from topicring.raft.storage.disk import (
     CorruptDataError,
@@ -24,6 +25,10 @@ logger = logging.getLogger(__name__)
 HANG_CHECK_PERIOD = 10.0
 REWRITE_RETRY_DELAY = 10.0
 
+# Returns what a write must wait for, if anything. Its argument is the decoded state of a received
+# snapshot, or None for entries, which the state machine already tracks.
+WriteBarrier = Callable[[object], Awaitable[None] | None]
+
 
 class LogWriter:
     def __init__(
@@ -38,6 +43,8 @@ class LogWriter:
         self.hang_warning = ActiveWarning(logger)
         self.rewrite_warning = ActiveWarning(logger)
         self.corruption: CorruptDataError | None = None  # Found by an append, and not yet repaired.
+        self.barrier: WriteBarrier = lambda _: None
+        self._barrier_task: asyncio.Future[None] | None = None
         self._hang_timer: asyncio.TimerHandle | None = None
         self._disk = disk
         self._node = node
@@ -61,13 +68,19 @@ class LogWriter:
         position = self._node.local.log.last_position
         self._written_state = hard_state, position
         self._lower_watermark(position)
-        self._disk.append(hard_state, entries).add_done_callback(self._finish_write)
+        if entries and (barrier := self.barrier(None)):
+            task = self._barrier_task = asyncio.ensure_future(barrier)
+            task.add_done_callback(functools.partial(self._finish_barrier, hard_state, entries))
+        else:
+            self._disk.append(hard_state, entries).add_done_callback(self._finish_write)
         if self._hang_timer is None:
             self._schedule_hang_check()
 
     def close(self) -> None:
         """Write no more watermarks: the disk may pass to another membership."""
         self._is_closed = True
+        if self._barrier_task is not None:
+            self._barrier_task.cancel()
         if self._hang_timer is not None:
             self._hang_timer.cancel()
 
@@ -150,6 +163,17 @@ class LogWriter:
             )
         elif self._is_writing:
             self._schedule_hang_check()
+
+    def _finish_barrier(
+        self, hard_state: HardState, entries: list[Entry], barrier: asyncio.Future[None]
+    ) -> None:
+        if self._is_closed or barrier.cancelled():
+            return
+        try:
+            barrier.result()
+            self._disk.append(hard_state, entries).add_done_callback(self._finish_write)
+        except Exception as error:
+            self._on_failure(error)
 
     def _finish_write(self, write: asyncio.Future[None]) -> None:
         self.hang_warning.clear()
