@@ -39,3 +39,6 @@ rose from 242 and 230 rows to over 250. One shift followed, and no other for abo
 
 Two scripted faults wrongly expected service without an operator. In seed 300065, the leader appended a write after `rival_recoveries` had compared the logs; it now compares them after the first recovery.
 In seed 203258, `memory_snapshot` took a second voter of a group that still listed a destroyed one; it now runs `recover` if, and only if, no majority is left.
+
+A third model read these changes, and tightened two. The test of steady traffic did not observe the 5 s after a shift began, and now counts the steps of one handoff.
+`memory_snapshot` passed `--keep`, and would have recovered a stuck group whose rolled-back voter still had its id; it now does neither.

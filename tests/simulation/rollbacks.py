@@ -45,9 +45,12 @@ async def _resume_memory_snapshot(exchange, rng, workload):
         node.drive.watermarks.update(watermarks)
         node.start()
         if not _has_majority_without(exchange, log.configuration, node):
-            await _recover_if_blocked(
-                exchange, [x for x in exchange.nodes.values() if x is not node]
-            )
+            await asyncio.sleep(_REPAIR_DELAY)
+            identity, nodes = node.stored_identity, exchange.nodes.values()
+            # While `node` keeps its id, the group has a majority. No fork justifies `--keep`.
+            has_lost_id = identity is None or identity.member_id != member_id
+            if has_lost_id and not all(each.is_ready for each in nodes):
+                await recover_ranges(exchange, next(each for each in nodes if each is not node))
         if is_observed:
             await exchange.wait_until(
                 lambda: node.replica and node.replica.identity.member_id != member_id

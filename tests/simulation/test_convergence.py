@@ -14,6 +14,7 @@ from topicring.membership.leadership.reconfigurator import Reconfigurator
 from topicring.model.errors import OverloadedError
 from topicring.model.ring import COPY_COUNT
 from topicring.replica.handoff import steps
+from topicring.replica.handoff.steps import SourcePhase, TargetPhase
 
 
 def restart_at_new_addresses(nodes):
@@ -168,11 +169,13 @@ def test_settled_ring_moves_nothing_under_steady_traffic(seed):
         await start_ring(exchange)
         async with apply_load(exchange):
             await asyncio.sleep(90.0)
-            members = get_members()
+            members, step_count = get_members(), exchange.counters["handoff_steps"]
             if not await is_layout_stable(120.0):
                 await asyncio.sleep(5.0)  # That one shift ends, and must suffice.
                 assert await is_layout_stable(120.0)
             assert get_members() == members
+            steps_per_handoff = len(SourcePhase) + len(TargetPhase) + 2  # Each side also ends it.
+            assert exchange.counters["handoff_steps"] - step_count <= steps_per_handoff
 
     scenario = build_plain_scenario(
         seed=seed,
