@@ -110,6 +110,21 @@ def test_duration_that_fastparquet_stores_as_a_time(hours, expected):
     assert row[2] == {"span": expected, "time": "12:00:00"}
 
 
+@pytest.mark.parametrize("numpy_type", ["timedelta64[ns]", "int8"], ids=["plain", "categorical"])
+def test_fastparquet_duration_column_with_nat(numpy_type):
+    times = pa.array([-(2**63), 7200 * 10**6], pa.time64("us"))
+    table = pa.table(
+        {"source": ["a", "b"], "vector": [[1, 2]] * 2, "span": times},
+        metadata={"pandas": json.dumps({"columns": [{"name": "span", "numpy_type": numpy_type}]})},
+    )
+    stream = io.BytesIO()
+    pq.write_table(table, stream)
+    writer = pq.read_metadata(stream).created_by.encode()
+    content = stream.getvalue().replace(writer, b"fastparquet-python".ljust(len(writer)))
+    rows = read_rows(content, "parquet", metadata_columns=("span",))
+    assert [row[2] for row in rows] == [{}, {"span": "PT7200S"}]
+
+
 @pytest.mark.parametrize("is_nested", [False, True])
 def test_interval_is_refused_only_if_published(is_nested):
     array = pa.array([np.uint32([0, 3, 0]).tobytes()], pa.binary(12))

@@ -12,6 +12,8 @@ from topicring.client.files.columns import Layout, Record
 from topicring.client.files.formats import BATCH_ROW_COUNT, InvalidFileError
 from topicring.client.files.records import RecordReader
 
+_NAT_COUNT = -(2**63)
+
 
 class ParquetReader(RecordReader):
     _completed_count = 0
@@ -43,13 +45,13 @@ class ParquetReader(RecordReader):
         self.struct_fields = _find_struct_fields(layout, file.schema_arrow)
         names = [field.name for field in fields.values()]
         _check_logical_types(file, names)
-        duration_names = _find_duration_columns(file.schema_arrow, fields.values())
+        duration_names = _find_duration_columns(file, fields.values())
         for batch in file.iter_batches(BATCH_ROW_COUNT, columns=names, use_threads=False):
             columns: list[Iterable[Any]] = [itertools.repeat(None)] * len(layout.names)
             for index, field in fields.items():
                 array = batch[field.name]
                 if field.name in duration_names:
-                    array = array.view(pa.duration(field.type.unit))
+                    array = _decode_durations(array)
                 columns[index] = convert_column(field, array, index in layout.vector)
             first_row_number = self._completed_count + 1
             self._completed_count += len(batch)
@@ -68,9 +70,22 @@ def _check_logical_types(file: Any, names: list[str]) -> None:
             )
 
 
-def _find_duration_columns(schema: Any, fields: Iterable[Any]) -> set[str]:
-    """fastparquet stores a duration as a time of day, and its real type in the pandas metadata."""
+def _decode_durations(times: Any) -> Any:
+    """In a column without nulls, fastparquet stores NaT as its int64 representation."""
+    counts = times.view(pa.int64()).to_pylist()
+    values = [None if count == _NAT_COUNT else count for count in counts]
+    return pa.array(values, pa.duration(times.type.unit))
+
+
+def _find_duration_columns(file: Any, fields: Iterable[Any]) -> set[str]:
+    """fastparquet stores durations, and nothing else, as times of day.
+
+    If another library has rewritten the file, only the pandas metadata has their real type.
+    """
+    schema = file.schema_arrow
     time_names = {field.name for field in fields if pa.types.is_time64(field.type)}
+    if time_names and file.metadata.created_by.startswith("fastparquet"):
+        return time_names
     if not time_names or not schema.pandas_metadata:
         return set()
     return time_names.intersection(
