@@ -126,6 +126,7 @@ def settle_source(
     session: Session, call: Call, source: str, kept_key: bytes | None
 ) -> Procedure[None]:
     """Cancel the unknown registrations of `source`, and the unknown deletions by it."""
+    yield from _cancel_old_writes(session, call)
     with _refuse_on_failure():
         for key, write in session.unknown_writes.copy().items():
             if source in write.registered_sources or source == write.deleted_source:

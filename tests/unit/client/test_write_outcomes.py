@@ -117,6 +117,14 @@ def test_only_an_invalid_row_settles_a_write_without_a_cancellation():
     assert shell.requests[-1].target.startswith("/v1/descriptors/cancel")
 
 
+def test_deletion_by_source_cancels_an_old_write_of_another_source():
+    shell = lose_registration(*[create_id_response()] * 2, create_source_response(False))
+    shell.now += settlement.RETENTION + 1
+    shell.run_procedure(source_deletion.delete_source(shell.session, "other", None, None, None))
+    assert shell.requests[-2].target.startswith("/v1/descriptors/cancel")
+    assert not shell.session.unknown_writes
+
+
 def test_old_unknown_write_is_kept_until_it_is_cancelled():
     deleted = HttpResponse(200, b'{"deleted": true}')
     replies = create_id_response(), EXPIRED, deleted, create_id_response(), deleted
