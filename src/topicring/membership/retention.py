@@ -106,7 +106,8 @@ class CopyRetention:
             # A recovery names each copy by its identity, so this one must differ from the member's.
             member_id = generate_id(context.runtime.rng)
             identity = msgspec.structs.replace(capture.stored.identity, member_id=member_id)
-            await self._store_identities(self.intervals | {identity: intervals})
+            # Entries that have yet to arrive may drop other keys than `intervals`.
+            await self._store_identities(self.intervals | {identity: [capture.interval]})
             self._capture = None  # Its segments can be read only once.
             await context.disk.save_quarantined(
                 dataclasses.replace(capture.stored, identity=identity)
