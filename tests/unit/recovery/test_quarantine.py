@@ -40,8 +40,9 @@ async def is_copy_deleted(ring):
     ring.disk.load_quarantined.return_value.identity = ring.own.identity
     context = mock.Mock(disk=ring.disk)
     context.endpoint.call = mock.AsyncMock(side_effect=lambda peer, *_: replies.get(peer.name))
+    records = {record.group_id: record for record in ring.records}
     range_map = SimpleNamespace(
-        gaps=ring.gaps, get_record=lambda _: None, get_records=lambda *_: ring.records
+        gaps=ring.gaps, get_record=records.get, get_records=lambda *_: ring.records
     )
     membership = mock.Mock(**{"retention.intervals": ring.retained, "fences.fences": ring.fences})
     cleaner = quarantine.QuarantineCleaner(context, range_map, membership)
@@ -77,6 +78,14 @@ async def test_only_a_better_copy_counts(ring, second_report, expected):
 )
 async def test_copy_that_may_have_other_writes_is_kept(ring, change):
     vars(ring).update(change)
+    assert not await is_copy_deleted(ring)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="logs compare by last position")
+async def test_copy_with_committed_entries_that_a_later_term_lacks_is_kept(ring):
+    ring.fences.clear()
+    ring.records = [SimpleNamespace(group_id=1, members=CONFIGURATION.members)]
+    ring.reports = [build_report(name, 1, (2, 9)) for name in "ab"]
     assert not await is_copy_deleted(ring)
 
 
