@@ -204,6 +204,37 @@ def test_pauses_in_quick_succession_count_as_one(harness):
                 assert not await harness.client.send_write(registration, 2.0, node)
 
 
+def test_a_majority_that_was_paused_while_its_disks_had_failed_is_checked(harness):
+    @harness.run_test
+    async def run_steps():
+        [nodes] = await harness.start_groups(1)
+        survivor, _, *majority = sort_leader_last(nodes)
+        harness.exchange.monitor.observe_replica = lambda _: None
+        for node in majority:
+            node.drive.is_failing = True
+        await harness.client.send_write(harness.create_registration(1), 2.0, survivor)
+        await harness.wait_until(lambda: all(x.peer.membership.disk_error for x in majority))
+        partition = Partition(frozenset(node.name for node in majority))
+        harness.exchange.fabric.add_partition(partition)
+        for node in majority:
+            node.process.pause()
+            node.drive.is_failing = False
+        await harness.recover_ranges(survivor)
+        [spare] = harness.add_nodes(1)
+        await harness.wait_until(lambda: spare.is_ready)
+        await asyncio.sleep(LEADER_LOSS_DELAY)
+        registration = harness.create_registration(1)
+        assert await harness.client.send_write(registration, node=survivor)
+
+        for node in majority:
+            node.process.resume()
+        for node in majority[::-1] * 3:
+            await harness.client.get_descriptor(registration.writes[0].key, node=node)
+            assert not await harness.client.send_write(harness.create_registration(1), 2.0, node)
+        harness.exchange.fabric.remove_partition(partition)
+        await harness.check_nothing_is_lost()
+
+
 _LEADS_UNCHECKED = pytest.mark.xfail(
     strict=True,
     raises=pytest.RaisesExc(SimulationError, match="is missing in a read"),

@@ -532,6 +532,8 @@ class MembershipLifecycle:
         stored = await load_replica(disk, self._context.runtime.rng)
         await disk.write_value("probe", bytes(DISK_PROBE_BYTES))
         await disk.write_value("probe", b"")
+        if stored:  # Only an open log detects a pause.
+            self._may_have_missed_recovery = True
         await self._open_replica(stored)
         self.disk_error = None
 
