@@ -233,3 +233,9 @@ In its first two runs, the default grid's queries alone took 2.57 and 2.52 ms wi
   [uses 5 to 6 times the mean](#a-hot-topic). We did not identify the busiest peer. Ordinary peak load on the fitted ring already has 3.6 to 7.2,
   against 2.1 to 2.4 without writes, so a leader's share of the writes alone probably exceeds the target.
 - **Not explained:** the stage of 168 ms in run 5, in which the host took almost nothing.
+
+## Churn after the fixes
+
+One run of `one_machine.sh peak churn` at commit 0d54b71 had 167 joins, 83 leaves and 84 crashes. None of 998 checked answers was wrong, and no write failed.
+The three peak stages missed nothing. During churn, 1.14% of the queries were missed, with a p99 of 3.0 s, and 38 leaders handed over as `cpu_starved`.
+Release 0.4.0's run had neither. The cause is unknown: the host took 1.4 cores on average, two installations and some tests ran beside the ring, and the logs were not kept.
