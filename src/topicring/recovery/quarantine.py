@@ -8,6 +8,7 @@ import asyncio
 import contextlib
 import logging
 
+from topicring.curve.interval import Interval
 from topicring.gossip.range_map import RangeMap
 from topicring.membership.lifecycle import MembershipLifecycle
 from topicring.membership.liveness import find_leaderless_ids
@@ -92,8 +93,6 @@ class QuarantineCleaner:
                 sum(member.is_voter for member in get_live_members(record)) >= COPY_COUNT
                 for record in range_map.get_records()
             )
-        if stored.identity in self._membership.retention.intervals:
-            return False
         own = describe_stored_copy(stored, context.endpoint.local)
         owners = list(filter(None, [range_map.get_record(own.identity.group_id)]))
         peers: list[PeerInfo] = []
@@ -108,6 +107,10 @@ class QuarantineCleaner:
         peers += (member.peer for record in owners for member in record.members)
         results = await gather_results(*map(self._survey_peer, dict.fromkeys(peers)))
         replies = {reply.peer.name: reply for reply in results if reply}.values()
+        # A later log of the group lacks the retained keys that the group has given away.
+        for interval in self._membership.retention.intervals.get(stored.identity, ()):
+            if not any(_confirms_ownership(reply, own, interval) for reply in replies):
+                return False
         return bool(owners) and all(
             sum(_has_better_copy(reply, owner, own) for reply in replies) >= MIN_REMAINING_COPIES
             for owner in owners
@@ -118,6 +121,14 @@ class QuarantineCleaner:
         with contextlib.suppress(TopicringError):
             return await self._context.endpoint.call(peer, SURVEY_PEER, request, CALL_TIMEOUT)
         return None
+
+
+def _confirms_ownership(reply: SurveyReply, own: MemberReport, interval: Interval) -> bool:
+    """Return whether `reply` is from the leader of `own`'s group, which still owns `interval`."""
+    if reply.member is None or reply.member.identity.group_id != own.identity.group_id:
+        return False
+    state = reply.member.confirmed_state
+    return state is not None and state.interval is not None and state.interval.covers(interval)
 
 
 def _has_better_copy(reply: SurveyReply, owner: RangeRecord, own: MemberReport) -> bool:

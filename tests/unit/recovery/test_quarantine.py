@@ -5,7 +5,14 @@ from unittest import mock
 
 import pytest
 
-from tests.unit.recovery.support import CONFIGURATION, HIGH, LOW, build_replies, build_report
+from tests.unit.recovery.support import (
+    CONFIGURATION,
+    HIGH,
+    LOW,
+    build_replies,
+    build_report,
+    build_state,
+)
 from topicring.membership.fence import CopyVersion, Fence, Restoration
 from topicring.raft.core.state import Recovery
 from topicring.raft.storage.disk import CorruptDataError
@@ -87,6 +94,26 @@ async def test_copy_with_committed_entries_that_a_later_term_lacks_is_kept(ring)
     ring.records = [SimpleNamespace(group_id=1, members=CONFIGURATION.members)]
     ring.reports = [build_report(name, 1, (2, 9)) for name in "ab"]
     assert not await is_copy_deleted(ring)
+
+
+@pytest.mark.parametrize(
+    ("confirmed_state", "member_names", "expected"),
+    [
+        pytest.param(build_state(LOW), "b", True, id="the group still owns the keys"),
+        pytest.param(build_state(LOW), "", False, id="one other copy"),
+        pytest.param(build_state(HIGH), "b", False, id="the keys have moved"),
+        pytest.param(build_state(None), "b", False, id="the group has no keys"),
+        pytest.param(None, "b", False, id="no confirmed leader"),
+    ],
+)
+async def test_retained_copy_yields_to_its_own_group(ring, confirmed_state, member_names, expected):
+    """A group of 2 cannot commit on 3 disks until this peer has room to rejoin it."""
+    ring.fences.clear()
+    ring.retained = {OWN.identity: [LOW]}
+    ring.records = [SimpleNamespace(group_id=1, members=CONFIGURATION.members)]
+    ring.reports = [build_report("a", 1, (1, 11), confirmed_state=confirmed_state)]
+    ring.reports += [build_report(name, 1, (1, 11)) for name in member_names]
+    assert await is_copy_deleted(ring) == expected
 
 
 async def test_every_owner_of_the_keys_needs_two_copies(ring):
