@@ -5,6 +5,7 @@ import pytest
 from tests.simulation.recovery_operator import recover_blocked_groups
 from tests.simulation.script import define_script_test
 from tests.simulation.test_reads_from_two_disks import commit_on_two_disks
+from topicring.client.refusals import is_state_dependent
 from topicring.coordinator import source_deletion
 from topicring.coordinator.source_deletion import SourceSelector
 from topicring.model.errors import InvalidRequestError, NotFoundError, UnavailableError
@@ -75,6 +76,18 @@ async def test_update_keeps_one_and_an_outdated_update_is_refused(controller):
     with pytest.raises(NotFoundError, match="nothing was deleted"):
         await portal.delete_source(portal.generate_request_id(), old)
     assert await portal.has_key(new) and not await portal.has_key(old)
+
+
+@define_script_test(5, 5)
+async def test_client_tells_the_refusal_of_a_repeated_update_from_the_first(controller):
+    portal = Portal(controller)
+    kept_key, repeated_id = await portal.register_source(0), portal.generate_request_id()
+    await portal.delete_source(repeated_id, kept_key)
+    await portal.delete_source(portal.generate_request_id())
+    for request_id in (portal.generate_request_id(), repeated_id):
+        with pytest.raises(NotFoundError, match=r"^nothing was deleted: ") as raised:
+            await portal.delete_source(request_id, kept_key)
+        assert is_state_dependent(raised.value) == (request_id == repeated_id)
 
 
 @define_script_test(5, 5)

@@ -15,7 +15,7 @@ from topicring.client.encoding import (
 )
 from topicring.client.retry import Call, RunningWrite, Session
 from topicring.client.settlement import Item, send_attempts, settle_items, track_write
-from topicring.model import api
+from topicring.model import api, error_texts
 from topicring.model.descriptor import parse_id, validate_publisher, validate_source
 from topicring.model.errors import InvalidRequestError, TopicringError
 
@@ -98,7 +98,8 @@ def get_page(
                 yield from call.send_request("GET", f"{target}&durable=true", None, EncodedPage)
             )
         except InvalidRequestError as error:
-            if "parameter 'durable'" not in str(error):  # A peer of release 0.4.0 lacks it.
+            # A peer of release 0.4.0 lacks it.
+            if f"{error_texts.UNKNOWN_PARAMETER}'durable'" not in str(error):
                 raise
             ring = yield from call.send_request("GET", "/v1/ring", None, api.Ring)
             if not is_readable_data_durable(ring):

@@ -3,6 +3,7 @@
 import re
 
 from topicring.client.claims import decode_claims
+from topicring.model import error_texts
 from topicring.model.errors import (
     ClockSkewError,
     InsufficientStorageError,
@@ -26,15 +27,17 @@ _STATE_DEPENDENT_REFUSALS = (
     UnavailableError,
 )
 # These share their codes with refusals that every copy gets.
-_STATE_DEPENDENT_PATTERN = re.compile(
-    "body is incomplete after|not accepted over plain HTTP|an earlier attempt was recorded"
+_STATE_DEPENDENT_TEXTS = (
+    error_texts.INCOMPLETE_BODY,
+    error_texts.PLAIN_HTTP,
+    error_texts.EARLIER_ATTEMPT,
 )
 
 
 def is_state_dependent(error: object) -> bool:
     """Return whether `error` depends on the time or the peer, so another copy may be applied."""
-    return isinstance(error, _STATE_DEPENDENT_REFUSALS) or bool(
-        _STATE_DEPENDENT_PATTERN.search(str(error))
+    return isinstance(error, _STATE_DEPENDENT_REFUSALS) or any(
+        text in str(error) for text in _STATE_DEPENDENT_TEXTS
     )
 
 
@@ -46,7 +49,7 @@ def may_have_accepted_token(token: str, error: UnauthenticatedError, wall_time: 
     claims = decode_claims(token)
     if claims is None or len(token.rpartition(".")[2]) < _SIGNATURE_LENGTH:
         return False
-    exchange = re.search(r"not issued by exchange (\S+) ", str(error))
+    exchange = re.search(rf"{error_texts.WRONG_ISSUER}(\S+) ", str(error))
     if exchange and exchange[1] not in claims.audience:
         return False
     return wall_time - EXPIRY_MARGIN < claims.expires_at

@@ -13,6 +13,7 @@ import msgspec
 from topicring.client.effects import HttpRequest, HttpResponse, Procedure, Reply, TransportFailure
 from topicring.client.peers import PeerSelector, is_confidential, normalize_url
 from topicring.client.refusals import is_state_dependent, may_have_accepted_token
+from topicring.model import error_texts
 from topicring.model.api import (
     DEFAULT_READ_TIMEOUT,
     DEFAULT_WRITE_TIMEOUT,
@@ -55,9 +56,7 @@ MAX_BACKOFF = 2.0
 # By default, a client that has never reached a peer gives up after this many tries of each URL.
 FIRST_CONTACT_TRIES = 2
 
-# The messages of a peer's `not_found`. With any other, the response is a gateway's.
-_UNKNOWN_PATH_PREFIX = "unknown path "
-_ABSENT_DESCRIPTOR_PREFIXES = ("no descriptor has id ", "nothing was deleted: ")
+_ABSENT_DESCRIPTOR_PREFIXES = (error_texts.ABSENT_DESCRIPTOR, error_texts.NOTHING_DELETED)
 
 
 def is_retryable(error: TopicringError) -> bool:
@@ -304,7 +303,7 @@ class Call:
         error = build_error(detail.code, detail.message)
         is_absent = detail.message.startswith(_ABSENT_DESCRIPTOR_PREFIXES)
         if isinstance(error, NotFoundError) and not is_absent:
-            if not detail.message.startswith(_UNKNOWN_PATH_PREFIX):
+            if not detail.message.startswith(error_texts.UNKNOWN_PATH):
                 raise self._classify_foreign_response(url, reply, lost_reply_type)
             self._foreign_urls.add(url)
             raise InvalidRequestError(f"url {url} does not lead to a peer's API: {error}")

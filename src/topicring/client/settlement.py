@@ -8,7 +8,6 @@ other descriptors never depend on the range of the unknown one.
 """
 
 import contextlib
-import re
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from typing import Any, TypeVar
 from urllib.parse import urlencode
@@ -16,7 +15,7 @@ from urllib.parse import urlencode
 from topicring.client.effects import Procedure
 from topicring.client.encoding import encode_body
 from topicring.client.retry import Call, RunningWrite, Session, UnknownWrite, is_retryable
-from topicring.model import api
+from topicring.model import api, error_texts
 from topicring.model.descriptor import parse_id, validate_publisher, validate_source
 from topicring.model.errors import (
     InvalidRequestError,
@@ -39,9 +38,6 @@ CLEANUP_RETRY_INTERVAL = 60.0
 RUNNING_WRITE_TIMEOUT = 1.0
 RUNNING_WRITE_POLL_INTERVAL = 0.01
 MAX_ITEMS_PER_REQUEST = 5_000
-
-# A peer's message for an invalid row. A stalled upload has the same code, but proves nothing.
-_INVALID_ROW_PATTERN = re.compile(r"row \d+: |descriptors\[\d+\]|publisher must ")
 
 
 @contextlib.contextmanager
@@ -237,7 +233,8 @@ def _compute_ids(session: Session, parent: Call, writes: list[UnknownWrite]) -> 
     try:
         ids = yield from _post_in_parts(post_rows, [row for _, row in owned_rows])
     except (InvalidRequestError, TooLargeError) as error:
-        if not _INVALID_ROW_PATTERN.match(str(error)):
+        # A stalled upload has the same code, but proves nothing.
+        if not error_texts.INVALID_ROW_PATTERN.match(str(error)):
             raise
         if len(writes) > 1:
             yield from _compute_ids(session, parent, writes[: len(writes) // 2])

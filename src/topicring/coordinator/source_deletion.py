@@ -19,6 +19,7 @@ from topicring.coordinator.scan import run_scan
 from topicring.coordinator.writes import AbandonmentCheck, RowResult, SupersededError, delete_keys
 from topicring.curve.interval import KEY_SPACE_END, KEY_SPACE_START, Interval, increment_key
 from topicring.curve.interval_set import IntervalSet
+from topicring.model import error_texts
 from topicring.model.api import MAX_BATCH_SIZE
 from topicring.model.errors import (
     InvalidRequestError,
@@ -95,10 +96,10 @@ async def delete_source(
             raise guard
     is_repeat = any(isinstance(guard, InvalidRequestError) for guard in guards)
     if kept_key is not None and (is_kept_key_absent or RowOutcome.ABSENT in guards[1:]):
-        suffix = "; an earlier attempt was recorded, and may have deleted some" if is_repeat else ""
+        suffix = f"; {error_texts.EARLIER_ATTEMPT}, and may have deleted some" if is_repeat else ""
         raise NotFoundError(
-            f"nothing was deleted: except must be the id of one of {selector.publisher}'s "
-            f"descriptors of this source, got {kept_key.hex()}{suffix}"
+            f"{error_texts.NOTHING_DELETED}except must be the id of one of "
+            f"{selector.publisher}'s descriptors of this source, got {kept_key.hex()}{suffix}"
         )
     if not keys or is_repeat:
         return dict.fromkeys(keys, InvalidRequestError(_REPEAT_MESSAGE)), missing

@@ -17,6 +17,7 @@ from numpy.typing import NDArray
 from topicring.curve.hilbert import encode_vector_data
 from topicring.curve.interval import CURVE_BYTES, DIGEST_BYTES, KEY_BYTES
 from topicring.curve.jit import bind_on_first_call, compile_kernel
+from topicring.model import error_texts
 from topicring.model.descriptor import (
     MAX_PAYLOAD_BYTES,
     encode_metadata,
@@ -244,7 +245,7 @@ def build_batch(
             encoded_sources.append(validate_source(source))
             payloads.append(encode_payload(name, source, encode_metadata(row_metadata)))
     except InvalidRequestError as error:
-        raise InvalidRequestError(f"row {len(payloads)}: {error}") from None
+        raise InvalidRequestError(error_texts.describe_invalid_row(len(payloads), error)) from None
     vector_data = stored.tobytes()
     keys = _compute_keys(manifest, publishers, encoded_sources, vector_data)
     offsets = np.fromiter(itertools.accumulate(map(len, payloads), initial=0), np.uint32).tobytes()

@@ -11,6 +11,7 @@ from decimal import Context, Decimal
 import msgspec
 
 from topicring.curve.interval import KEY_BYTES
+from topicring.model import error_texts
 from topicring.model.errors import InvalidRequestError
 
 MAX_PUBLISHER_BYTES = 64
@@ -31,8 +32,8 @@ _ID_PATTERN = re.compile(rf"[0-9a-fA-F]{{{2 * KEY_BYTES}}}")
 def validate_publisher(name: object) -> None:
     if not isinstance(name, str) or not _PUBLISHER_PATTERN.fullmatch(name):
         raise InvalidRequestError(
-            f"publisher must be 1 to {MAX_PUBLISHER_BYTES} ASCII letters, digits or '._@-', "
-            f"starting with a letter or digit, got {reprlib.repr(name)}"
+            f"{error_texts.INVALID_PUBLISHER}be 1 to {MAX_PUBLISHER_BYTES} ASCII letters, digits "
+            f"or '._@-', starting with a letter or digit, got {reprlib.repr(name)}"
         )
 
 

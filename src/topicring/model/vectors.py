@@ -10,6 +10,7 @@ from typing import Any, cast
 import numpy as np
 from numpy.typing import NDArray
 
+from topicring.model import error_texts
 from topicring.model.errors import InvalidRequestError
 from topicring.model.manifest import Metric
 
@@ -70,7 +71,7 @@ def _canonicalize_rows(values: object, dimensions: int, metric: Metric) -> Vecto
         try:
             vectors[index] = canonicalize_vector(row, dimensions, metric)
         except InvalidRequestError as error:
-            raise InvalidRequestError(f"row {index}: {error}") from None
+            raise InvalidRequestError(error_texts.describe_invalid_row(index, error)) from None
     return vectors
 
 

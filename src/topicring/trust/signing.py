@@ -14,6 +14,7 @@ from cryptography import x509
 from cryptography.exceptions import UnsupportedAlgorithm
 from cryptography.hazmat.primitives.serialization import Encoding
 
+from topicring.model import error_texts
 from topicring.model.errors import UnauthenticatedError
 
 Document = TypeVar("Document", bound=msgspec.Struct)
@@ -78,7 +79,8 @@ def verify_document(
         except DECODE_ERRORS:
             continue
     raise UnauthenticatedError(
-        f"the {kind} is malformed, or was not issued by exchange {exchange_id} under a current key"
+        f"the {kind} is malformed, or was {error_texts.WRONG_ISSUER}{exchange_id} "
+        "under a current key"
     )
 
 

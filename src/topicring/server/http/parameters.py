@@ -4,6 +4,7 @@ import ipaddress
 import re
 from collections.abc import Mapping
 
+from topicring.model import error_texts
 from topicring.model.api import MAX_PAGE_SIZE, MAX_TIMEOUT
 from topicring.model.errors import ForbiddenError, InvalidRequestError, UnauthenticatedError
 from topicring.server.http.connections import Connection
@@ -20,7 +21,7 @@ def parse_parameters(request: Request, names: tuple[str, ...]) -> dict[str, str]
     for name, value in request.query:
         if name not in names:
             raise InvalidRequestError(
-                f"unknown query parameter {name[:80]!r}; expected one of {', '.join(names)}"
+                f"{error_texts.UNKNOWN_PARAMETER}{name[:80]!r}; expected one of {', '.join(names)}"
             )
         if name in parameters:
             raise InvalidRequestError(f"query parameter {name} is repeated")
@@ -59,7 +60,7 @@ def get_bearer_token(connection: Connection, request: Request, is_encrypted: boo
         raise UnauthenticatedError("a write needs the header 'Authorization: Bearer <token>'")
     if not is_encrypted and not _is_from_local_host(connection):
         raise ForbiddenError(
-            "a token is not accepted over plain HTTP from another host "
+            f"a token is {error_texts.PLAIN_HTTP} from another host "
             f"({connection.remote_address}); use HTTPS, or have the peer's operator declare a "
             "TLS proxy"
         )

@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from topicring.coordinator.admission import Demand, estimate_read
 from topicring.coordinator.coordinator import Coordinator
 from topicring.curve.interval import KEY_SPACE_START
-from topicring.model import api
+from topicring.model import api, error_texts
 from topicring.model.batch import DescriptorBatch
 from topicring.model.descriptor import parse_id, validate_publisher, validate_source
 from topicring.model.errors import NotFoundError
@@ -118,5 +118,5 @@ class ReadHandlers:
     async def _fetch_row(self, key: bytes, timeout: float) -> DescriptorBatch:
         row = await self._coordinator.get_descriptor(key, timeout)
         if not len(row):
-            raise NotFoundError(f"no descriptor has id {key.hex()}")
+            raise NotFoundError(f"{error_texts.ABSENT_DESCRIPTOR}{key.hex()}")
         return row

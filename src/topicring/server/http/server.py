@@ -6,6 +6,7 @@ import logging
 from collections.abc import Sequence
 from ssl import SSLContext
 
+from topicring.model import error_texts
 from topicring.model.api import (
     DEFAULT_READ_TIMEOUT,
     DEFAULT_WRITE_TIMEOUT,
@@ -302,7 +303,7 @@ class HttpServer:
 
     def _refuse_route(self, request: Request, allowed_methods: str) -> Response:
         if not allowed_methods:
-            message = f"unknown path {request.path[:200]!r}; see /openapi.json"
+            message = f"{error_texts.UNKNOWN_PATH}{request.path[:200]!r}; see /openapi.json"
             return self._report_error(NotFoundError(message))
         message = f"method must be one of {allowed_methods}, got {request.method}"
         response = self._report_error(InvalidRequestError(message))

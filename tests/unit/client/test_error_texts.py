@@ -1,0 +1,111 @@
+"""The client classifies some refusals by their text, whichever release has sent them."""
+
+import json
+import socket
+
+import pytest
+
+from tests.unit.client.test_resent_requests import create_forwarded_error
+from tests.unit.client.test_retry import ScriptedShell
+from topicring.client.refusals import is_state_dependent, may_have_accepted_token
+from topicring.model import error_texts, errors
+from topicring.model.manifest import Manifest
+from topicring.trust.authority import Authority
+
+ABSENT_ID = "0" * 96
+# As release 0.4.0 sends them. They are literals, so that a change of `error_texts` fails here.
+RELEASED_MESSAGES = {
+    "unknown_path": "unknown path '/absent'; see /openapi.json",
+    "absent_descriptor": f"no descriptor has id {ABSENT_ID}",
+    "incomplete_body": "body is incomplete after 1 bytes: it stalled",
+    "plain_http": "a token is not accepted over plain HTTP from another host (127.0.0.1); use "
+    "HTTPS, or have the peer's operator declare a TLS proxy",
+    "wrong_issuer": "the token is malformed, or was not issued by exchange test under a current "
+    "key",
+    "unknown_parameter": "unknown query parameter 'absent'; expected one of limit, cursor, "
+    "publisher, source, timeout_ms",
+    "invalid_vector": "row 0: vector must have length 3, got 1",
+    "invalid_source": "row 0: source must be a non-empty string, got ''",
+    "invalid_publisher": "publisher must be 1 to 64 ASCII letters, digits or '._@-', starting "
+    "with a letter or digit, got '?'",
+    "invalid_type": "descriptors[0].source is invalid (Expected `str`, got `int`): 1",
+}
+INVALID_ROWS = {
+    "invalid_vector": {"vector": [1], "source": "s"},
+    "invalid_source": {"vector": [1, 2, 3], "source": ""},
+    "invalid_publisher": {"vector": [1, 2, 3], "source": "s", "publisher": "?"},
+    "invalid_type": {"vector": [1, 2, 3], "source": 1},
+}
+
+
+@pytest.fixture
+def foreign_token(tmp_path):
+    return Authority.create(tmp_path, Manifest(exchange_id="other")).issue_token("alice")
+
+
+@pytest.fixture(params=["0.4.0", "current"])
+def get_message(request, server, monkeypatch, foreign_token):
+    """Return a function from the name of a refusal to its message in one release."""
+    if request.param == "0.4.0":
+        return RELEASED_MESSAGES.get
+
+    def request_message(name):
+        if name == "incomplete_body":
+            return send_incomplete_body(server)["error"]["message"]
+        if name == "plain_http":
+            monkeypatch.setattr(
+                "topicring.server.http.parameters._is_from_local_host", lambda _: False
+            )
+        arguments = {
+            "unknown_path": ("GET", "/absent"),
+            "absent_descriptor": ("GET", f"/v1/descriptors/{ABSENT_ID}"),
+            "plain_http": ("DELETE", f"/v1/descriptors/{ABSENT_ID}"),
+            "wrong_issuer": ("DELETE", f"/v1/descriptors/{ABSENT_ID}", None, foreign_token),
+            "unknown_parameter": ("GET", "/v1/descriptors?absent=true"),
+        }.get(name) or ("POST", "/v1/descriptors/ids", {"descriptors": [INVALID_ROWS[name]]})
+        return server.send_request(*arguments).body["error"]["message"]
+
+    return request_message
+
+
+def send_incomplete_body(server):
+    with socket.create_connection(("127.0.0.1", server.port)) as connection:
+        head = f"POST /v1/descriptors HTTP/1.1\r\nHost: a\r\nAuthorization: Bearer {server.token}"
+        connection.sendall(f"{head}\r\nContent-Length: 9\r\n\r\n{{".encode())
+        connection.shutdown(socket.SHUT_WR)
+        with connection.makefile("rb") as response:
+            return json.loads(response.read().partition(b"\r\n\r\n")[2])
+
+
+def expect_read_error(message, expected_type):
+    with pytest.raises(expected_type):
+        ScriptedShell(create_forwarded_error(errors.NotFoundError, message)).read_resource()
+
+
+def test_unknown_path_is_told_from_an_absent_descriptor(get_message):
+    expect_read_error(get_message("unknown_path"), errors.InvalidRequestError)
+    expect_read_error(get_message("absent_descriptor"), errors.NotFoundError)
+
+
+@pytest.mark.parametrize("name", ["incomplete_body", "plain_http"])
+def test_refusal_of_one_copy_is_recognized(get_message, name):
+    message = get_message(name)
+    assert is_state_dependent(errors.TopicringError(message))
+    assert not error_texts.INVALID_ROW_PATTERN.match(message)
+
+
+@pytest.mark.parametrize("name", INVALID_ROWS)
+def test_invalid_row_is_recognized(get_message, name):
+    message = get_message(name)
+    assert error_texts.INVALID_ROW_PATTERN.match(message)
+    assert not is_state_dependent(errors.InvalidRequestError(message))
+
+
+def test_refusal_of_a_token_names_the_exchange(get_message, server, foreign_token):
+    error = errors.UnauthenticatedError(get_message("wrong_issuer"))
+    assert not may_have_accepted_token(foreign_token, error, 0.0)
+    assert may_have_accepted_token(server.token, error, 0.0)
+
+
+def test_unknown_parameter_is_named(get_message):
+    assert f"{error_texts.UNKNOWN_PARAMETER}'absent'" in get_message("unknown_parameter")
