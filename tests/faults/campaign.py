@@ -11,8 +11,10 @@ import collections
 import functools
 import itertools
 import json
+import math
 import random
 import signal
+import sys
 import time
 from pathlib import Path
 
@@ -214,23 +216,35 @@ class Faults:
 FAULT_NAMES = [name for name in vars(Faults) if not name.startswith("_")]
 
 
+async def upgrade_peers(exchange, remaining_fault_count, generator):
+    """Upgrade an equal share before each fault, so that the last fault meets no outdated peer."""
+    names = exchange.list_outdated_names()
+    for name in generator.sample(names, math.ceil(len(names) / remaining_fault_count)):
+        await exchange.upgrade_peer(name)
+        await exchange.wait_until_healthy()
+        print(f"  upgraded {name}; {len(exchange.list_outdated_names())} remain", flush=True)
+
+
 async def inject_faults(exchange, fault_names, seed):
     faults, generator = Faults(exchange, seed), random.Random(seed)
-    ranges = await exchange.wait_until_healthy()
-    for fault_name in generator.sample(fault_names, len(fault_names)):
+    for index, fault_name in enumerate(generator.sample(fault_names, len(fault_names))):
+        await upgrade_peers(exchange, len(fault_names) - index, generator)
+        ranges = await exchange.wait_until_healthy()
         start = time.monotonic()
         modes = collections.Counter(s and s["read_mode"] for s in await exchange.fetch_statuses())
         print(f"{start:.1f} {fault_name}: {len(ranges)} ranges, {dict(modes)}", flush=True)
         await getattr(faults, fault_name)(generator.choice(ranges))
         end = time.monotonic()
-        ranges = await exchange.wait_until_healthy()
+        await exchange.wait_until_healthy()
         print(f"  lasted {end - start:.1f} s; healthy {time.monotonic() - end:.1f} s later")
         await exchange.wait_for_progress()
 
 
 async def run_campaign(options):
     institutions = [f"institution-{i % options.institutions}" for i in range(options.hosts)]
-    exchange = await NamespaceExchange.create(options.peers, options.output_directory, institutions)
+    exchange = await NamespaceExchange.create(
+        options.peers, options.output_directory, institutions, options.upgrade_from
+    )
     try:
         await exchange.wait_until_healthy()
         await exchange.start_load(LOADED_ROW_COUNT, 100, 40, DRIFT_ROW_COUNT)
@@ -252,6 +266,12 @@ def main():
     parser.add_argument("--institutions", type=int, default=7, help="under 5 means quorum reads")
     parser.add_argument("--seed", type=int, default=0)
     parser.add_argument("--faults", nargs="+", choices=FAULT_NAMES, help="default: each one once")
+    parser.add_argument(
+        "--upgrade-from",
+        metavar="PYTHON",
+        default=sys.executable,
+        help="start on the release of this interpreter, and upgrade peers between the faults",
+    )
     asyncio.run(run_campaign(parser.parse_args()))
 
 

@@ -9,16 +9,21 @@ import itertools
 import shutil
 import signal
 import subprocess
+import sys
 import tempfile
 from dataclasses import dataclass
 from pathlib import Path
 
-from tests.faults.exchange import TOPICRING, Exchange, fetch_json, run_command, wait_until
+from tests.faults.exchange import Exchange, fetch_json, run_command, wait_until
 from tests.faults.history import History, create_header, save_history
 from tests.faults.skewed_clock import build_program, set_clock_offset
 from tests.faults.workload import Workload, create_topics
 
 FOUNDER_COUNT = 5
+
+
+def get_program(python):
+    return python, "-P", "-m", "topicring"
 
 
 def run_script(script, prefix=()):
@@ -64,6 +69,7 @@ class Peer:
     port: int
     data_dir: Path
     credentials_path: Path
+    python: str  # Its environment has the release that the peer runs.
 
     @property
     def address(self):
@@ -75,12 +81,13 @@ class Peer:
 
 
 class NamespaceCluster:
-    def __init__(self, directory, institutions):
+    def __init__(self, directory, institutions, python):
         """There is one host for each item of `institutions`."""
         if "UP" in subprocess.check_output(["ip", "-brief", "link"], text=True):
             raise RuntimeError("this network namespace is in use; run under `unshare -Urn`")
         self.directory = directory
         self.exchange_dir = directory / "exchange"
+        self.python = python  # Of the administrator's commands, and of new peers.
         self.token = None
         self.peers = []
         self._ports = itertools.count(7400, 2)
@@ -96,19 +103,22 @@ class NamespaceCluster:
 
     def define_peer(self, name, host, credentials_path=None):
         credentials_path = credentials_path or self.directory / f"{name}.json"
-        self.peers.append(
-            Peer(name, host, next(self._ports), self.directory / name, credentials_path)
-        )
+        port, data_dir = next(self._ports), self.directory / name
+        self.peers.append(Peer(name, host, port, data_dir, credentials_path, self.python))
         return self.peers[-1]
+
+    async def run_admin_command(self, name, *arguments):
+        options = "--exchange-dir", self.exchange_dir
+        return await run_command(name, *options, *arguments, program=get_program(self.python))
 
     async def issue_peers(self, count):
         """Return the names of `count` new peers, which take the hosts in turn."""
         indexes = range(len(self.peers), len(self.peers) + count)
         peers = [self.define_peer(f"peer-{i}", self.hosts[i % len(self.hosts)]) for i in indexes]
         commands = [
-            run_command(
-                *("issue-peer", "--exchange-dir", self.exchange_dir, "--name", peer.name),
-                *("--institution", peer.host.institution, "--output", peer.credentials_path),
+            self.run_admin_command(
+                *("issue-peer", "--name", peer.name, "--institution", peer.host.institution),
+                *("--output", peer.credentials_path),
             )
             for peer in peers
         ]
@@ -125,13 +135,12 @@ class NamespaceExchange(Exchange):
     """`close` deletes the data directories, and leaves the history and the logs."""
 
     @classmethod
-    async def create(cls, peer_count, output_directory, institutions):
+    async def create(cls, peer_count, output_directory, institutions, python=sys.executable):
         (output_directory / "data").mkdir(parents=True)
-        cluster = NamespaceCluster(output_directory / "data", institutions)
-        exchange_option = "--exchange-dir", cluster.exchange_dir
-        await run_command("init", *exchange_option)
-        cluster.token = await run_command(
-            "issue-token", *exchange_option, "--publisher", "faults", "--write-rate", 0
+        cluster = NamespaceCluster(output_directory / "data", institutions, python)
+        await cluster.run_admin_command("init")
+        cluster.token = await cluster.run_admin_command(
+            "issue-token", "--publisher", "faults", "--write-rate", 0
         )
         exchange = cls(cluster, output_directory)
         exchange.history = History(create_header("l2"), exchange.calls)
@@ -142,7 +151,7 @@ class NamespaceExchange(Exchange):
                 "the first peer listens",
             )
             exchange.workload = Workload(exchange.recorder, create_topics(manifest), seed=1)
-            await run_command("bootstrap", *exchange_option, *(p.address for p in cluster.peers))
+            await cluster.run_admin_command("bootstrap", *(p.address for p in cluster.peers))
             await exchange.add_peers(peer_count - len(cluster.peers))
         except BaseException:
             await exchange.close()
@@ -180,7 +189,7 @@ class NamespaceExchange(Exchange):
             self.set_clock_offset(peer.name, 0)
             command = [
                 *peer.host.prefix,
-                *build_program(self.cluster.directory / f"{peer.name}.clock"),
+                *build_program(self.cluster.directory / f"{peer.name}.clock", peer.python),
                 *("serve", "--data-dir", peer.data_dir, "--credentials", peer.credentials_path),
                 *("--host", peer.host.name, "--runtime-dir", peer.host.runtime_directory),
                 *("--peer-listen", peer.address, "--http-listen", peer.url.removeprefix("http://")),
@@ -199,8 +208,20 @@ class NamespaceExchange(Exchange):
         return names
 
     async def remove_peer(self, name):
-        program = *self.get_host(name).prefix, *TOPICRING  # The control socket is per namespace.
-        await super().remove_peer(name, program)
+        peer = self.cluster.get_peer(name)
+        # The control socket is per namespace.
+        await super().remove_peer(name, (*peer.host.prefix, *get_program(peer.python)))
+
+    def list_outdated_names(self):
+        peers = map(self.cluster.get_peer, self.running_names)
+        return [peer.name for peer in peers if peer.python != sys.executable]
+
+    async def upgrade_peer(self, name):
+        """Restart it on the code of this process, as are peers that are added from now on."""
+        self.running_names.remove(name)
+        await self.stop_peer(name)
+        self.cluster.python = self.cluster.get_peer(name).python = sys.executable
+        await self.start_peers(name)
 
     async def cut_power(self, *names):
         """Kill the peers and delete their watermarks. Unsynced writes survive."""

@@ -23,8 +23,8 @@ def set_clock_offset(offset_path, seconds, monotonic_seconds=0.0):
         file.write(_OFFSETS.pack(seconds, monotonic_seconds))
 
 
-def build_program(offset_path):
-    return sys.executable, "-P", __file__, str(offset_path)
+def build_program(offset_path, python=sys.executable):
+    return python, "-P", __file__, str(offset_path)
 
 
 def main():
