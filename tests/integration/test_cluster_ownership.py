@@ -18,6 +18,7 @@ from topicring.server.pid_file import wait_for_exit
 
 INIT = ["sh", "-c", '"$@"; exit $?', "sh"]
 PIPELINE = ["sh", "-c", '"$@" | cat', "sh"]
+SIDECAR = ["sh", "-c", 'sleep 600 & "$@"; exit $?', "sh"]
 
 
 def test_interrupted_deletion_can_be_repeated_and_keeps_foreign_logs(tmp_path):
@@ -65,8 +66,15 @@ def container_prefix():
 
 @pytest.mark.parametrize(
     "init",
-    [[], INIT, PIPELINE, INIT + INIT, INIT + PIPELINE],
-    ids=["pid_1", "init", "pipeline", "init_and_shell", "init_and_pipeline"],
+    [
+        pytest.param([], id="pid_1"),
+        pytest.param(INIT, id="init"),
+        pytest.param(PIPELINE, id="pipeline"),
+        pytest.param(INIT + INIT, id="init_and_shell"),
+        pytest.param(INIT + PIPELINE, id="init_and_pipeline"),
+        pytest.param(SIDECAR + PIPELINE, id="sidecar", marks=pytest.mark.xfail(strict=True)),
+        pytest.param([*SIDECAR, "setsid"], id="session", marks=pytest.mark.xfail(strict=True)),
+    ],
 )
 def test_leave_reports_success_inside_the_container_of_its_peer(container_prefix, init):
     with LocalCluster(4) as cluster:

@@ -9,6 +9,7 @@ from tests.integration.test_cluster_commands import is_ready, wait_until
 from tests.integration.test_trust_changes import run_command
 from topicring import LocalCluster
 from topicring.cli.main import main
+from topicring.cluster.state import ClusterDirectory
 from topicring.membership import founding
 from topicring.model.errors import TopicringError, UnavailableError
 
@@ -61,6 +62,36 @@ def test_running_ring_is_not_replaced_from_any_copy_that_has_reached_it(tmp_path
         for each in (directory, backup):
             with pytest.raises(TopicringError, match="already belongs to ring"):
                 LocalCluster(peers=3, exchange_dir=each, name_prefix="second").close()
+
+
+@pytest.mark.xfail(strict=True, reason="bug 8.18")
+@pytest.mark.parametrize("is_joined", [False, True])
+def test_new_cluster_replaces_a_stopped_ring_only_once_its_data_is_deleted(tmp_path, is_joined):
+    directory, stopped = tmp_path / "exchange", ClusterDirectory(tmp_path / "stopped")
+    assert CliRunner().invoke(main, ["init", "--exchange-dir", str(directory)]).exit_code == 0
+    with LocalCluster(3, None if is_joined else stopped.path, exchange_dir=directory) as first:
+        if is_joined:
+            seeds = [first.peers[0].address]
+            LocalCluster(1, stopped.path, exchange_dir=directory, seeds=seeds).close()
+    try:
+        with pytest.raises(TopicringError, match=str(stopped.data_directory)):
+            LocalCluster(peers=3, exchange_dir=directory).close()
+    finally:
+        stopped.delete_tree()
+    LocalCluster(peers=3, exchange_dir=directory).close()
+
+
+@pytest.mark.xfail(strict=True, reason="bug 8.18")
+def test_new_cluster_does_not_replace_a_ring_that_another_copy_started(tmp_path):
+    directory = tmp_path / "exchange"
+    assert CliRunner().invoke(main, ["init", "--exchange-dir", str(directory)]).exit_code == 0
+    backup = shutil.copytree(directory, tmp_path / "backup")
+    with LocalCluster(peers=3, exchange_dir=directory) as cluster:
+        run_command(backup, cluster.peers[0], "revoke")
+    with pytest.raises(TopicringError, match=cluster.peers[0].address):
+        LocalCluster(peers=3, exchange_dir=backup).close()
+    (backup / "ring.json").unlink()
+    LocalCluster(peers=3, exchange_dir=backup).close()
 
 
 def test_failed_command_is_repeated_only_with_all_its_founders(monkeypatch):

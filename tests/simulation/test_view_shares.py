@@ -2,7 +2,10 @@
 
 import asyncio
 import itertools
+import math
 from unittest import mock
+
+import pytest
 
 from tests.simulation.runtime import SimulatedRuntime
 from tests.simulation.script import define_script_test
@@ -12,8 +15,10 @@ from topicring.model.query import Query
 from topicring.replica.selection import SelectionService
 
 
-async def check_light_client_is_answered(controller, heavy_client_count, light_timeout):
-    nodes = controller.get_voters(controller.get_group_ids()[0])
+async def check_light_client_is_answered(
+    controller, heavy_client_count, light_timeout, heavy_nodes=None, light_node=None
+):
+    nodes = heavy_nodes or controller.get_voters(controller.get_group_ids()[0])
 
     async def search_slowly(_, search):
         await asyncio.sleep(0.1)
@@ -35,7 +40,7 @@ async def check_light_client_is_answered(controller, heavy_client_count, light_t
         clients = itertools.cycle(f"heavy{index}" for index in range(heavy_client_count))
         load = asyncio.gather(*(send_batch(node, next(clients), 20.0) for node in nodes * 50))
         await asyncio.sleep(2.0)
-        answers = await send_batch(nodes[0], "light", light_timeout)
+        answers = await send_batch(light_node or nodes[0], "light", light_timeout)
         await load
     assert all(isinstance(each, QueryAnswer) and not each.missing for each in answers), answers
 
@@ -48,3 +53,23 @@ async def test_costly_batches_of_one_client_neither_refuse_nor_starve_another(co
 @define_script_test(5)
 async def test_several_clients_leave_a_view_for_another(controller):
     await check_light_client_is_answered(controller, 12, 6.0)
+
+
+async def check_older_requests(controller, is_same_peer):
+    """The entry peers send what release 0.4.0 sends."""
+    nodes = controller.get_voters(controller.get_group_ids()[0])
+    with mock.patch("topicring.coordinator.fanout.PROTOCOL_VERSION_5", math.inf):
+        heavy_nodes = nodes if is_same_peer else nodes[1:]
+        await check_light_client_is_answered(controller, 1, 2.0, heavy_nodes, nodes[0])
+
+
+@pytest.mark.xfail(strict=True, reason="bug 8.75")
+@define_script_test(5)
+async def test_clients_of_different_older_peers_have_separate_shares(controller):
+    await check_older_requests(controller, is_same_peer=False)
+
+
+@pytest.mark.xfail(strict=True, reason="a request of protocol version 4 does not name its client")
+@define_script_test(5)
+async def test_clients_of_one_older_peer_have_separate_shares(controller):
+    await check_older_requests(controller, is_same_peer=True)

@@ -136,13 +136,28 @@ def test_closing_tls_connection_waits_for_a_late_reader(tls_contexts):
     assert uvloop.run(read_late()) == len(body)
 
 
-def test_late_close_notify_does_not_truncate_the_response(tls_contexts):
+@pytest.mark.parametrize(
+    "expired_timeout",
+    [
+        None,
+        pytest.param("STALL_TIMEOUT", marks=pytest.mark.xfail(strict=True)),
+        pytest.param("KEEPALIVE_TIMEOUT", marks=pytest.mark.xfail(strict=True)),
+    ],
+)
+def test_late_close_notify_does_not_truncate_the_response(
+    tls_contexts, monkeypatch, expired_timeout
+):
+    option = b"keep-alive" if expired_timeout == "KEEPALIVE_TIMEOUT" else b"close"
     (server_context, context), body = tls_contexts, bytes(30_000)
     incoming, outgoing, response_sent = ssl.MemoryBIO(), ssl.MemoryBIO(), threading.Event()
     client = context.wrap_bio(incoming, outgoing, server_hostname="localhost")
 
     def send_response(connection, request):
+        if expired_timeout:
+            monkeypatch.setattr(connections, expired_timeout, 0)
         connection.send_response(request, Response(body))
+        if expired_timeout == "KEEPALIVE_TIMEOUT":
+            connection._check_idle_time()
         asyncio.get_running_loop().call_later(0.05, response_sent.set)
 
     def fetch_response():
@@ -152,7 +167,7 @@ def test_late_close_notify_does_not_truncate_the_response(tls_contexts):
             except ssl.SSLWantReadError:
                 plain.sendall(outgoing.read())
                 assert incoming.write(plain.recv(65536))
-        client.write(b"GET / HTTP/1.1\r\nConnection: close\r\n\r\n")
+        client.write(b"GET / HTTP/1.1\r\nConnection: %b\r\n\r\n" % option)
         plain.sendall(outgoing.read())
         assert response_sent.wait(60)
         with pytest.raises(ssl.SSLWantReadError):

@@ -1,6 +1,9 @@
 """A write reads a damaged log page before the periodic verification does."""
 
+import errno
 import os
+import sqlite3
+from unittest import mock
 
 import pytest
 
@@ -13,7 +16,9 @@ from tests.unit.raft.storage.support import (
     read_state,
 )
 from topicring.raft.core.state import HardState
-from topicring.raft.storage.disk import CorruptDataError
+from topicring.raft.storage import snapshot_file
+from topicring.raft.storage.disk import CorruptDataError, DiskFailedError
+from topicring.raft.storage.log_file import LogFile
 
 ENTRY_BYTES = 40_000  # The log exceeds SQLite's cache.
 WRITES = {
@@ -60,3 +65,41 @@ async def test_received_snapshot_replaces_a_damaged_log(tmp_path):
         local.term, expected = 5, build_snapshot(500, term=5)
         await writer.replace_log(lambda: build_snapshot(500, 5, iter(expected.segments)))
         assert await read_state(disk) == (HardState(5), expected, [])
+
+
+async def append_to_full_disk(disk):
+    error = sqlite3.OperationalError("database or disk is full")
+    error.sqlite_errorcode = sqlite3.SQLITE_FULL
+    with mock.patch.object(LogFile, "_commit_rows", side_effect=error):
+        await disk.append(HardState(2), build_entries(100, 101, term=2))
+
+
+async def checkpoint_to_full_disk(disk):
+    with mock.patch.object(snapshot_file, "write_file", side_effect=OSError(errno.ENOSPC, "full")):
+        await WRITES["checkpoint"](disk)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 8.52")
+@pytest.mark.parametrize("damaged_name", ["log.sqlite", "snapshot-*"])
+@pytest.mark.parametrize("write_to_disk", [append_to_full_disk, checkpoint_to_full_disk])
+async def test_full_disk_does_not_hide_damage(tmp_path, write_to_disk, damaged_name):
+    async with open_disk(tmp_path) as disk:
+        hard_state, _, _ = await create_replica(disk)
+        await disk.append(hard_state, build_entries(12, 100, size=ENTRY_BYTES))
+        await disk.verify_replica()
+        zero_pages(*tmp_path.glob(f"data/replica-*/{damaged_name}"))
+        with pytest.raises(CorruptDataError):
+            await write_to_disk(disk)
+        with pytest.raises(CorruptDataError):
+            await disk.append(hard_state, [])
+
+
+@pytest.mark.parametrize("write_to_disk", [append_to_full_disk, checkpoint_to_full_disk])
+async def test_full_disk_with_an_intact_replica_is_a_disk_failure(tmp_path, write_to_disk):
+    async with open_disk(tmp_path) as disk:
+        hard_state, _, _ = await create_replica(disk)
+        await disk.append(hard_state, build_entries(12, 100))
+        expected = await read_state(disk)
+        with pytest.raises(DiskFailedError, match="full"):
+            await write_to_disk(disk)
+        assert await read_state(disk) == expected
