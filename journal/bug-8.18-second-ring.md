@@ -19,4 +19,11 @@ An interrupted command can be repeated once all its founders are seen empty.
 - **Cost.** A restore needs the option if peers are missing or institutions exist, and waits 10 s for silent addresses. `bootstrap` needs a writable directory.
 - **Test.** `tests/integration/test_second_ring.py`. It replaces an expected failure in the simulator, which has no exchange directory.
 - **Open.** A copy that has never reached the ring, with founders that cannot reach it, has exactly the inputs of a first `bootstrap`, so no check can refuse it.
-  A new local cluster passes `--replace-ring` itself, because a deleted one never answers. The same file has the expected failure.
+  The same file has the expected failure.
+
+**A local cluster's second ring.** `cluster up --exchange-dir` passed `--replace-ring` itself, because a deleted cluster never answers. It therefore also replaced a stopped one.
+The exchange directory now lists where local clusters keep their data. A new cluster founds a ring only if every issued peer and recorded address is in that list, and no listed directory exists.
+
+- **Rejected.** Dropping the option would refuse a new cluster after `cluster down --delete`. With the same `--base-port`, it would also take the new, empty peers for the stopped ones.
+  A record that the deletion writes would miss a directory that its owner removes, such as a temporary one.
+- **Cost and limits.** After an `issue-peer`, an admission or a change of hostname, a new cluster needs `ring.json` deleted. A cluster that is moved or unmounted counts as deleted.

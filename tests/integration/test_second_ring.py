@@ -64,7 +64,6 @@ def test_running_ring_is_not_replaced_from_any_copy_that_has_reached_it(tmp_path
                 LocalCluster(peers=3, exchange_dir=each, name_prefix="second").close()
 
 
-@pytest.mark.xfail(strict=True, reason="bug 8.18")
 @pytest.mark.parametrize("is_joined", [False, True])
 def test_new_cluster_replaces_a_stopped_ring_only_once_its_data_is_deleted(tmp_path, is_joined):
     directory, stopped = tmp_path / "exchange", ClusterDirectory(tmp_path / "stopped")
@@ -81,7 +80,6 @@ def test_new_cluster_replaces_a_stopped_ring_only_once_its_data_is_deleted(tmp_p
     LocalCluster(peers=3, exchange_dir=directory).close()
 
 
-@pytest.mark.xfail(strict=True, reason="bug 8.18")
 def test_new_cluster_does_not_replace_a_ring_that_another_copy_started(tmp_path):
     directory = tmp_path / "exchange"
     assert CliRunner().invoke(main, ["init", "--exchange-dir", str(directory)]).exit_code == 0

@@ -164,7 +164,7 @@ class Launcher:
         wait_until_listening(peers, timeout)
         log_path = self._directory.bootstrap_log_path
         arguments = ["bootstrap", "--exchange-dir", self.state.exchange_dir]
-        # A deleted cluster of this exchange never answers. A running one is still detected.
+        # `create_state` has checked that the earlier ring is deleted, so it never answers.
         arguments += ["--timeout", str(timeout), "--replace-ring"]
         arguments += [peer.address for peer in peers]
         if self._get_fork_server().run_command(arguments, str(log_path)) != 0:

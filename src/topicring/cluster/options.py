@@ -7,6 +7,7 @@ from typing import Any, SupportsIndex
 
 import msgspec
 
+from topicring.cluster.local_peers import check_ring_is_deleted
 from topicring.cluster.manifest import (
     FIT_OPTION_NAMES,
     build_manifest,
@@ -45,6 +46,8 @@ def create_state(
         authority = Authority.load(exchange_directory)
         authority.check_administrator("start a local cluster")
         _check_manifest_matches(options, manifest, authority.manifest)
+        if not settings.seeds:
+            check_ring_is_deleted(authority)
     elif settings.seeds:
         raise InvalidRequestError("--join requires the --exchange-dir of the exchange to join")
     else:

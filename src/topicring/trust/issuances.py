@@ -35,7 +35,7 @@ class Subject(msgspec.Struct, frozen=True):
     format_version: Literal[1] = 1
 
 
-_Line = TypeVar("_Line", Issuance, Subject)
+_Line = TypeVar("_Line", bound=msgspec.Struct)
 
 
 def read_issuances(path: Path, line_type: type[_Line]) -> list[_Line]:
@@ -47,7 +47,7 @@ def read_issuances(path: Path, line_type: type[_Line]) -> list[_Line]:
         raise InvalidRequestError(f"cannot read {path}: {error}") from error
 
 
-def append_issuance(path: Path, issuance: Issuance | Subject, owner_path: Path) -> None:
+def append_issuance(path: Path, issuance: msgspec.Struct, owner_path: Path) -> None:
     """Without its record, a token would escape the revocation of its publisher."""
     if not path_exists(path):
         with contextlib.suppress(FileExistsError):  # From a concurrent command.

@@ -8,7 +8,7 @@ from topicring.model.errors import InvalidRequestError
 from topicring.runtime.files import write_private_file
 from topicring.trust.authority import AUTHORITY_FILE, Authority
 
-_FILE_NAME = "ring.json"
+RING_FILE = "ring.json"
 
 
 class RingFile(msgspec.Struct, frozen=True):
@@ -19,7 +19,7 @@ class RingFile(msgspec.Struct, frozen=True):
 
 
 def read_ring_file(authority: Authority) -> RingFile | None:
-    path = authority.directory / _FILE_NAME
+    path = authority.directory / RING_FILE
     try:
         return msgspec.json.decode(path.read_bytes(), type=RingFile)
     except FileNotFoundError:
@@ -30,4 +30,4 @@ def read_ring_file(authority: Authority) -> RingFile | None:
 
 def write_ring_file(authority: Authority, ring: RingFile) -> None:
     directory, content = authority.directory, msgspec.json.encode(ring)
-    write_private_file(directory / _FILE_NAME, content, owner_path=directory / AUTHORITY_FILE)
+    write_private_file(directory / RING_FILE, content, owner_path=directory / AUTHORITY_FILE)
