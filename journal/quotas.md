@@ -16,6 +16,8 @@ sees a write of a given publisher only rarely.
 A write of up to 0.1% of a limit, which by default is 50 rows, is charged in the background, so it waits for no round trip. After a
 refusal, that coordinator charges first. The account is not replicated: losing it forgives 10 s of the rate.
 
+Ranking all ranges for each charge took 32 µs at 100 ranges, and 281 µs at 1,000. The ranking is now kept until the members or the layout change, and a lookup takes 1 µs.
+
 ## Counts
 
 Keeping a count for each publisher in the table would add to every write and merge. A scan in a worker thread takes 52 ms of CPU for

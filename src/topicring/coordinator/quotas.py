@@ -91,6 +91,8 @@ class QuotaEnforcer:
         self._accounts: dict[str, _Account] = {}
         self._refused_publishers: set[str] = set()  # Their last charge from here was refused.
         self._keeper_check: asyncio.Task[None] | None = None
+        self._keeper_indices: dict[str, list[int]] = {}  # Into the routes, by publisher.
+        self._keeper_revision = -1, -1  # Of the range map, for `_keeper_indices`.
         context.endpoint.register(CHARGE_ROWS, self._handle_older_charge)
         context.endpoint.register(CHARGE_REFUNDABLE_ROWS, self._apply_charge)
         context.endpoint.register(REFUND_ROWS, self._apply_refund)
@@ -166,12 +168,17 @@ class QuotaEnforcer:
             return None
 
     def _list_keeper_ranges(self, publisher: str) -> list[RangeRecord]:
-        name = publisher.encode()
-        return heapq.nlargest(
-            2,
-            (route.record for route in self._context.range_map.routes),
-            key=lambda record: xxhash.xxh3_64_intdigest(name, record.group_id),
-        )
+        range_map, name = self._context.range_map, publisher.encode()
+        routes, revision = range_map.routes, (range_map.layout_version, range_map.member_revision)
+        if revision != self._keeper_revision:
+            self._keeper_revision, self._keeper_indices = revision, {}
+        if publisher not in self._keeper_indices:
+            self._keeper_indices[publisher] = heapq.nlargest(
+                2,
+                range(len(routes)),
+                key=lambda index: xxhash.xxh3_64_intdigest(name, routes[index].record.group_id),
+            )
+        return [routes[index].record for index in self._keeper_indices[publisher]]
 
     async def _check_keepers(self) -> None:
         """Another group may keep an account only for a while, with no charge arriving here."""
