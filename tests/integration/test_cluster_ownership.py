@@ -72,8 +72,8 @@ def container_prefix():
         pytest.param(PIPELINE, id="pipeline"),
         pytest.param(INIT + INIT, id="init_and_shell"),
         pytest.param(INIT + PIPELINE, id="init_and_pipeline"),
-        pytest.param(SIDECAR + PIPELINE, id="sidecar", marks=pytest.mark.xfail(strict=True)),
-        pytest.param([*SIDECAR, "setsid"], id="session", marks=pytest.mark.xfail(strict=True)),
+        pytest.param(SIDECAR + PIPELINE, id="sidecar"),
+        pytest.param([*SIDECAR, "setsid"], id="session"),
     ],
 )
 def test_leave_reports_success_inside_the_container_of_its_peer(container_prefix, init):

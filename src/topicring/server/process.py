@@ -69,6 +69,7 @@ class _PeerProcess:
         self._settings = settings
         self._credentials = credentials
         self._stop_requested = asyncio.Event()
+        self._first_parent_pid = os.getppid()
         self._leave_clients: list[psutil.Process] = []  # Those that this process's exit would kill.
         self._fatal_error: TopicringError | None = None
         self._peer_contexts = contexts = PeerContexts(
@@ -210,7 +211,7 @@ class _PeerProcess:
             await peer.leave()
             disk.delete_watermark()
             self._stop_requested.set()
-            if not _may_exit_kill_client(arguments.get("client_pid")):
+            if not _may_exit_kill_client(arguments.get("client_pid"), self._first_parent_pid):
                 return os.getpid()
             with suppress(KeyError, psutil.NoSuchProcess):
                 self._leave_clients.append(psutil.Process(arguments["client_pid"]))
@@ -250,21 +251,21 @@ def _check_memory_limit(max_bytes: int | None) -> None:
         )
 
 
-def _may_exit_kill_client(client_pid: int | None) -> bool:
-    """Return whether a container ends with this process, and so kills one that has entered it."""
+def _may_exit_kill_client(client_pid: int | None, first_parent_pid: int) -> bool:
+    """Return whether a container may end with this process, and so kill one that has entered it."""
     if os.getpid() == 1:
         return True
     try:
         ancestors = psutil.Process().parents()
-        if not ancestors or ancestors[-1].pid != 1:
+        if not (client_pid and ancestors and ancestors[-1].pid == 1):
             return False
+        init = ancestors[-1]
         with suppress(psutil.NoSuchProcess):
-            if client_pid and ancestors[-1] in psutil.Process(client_pid).parents():
-                return False  # The container's own script runs the command, and waits for it.
-        parent, *wrappers = ancestors
-        # A pipeline shares the process group of its shell.
-        is_only_job = os.getpgid(parent.pid) == os.getpgrp() or len(parent.children()) == 1
-        return is_only_job and all(len(wrapper.children()) == 1 for wrapper in wrappers)
+            if client_pid == 1 or init in psutil.Process(client_pid).parents():
+                return False  # This is a host, or the container's own script runs the command.
+        # Process 1 does not wait for a daemon that it has adopted, such as a local cluster's peer.
+        is_daemon = os.getppid() != first_parent_pid
+        return not is_daemon or init.children() == [psutil.Process()]
     except (psutil.Error, OSError):  # /proc may hide other users' processes.
         return False
 
