@@ -3,6 +3,8 @@
 - **Found by** a model testing the fix for [half-closed connections](bug-6.12-half-closed-connection.md), which caused it.
 - **Symptom.** A client sent `Connection: close`, and its close_notify 0.3 s later, before it read. It got 0 of 4 responses whole, and 4 of 4 from release 0.4.0.
 - **Cause.** The peer closed its socket once the kernel had the response. Unlike a FIN, a close_notify is data, so the kernel reset the connection and discarded the unsent part.
-- **Fix.** After its last response, a TLS connection ends only its output, and closes at the client's EOF or after 15 s.
-- **Cost.** Such a connection holds its descriptor for one more round trip, or for 15 s if the client never closes. A close_notify after those 15 s still causes a reset.
+- **Fix.** After its last response, a TLS connection ends only its output, and closes at the client's EOF.
+  Without one, it closes at the first check, every 15 s, that finds the whole response acknowledged, or no progress for 120 s. An idle timeout with unacknowledged bytes does the same.
+- **Failed fix.** The first closed after 15 s in any case, so a later close_notify of a slow reader still caused a reset.
+- **Cost.** Such a connection holds its descriptor for one more round trip, or for 15 s if the client never closes. A client that stops reading holds it as long as an idle one may.
 - **Test.** `test_late_close_notify_does_not_truncate_the_response` in `tests/unit/http/test_valid_requests.py`.

@@ -136,14 +136,7 @@ def test_closing_tls_connection_waits_for_a_late_reader(tls_contexts):
     assert uvloop.run(read_late()) == len(body)
 
 
-@pytest.mark.parametrize(
-    "expired_timeout",
-    [
-        None,
-        pytest.param("STALL_TIMEOUT", marks=pytest.mark.xfail(strict=True)),
-        pytest.param("KEEPALIVE_TIMEOUT", marks=pytest.mark.xfail(strict=True)),
-    ],
-)
+@pytest.mark.parametrize("expired_timeout", [None, "STALL_TIMEOUT", "KEEPALIVE_TIMEOUT"])
 def test_late_close_notify_does_not_truncate_the_response(
     tls_contexts, monkeypatch, expired_timeout
 ):

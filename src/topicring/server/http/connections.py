@@ -25,6 +25,8 @@ CONNECTION_DESCRIPTOR_SHARE = 1 / 4
 KEEPALIVE_TIMEOUT = 120.0
 # For a TLS handshake, and for a request or response body that makes no progress.
 STALL_TIMEOUT = 15.0
+# For a last response that only the kernel still holds, and that makes no progress.
+LINGER_TIMEOUT = 120.0
 # Parsing stops at the first slice that completes a request, which bounds the pipelined ones.
 PARSE_SLICE_BYTES = 8 << 10
 # Each chunk or trailer costs a call. After this many, a connection waits for its turn to parse.
@@ -279,7 +281,24 @@ class Connection(asyncio.Protocol):
             self._set_reading_paused(False)
             self.transport.write_eof()
             self._idle_timer.cancel()
-            self._idle_timer = self._loop.call_later(STALL_TIMEOUT, self._close_after_flush)
+            self._schedule_linger_check(self._loop.time())
+
+    def _schedule_linger_check(self, progress_time: float) -> None:
+        byte_count = count_unacknowledged_bytes(self.transport)
+        self._idle_timer = self._loop.call_later(
+            STALL_TIMEOUT, self._check_lingering, byte_count, progress_time
+        )
+
+    def _check_lingering(self, previous_count: int, progress_time: float) -> None:
+        """Input after the close, such as a close_notify, would discard what the kernel holds."""
+        byte_count, now = count_unacknowledged_bytes(self.transport), self._loop.time()
+        is_written = not self.transport.get_write_buffer_size()
+        if 0 < byte_count < previous_count:
+            self._schedule_linger_check(now)
+        elif byte_count and is_written and now < progress_time + LINGER_TIMEOUT:
+            self._schedule_linger_check(progress_time)
+        else:
+            self._close_after_flush()
 
     def _close_after_flush(self) -> None:
         """`transport.close` flushes without a timeout, and hides the client's progress."""
@@ -297,6 +316,8 @@ class Connection(asyncio.Protocol):
         delay = min(idle_since - self._loop.time(), 0) + KEEPALIVE_TIMEOUT
         if delay > 0:
             self._idle_timer = self._loop.call_later(delay, self._check_idle_time)
+        elif count_unacknowledged_bytes(self.transport):
+            self._start_lingering()
         else:
             self.close_after_response()
 
