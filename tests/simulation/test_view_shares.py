@@ -55,21 +55,24 @@ async def test_several_clients_leave_a_view_for_another(controller):
     await check_light_client_is_answered(controller, 12, 6.0)
 
 
-async def check_older_requests(controller, is_same_peer):
-    """The entry peers send what release 0.4.0 sends."""
-    nodes = controller.get_voters(controller.get_group_ids()[0])
-    with mock.patch("topicring.coordinator.fanout.PROTOCOL_VERSION_5", math.inf):
-        heavy_nodes = nodes if is_same_peer else nodes[1:]
-        await check_light_client_is_answered(controller, 1, 2.0, heavy_nodes, nodes[0])
+def send_version_4_requests():
+    return mock.patch("topicring.coordinator.fanout.PROTOCOL_VERSION_5", math.inf)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 8.75")
 @define_script_test(5)
 async def test_clients_of_different_older_peers_have_separate_shares(controller):
-    await check_older_requests(controller, is_same_peer=False)
+    light_node, *heavy_nodes = controller.get_voters(controller.get_group_ids()[0])
+    with send_version_4_requests():
+        await check_light_client_is_answered(controller, 1, 2.0, heavy_nodes, light_node)
+
+
+@define_script_test(3)
+async def test_clients_of_one_peer_have_separate_shares(controller):
+    node = controller.get_voters(controller.get_group_ids()[0])[0]
+    await check_light_client_is_answered(controller, 1, 2.0, [node] * 5)
 
 
 @pytest.mark.xfail(strict=True, reason="a request of protocol version 4 does not name its client")
-@define_script_test(5)
-async def test_clients_of_one_older_peer_have_separate_shares(controller):
-    await check_older_requests(controller, is_same_peer=True)
+def test_clients_of_one_older_peer_have_separate_shares():
+    with send_version_4_requests():
+        test_clients_of_one_peer_have_separate_shares()

@@ -83,7 +83,7 @@ class SelectionService:
         self._worker_lock = asyncio.Lock()  # The lag is checked just before each search.
 
     def select_hits(
-        self, replica: Replica, request: SelectRequest, may_skip: bool
+        self, replica: Replica, request: ClientSelectRequest, may_skip: bool
     ) -> SelectReply | Redirect | Awaitable[SelectReply | Redirect]:
         """Unless the caller `may_skip` queries, the reply ends before the first skipped one."""
         deadline = self._runtime.get_time() + TIMEOUT_SHARE * request.timeout
@@ -97,7 +97,7 @@ class SelectionService:
     async def _select_after_wait(
         self,
         replica: Replica,
-        request: SelectRequest,
+        request: ClientSelectRequest,
         result: Awaitable[_Attempted],
         deadline: float,
         may_skip: bool,
@@ -160,13 +160,16 @@ class SelectionService:
         return DeferredSelection(reply, view, interval, is_affected=is_affected if writes else None)
 
     async def _finish_selection(
-        self, request: SelectRequest, result: _Attempted | Awaitable[_Attempted], deadline: float
+        self,
+        request: ClientSelectRequest,
+        result: _Attempted | Awaitable[_Attempted],
+        deadline: float,
     ) -> SelectReply | Redirect:
         if isinstance(result, Awaitable):
             result = await result
         if not isinstance(result, DeferredSelection):
             return result
-        client_id = _get_client_id(request)
+        client_id = request.client_id
         client = self._clients.get(client_id) or _ClientState()
         limit = MAX_VIEW_COUNT - (RESERVED_VIEW_COUNT if client.view_count else 0)
         if client.view_count >= CLIENT_SHARE_FACTOR * (limit - self._view_count):
@@ -194,7 +197,7 @@ class SelectionService:
         result.reply.lease = result.lease
         return result.reply
 
-    async def _search_view(self, request: SelectRequest, deferred: DeferredSelection) -> None:
+    async def _search_view(self, request: ClientSelectRequest, deferred: DeferredSelection) -> None:
         view, interval, hits = deferred.view, deferred.interval, deferred.reply.hits
         byte_count = 0
         while len(hits) < len(request.queries) and byte_count < MAX_REPLY_BYTES:
@@ -202,7 +205,7 @@ class SelectionService:
             if len(request.queries) == 1 or not await self._search_slice(request, deferred):
                 query = _restore_query(request, len(hits))
                 search = functools.partial(view.search, query, interval)
-                async with self._clients[_get_client_id(request)].worker_lock, self._worker_lock:
+                async with self._clients[request.client_id].worker_lock, self._worker_lock:
                     await self._wait_for_spare_cpu()
                     deferred.add_hits(query, await self._runtime.run_at_low_priority(search))
             byte_count += sum(map(len, hits[first:]))
@@ -225,11 +228,6 @@ class SelectionService:
         """Plain queries come first. A thread competes with them too, if the host lacks cores."""
         while self._overload.is_lagging():
             await asyncio.sleep(LAG_POLL_INTERVAL)
-
-
-def _get_client_id(request: SelectRequest) -> int:
-    """The requests of protocol version 4 count as those of one client."""
-    return request.client_id if isinstance(request, ClientSelectRequest) else 0
 
 
 def _restore_query(request: SelectRequest, index: int) -> Query:

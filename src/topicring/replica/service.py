@@ -3,6 +3,9 @@
 import functools
 from collections.abc import Awaitable
 
+import msgspec
+import xxhash
+
 from topicring.curve.interval import Interval
 from topicring.model.clocks import ClockReading
 from topicring.model.errors import UnavailableError
@@ -21,6 +24,7 @@ from topicring.replica.messages import (
     SELECT,
     SELECT_OR_SKIP,
     WRITE,
+    ClientSelectRequest,
     CountReply,
     CountRequest,
     Landmarks,
@@ -126,7 +130,7 @@ class ReplicaService:
         return SearchReply(None, hits)
 
     def _handle_selection(
-        self, request: SelectRequest, _: Sender, may_skip: bool = False
+        self, request: SelectRequest, sender: Sender, may_skip: bool = False
     ) -> SelectReply | Redirect | Awaitable[SelectReply | Redirect]:
         replica = self.replica
         if replica is None:
@@ -134,6 +138,10 @@ class ReplicaService:
         self._overload.admit_remote_read()
         self._counters.search_count += len(request.queries)
         replica.search_meter.event_count += 1  # The balancer follows calls, not one batch's burst.
+        if not isinstance(request, ClientSelectRequest):
+            # Protocol version 4 names no client, so each calling peer counts as one.
+            request = ClientSelectRequest(*msgspec.structs.astuple(request))
+            request.client_id = xxhash.xxh3_64_intdigest(sender.peer.name.encode())
         return self._selections.select_hits(replica, request, may_skip)
 
     def _handle_scan(
