@@ -11,13 +11,14 @@ from collections.abc import Collection, Sequence
 import click
 import msgspec
 
+_STANDARD_STREAM_NAMES = "input", "output", "error"
+
 
 def check_standard_stream(descriptor: int) -> None:
     """Refuse a stream that was closed at the start, whose descriptor is now the null device."""
-    streams = {"input": sys.stdin, "output": sys.stdout, "error": sys.stderr}
-    for index, (name, stream) in enumerate(streams.items()):
-        if index == descriptor and stream is None:
-            raise click.UsageError(f"standard {name} is closed")
+    streams = sys.stdin, sys.stdout, sys.stderr
+    if descriptor < len(streams) and streams[descriptor] is None:
+        raise click.UsageError(f"standard {_STANDARD_STREAM_NAMES[descriptor]} is closed")
 
 
 def print_json(value: object) -> None:
