@@ -7,5 +7,5 @@
 - **Fix.** Narrow floats are read by their column's type. The encoder's hook converts NumPy and pandas values at any depth.
   The first version kept only 6 digits under NumPy's `legacy="1.13"` print option, so the conversion now overrides it.
 - **Cost.** None. 20,000 rows with an array of 50 numbers in their metadata took 1.6 s; before, 8.2 s, and 1.2 s with 0.4.0 (one run each).
-  A value that pandas has widened already, as `iloc` does beside a `float64` column, stays wide (see 8.74).
+  Since [8.74](bug-8.74-widened-float32.md), every narrow float is stored as its exact value, and only filters use the shortest decimal.
 - **Tests.** `tests/unit/client/test_caller_environment.py`.

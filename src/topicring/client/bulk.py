@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Iterator, Sized
 from typing import Any, SupportsIndex
 
 from topicring.client.effects import Procedure
-from topicring.client.encoding import convert_descriptor, encode_body, read_records
+from topicring.client.encoding import convert_descriptor, encode_body
 from topicring.client.errors import BulkWriteError
 from topicring.client.ordering import BatchIdentity
 from topicring.client.refusals import is_state_dependent
@@ -284,7 +284,7 @@ def plan_registration(
         "sources": sources,
     }
     if metadata is not None:
-        columns["metadata"] = read_records(metadata) if _is_data_frame(metadata) else metadata
+        columns["metadata"] = metadata.to_dict("records") if _is_data_frame(metadata) else metadata
     if publishers is not None:
         columns["publishers"] = publishers
     has_metadata = metadata is not None

@@ -53,9 +53,7 @@ def convert_descriptor(
     values = convert_vector(vector)
     if type(source) is not str:  # The encoder would turn bytes into base64, which a peer accepts.
         validate_source(source)
-    if hasattr(metadata, "to_dict") and hasattr(metadata, "tolist"):  # A row of a DataFrame.
-        metadata = dict(zip(metadata.index, _read_array(metadata), strict=True))
-    elif hasattr(metadata, "to_dict"):
+    if hasattr(metadata, "to_dict"):  # A row of a DataFrame.
         metadata = metadata.to_dict()
     if publisher is not None and type(publisher) is not str:
         validate_publisher(publisher)
@@ -66,7 +64,7 @@ def convert_descriptor(
 
 
 def copy_as_json(value: object) -> Any:
-    """Encode metadata or a filter. Equal values get the same text, as they do in a Parquet file."""
+    """Encode metadata or a filter. Equal values get the same text."""
     if value is None or isinstance(value, msgspec.Raw):
         return value
     try:
@@ -76,9 +74,9 @@ def copy_as_json(value: object) -> Any:
 
 
 def copy_filter(conditions: object) -> Any:
-    """Like `copy_as_json`, but a float32 also matches the float64 to which pandas may widen it."""
+    """Like `copy_as_json`, but a float32 also matches the shortest decimal that `import` stores."""
     if isinstance(conditions, Mapping):
-        conditions = {name: _add_widened_floats(value) for name, value in conditions.items()}
+        conditions = {name: _add_stored_forms(value) for name, value in conditions.items()}
     return copy_as_json(conditions)
 
 
@@ -97,17 +95,7 @@ def encode_body(request: object) -> bytes:
         raise InvalidRequestError(f"the request cannot be encoded as JSON: {error}") from None
 
 
-def read_records(frame: Any) -> list[Metadata]:
-    """Return the rows of a DataFrame. `to_dict` alone would widen its float32 values."""
-    records: list[Metadata] = frame.to_dict("records")
-    for name, column in frame.items():
-        if _find_narrow_float_type(column):
-            for record, value in zip(records, _read_array(column), strict=True):
-                record[name] = value
-    return records
-
-
-def _add_widened_floats(condition: Any) -> Any:
+def _add_stored_forms(condition: Any) -> Any:
     if not isinstance(condition, Mapping):
         forms = _list_stored_forms(condition)
         return {"in": forms} if len(forms) > 1 else condition
@@ -118,13 +106,14 @@ def _add_widened_floats(condition: Any) -> Any:
         elif isinstance(operand, list | tuple | set | frozenset):
             operands[name] = [form for item in operand for form in _list_stored_forms(item)]
         elif _find_narrow_float_type(operand) and operand.ndim == 1:
-            operands[name] = list(dict.fromkeys([*_read_array(operand), *operand.tolist()]))
+            forms = [*_read_shortest_decimals(operand), *operand.tolist()]
+            operands[name] = list(dict.fromkeys(forms))
     return operands
 
 
 def _list_stored_forms(value: Any) -> list[Any]:
     if _find_narrow_float_type(value) and value.ndim == 0 and math.isfinite(value):
-        return sorted({_read_array(value), float(value)})
+        return sorted({_read_shortest_decimals(value), float(value)})
     return [value]
 
 
@@ -163,7 +152,7 @@ def _convert_unknown(value: Any) -> Any:
         raise TypeError(f"unsupported value {reprlib.repr(value)}")
     if getattr(getattr(value, "dtype", None), "kind", "") == "M":
         return list(value) if value.ndim else _convert_datetime64(value)
-    return _read_array(value)
+    return value.tolist()
 
 
 def _convert_datetime64(value: Any) -> Any:
@@ -175,7 +164,7 @@ def _convert_datetime64(value: Any) -> Any:
     return str(value)
 
 
-def _read_array(array: Any) -> Any:
+def _read_shortest_decimals(array: Any) -> Any:
     """Like `tolist`, but a float16 or float32 becomes the shortest decimal that identifies it."""
     float_type = _find_narrow_float_type(array)
 
@@ -184,8 +173,6 @@ def _read_array(array: Any) -> Any:
             return list(map(shorten_floats, value))
         return float(str(float_type(value))) if isinstance(value, float) else value
 
-    if not float_type:
-        return array.tolist()
     with sys.modules["numpy"].printoptions(legacy=False):  # Otherwise `str` may keep 6 digits.
         return shorten_floats(array.tolist())
 

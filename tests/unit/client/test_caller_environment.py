@@ -18,9 +18,11 @@ import topicring
 from tests.unit.client.test_clients import client, client_type
 from topicring import AsyncClient, Client
 from topicring.client import queries
-from topicring.client.encoding import copy_as_json, encode_body
+from topicring.client.encoding import copy_filter, encode_body
 
 __all__ = ["client", "client_type"]
+
+EXACT_FLOAT32 = 0.10000000149011612
 
 
 @dataclass
@@ -61,15 +63,18 @@ def test_query_vectors_are_copied_as_they_are_read(client):
         (np.datetime64("2020-01-02T03:04", "ms"), "2020-01-02T03:04:00"),
         (np.datetime64("2020-01-02"), "2020-01-02"),
         ([np.datetime64("NaT", "ns"), Decimal("NaN")], [None, None]),
-        ([Decimal(2015), Decimal("0.5"), np.float32(0.1)], [2015, 0.5, 0.1]),
+        ([Decimal(2015), Decimal("0.5"), np.float32(0.1)], [2015, 0.5, EXACT_FLOAT32]),
         ("é".encode(), "é"),
         (memoryview(b"ab"), "ab"),
         ({Decimal("1.5"): 1}, {"1.5": 1}),
-        (np.array([[0.1]], np.float32).view(np.matrix), [[0.1]]),
-        (pd.Series([0.1], dtype=np.float32), [0.1]),
+        (np.array([[0.1]], np.float32).view(np.matrix), [[EXACT_FLOAT32]]),
+        (pd.Series([0.1], dtype=np.float32), [EXACT_FLOAT32]),
         (np.datetime64("-5000-01-01"), "-5000-01-01"),
         (pd.Timestamp(np.datetime64("-5000", "s")), "-5000-01-01T00:00:00"),
-        (Record([pd.NA, Decimal(1), b"a", np.float32(0.1)]), {"value": [None, 1, "a", 0.1]}),
+        (
+            Record([pd.NA, Decimal(1), b"a", np.float32(0.1)]),
+            {"value": [None, 1, "a", EXACT_FLOAT32]},
+        ),
         (
             Record([pd.Timestamp("2020"), np.datetime64("2020", "ns")]),
             {"value": ["2020-01-01T00:00:00"] * 2},
@@ -85,10 +90,11 @@ def test_equal_values_are_encoded_alike(server, value, expected):
 
 @pytest.mark.parametrize(
     ("dtype", "other_columns"),
-    [
-        *itertools.product(["float16", "float32", "Float32", "category"], [{}, {"title": "t"}]),
-        ("float[pyarrow]", {}),  # Beside another type, `iloc` itself widens it.
-    ],
+    list(
+        itertools.product(
+            ["float16", "float32", "Float32", "category", "float[pyarrow]"], [{}, {"title": "t"}]
+        )
+    ),
 )
 def test_narrow_floats_of_a_data_frame_are_encoded_as_in_a_filter(server, dtype, other_columns):
     column = pd.Series([0.1, None], dtype=np.float32).astype(dtype)
@@ -97,7 +103,8 @@ def test_narrow_floats_of_a_data_frame_are_encoded_as_in_a_filter(server, dtype,
         ids = client.register_many(np.ones((2, 3)), ["a", "b"], frame)
         ids.append(client.register([1, 2, 3], "c", frame.iloc[0]))
         stored = [client.get(key).metadata for key in ids]
-    assert stored == [{"x": value, **other_columns} for value in (0.1, None, 0.1)]
+    exact = float(column[0])
+    assert stored == [{"x": value, **other_columns} for value in (exact, None, exact)]
 
 
 def test_nested_data_frame_is_refused(server):
@@ -157,4 +164,5 @@ def test_slow_name_resolution_fails_over_and_is_resumed(server, monkeypatch):
 
 def test_numpy_print_options_do_not_round_a_float32():
     with np.printoptions(legacy="1.13"):
-        assert bytes(copy_as_json([np.float32(0.12345679)])) == b"[0.12345679]"
+        conditions = copy_filter({"metadata.x": np.float32(0.12345679)})
+    assert json.loads(bytes(conditions))["metadata.x"] == {"in": [0.12345679, 0.12345679104328156]}
