@@ -5,6 +5,7 @@ Found by a model testing the file commands. The same rows in another order left 
 **Cause.** Only the size was compared, and for Parquet nothing.
 
 **Fix.** Every reader compares the size and the modification time. The change time would also refuse a safe
-replacement by rename. A rewrite within the file system's timestamp resolution is not seen.
+replacement by rename. A second model tried standard input, an append, a rename, `cp -p` and a memory map, and found
+[8.134](bug-8.134-rewrite-keeps-modification-time.md).
 
 **Test.** `tests/unit/files/test_dialects.py`

@@ -318,6 +318,20 @@ def test_file_rewritten_with_same_size_is_refused(tmp_path, file_format):
             list(reader.read_batches())
 
 
+def test_rewrite_that_keeps_modification_time_is_refused(tmp_path):
+    def write_catalog(source):
+        path.write_text(f"source,v0,v1\n{source},1,2\n")
+        os.utime(path, (0, 0))
+
+    path = tmp_path / "catalog"
+    write_catalog("a")
+    with path.open("rb") as stream:
+        reader = DescriptorReader(stream, EXCHANGE, ReadOptions("csv"))
+        write_catalog("b")
+        with pytest.raises(InvalidFileError, match="changed while it was read"):
+            list(reader.read_batches())
+
+
 def test_pause_in_non_blocking_pipe_is_not_its_end(monkeypatch):
     def write_last_row(*arguments):
         writer.write(b"c,,1,2\n")

@@ -8,6 +8,8 @@ from abc import ABC, abstractmethod
 from collections.abc import Iterator, Sequence
 from typing import Any, BinaryIO
 
+from xxhash import xxh3_64
+
 from topicring.client.files.columns import Layout, Record, resolve_layout
 from topicring.client.files.completeness import is_truncated_export
 from topicring.client.files.dialect import Dialect
@@ -17,6 +19,8 @@ from topicring.client.files.streams import BlockingReader
 from topicring.model import api
 
 MAX_LINE_LENGTH = 4 << 20
+
+_HASH_CHUNK_BYTES = 1 << 20
 
 
 class RecordReader(ABC):
@@ -33,7 +37,7 @@ class RecordReader(ABC):
         raw_stream: Any = stream if stream.seekable() else BlockingReader(stream)
         self._stream: io.BufferedReader = io.BufferedReader(raw_stream)  # For `peek`.
         self._byte_count = _measure_stream(self._stream)
-        self._modification_time = _get_modification_time(self._stream)
+        self._version = _read_version(self._stream)
         self._exchange = exchange
         self._options = options
 
@@ -47,10 +51,9 @@ class RecordReader(ABC):
 
     def check_file(self) -> None:
         """Call after the last record."""
-        version = _measure_stream(self._stream), _get_modification_time(self._stream)
-        if version != (self._byte_count, self._modification_time):
+        if _read_version(self._stream) != self._version:
             raise InvalidFileError(
-                "the file's modification time or size changed while it was read; "
+                "the file's content, modification time or size changed while it was read; "
                 "wait for its writer"
             )
         if self.dialect:
@@ -119,10 +122,22 @@ class TextRecordReader(RecordReader):
         self._has_final_line_break = last_line.endswith(("\n", "\r"))
 
 
+def _read_version(stream: io.BufferedReader) -> tuple[int | None, int] | None:
+    """`cp -p` and a write to a memory map can change the content and keep the modification time."""
+    if (byte_count := _measure_stream(stream)) is None:
+        return None
+    position, digest = stream.tell(), xxh3_64()
+    stream.seek(0)
+    for _ in range(0, byte_count, _HASH_CHUNK_BYTES):
+        digest.update(stream.read(_HASH_CHUNK_BYTES))
+    stream.seek(position)
+    return _get_modification_time(stream), digest.intdigest()
+
+
 def _get_modification_time(stream: io.BufferedReader) -> int | None:
     try:
         return os.fstat(stream.fileno()).st_mtime_ns
-    except io.UnsupportedOperation:  # A pipe, or bytes in memory.
+    except io.UnsupportedOperation:  # Bytes in memory.
         return None
 
 
