@@ -23,7 +23,7 @@ from topicring.cli.progress import show_progress
 from topicring.cli.terminal import check_standard_stream, print_json, print_line
 from topicring.client.files.exporting import export_descriptors, open_atomically
 from topicring.client.files.formats import GZIP_SUFFIXES, FileFormat
-from topicring.client.files.streams import find_descriptor_path
+from topicring.client.files.streams import BlockingWriter, find_descriptor_path
 from topicring.client.sync_client import Client
 from topicring.runtime.files import is_directory, path_exists
 
@@ -106,7 +106,7 @@ def run_export(
 
 def _compress_output(file: BinaryIO) -> BinaryIO:
     # The empty name keeps that of the temporary file out of the header.
-    return cast(BinaryIO, gzip.GzipFile("", "wb", compresslevel=1, fileobj=file))
+    return cast(BinaryIO, gzip.GzipFile("", "wb", compresslevel=1, fileobj=BlockingWriter(file)))
 
 
 def _is_same_file(file: BinaryIO, stream: TextIO | None) -> bool:

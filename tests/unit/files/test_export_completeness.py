@@ -1,6 +1,8 @@
 """No failed, killed or truncated export passes as a whole one."""
 
+import contextlib
 import csv
+import gzip
 import io
 import itertools
 import json
@@ -13,6 +15,7 @@ import pyarrow.json as arrow_json
 import pytest
 
 from tests.unit.files.test_commands import create_catalog, export_rows
+from topicring.cli import export
 from topicring.client.files import listing
 from topicring.client.files.exporting import export_descriptors
 from topicring.client.files.formats import InvalidFileError, ReadOptions
@@ -84,16 +87,25 @@ def test_other_programs_read_only_the_descriptors(client, run_command):
     assert names == ["id", "publisher", "source", "title", "metadata", "v0", "v1", "v2"]
 
 
+class ShortStream(io.BytesIO):
+    def write(self, data):
+        return super().write(memoryview(data)[:7])
+
+    def writelines(self, lines):
+        for line in lines:
+            self.write(line)
+
+
+def test_short_writes_lose_no_compressed_bytes(client, run_command, monkeypatch, tmp_path):
+    stream, path = ShortStream(), tmp_path / "backup.jsonl.gz"
+    path.symlink_to("/dev/fd/3")
+    monkeypatch.setattr(export, "_open_descriptor", lambda path: contextlib.nullcontext(stream))
+    assert run_command("export", "--output", path).exit_code == 0
+    assert gzip.decompress(stream.getvalue()) == run_command("export").stdout_bytes
+
+
 @pytest.mark.parametrize("file_format", ["csv", "jsonl", "parquet"])
 def test_short_writes_lose_nothing(client, file_format):
-    class ShortStream(io.BytesIO):
-        def write(self, data):
-            return super().write(memoryview(data)[:7])
-
-        def writelines(self, lines):
-            for line in lines:
-                self.write(line)
-
     expected, actual = io.BytesIO(), ShortStream()
     for stream in (expected, actual):
         export_descriptors(client, stream, file_format)

@@ -36,6 +36,20 @@ class BlockingReader(io.RawIOBase):
         return len(buffer) - len(remainder)
 
 
+class BlockingWriter(io.RawIOBase):
+    """Writes all bytes to `stream`, for a caller such as `GzipFile` that ignores a short write."""
+
+    def __init__(self, stream: BinaryIO) -> None:
+        self._stream = stream
+
+    def writable(self) -> bool:
+        return True
+
+    def write(self, data: Any) -> int:
+        write_all(self._stream, data)
+        return len(data)
+
+
 def write_all(stream: BinaryIO, data: bytes) -> None:
     remainder = memoryview(data)
     while remainder:
