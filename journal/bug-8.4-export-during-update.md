@@ -30,4 +30,17 @@ that was listed, so the first `sync` after a restore may need `--max-delete`.
 
 **Test.** `tests/unit/files/test_export_during_updates.py`
 
-**Open.** A source whose vectors change during every listing can be in none. An expected failure in that file shows it.
+**A source that hides from every listing.** A message alone let that export pass. It now fails if at least 6 counts were taken, and each exceeds the
+union of all listings: the publisher then had a descriptor that the export lacks. Failing for every unconfirmed publisher was measured too. Of 20 exports
+on 10 peers, none of which lacked a source, these would fail:
+
+| Concurrent writes, by 4 threads | Every unconfirmed publisher | Counts above the union |
+|---|---|---|
+| 375 registrations a second | 20 | 0 |
+| 188 short-lived descriptors a second | 18 | 0 |
+| 240 updates a second of 4 sources | 20 | 0 |
+
+**Open, and why no client can close it.** Other writes of that publisher mask the excess, as an expected failure in that file shows. Take a steady import, and the same import
+beside a source that always moves behind the cursor. Both return the same listings. The second's counts are higher by one, as the first's are if
+the next row arrives just before each count. So any rule that fails the second fails an export beside an ordinary import. Only the rejected snapshot tells them apart.
+A source that moves at random hides from 12 listings with a probability of at most 6 in a million.

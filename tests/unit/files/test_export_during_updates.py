@@ -1,5 +1,6 @@
 """An export has a whole version of each source whose vectors change while it runs."""
 
+import contextlib
 import errno
 import io
 import itertools
@@ -17,7 +18,7 @@ from topicring.client.files.exporting import export_descriptors
 from topicring.client.files.formats import ignore_progress
 from topicring.client.sync_client import Client
 from topicring.model.api import Descriptor
-from topicring.model.errors import OverloadedError
+from topicring.model.errors import OverloadedError, TopicringError
 
 __all__ = ["client"]
 
@@ -61,9 +62,25 @@ def test_export_has_topic_that_moves_meanwhile(client, monkeypatch, numbers, sta
     assert len(rows) == 1 + stable_topic_count
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no listing shows the source")
-def test_export_has_source_that_moves_during_every_listing(client, monkeypatch):
-    assert export_during_updates(client, monkeypatch, range(100))[0]
+@pytest.mark.parametrize("stable_topic_count", [0, 2])
+def test_export_fails_if_topic_moves_during_every_listing(client, monkeypatch, stable_topic_count):
+    with pytest.raises(TopicringError, match="export would be incomplete: publisher 'alice'"):
+        export_during_updates(client, monkeypatch, range(100), stable_topic_count)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a steady import")
+def test_export_has_source_that_always_moves_beside_registrations(client, monkeypatch):
+    register_before_each_listing(client, monkeypatch)
+    with contextlib.suppress(TopicringError):
+        assert export_during_updates(client, monkeypatch, range(100))[0]
+
+
+def test_stale_counts_of_release_0_4_do_not_fail_export(client, monkeypatch):
+    def count_descriptors(publisher, timeout):
+        return {"alice": 4 if publisher else 5}
+
+    monkeypatch.setattr(client, "count_descriptors", count_descriptors)
+    assert export_descriptors(client, io.BytesIO(), "jsonl") == 4
 
 
 def test_unchanged_index_is_listed_twice(client, monkeypatch):
@@ -76,8 +93,7 @@ def test_export_continues_while_count_shows_hidden_topic(client, monkeypatch, st
     assert len(rows) == 1 + stable_topic_count
 
 
-@pytest.mark.parametrize("numbers", [(), {2}, {2, 3}, {2, 3, 5}, range(12)])
-def test_registrations_do_not_mask_hidden_source(client, monkeypatch, numbers):
+def register_before_each_listing(client, monkeypatch):
     def list_after_registration(**filters):
         if filters:
             client.register([0, 0, 0], f"new{next(indices)}")
@@ -85,6 +101,11 @@ def test_registrations_do_not_mask_hidden_source(client, monkeypatch, numbers):
 
     list_descriptors, indices = client.list_descriptors, itertools.count()
     monkeypatch.setattr(client, "list_descriptors", list_after_registration)
+
+
+@pytest.mark.parametrize("numbers", [(), {2}, {2, 3}, {2, 3, 5}, range(12)])
+def test_registrations_do_not_mask_hidden_source(client, monkeypatch, numbers):
+    register_before_each_listing(client, monkeypatch)
     rows, listing_count = export_during_updates(client, monkeypatch, numbers)
     assert (len(rows), listing_count) == (1, 12)
 

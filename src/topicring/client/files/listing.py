@@ -25,6 +25,7 @@ from topicring.model.errors import TopicringError
 # A listing misses a source that moves at random with a probability of at most 1/e.
 _MAX_LISTING_COUNT = 12
 _UNCOUNTED_LISTING_COUNT = 4  # The minimum where no published count can confirm a listing.
+_MIN_EXCESS_COUNT = 6  # Fewer counts could each have included a short-lived descriptor.
 _MAX_FILTER_COUNT = 16  # Each filter scans every range, so more publishers share one full listing.
 _MAX_BUFFERED_BYTES = 4 << 20  # A smaller export needs no writable directory.
 _COUNT_TIMEOUT = 5.0
@@ -42,11 +43,12 @@ def list_batches(
     """Yield non-empty batches in id order, once the last listing has ended.
 
     A publisher is listed until a listing adds none of its ids and equals its published count.
-    `on_listing_limit` receives the publishers for which none did.
+    `on_listing_limit` receives the publishers for which none did. Raise TopicringError if their
+    counts show a descriptor that no listing had.
     """
     with contextlib.closing(_ListingUnion()) as union:
         pending: set[str] | None = None  # None stands for all selected publishers.
-        has_counts = False
+        count_history: list[dict[str, int]] = []
         for number in range(1, _MAX_LISTING_COUNT + 1):
             filters = pending if pending and len(pending) <= _MAX_FILTER_COUNT else [publisher]
             listings = [client.list_descriptors(publisher=name, source=source) for name in filters]
@@ -56,13 +58,15 @@ def list_batches(
             if number == 1:
                 continue
             if source is None and (counts := _fetch_counts(client, publisher)) is not None:
-                has_counts = True
+                count_history.append(counts)
                 changed.update(name for name, _ in counts.items() ^ listed_counts.items())
-            elif has_counts or number < _UNCOUNTED_LISTING_COUNT or not union.row_count:
+            elif count_history or number < _UNCOUNTED_LISTING_COUNT or not union.row_count:
                 continue
             pending = changed if pending is None else pending & changed
             if not pending:
                 break
+        for name in sorted(pending or ()):
+            _check_union_count(client, name, union.publisher_counts[name], count_history)
         if pending and on_listing_limit:
             on_listing_limit(sorted(pending))
         descriptors = map(_DECODER.decode, union.read_lines())
@@ -76,6 +80,7 @@ class _ListingUnion:
 
     def __init__(self) -> None:
         self.row_count = 0
+        self.publisher_counts = Counter[str]()
         self._files: list[IO[bytes]] = []
 
     def close(self) -> None:
@@ -98,6 +103,7 @@ class _ListingUnion:
                 if not known_line.startswith(prefix):
                     new_lines.append(msgspec.json.encode(descriptor) + b"\n")
                     changed_publishers.add(descriptor.publisher)
+                    self.publisher_counts[descriptor.publisher] += 1
             self._append_lines(new_lines)
             listed_counts.update(descriptor.publisher for descriptor in batch)
         return listed_counts, changed_publishers
@@ -118,6 +124,23 @@ class _ListingUnion:
                 "Set TMPDIR to a directory with space for the uncompressed export"
             ) from error
         self.row_count += len(lines)
+
+
+def _check_union_count(
+    client: Client, publisher: str, union_count: int, count_history: list[dict[str, int]]
+) -> None:
+    """Raise if `publisher` had more descriptors at every count than all listings together."""
+    lowest_count = min((counts.get(publisher, 0) for counts in count_history), default=0)
+    if len(count_history) < _MIN_EXCESS_COUNT or lowest_count <= union_count:
+        return
+    # On a peer of 0.4.0, only the count of a single publisher is fresh.
+    counts = _fetch_counts(client, publisher)
+    if counts is None or counts.get(publisher, 0) > union_count:
+        raise TopicringError(
+            f"the export would be incomplete: publisher {publisher!r} has at least "
+            f"{lowest_count:,} descriptors, but {_MAX_LISTING_COUNT} listings found "
+            f"{union_count:,}, because vectors changed during each. Repeat the export"
+        )
 
 
 def _fetch_counts(client: Client, publisher: str | None) -> dict[str, int] | None:
