@@ -13,7 +13,9 @@ from tests.simulation.recovery_harness import (
     sort_leader_last,
 )
 from tests.simulation.test_recovery import harness  # noqa: F401
+from topicring.membership.joiner import Joiner
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
+from topicring.raft.core.errors import StateRollbackError
 from topicring.raft.driver.snapshots import SnapshotManager
 from topicring.recovery import quarantine
 
@@ -179,6 +181,48 @@ def test_survivors_without_space_delete_their_copies_but_always_leave_two(harnes
         for node in survivors:
             node.drive.capacity_bytes = math.inf
         await harness.check_nothing_is_lost()
+
+
+def test_survivors_stay_in_their_new_group_while_they_free_space(harness, monkeypatch):
+    async def choose_any_group(joiner, preferred, avoided_ids):
+        """The first record of a recovered group understates its size."""
+        return preferred or joiner._range_map.get_records()[0]
+
+    @harness.run_test
+    async def run_steps():
+        [[lost, *survivors]] = await harness.start_groups(1)
+        await harness.register_rows(2000)
+        await harness.wait_until_settled()
+        limit_disks(survivors)
+        harness.destroy_nodes([lost])
+        for node in survivors:
+            node.reboot()
+        monkeypatch.setattr(Joiner, "_choose_fitting_group", choose_any_group)
+        await harness.recover_ranges(survivors[0])
+        await harness.wait_until(lambda: all(node.replica for node in survivors), 0.002)
+        identities = [node.stored_identity for node in survivors]
+        await harness.wait_until(lambda: all(node.is_ready for node in survivors))
+        await asyncio.sleep(10)
+        assert [node.stored_identity for node in survivors] == identities
+
+
+@pytest.mark.parametrize("has_lost_entries", [False, True])
+def test_a_copy_is_kept_if_its_group_has_lost_its_committed_entries(harness, has_lost_entries):
+    @harness.run_test
+    async def run_steps():
+        [[node, *_]] = map(sort_leader_last, await harness.start_groups(1))
+        await harness.register_rows(2000)
+        await harness.wait_until_settled()
+        node.reboot()  # Its stored id now differs from the one that it uses.
+        await harness.wait_until_settled()
+        limit_disks([node])
+        term, index = node.replica.log.last_position
+        error = StateRollbackError((term, index if has_lost_entries else index + 1))
+        node.peer.membership.current._end_membership(error)
+        await harness.wait_until(lambda: node.drive.image.quarantined, 0.002)
+        node.reboot()
+        await asyncio.sleep(90)
+        assert bool(node.drive.image.quarantined) == has_lost_entries
 
 
 def test_a_running_member_that_is_fenced_frees_its_space_without_a_timeout(harness, monkeypatch):

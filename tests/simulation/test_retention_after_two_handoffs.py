@@ -5,7 +5,6 @@ import asyncio
 import pytest
 
 from tests.simulation.recovery_harness import get_keys, sort_leader_last
-from tests.simulation.scheduler import SimulationError
 from tests.simulation.test_recovery import harness  # noqa: F401
 from topicring.membership.retention import OWNER_CHECK_PERIOD
 from topicring.raft.core import sender
@@ -50,14 +49,9 @@ def test_a_copy_is_kept_for_a_handoff_that_arrives_after_it_is_saved(harness, mo
             node.start()
         await asyncio.sleep(3 * OWNER_CHECK_PERIOD)
         await check_recovery(harness, stale, expected_keys)
-        await harness.wait_until(lambda: not stale.peer.membership.retention.intervals)
+        await harness.wait_until(lambda: not stale.peer.membership.quarantine.origins)
 
 
-@pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(SimulationError, match="rows are missing"),
-    reason="a survey reply has room for one quarantined copy",
-)
 def test_a_newer_retained_copy_does_not_hide_an_older_one(harness):
     @harness.run_test
     async def run_steps():
@@ -72,3 +66,24 @@ def test_a_newer_retained_copy_does_not_hide_an_older_one(harness):
             await asyncio.sleep(OWNER_CHECK_PERIOD)
             assert len(stale.drive.image.quarantined) == copy_count
         await check_recovery(harness, stale, expected_keys)
+
+
+def test_a_copy_that_returns_after_its_keys_restarted_empty_is_kept(harness):
+    @harness.run_test
+    async def run_steps():
+        source, target = await harness.start_groups(2)
+        stale, *others = sort_leader_last(source)
+        stale.decommission()
+        harness.add_nodes(1)
+        await move_keys(harness, others, target)
+        for node in target:
+            node.kill()
+        harness.restore_nodes([stale])
+        await harness.wait_until(lambda: stale.drive.image.quarantined)
+        stale.kill()
+        harness.destroy_nodes(target)
+        [takeover] = await harness.recover_ranges(others[0])
+        assert takeover.empty_ranges
+        stale.start()
+        await asyncio.sleep(6 * OWNER_CHECK_PERIOD)
+        assert stale.drive.image.quarantined

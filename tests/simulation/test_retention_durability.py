@@ -1,6 +1,7 @@
 """A member that catches up has the keys of a lost group on its disk at every moment."""
 
 import asyncio
+import math
 
 import pytest
 
@@ -12,13 +13,12 @@ from topicring.raft.storage.disk import DiskFailedError
 # ruff: noqa: F811
 
 
-async def catch_up_after_loss(harness, needs_snapshot=False):
-    """Return a member that has just dropped the keys of a lost group, and its former keys."""
+async def lose_keys_of_stopped_member(harness, needs_snapshot):
+    """Return a member that has missed a handoff to a lost group, the other members and its keys."""
     source, target = await harness.start_groups(2)
     stale, *others = sort_leader_last(source)
     expected_keys = get_keys(stale)
     stale.kill()
-    snapshot_index = stale.drive.image.replica.snapshot.point.index
     harness.request_handoff(others, target)
     await harness.wait_until(lambda: len(get_keys(others[0])) < len(expected_keys))
     await asyncio.sleep(2)
@@ -27,6 +27,13 @@ async def catch_up_after_loss(harness, needs_snapshot=False):
         for node in others:
             log = node.replica.log
             log._log.trim(log._applier.applied_index)
+    return stale, others, expected_keys
+
+
+async def catch_up_after_loss(harness, needs_snapshot):
+    """Return a member that has just dropped the keys of a lost group, and its former keys."""
+    stale, others, expected_keys = await lose_keys_of_stopped_member(harness, needs_snapshot)
+    snapshot_index = stale.drive.image.replica.snapshot.point.index
     stale.start()
     async with asyncio.timeout(60):
         while not stale.replica or stale.replica.state.interval != others[0].replica.state.interval:
@@ -52,13 +59,25 @@ def test_a_reboot_just_after_catching_up_keeps_the_old_copy(harness, needs_snaps
         await check_recovery(harness, stale, expected_keys)
 
 
-@pytest.mark.xfail(strict=True, reason="a member without room for both copies still catches up")
-def test_a_member_without_room_for_both_copies_keeps_the_old_one(harness, monkeypatch):
+@pytest.mark.parametrize("needs_snapshot", [False, True], ids=["entries", "snapshot"])
+@pytest.mark.parametrize("fault", ["failed write", "no space"])
+def test_a_member_without_room_for_both_copies_keeps_the_old_one(
+    harness, monkeypatch, fault, needs_snapshot
+):
     async def refuse_copy(disk, stored):
         raise DiskFailedError("database or disk is full")
 
-    monkeypatch.setattr(SimulatedDisk, "save_quarantined", refuse_copy)
+    if fault == "failed write":
+        monkeypatch.setattr(SimulatedDisk, "save_quarantined", refuse_copy)
 
     @harness.run_test
     async def run_steps():
-        await check_recovery(harness, *await catch_up_after_loss(harness))
+        stale, _, expected_keys = await lose_keys_of_stopped_member(harness, needs_snapshot)
+        if fault == "no space":
+            stale.drive.capacity_bytes = 2 * stale.drive.image.count_bytes()
+        stale.start()
+        await asyncio.sleep(30)
+        stale.drive.capacity_bytes = math.inf
+        stale.reboot()
+        await check_recovery(harness, stale, expected_keys)
+        await harness.wait_until(lambda: not stale.drive.image.quarantined)

@@ -63,6 +63,11 @@ class Fence(msgspec.Struct, frozen=True, array_like=True):
     def overlaps(self, interval: Interval | None) -> bool:
         return interval is not None and any(map(interval.overlaps, self.intervals))
 
+    def find_restoration(self, part: Interval) -> Restoration:
+        """`part` is within one of `intervals`. Release 0.4 names no copies."""
+        sources = (each for each in self.restorations if each.interval.covers(part))
+        return next(sources, Restoration(part, CopyVersion(0, 0)))
+
     def overrides(self, other: "Fence") -> bool:
         """Whether `other` is void. Between two rivals of release 0.4, the higher one has won."""
         if self.known_generations is not None or other.known_generations is not None:

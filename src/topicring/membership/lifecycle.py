@@ -16,7 +16,8 @@ from topicring.membership.joiner import Joiner
 from topicring.membership.locator import MemberLocator
 from topicring.membership.membership import Membership
 from topicring.membership.messages import FoundRequest, JoinReply, RemovalNotice
-from topicring.membership.retention import CopyRetention
+from topicring.membership.quarantine_store import CopyOrigin, QuarantineStore
+from topicring.membership.retention import CopyRetention, RetentionSpaceError
 from topicring.membership.unknown_slots import UnknownSlots
 from topicring.model.errors import TopicringError, UnavailableError
 from topicring.model.ring import COPY_COUNT, GroupId, Member, MemberId, generate_id
@@ -65,7 +66,8 @@ class MembershipLifecycle:
         # Frees a closed replica, which would otherwise count against the next one.
         self.release_memory: Callable[[], Awaitable[None]] | None = None
         self.tombstones = TombstoneStore(context.disk)
-        self.retention = CopyRetention(context, gossip)
+        self.quarantine = QuarantineStore(context.disk)
+        self.retention = CopyRetention(context, gossip, self.quarantine)
         self._stored_group_id: GroupId | None = None  # Of the replica on the disk.
         self._context = context
         self._gossip = gossip
@@ -130,7 +132,7 @@ class MembershipLifecycle:
 
     async def load_stored_replica(self) -> StoredReplica | None:
         await self.tombstones.load()
-        await self.retention.load_identities()
+        await self.quarantine.load_origins()
         if stored := await load_replica(self._context.disk, self._context.runtime.rng):
             # Vote requests can arrive before the log starts, and must get no copyless vote.
             self._stored_group_id = stored.identity.group_id
@@ -148,7 +150,6 @@ class MembershipLifecycle:
             )
         await self._open_replica(stored)
         self._tasks.spawn(self._run_lifecycle())
-        self._tasks.spawn(self.retention.delete_redundant_copies())
         self._tasks.spawn(self.fences.call_missing_peers(self._context.runtime.rng))
 
     async def close(self) -> None:
@@ -344,7 +345,7 @@ class MembershipLifecycle:
 
     async def _hold_membership(self, membership: Membership) -> None:
         replica = membership.replica
-        group_id, winner = replica.identity.group_id, None
+        group_id, winner, origin = replica.identity.group_id, None, None
         try:
             async with self.retention.watch_replica(replica):
                 notice = await membership.run()
@@ -375,6 +376,18 @@ class MembershipLifecycle:
             member_id = replica.identity.member_id
             notice = RemovalNotice(group_id, member_id, group_id, position=error.position)
             membership.is_copy_redundant = False
+            if error.position <= replica.log.last_position:  # It is not the log that fell behind.
+                origin = CopyOrigin.DIVERGED
+            self._joiner.contacts = replica.log.list_contacts()
+        except RetentionSpaceError:
+            logger.warning(
+                "quarantining the replica of group %x, and joining anew: it has keys without a "
+                "live owner, and the disk has no space for a second copy",
+                group_id,
+            )
+            member_id, position = replica.identity.member_id, replica.log.last_position
+            notice = RemovalNotice(group_id, member_id, group_id, position=position)
+            membership.is_copy_redundant, origin = False, CopyOrigin.RETAINED
             self._joiner.contacts = replica.log.list_contacts()
         finally:
             await self._close_replica()
@@ -388,10 +401,10 @@ class MembershipLifecycle:
             if len(self.dissolved_groups) > MAX_DISSOLVED_GROUPS:
                 del self.dissolved_groups[next(iter(self.dissolved_groups))]
         self._joiner.next_group_id = notice.next_group_id
-        has_room = await self.retention.save_capture(None)
-        await self._give_up_copy(group_id, membership.is_copy_redundant, notice.position, winner)
-        if not has_room:
-            await self.retention.save_capture(None)
+        is_redundant = membership.is_copy_redundant
+        if is_redundant and not await self.retention.confirm_captured_keys():
+            is_redundant, origin = False, CopyOrigin.RETAINED
+        await self._give_up_copy(group_id, is_redundant, notice.position, winner, origin)
 
     async def _give_up_copy(
         self,
@@ -399,12 +412,13 @@ class MembershipLifecycle:
         is_redundant: bool,
         position: Position | None = None,
         winner: Lineage | None = None,
+        origin: CopyOrigin | None = None,
     ) -> None:
         disk = self._context.disk
         await self.tombstones.record_removal(group_id, position, winner)
         if winner is None:
             self._released_group_ids.add(group_id)
-        await (disk.delete() if is_redundant else disk.quarantine())
+        await (disk.delete() if is_redundant else self.quarantine.move_replica(origin))
         self._stored_group_id = None
 
     def _find_rival(self, replica: Replica) -> Lineage | None:

@@ -28,7 +28,7 @@ from topicring.membership.status import (
 )
 from topicring.model.errors import TopicringError
 from topicring.model.ring import GroupId
-from topicring.raft.storage.disk import StoredReplica
+from topicring.raft.storage.disk import DiskFailedError, StoredReplica
 from topicring.replica.commands import Takeover
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import Replica
@@ -41,6 +41,8 @@ MAX_SILENCE_CHECK_PERIOD = 8.0
 LEAVE_REQUEST_PERIOD = 0.5
 # The members of a group that has just merged away need a moment to join the remaining one.
 MAX_LEAVE_REFUSALS = 10
+# Covers several attempts to delete a quarantined copy, and the download's retry after each.
+SPACE_RELEASE_TIMEOUT = 30.0
 
 
 class Membership:
@@ -138,11 +140,17 @@ class Membership:
 
     async def _leave_if_copy_does_not_fit(self) -> None:
         """The record by which this peer chose its range may have been outdated."""
-        log = self.replica.log
+        log, timeout = self.replica.log, 0.0
+        with contextlib.suppress(DiskFailedError):
+            if await self._context.disk.list_quarantined():
+                timeout = SPACE_RELEASE_TIMEOUT
         while True:
             await log.control_changed.wait_until(lambda: log.cannot_hold_copy)
-            await self._check_member_status(is_leaving=True)
-            await asyncio.sleep(LEAVE_REQUEST_PERIOD)
+            self.replica.space.limit_reached.notify_satisfied()  # Wakes the `QuarantineCleaner`.
+            await log.control_changed.wait_for(lambda: not log.cannot_hold_copy, timeout)
+            while log.cannot_hold_copy:
+                await self._check_member_status(is_leaving=True)
+                await asyncio.sleep(LEAVE_REQUEST_PERIOD)
 
     def _end_membership(self, outcome: RemovalNotice | Exception) -> None:
         if self._outcome is None:

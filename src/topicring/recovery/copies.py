@@ -1,16 +1,24 @@
 """Reads the copies that a peer offers to a recovery, and sends parts of them to other peers."""
 
 import contextlib
-from collections.abc import Iterable, Iterator
+from collections.abc import AsyncGenerator, Iterable, Iterator
 
 from topicring.curve.interval import KEY_SPACE, Interval
 from topicring.membership.lifecycle import MembershipLifecycle
 from topicring.model.errors import UnavailableError
+from topicring.model.manifest import Manifest
+from topicring.model.request_id import get_issue_time
 from topicring.model.ring import PeerInfo
 from topicring.raft.core.forks import build_lineage
 from topicring.raft.core.log import EntryLog
 from topicring.raft.storage.disk import CorruptDataError, Identity, StoredReplica
-from topicring.recovery.messages import FETCH_SEGMENT, Import, MemberReport, SegmentRequest
+from topicring.recovery.messages import (
+    FETCH_SEGMENT,
+    Import,
+    MemberReport,
+    SegmentRequest,
+    StateSummary,
+)
 from topicring.replica.commands import DecodedCommand, decode_command
 from topicring.replica.context import ReplicaContext
 from topicring.replica.machine import apply_command
@@ -32,34 +40,34 @@ class CopyReader:
     def get_replica(self) -> Replica | None:
         return self._membership.replica or self._membership.fenced_replica
 
-    async def load_quarantined_copy(self) -> StoredReplica | None:
-        """Return the last copy that this peer gave up.
+    async def describe_quarantined_copies(self) -> list[MemberReport]:
+        """Return every readable copy that this peer has given up, oldest first."""
+        local, replica = self._context.endpoint.local, self._membership.replica
+        # It may still be catching up. Without a leader, the survey inspects the replica itself.
+        is_unsaved = replica and not await self._membership.retention.save_capture(replica)
+        if is_unsaved and replica and replica.log.leader:
+            raise UnavailableError(
+                f"peer {local.name} is catching up, and has no disk space to keep its old copy "
+                "beside the new one; retry in a few seconds"
+            )
+        return [describe_stored_copy(each, local) async for each in self._load_copies()]
 
-        A peer that has received another since offers only one whose keys a recovery has restored,
-        or one that it retains because their owner did not answer.
-        """
-        retention = self._membership.retention
-        if self._membership.replica:  # It may still be catching up.
-            await retention.save_capture(self._membership.replica)
-        disk, replica, fences = self._context.disk, self.get_replica(), self._membership.fences
-        has_copy = replica is not None and replica.log.last_index > 0
+    async def _load_copies(self) -> AsyncGenerator[StoredReplica]:
+        disk, ring_id = self._context.disk, self._context.endpoint.ring_id
         if self._membership.is_copy_inaccessible:
-            return None
-        if has_copy and not (fences.fences or retention.intervals):
-            return None
-        for name in reversed(await disk.list_quarantined()):
+            return
+        for name in await disk.list_quarantined():
             with contextlib.suppress(CorruptDataError):
                 stored = await disk.load_quarantined(name)
-                is_needed = stored.identity in retention.intervals or bool(
-                    fences.find_restored_intervals(stored.identity.group_id)
-                )
-                if (
-                    (stored.snapshot.point.index or stored.entries)
-                    and stored.identity.ring_id == self._context.endpoint.ring_id
-                    and (is_needed or not has_copy)
-                ):
-                    return stored
-        return None
+                has_data = stored.snapshot.point.index or stored.entries
+                if has_data and stored.identity.ring_id == ring_id:
+                    yield stored
+
+    async def _find_copy(self, identity: Identity) -> StoredReplica | None:
+        """Of two copies with one identity, as from a restored directory, the longer log counts."""
+        local = self._context.endpoint.local
+        copies = [each async for each in self._load_copies() if each.identity == identity]
+        return max(copies, key=lambda x: describe_stored_copy(x, local).last_position, default=None)
 
     async def load_state(self, identity: Identity | None) -> RangeState:
         """Return a copy of the state with all entries applied: any may be acknowledged."""
@@ -73,13 +81,8 @@ class CopyReader:
                 replica.state.capture_snapshot(),
                 [*replica.machine.pending.items()],
             )
-        elif (stored := await self.load_quarantined_copy()) and stored.identity == identity:
-            segments = stored.snapshot.segments
-            commands = (
-                (entry.index, decode_command(entry.command, manifest.dimensions))
-                for entry in stored.entries
-                if entry.command
-            )
+        elif stored := await self._find_copy(identity):
+            segments, commands = stored.snapshot.segments, list_commands(stored, manifest)
         else:
             name = self._context.endpoint.local.name
             raise UnavailableError(f"peer {name} has changed its group since the survey")
@@ -126,6 +129,27 @@ class CopyReader:
         for part in KEY_SPACE.subtract(interval):
             state.table.delete_interval(part)
         return state.capture_snapshot()
+
+
+def list_commands(
+    stored: StoredReplica, manifest: Manifest
+) -> Iterator[tuple[int, DecodedCommand]]:
+    for entry in stored.entries:
+        if entry.command:
+            yield entry.index, decode_command(entry.command, manifest.dimensions)
+
+
+def summarize_state(state: RangeState) -> StateSummary:
+    last_request = max(state.history.records, default=None)
+    return StateSummary(
+        state.interval,
+        state.generation,
+        state.outgoing,
+        state.incoming,
+        state.table.count_rows(KEY_SPACE),
+        get_issue_time(last_request) if last_request else None,
+        state.written_generation >= state.generation,
+    )
 
 
 def describe_stored_copy(stored: StoredReplica, peer: PeerInfo) -> MemberReport:

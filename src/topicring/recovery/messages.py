@@ -52,8 +52,12 @@ class SurveyReply(msgspec.Struct, array_like=True):
     wall_time: float
     # Limit its votes in groups of which it has no copy. None if it cannot read its disk.
     tombstones: dict[GroupId, Tombstone] | None
-    quarantined: MemberReport | None = None  # A copy that it has given up.
+    quarantined: list[MemberReport] = []  # The copies that it has given up, oldest first.
     watermarks: dict[GroupId, WatermarkEvidence] = {}
+
+    def list_reports(self) -> list[MemberReport]:
+        """Return all copies of the peer, oldest first."""
+        return [*self.quarantined, *filter(None, [self.member])]
 
 
 class TakeoverRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True):

@@ -29,12 +29,9 @@ from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.raft.core.rules import add_drift
 from topicring.recovery.copies import COPY_TIMEOUT
 from topicring.recovery.messages import (
-    SURVEY_PEER,
     TAKE_OVER,
     TAKE_OVER_IMPORTS,
     ImportRequest,
-    SurveyReply,
-    SurveyRequest,
     TakeoverRequest,
 )
 from topicring.recovery.planner import Assignment, Plan, plan_recovery
@@ -44,6 +41,7 @@ from topicring.recovery.survey import (
     SURVEY_TIMEOUT,
     Survey,
     SurveyedCopy,
+    fetch_survey_reply,
     survey_peers,
 )
 from topicring.replica.commands import Takeover
@@ -139,7 +137,7 @@ class RecoveryProcedure:
 
         async def check_peer(peer: PeerInfo) -> None:
             nonlocal has_new_copy
-            reply = await self._survey_peer(peer)
+            reply = await fetch_survey_reply(endpoint, peer, fences, SURVEY_TIMEOUT)
             # A former member of a live group may hold keys that the group gave away.
             member = reply.member
             has_copy = member and (member.is_fenced or member.last_position > (0, 0))
@@ -182,14 +180,12 @@ class RecoveryProcedure:
             await tasks.close()
         return has_new_copy
 
-    async def _survey_peer(self, peer: PeerInfo) -> SurveyReply:
-        request = SurveyRequest(self._fences.fences, None)
-        return await self._context.endpoint.call(peer, SURVEY_PEER, request, SURVEY_TIMEOUT)
-
     async def _verify_copy(self, copy: SurveyedCopy) -> bool:
         """A group may have regained its majority, and taken writes, until the fence arrived."""
         try:
-            reply = await self._survey_peer(copy.member.peer)
+            reply = await fetch_survey_reply(
+                self._context.endpoint, copy.member.peer, self._fences, SURVEY_TIMEOUT
+            )
         except CallError:
             return True  # If the plan needs this copy, its takeover fails.
         if reply.member is None or reply.member.identity.group_id != copy.group_id:
@@ -240,12 +236,16 @@ class RecoveryProcedure:
     async def _send_takeovers(
         self, assignments: list[Assignment], fence: Fence, wall_time: float
     ) -> None:
-        """A takeover trims its peer's copy, so it follows all imports from that peer."""
+        """A takeover trims its peer's replica, so it follows all imports from that replica."""
         unsent, failed, problems = list(assignments), list[Assignment](), []
 
         def is_source(assignment: Assignment) -> bool:
             others = (each for each in unsent + failed if each is not assignment)
-            return any(source.peer == assignment.peer for each in others for source in each.imports)
+            return any(
+                source.peer == assignment.peer and source.identity == assignment.identity
+                for each in others
+                for source in each.imports
+            )
 
         while assignment := next((each for each in unsent if not is_source(each)), None):
             unsent.remove(assignment)

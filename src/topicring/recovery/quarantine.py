@@ -1,55 +1,62 @@
-"""Deletes redundant quarantined copies while the peer lacks disk space.
-
-Survivors of one recovery order themselves by their logs and names, and each counts only on those
-above it. So they never all give up their copies, and the best one is the last to go.
-"""
+"""Deletes quarantined copies. `redundancy.py` decides which ones may go, and this module when."""
 
 import asyncio
 import contextlib
 import logging
 
-from topicring.curve.interval import Interval
-from topicring.gossip.range_map import RangeMap
+from topicring.gossip.gossip import Gossip
 from topicring.membership.lifecycle import MembershipLifecycle
 from topicring.membership.liveness import find_leaderless_ids
+from topicring.membership.quarantine_store import CopyOrigin
 from topicring.model.errors import TopicringError
-from topicring.model.ring import COPY_COUNT, PeerInfo, RangeRecord, get_live_members
+from topicring.model.ring import COPY_COUNT, PeerInfo, get_live_members
 from topicring.raft.storage.disk import CorruptDataError
-from topicring.recovery.copies import describe_stored_copy
-from topicring.recovery.messages import SURVEY_PEER, MemberReport, SurveyReply, SurveyRequest
+from topicring.recovery.copies import describe_stored_copy, list_commands, summarize_state
+from topicring.recovery.messages import SurveyReply
+from topicring.recovery.ranking import list_copies
+from topicring.recovery.redundancy import is_redundant
+from topicring.recovery.survey import SurveyedCopy, fetch_survey_reply
 from topicring.replica.context import ReplicaContext
+from topicring.replica.ownership import predict_ownership
+from topicring.replica.state import RangeState
 from topicring.runtime.tasks import gather_results
 
 logger = logging.getLogger(__name__)
 
-# The delay doubles after each attempt, because each reads the copies.
+# The delay doubles after each attempt, because each makes the surveyed peers read their copies.
 MIN_DELAY = 1.0
 MAX_DELAY = 15.0
 CALL_TIMEOUT = 3.0
+REFRESH_TIMEOUT = 1.0
+# For a peer that lacks space: a group of 2 cannot get a third copy until this peer has room for it.
 MIN_REMAINING_COPIES = 2
+INSPECTION_COPY_COUNT = 3  # The newest copies stay even if they are redundant, space permitting.
 
 
 class QuarantineCleaner:
     def __init__(
-        self, context: ReplicaContext, range_map: RangeMap, membership: MembershipLifecycle
+        self, context: ReplicaContext, gossip: Gossip, membership: MembershipLifecycle
     ) -> None:
         self._context = context
-        self._range_map = range_map
+        self._gossip = gossip
         self._membership = membership
-        self._kept_names: list[str] = []
+        self._store = membership.quarantine
+        self._copies: dict[str, SurveyedCopy | None] = {}  # By name. None if it is corrupt.
+        self._checked_count = -1  # The store's `added_count` at the last check.
 
     def get_warning(self) -> str | None:
-        if not (self._kept_names and self._lacks_space()):
+        if not (self._copies and self._lacks_space()):
             return None
         return (
-            f"{', '.join(self._kept_names)} in the data directory may hold writes that too few "
+            f"{', '.join(self._copies)} in the data directory may hold writes that too few "
             "other peers have; to free the space, move it elsewhere"
         )
 
     async def run(self) -> None:
         delay = MIN_DELAY
         while True:
-            if self._membership.replica and not self._lacks_space():
+            lacked_space = self._lacks_space()
+            if self._membership.replica and not lacked_space:
                 # A reference to the replica would keep it in memory after it has closed.
                 signal = self._membership.replica.space.limit_reached
                 await signal.wait_for(
@@ -57,85 +64,88 @@ class QuarantineCleaner:
                 )
             else:
                 await asyncio.sleep(delay)
-            if not self._lacks_space():
-                delay = MIN_DELAY
-                continue
-            delay = min(2 * delay, MAX_DELAY)
-            try:
-                await self._delete_oldest_redundant_copy()
-            except TopicringError as error:
-                logger.warning("cannot check the quarantined copies: %s", error)
+            has_new_copy = self._checked_count != self._store.added_count
+            is_due = self._lacks_space() or CopyOrigin.RETAINED in self._store.origins.values()
+            is_repeated = is_due and not has_new_copy and lacked_space == self._lacks_space()
+            delay = min(2 * delay, MAX_DELAY) if is_repeated else MIN_DELAY
+            if is_due or has_new_copy:
+                try:
+                    if await self._delete_oldest_redundant_copy():
+                        self._checked_count, delay = -1, MIN_DELAY  # Another may be due.
+                except TopicringError as error:
+                    logger.warning("cannot check the quarantined copies: %s", error)
 
     def _lacks_space(self) -> bool:
         if replica := self._membership.replica:
             return bool(replica.space.warning.message or replica.log.cannot_hold_copy)
         return bool(self._membership.get_capacity_warning())
 
-    async def _delete_oldest_redundant_copy(self) -> None:
-        disk = self._context.disk
-        names = await disk.list_quarantined()
-        for name in names:
-            if await self._is_redundant(name):
-                logger.warning("deleting the redundant copy %s, to free disk space", name)
-                self._kept_names = []
-                await disk.delete_quarantined(name)
-                return
-        self._kept_names = names
-
-    async def _is_redundant(self, name: str) -> bool:
-        context, range_map = self._context, self._range_map
-        if range_map.gaps:
+    async def _delete_oldest_redundant_copy(self) -> bool:
+        """Return whether a copy was deleted."""
+        store, lacks_space = self._store, self._lacks_space()
+        self._checked_count = store.added_count
+        names = await self._context.disk.list_quarantined()
+        excess_names = names if lacks_space else names[:-INSPECTION_COPY_COUNT]
+        if not (excess_names or CopyOrigin.RETAINED in store.origins.values()):
+            self._copies = {}
             return False
+        if names != list(self._copies):
+            self._copies = {name: await self._inspect_copy(name) for name in names}
+        min_copy_count = MIN_REMAINING_COPIES if lacks_space else COPY_COUNT
+        for name, copy in self._copies.items():
+            identity = copy.member.identity if copy else None
+            origin = store.origins.get(identity) if identity else None
+            is_candidate = name in excess_names or origin is CopyOrigin.RETAINED
+            if is_candidate and await self._check_redundancy(copy, origin, min_copy_count):
+                self._copies = {}
+                if await self._inspect_copy(name) != copy:  # An operator has replaced it.
+                    return False
+                logger.warning("deleting the redundant copy %s", name)
+                await store.delete_copy(name, identity)
+                return True
+        return False
+
+    async def _inspect_copy(self, name: str) -> SurveyedCopy | None:
+        """The state has no rows: a peer that lacks disk space may lack memory too."""
+        context, manifest = self._context, self._context.manifest
         try:
             stored = await context.disk.load_quarantined(name)
-        except CorruptDataError:  # Its range is unknown, so all must be healthy.
-            return not find_leaderless_ids(range_map, ()) and all(
+            state = await context.runtime.run_in_worker(
+                lambda: predict_ownership(
+                    RangeState.decode_header(manifest, stored.snapshot.segments),
+                    list_commands(stored, manifest),
+                )
+            )
+        except CorruptDataError:
+            return None
+        report = describe_stored_copy(stored, context.endpoint.local)
+        return SurveyedCopy(report, summarize_state(state), is_quarantined=True)
+
+    async def _check_redundancy(
+        self, copy: SurveyedCopy | None, origin: CopyOrigin | None, min_copy_count: int
+    ) -> bool:
+        range_map, fences = self._gossip.range_map, self._membership.fences
+        if copy is None:  # No recovery can read it. Its keys are unknown, so all must be healthy.
+            return not (range_map.gaps or find_leaderless_ids(range_map, ())) and all(
                 sum(member.is_voter for member in get_live_members(record)) >= COPY_COUNT
                 for record in range_map.get_records()
             )
-        own = describe_stored_copy(stored, context.endpoint.local)
-        owners = list(filter(None, [range_map.get_record(own.identity.group_id)]))
-        peers: list[PeerInfo] = []
-        for fence in self._membership.fences.fences:
-            for each in fence.restorations:
-                is_same_log = each.group_id == own.identity.group_id and (
-                    each.recovery_id == own.lineage.recovery_id
-                )
-                if is_same_log and own.last_position <= each.position:
-                    owners += range_map.get_records(each.interval)
-                    peers += fence.peers
-        peers += (member.peer for record in owners for member in record.members)
-        results = await gather_results(*map(self._survey_peer, dict.fromkeys(peers)))
-        replies = {reply.peer.name: reply for reply in results if reply}.values()
-        # A later log of the group lacks the retained keys that the group has given away.
-        for interval in self._membership.retention.intervals.get(stored.identity, ()):
-            if not any(_confirms_ownership(reply, own, interval) for reply in replies):
-                return False
-        return bool(owners) and all(
-            sum(_has_better_copy(reply, owner, own) for reply in replies) >= MIN_REMAINING_COPIES
-            for owner in owners
-        )
+        records = list(filter(None, [range_map.get_record(copy.group_id)]))
+        for each in list_copies([copy]):
+            await self._gossip.refresh_routes(each.interval, REFRESH_TIMEOUT)
+            records += range_map.get_records(each.interval)
+        peers = [member.peer for record in records for member in record.members]
+        for fence in fences.fences:
+            if any(each.group_id == copy.group_id for each in fence.restorations):
+                peers += fence.peers
 
-    async def _survey_peer(self, peer: PeerInfo) -> SurveyReply | None:
-        request = SurveyRequest(self._membership.fences.fences, None)
-        with contextlib.suppress(TopicringError):
-            return await self._context.endpoint.call(peer, SURVEY_PEER, request, CALL_TIMEOUT)
-        return None
+        async def fetch_reply(peer: PeerInfo) -> SurveyReply | None:
+            with contextlib.suppress(TopicringError):
+                return await fetch_survey_reply(self._context.endpoint, peer, fences, CALL_TIMEOUT)
+            return None
 
-
-def _confirms_ownership(reply: SurveyReply, own: MemberReport, interval: Interval) -> bool:
-    """Return whether `reply` is from the leader of `own`'s group, which still owns `interval`."""
-    if reply.member is None or reply.member.identity.group_id != own.identity.group_id:
-        return False
-    state = reply.member.confirmed_state
-    return state is not None and state.interval is not None and state.interval.covers(interval)
-
-
-def _has_better_copy(reply: SurveyReply, owner: RangeRecord, own: MemberReport) -> bool:
-    def is_better(report: MemberReport) -> bool:
-        if report.identity.group_id == own.identity.group_id:
-            rank, own_rank = ((each.last_position, each.peer.name) for each in (report, own))
-            return rank > own_rank and report.lineage.recovery_id == own.lineage.recovery_id
-        return report.identity.group_id == owner.group_id and report.last_position > (0, 0)
-
-    return any(map(is_better, filter(None, (reply.member, reply.quarantined))))
+        results = await gather_results(*map(fetch_reply, dict.fromkeys(peers)))
+        replies = list({reply.peer.name: reply for reply in results if reply}.values())
+        # An owner's generation may come from a recovery that this peer has missed.
+        fences.add_fences(dict.fromkeys(fence for reply in replies for fence in reply.fences))
+        return is_redundant(copy, origin, fences.fences, replies, min_copy_count)

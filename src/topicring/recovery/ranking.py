@@ -64,20 +64,28 @@ def choose_copies(
     gaps: Sequence[Interval], copies: Sequence[Copy], survey: Survey, kept_names: Collection[str]
 ) -> Iterator[Choice]:
     """Divide `gaps` into parts with one best copy each. `kept_names` decide between rivals."""
-    intervals = [copy.interval for copy in copies]
-    for fence in survey.fences:
-        intervals += (*fence.intervals, *(each.interval for each in fence.restorations))
-    boundaries = sorted({key for each in intervals for key in (each.start, each.end)})
+    intervals = [*(copy.interval for copy in copies), *list_fence_intervals(survey.fences)]
     replies = (reply for name, reply in survey.replies.items() if name in kept_names)
-    reports = (each for reply in replies for each in (reply.quarantined, reply.member) if each)
+    reports = (each for reply in replies for each in reply.list_reports())
     # A peer's present copy of a group replaces its quarantined one.
     kept_logs = list({(each.peer.name, each.identity.group_id): each for each in reports}.values())
     for gap in gaps:
-        inner = (key for key in boundaries if gap.start < key < gap.end)
-        for part in itertools.starmap(Interval, itertools.pairwise([gap.start, *inner, gap.end])):
+        for part in split_interval(gap, intervals):
             candidates = [copy for copy in copies if copy.interval.covers(part)]
             choice = _choose_copy(part, candidates, survey, kept_names)
             yield _choose_fork(choice, candidates, kept_logs)
+
+
+def list_fence_intervals(fences: Sequence[Fence]) -> Iterator[Interval]:
+    for fence in fences:
+        yield from (*fence.intervals, *(each.interval for each in fence.restorations))
+
+
+def split_interval(interval: Interval, others: Sequence[Interval]) -> Iterator[Interval]:
+    """Divide `interval` at each boundary of `others`."""
+    boundaries = {key for each in others for key in (each.start, each.end)}
+    inner = sorted(key for key in boundaries if interval.start < key < interval.end)
+    return itertools.starmap(Interval, itertools.pairwise([interval.start, *inner, interval.end]))
 
 
 def _choose_fork(choice: Choice, copies: list[Copy], kept_logs: list[MemberReport]) -> Choice:
@@ -243,8 +251,7 @@ class _Contest:
         fences = (each for each in side if each not in other_side and each.overlaps(self._part))
         if (first := min(fences, key=lambda fence: fence.generation, default=None)) is None:
             return None
-        sources = (each for each in first.restorations if each.interval.covers(self._part))
-        return next(sources, Restoration(self._part, CopyVersion(0, 0)))  # Release 0.4 names none.
+        return first.find_restoration(self._part)
 
     def _find_last_fence(self, side: list[Fence]) -> Fence | None:
         return next((f for f in side if f.overlaps(self._part)), None)

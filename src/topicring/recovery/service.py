@@ -6,11 +6,10 @@ from topicring.curve.interval import KEY_SPACE
 from topicring.gossip.range_map import RangeMap
 from topicring.membership.lifecycle import MembershipLifecycle
 from topicring.model.errors import UnavailableError
-from topicring.model.request_id import get_issue_time
 from topicring.model.ring import PeerInfo
 from topicring.raft.storage.disk import Identity
 from topicring.recovery import messages
-from topicring.recovery.copies import CopyReader, describe_stored_copy
+from topicring.recovery.copies import CopyReader, summarize_state
 from topicring.recovery.imports import CommandSink, import_intervals
 from topicring.recovery.messages import ImportRequest, MemberReport, StateSummary, SurveyReply
 from topicring.replica.commands import HistoryCommand, Takeover, Write, encode_command
@@ -19,7 +18,6 @@ from topicring.replica.handoff.messages import STEP_TIMEOUT
 from topicring.replica.handoff.steps import TargetStep
 from topicring.replica.machine import apply_command
 from topicring.replica.replica import Replica
-from topicring.replica.state import RangeState
 from topicring.transport.method import Sender
 
 # Covers a commit that waits out the lease of a dead member.
@@ -56,7 +54,7 @@ class RecoveryService:
                 raise self._build_conflict_error()
             self._promised_generation = request.generation
             self._copies.cancel_exports()
-        quarantined = await self._copies.load_quarantined_copy()
+        quarantined = await self._copies.describe_quarantined_copies()
         membership, local = self._membership, self._context.endpoint.local
         replica = self._copies.get_replica()
         tombstones = None if membership.is_copy_inaccessible else membership.tombstones.tombstones
@@ -74,12 +72,12 @@ class RecoveryService:
             highest_generation,
             self._context.runtime.get_wall_time(),
             tombstones,
-            describe_stored_copy(quarantined, local) if quarantined else None,
+            quarantined,
             membership.read_watermarks(),
         )
 
     async def _handle_inspection(self, identity: Identity, _: Sender) -> StateSummary:
-        return _summarize_state(await self._copies.load_state(identity))
+        return summarize_state(await self._copies.load_state(identity))
 
     async def _handle_takeover(self, request: messages.TakeoverRequest, _: Sender) -> bool:
         async with self._takeover_lock:
@@ -158,7 +156,7 @@ class RecoveryService:
             lineage=log.build_lineage(),
             has_leader=log.leader is not None,
             is_fenced=is_fenced,
-            confirmed_state=_summarize_state(replica.state) if is_confirmed else None,
+            confirmed_state=summarize_state(replica.state) if is_confirmed else None,
             is_suspended=log.is_suspended,
             published_index=log.get_published_index(),
             has_rival_fork=self._membership.has_rival_fork,
@@ -189,16 +187,3 @@ async def _confirm_leadership(replica: Replica) -> bool:
     except (TimeoutError, UnavailableError):
         return False
     return True
-
-
-def _summarize_state(state: RangeState) -> StateSummary:
-    last_request = max(state.history.records, default=None)
-    return StateSummary(
-        state.interval,
-        state.generation,
-        state.outgoing,
-        state.incoming,
-        state.table.count_rows(KEY_SPACE),
-        get_issue_time(last_request) if last_request else None,
-        state.written_generation >= state.generation,
-    )

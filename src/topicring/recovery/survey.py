@@ -90,6 +90,13 @@ class Survey:
         return [peer for peer in peers if peer.name not in names]
 
 
+async def fetch_survey_reply(
+    endpoint: Endpoint, peer: PeerInfo, fences: FenceSet, timeout: float
+) -> SurveyReply:
+    """Survey one peer, and ask for no promise."""
+    return await endpoint.call(peer, SURVEY_PEER, SurveyRequest(fences.fences, None), timeout)
+
+
 async def survey_peers(
     endpoint: Endpoint, peers: list[PeerInfo], fences: FenceSet, generation: int | None
 ) -> Survey:
@@ -120,7 +127,7 @@ async def survey_peers(
     replies = {peer.name: reply for peer, reply in results.items() if reply}
     reports: dict[GroupId, list[MemberReport]] = {}
     for reply in replies.values():
-        for report in filter(None, (reply.member, reply.quarantined)):
+        for report in reply.list_reports():
             reports.setdefault(report.identity.group_id, []).append(report)
     groups: list[SurveyedGroup] = []
     copies: list[SurveyedCopy] = []

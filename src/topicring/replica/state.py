@@ -148,6 +148,16 @@ class RangeState:
         )
 
     @classmethod
+    def decode_header(cls, manifest: Manifest, segments: Iterable[bytes]) -> "RangeState":
+        """Return a state with only the ownership and the handoffs of a snapshot."""
+        state = cls(manifest)
+        if (first := next(iter(segments), None)) is not None:
+            header = msgspec.msgpack.decode(first, type=_Header)
+            state.interval, state.generation = header.interval, header.generation
+            state.outgoing, state.incoming = header.outgoing, header.incoming
+        return state
+
+    @classmethod
     def decode_snapshot(cls, manifest: Manifest, segments: Iterable[bytes]) -> "RangeState":
         state = cls(manifest)
         remaining = iter(segments)

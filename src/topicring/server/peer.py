@@ -83,7 +83,7 @@ class Peer:
         )
         self.membership = MembershipLifecycle(self._context, self.gossip, replicas)
         self.recovery = RecoveryProcedure(self._context, self.gossip, self.membership.fences)
-        self._cleaner = QuarantineCleaner(self._context, self.gossip.range_map, self.membership)
+        self._cleaner = QuarantineCleaner(self._context, self.gossip, self.membership)
         self.doctor = Doctor(self._context, self.membership, self.get_status)
         HandoffService(self._context, replicas, self.membership.fences.covers_handoff)
         RecoveryService(self._context, self.gossip.range_map, self.membership)

@@ -123,6 +123,6 @@ async def test_fence_names_every_peer_that_may_hold_a_fenced_copy(ring):
 
 async def test_surveyed_peer_that_missed_the_fence_is_called_again(ring):
     ring.fences.exchange_fences.return_value = False
-    with mock.patch.object(ring.procedure, "_survey_peer") as survey_peer:
+    with mock.patch.object(procedure, "fetch_survey_reply") as survey_peer:
         await ring.procedure._publish_fence(mock.sentinel.fence, ring.survey, may_lose_peers=True)
-    survey_peer.assert_any_call(PEERS["a"])
+    survey_peer.assert_any_call(mock.ANY, PEERS["a"], ring.fences, mock.ANY)

@@ -1,60 +1,86 @@
-"""A quarantined copy is deleted only if 2 other peers have all of its writes."""
+"""A quarantined copy is deleted only if enough other peers have all of its writes."""
 
 from types import SimpleNamespace
 from unittest import mock
 
 import pytest
+from msgspec.structs import replace
 
 from tests.unit.recovery.support import (
     CONFIGURATION,
     HIGH,
     LOW,
+    MIDDLE,
+    build_copy,
     build_replies,
     build_report,
     build_state,
 )
+from topicring.curve.interval import KEY_SPACE
 from topicring.membership.fence import CopyVersion, Fence, Restoration
+from topicring.membership.quarantine_store import CopyOrigin, QuarantineStore
 from topicring.raft.core.state import Recovery
-from topicring.raft.storage.disk import CorruptDataError
 from topicring.recovery import quarantine
+from topicring.recovery.ranking import list_copies
 
-OWN = build_report("d")
 FORK = (Recovery(5, 77),)
+EMPTY = Restoration(LOW, CopyVersion(0, 0))
+
+
+def build_own_copy(*arguments, interval=LOW, **options):
+    return build_copy(build_report("d", *arguments, **options), interval)
+
+
+def build_leader(group_id, interval=LOW, generation=100, position=(1, 10), name="a"):
+    return build_report(name, group_id, position, confirmed_state=build_state(interval, generation))
+
+
+def build_fence(generation, source):
+    """`source` is a surveyed copy or a restoration."""
+    if not isinstance(source, Restoration):
+        source = next(list_copies([source])).describe_source(LOW)
+    return Fence(generation, (LOW,), (1,), (), (), restorations=(source,))
+
+
+OWN = build_own_copy()
+SUCCESSOR = build_copy(build_report("a", 4), LOW, 50)
 
 
 @pytest.fixture
 def ring(monkeypatch):
     """Group 2 was restored from the log of group 1 that peer d has in quarantine."""
-    owner = SimpleNamespace(group_id=2, members=CONFIGURATION.members)
-    restorations = (Restoration(LOW, CopyVersion(1, 10), 1, (1, 10)),)
     ring = SimpleNamespace(
-        own=OWN,
-        reports=[build_report("a", 2), build_report("b", 2)],
-        records=[owner],
-        gaps=[],
-        retained={},
+        copies=[OWN],
+        origin=None,
+        reports=[build_leader(2), build_report("b", 2)],
+        lacks_space=True,
         leaderless_ids=set(),
-        fences=[Fence(100, (LOW,), (1,), (), (), restorations=restorations)],
-        disk=mock.AsyncMock(**{"list_quarantined.return_value": ["quarantine-1"]}),
+        fences=[build_fence(100, OWN)],
     )
-    monkeypatch.setattr(quarantine, "describe_stored_copy", lambda *_: ring.own)
     monkeypatch.setattr(quarantine, "find_leaderless_ids", lambda *_: ring.leaderless_ids)
     return ring
 
 
-async def is_copy_deleted(ring):
+async def delete_copy(ring):
+    """Return the name of the copy that the cleaner deletes, if any."""
     replies = build_replies(*ring.reports)
-    ring.disk.load_quarantined.return_value.identity = ring.own.identity
-    context = mock.Mock(disk=ring.disk)
+    copies = {f"quarantine-{number}": copy for number, copy in enumerate(ring.copies, 1)}
+    disk = mock.AsyncMock(**{"list_quarantined.return_value": list(copies)})
+    context = mock.Mock(disk=disk)
     context.endpoint.call = mock.AsyncMock(side_effect=lambda peer, *_: replies.get(peer.name))
-    records = {record.group_id: record for record in ring.records}
-    range_map = SimpleNamespace(
-        gaps=ring.gaps, get_record=records.get, get_records=lambda *_: ring.records
-    )
-    membership = mock.Mock(**{"retention.intervals": ring.retained, "fences.fences": ring.fences})
-    cleaner = quarantine.QuarantineCleaner(context, range_map, membership)
-    await cleaner._delete_oldest_redundant_copy()
-    return ring.disk.delete_quarantined.called
+    records = [SimpleNamespace(members=CONFIGURATION.members)]
+    range_map = SimpleNamespace(gaps=[], get_record=lambda _: None, get_records=lambda *_: records)
+    store = QuarantineStore(disk)
+    store.origins = {ring.copies[-1].member.identity: ring.origin} if ring.origin else {}
+    membership = mock.Mock(quarantine=store, replica=None, **{"fences.fences": ring.fences})
+    membership.get_capacity_warning.return_value = ring.lacks_space
+    cleaner = quarantine.QuarantineCleaner(context, mock.AsyncMock(range_map=range_map), membership)
+    cleaner._inspect_copy = mock.AsyncMock(side_effect=copies.get)
+    if await cleaner._delete_oldest_redundant_copy():
+        assert not store.origins
+        return disk.delete_quarantined.call_args.args[0]
+    assert not disk.delete_quarantined.called
+    return None
 
 
 @pytest.mark.parametrize(
@@ -70,30 +96,52 @@ async def is_copy_deleted(ring):
 )
 async def test_only_a_better_copy_counts(ring, second_report, expected):
     ring.reports[1] = second_report
-    assert await is_copy_deleted(ring) == expected
+    assert bool(await delete_copy(ring)) == expected
 
 
+@pytest.mark.parametrize("origin", [None, CopyOrigin.RETAINED])
 @pytest.mark.parametrize(
     "change",
     [
-        pytest.param({"gaps": [HIGH]}, id="incomplete map"),
-        pytest.param({"retained": {OWN.identity: [LOW]}}, id="retained keys"),
-        pytest.param({"own": build_report("d", 1, (1, 11))}, id="longer than the restored log"),
-        pytest.param({"own": build_report("d", recoveries=FORK)}, id="fork of the restored log"),
-        pytest.param({"own": build_report("d", 3)}, id="another group's log"),
+        pytest.param({"copies": [build_own_copy(interval=KEY_SPACE)]}, id="keys without an owner"),
+        pytest.param({"copies": [build_own_copy(1, (1, 11))]}, id="longer than the restored log"),
+        pytest.param({"copies": [build_own_copy(recoveries=FORK)]}, id="fork of the restored log"),
+        pytest.param({"copies": [SUCCESSOR]}, id="a later owner's log"),
+        pytest.param({"fences": [build_fence(100, EMPTY)]}, id="restarted empty"),
+        pytest.param(
+            {"fences": [build_fence(100, SUCCESSOR), build_fence(50, EMPTY)]},
+            id="restarted empty, then recovered again",
+        ),
+        pytest.param(
+            {"fences": [build_fence(100, Restoration(LOW, CopyVersion(50, 10)))]},
+            id="an operator chose a rival",
+        ),
+        pytest.param({"fences": [replace(build_fence(100, OWN), restorations=())]}, id="by 0.4"),
+        pytest.param({"reports": [build_report(name, 2) for name in "abc"]}, id="no leader"),
     ],
 )
-async def test_copy_that_may_have_other_writes_is_kept(ring, change):
-    vars(ring).update(change)
-    assert not await is_copy_deleted(ring)
+async def test_copy_that_may_have_other_writes_is_kept(ring, change, origin):
+    vars(ring).update(change, origin=origin)
+    assert not await delete_copy(ring)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="logs compare by last position")
-async def test_copy_with_committed_entries_that_a_later_term_lacks_is_kept(ring):
-    ring.fences.clear()
-    ring.records = [SimpleNamespace(group_id=1, members=CONFIGURATION.members)]
-    ring.reports = [build_report(name, 1, (2, 9)) for name in "ab"]
-    assert not await is_copy_deleted(ring)
+@pytest.mark.parametrize(
+    "fences",
+    [
+        pytest.param([build_fence(100, SUCCESSOR), build_fence(50, OWN)], id="recovered twice"),
+        pytest.param([build_fence(100, OWN), build_fence(50, EMPTY)], id="after a failed run"),
+    ],
+)
+async def test_only_the_recoveries_that_the_owner_descends_from_count(ring, fences):
+    ring.fences = fences
+    assert await delete_copy(ring)
+
+
+@pytest.mark.parametrize(("origin", "expected"), [(None, True), (CopyOrigin.DIVERGED, False)])
+async def test_copy_with_committed_entries_that_a_later_term_lacks_is_kept(ring, origin, expected):
+    ring.fences, ring.origin = [], origin
+    ring.reports = [build_leader(1, LOW, 1, (2, 9)), build_report("b", 1, (2, 9))]
+    assert bool(await delete_copy(ring)) == expected
 
 
 @pytest.mark.parametrize(
@@ -108,18 +156,40 @@ async def test_copy_with_committed_entries_that_a_later_term_lacks_is_kept(ring)
 )
 async def test_retained_copy_yields_to_its_own_group(ring, confirmed_state, member_names, expected):
     """A group of 2 cannot commit on 3 disks until this peer has room to rejoin it."""
-    ring.fences.clear()
-    ring.retained = {OWN.identity: [LOW]}
-    ring.records = [SimpleNamespace(group_id=1, members=CONFIGURATION.members)]
+    ring.fences, ring.origin = [], CopyOrigin.RETAINED
     ring.reports = [build_report("a", 1, (1, 11), confirmed_state=confirmed_state)]
     ring.reports += [build_report(name, 1, (1, 11)) for name in member_names]
-    assert await is_copy_deleted(ring) == expected
+    assert bool(await delete_copy(ring)) == expected
+
+
+@pytest.mark.parametrize(("origin", "expected"), [(None, False), (CopyOrigin.RETAINED, True)])
+async def test_copy_of_a_dissolved_group_may_be_a_fork_unless_retained(ring, origin, expected):
+    ring.fences, ring.origin = [], origin
+    assert bool(await delete_copy(ring)) == expected
 
 
 async def test_every_owner_of_the_keys_needs_two_copies(ring):
-    ring.records.append(SimpleNamespace(group_id=3, members=CONFIGURATION.members))
-    ring.reports.append(build_report("c", 3))
-    assert not await is_copy_deleted(ring)
+    ring.copies = [build_own_copy(interval=LOW.join(MIDDLE))]
+    ring.reports.append(build_leader(3, MIDDLE, 2, name="c"))
+    assert not await delete_copy(ring)
+
+
+@pytest.mark.parametrize(
+    ("copies", "origin", "member_names", "expected_name"),
+    [
+        pytest.param([OWN] * 3, None, "bc", None, id="kept for inspection"),
+        pytest.param([OWN] * 4, None, "bc", "quarantine-1", id="excess"),
+        pytest.param([SUCCESSOR] + [OWN] * 3, None, "bc", None, id="excess, but needed"),
+        pytest.param([SUCCESSOR, OWN], CopyOrigin.RETAINED, "bc", "quarantine-2", id="retained"),
+        pytest.param([OWN], CopyOrigin.RETAINED, "b", None, id="retained, 2 other copies"),
+    ],
+)
+async def test_peer_with_space_deletes_only_retained_and_excess_copies(
+    ring, copies, origin, member_names, expected_name
+):
+    ring.copies, ring.origin, ring.lacks_space = copies, origin, False
+    ring.reports[1:] = (build_report(name, 2) for name in member_names)
+    assert await delete_copy(ring) == expected_name
 
 
 @pytest.mark.parametrize(
@@ -128,7 +198,7 @@ async def test_every_owner_of_the_keys_needs_two_copies(ring):
 async def test_corrupt_copy_is_deleted_only_in_a_healthy_ring(
     ring, monkeypatch, leaderless_ids, voter_count, expected
 ):
-    ring.disk.load_quarantined.side_effect = CorruptDataError("checksum mismatch")
+    ring.copies = [None]
     ring.leaderless_ids.update(leaderless_ids)
     monkeypatch.setattr(quarantine, "get_live_members", lambda record: record.members[:voter_count])
-    assert await is_copy_deleted(ring) == expected
+    assert bool(await delete_copy(ring)) == expected

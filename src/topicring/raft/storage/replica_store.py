@@ -36,7 +36,6 @@ from topicring.runtime import files
 
 T = TypeVar("T")
 
-MAX_QUARANTINED_COPIES = 3
 LOG_NAME = "log.sqlite"
 _WAL_NAME = f"{LOG_NAME}-wal"
 _READ_BYTES = 1 << 20
@@ -97,7 +96,6 @@ class ReplicaStore:
 
     def save_quarantined(self, stored: StoredReplica) -> None:
         self._write_directory(self._find_next_path("quarantine"), stored)
-        self._delete_excess_copies()
 
     def _write_directory(self, directory: Path, stored: StoredReplica) -> None:
         identity, hard_state = stored.identity, stored.hard_state
@@ -214,11 +212,6 @@ class ReplicaStore:
         if directory := self._delete_obsolete_replicas():
             target = self._find_next_path("quarantine")
             retry_without_descriptors(lambda: files.rename_path(directory, target))
-        self._delete_excess_copies()
-
-    def _delete_excess_copies(self) -> None:
-        for name in self.list_quarantined()[:-MAX_QUARANTINED_COPIES]:
-            self.delete_quarantined(name)
 
     def list_quarantined(self) -> list[str]:
         paths = retry_without_descriptors(

@@ -17,7 +17,6 @@ from topicring.raft.core.state import Entry, HardState
 from topicring.raft.storage import records
 from topicring.raft.storage.disk import DiskFailedError, Identity
 from topicring.raft.storage.records import UnsupportedFormatError
-from topicring.raft.storage.replica_store import MAX_QUARANTINED_COPIES
 from topicring.raft.storage.sqlite_disk import DirectoryLockedError, SqliteDisk
 
 
@@ -104,13 +103,13 @@ async def test_truncation_releases_space(disk, tmp_path):
     assert len(list(tmp_path.glob("data/*/snapshot*"))) == 1
 
 
-async def test_quarantine_keeps_the_newest_copies(disk, tmp_path):
-    for _ in range(MAX_QUARANTINED_COPIES + 1):
+async def test_quarantine_deletes_no_copy(disk, tmp_path):
+    for _ in range(4):
         await create_replica(disk)
         await disk.quarantine()
         assert await disk.load() is None
     names = sorted(path.parent.name for path in tmp_path.glob("data/*/log.sqlite"))
-    assert names == [f"quarantine-{number + 2}" for number in range(MAX_QUARANTINED_COPIES)]
+    assert names == [f"quarantine-{number + 1}" for number in range(4)]
 
 
 async def test_saved_copy_is_quarantined_beside_the_open_replica(disk, tmp_path):

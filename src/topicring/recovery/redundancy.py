@@ -1,0 +1,93 @@
+"""The one rule by which a quarantined copy may be deleted. Pure.
+
+Each of its keys must have an owner with a confirmed leader, whose history has all of the copy's
+writes, and of which enough peers have a copy.
+
+Survivors of one recovery order themselves by their logs and names, and each counts only on those
+above it. So they never all give up their copies, and the best one is the last to go.
+"""
+
+from collections.abc import Sequence
+
+from topicring.curve.interval import Interval
+from topicring.membership.fence import Fence, Restoration
+from topicring.membership.quarantine_store import CopyOrigin
+from topicring.recovery.messages import MemberReport, SurveyReply
+from topicring.recovery.ranking import Copy, list_copies, list_fence_intervals, split_interval
+from topicring.recovery.survey import SurveyedCopy
+
+
+def is_redundant(
+    holder: SurveyedCopy,
+    origin: CopyOrigin | None,
+    fences: Sequence[Fence],
+    replies: Sequence[SurveyReply],
+    min_copy_count: int,
+) -> bool:
+    """`fences` are in descending order of generation, and `replies` are from distinct peers."""
+    if origin is CopyOrigin.DIVERGED:
+        return False
+    leaders = [
+        SurveyedCopy(reply.member, reply.member.confirmed_state)
+        for reply in replies
+        if reply.member and reply.member.confirmed_state
+    ]
+    owners = [copy for copy in list_copies(leaders) if copy.interval == copy.holder.state.interval]
+    intervals = [*(owner.interval for owner in owners), *list_fence_intervals(fences)]
+    later_logs = [owner.describe_source(owner.interval) for owner in owners]
+    later_logs += (each for fence in fences for each in fence.restorations)
+
+    def is_part_redundant(copy: Copy, part: Interval) -> bool:
+        candidates = (each for each in owners if each.interval.covers(part))
+        owner = max(candidates, key=lambda each: each.version, default=None)
+        if owner is None or owner.version.generation < copy.version.generation:
+            return False
+        own, sources = copy.describe_source(part), _trace_sources(copy, owner, part, fences)
+        if not all(each.lineage and each.includes(own) for each in sources):
+            return False
+        # A generation orders the copies of two groups only if this log is no fork of its group's.
+        if origin is not CopyOrigin.RETAINED and not any(
+            each.group_id == holder.group_id and each.includes(own) for each in later_logs
+        ):
+            return False
+        has_stayed = any(each.group_id == holder.group_id for each in sources)
+        return min_copy_count <= sum(
+            _has_owner_copy(reply, owner, holder.member)
+            or (has_stayed and _has_better_log(reply, holder.member))
+            for reply in replies
+        )
+
+    return all(
+        is_part_redundant(copy, part)
+        for copy in list_copies([holder])
+        for part in split_interval(copy.interval, intervals)
+    )
+
+
+def _trace_sources(
+    copy: Copy, owner: Copy, part: Interval, fences: Sequence[Fence]
+) -> list[Restoration]:
+    """Return the log of `owner`, and each one from which it has inherited `part` since `copy`."""
+    sources = [owner.describe_source(part)]
+    for fence in fences:
+        is_inherited = copy.version.generation < fence.generation <= sources[-1].version.generation
+        if is_inherited and fence.overlaps(part):
+            sources.append(fence.find_restoration(part))
+    return sources
+
+
+def _has_owner_copy(reply: SurveyReply, owner: Copy, own: MemberReport) -> bool:
+    member, group_id = reply.member, owner.holder.group_id
+    min_position = own.last_position if group_id == own.identity.group_id else (0, 1)
+    return bool(
+        member and member.identity.group_id == group_id and member.last_position >= min_position
+    )
+
+
+def _has_better_log(reply: SurveyReply, own: MemberReport) -> bool:
+    return any(
+        each.identity.group_id == own.identity.group_id
+        and each.lineage.recovery_id == own.lineage.recovery_id
+        and (each.last_position, each.peer.name) > (own.last_position, own.peer.name)
+        for each in reply.list_reports()
+    )

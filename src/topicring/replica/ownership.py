@@ -1,0 +1,25 @@
+"""Which keys a log leaves to its group, without the cost of applying its writes."""
+
+import copy
+from collections.abc import Iterable
+
+from topicring.replica.commands import DecodedCommand, Write
+from topicring.replica.handoff.steps import Seal, Stage, TargetPhase
+from topicring.replica.machine import apply_command
+from topicring.replica.state import RangeState
+
+
+def predict_ownership(
+    applied: RangeState, commands: Iterable[tuple[int, DecodedCommand]]
+) -> RangeState:
+    """Return a state without rows, which owns what `applied` would after `commands`."""
+    state = RangeState(applied.manifest)
+    state.interval, state.generation = applied.interval, applied.generation
+    state.outgoing, state.incoming = copy.copy(applied.outgoing), copy.copy(applied.incoming)
+    for index, command in commands:
+        if isinstance(command, Seal):  # It would compare the rows.
+            if state.incoming and state.incoming.phase is TargetPhase.RESERVED:
+                state.incoming.phase = TargetPhase.SEALED
+        elif not isinstance(command, Write | Stage):
+            apply_command(state, command, index)
+    return state
