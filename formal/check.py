@@ -24,6 +24,7 @@ LARGE_BOUNDS = [
     ("disks", "PEERS=4 SLOTS=3 FAULTY=1 ENTRIES=5 FAULTS=1"),
     ("disks", "PEERS=3 SLOTS=3 FAULTY=1 ENTRIES=6 FAULTS=3"),
     ("evidence", "PEERS=5 ENTRIES=5"),
+    ("copies", "ENTRIES=6"),
     ("forks", "LENGTH=4"),
     ("handoff", "GROUPS=3 HANDOFFS=3 WRITES=2 OTHER_HANDOFFS=1"),
 ]

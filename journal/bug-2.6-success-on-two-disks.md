@@ -19,6 +19,8 @@
   stored the entry and it was acknowledged, so it must return it or refuse the read. Refusing would also hit the last acknowledged writes after any leader's crash.
   Telling them apart needs a leader that syncs before it sends, a second sync that records the acknowledgement, and a way to commit a term's first entry past an
   undecided write. That changes every write and the log's format, for a write that nobody was promised, and was not built.
+- **Two runs.** Voters L, F and T; L leads. In the first, all three sync a write, L acknowledges it, and crashes before its next append. In the second, F and T sync it, and L crashes before its own sync.
+  F and T have the same disks and messages in both. The first must return the write, so the second returns it from 2 disks. They differ only if L syncs before it sends, which puts two syncs in sequence into each write of a healthy group.
 - **Cost.** These commands fail while a group of 3 lacks a voter, even if they have nothing to write there.
   A read that a hidden write could change takes a round trip to the leader, and the write appears only when the voter returns.
-- **Tests.** `tests/simulation/test_reads_from_two_disks.py`, `tests/unit/client/test_command_failures.py`.
+- **Tests.** `tests/simulation/test_reads_from_two_disks.py`, `tests/unit/client/test_command_failures.py`. `formal/copies.pml` models the rule, and finds the remainder with `WITHOUT_EXEMPTION`.
