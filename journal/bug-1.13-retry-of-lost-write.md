@@ -12,7 +12,13 @@ rejected too: a retry can arrive just at its issue time.
 
 **What stays open.** Run 1: the recovery's clocks were an hour fast, and a new write arrives with a correct key. Run 2: they were correct, the voters' clocks step back an hour, and a lost write from an hour
 before is retried. In both, the leader has the same floor and records, sees its wall clock step back by an hour, and gets the same key. So a rule accepts both or neither.
-Neither is possible, and was not chosen: after a recovery under clocks that were years ahead, no descriptor could be changed twice for those years.
+Run 1 is promised to accept writes, so no rule keeps both promises.
+
+**Failed attempts to refuse both.** Without the limit of 2 minutes, the retry of run 2 was refused. But so was the deletion of a descriptor that had just been registered in run 1, and nothing
+but real time reaching the recovery's would end that. It also covers only the writes whose records are not evicted yet. Never lowering the floor covers all, and refused every write in run 1.
+
+**A wrong test.** The first test of run 2 used a key that was an hour old. Since the fix of 2.5 that deletion is refused before it can be lost, so the test failed in its setup, and still counted as an expected failure.
+It now uses a correct key and an outage of 5 minutes, and accepts only the failure of its last assertion.
 
 **Cost.** For 60 s after a recovery, a second, different write of one descriptor gets `request_expired`. The leader indexes the keys written in that time.
 
