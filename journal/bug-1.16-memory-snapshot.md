@@ -12,6 +12,7 @@
   2. Voter 3 is snapshotted, and acknowledges a write with 1 and 2. Then 1 and 2 crash, 3 resumes from the snapshot, and 4 and 5 start.
 
   Both pauses stop the clocks of voter 3. A rule that refuses the first run would refuse every election after 2 crashes, since that pause leaves no trace. So the second elects a leader too.
+  Refusing only after a wall clock has jumped does not help: the rollback may be shorter than the clocks' tolerated offset. A hypervisor's generation id would tell, but is outside the process's snapshot only on some platforms, and was not tried.
   The same holds if voter 2 is only slow, and for a read under a lease that is younger than 3.5 s.
 - **Fixed later.** That slow voter 2 can tell afterwards, but took its committed entries for the new leader's, and so diverged for good. It now compares their terms, quarantines the copy with the lost write, and joins as new.
 - **Cost.** One integer in each append.

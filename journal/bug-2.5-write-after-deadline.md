@@ -16,6 +16,8 @@
   Acknowledging such a write without applying it would lose the later write of a client with a slow clock.
 - **Remainder.** So a request that a proxy holds for less than its timeout is applied: the peers receive the same bytes at the same time as for a new write from a slow clock.
   And an attempt that the network delays by about the voters' clock error, within 0.5 s and its timeout, looks punctual. Both have a test that is expected to fail.
+  The leader gets the same message, at the same reading of its clock, from an entry peer whose clock is as slow as the voters' and whose attempt is not delayed. A clock of the leader that has always been slow shows no step,
+  so only a round trip before each write tells the two apart.
   In both, the late write had an unknown outcome, and cancelling its key stops it. Stalls and clock errors of up to about 0.5 s go unnoticed.
 - **Cost.** A timer wakes each peer 4 times a second. A client whose clock is behind by more than its timeout gets `request_expired` for descriptors that others have just written. `WriteReply` has one more field.
   Scans run one at a time. A write with a scan took 0.1 s after 120,000 rows, and the scan alone up to 2 s at the records' limits. 400 connections whose keys were older than 40,000 rows

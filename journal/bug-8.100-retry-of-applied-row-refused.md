@@ -7,3 +7,4 @@
 - **Fix.** The exemption applies last.
 - **Cost.** None.
 - **Test.** `test_retry_gets_the_outcome_of_a_row_that_has_left_the_index` in `tests/simulation/test_late_writes.py`.
+- **Tried again** by another model, on real peers: partly applied registrations and deletions kept their outcomes, and undid nothing, when retried after an overwrite, 40,000 rows, a leader's crash and a restart of all peers.

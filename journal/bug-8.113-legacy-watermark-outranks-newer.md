@@ -6,3 +6,4 @@
 - **Fix.** It is ignored if the peer's own watermark was modified later.
 - **Cost and limits.** The comparison uses modification times, which a backward step of the clock between the two writes can reverse.
 - **Test.** `test_legacy_watermark_counts_only_if_it_is_the_newer_one`.
+- **Tried again** by another model, on real peers: 3 peers of 0.3.0 were upgraded on copies and killed. They stayed unavailable through two starts on the originals, and listed every write once one ran on its copy.

@@ -6,3 +6,4 @@
 - **Fix.** `settle_source` calls it too.
 - **Cost.** While such writes exist, one `delete_source` call a minute takes up to 1 s longer, as other writes do.
 - **Test.** `test_deletion_by_source_cancels_an_old_write_of_another_source`.
+- **Tried again** by another model, on real peers: with the client's clock advanced, a cleanup during a pause of all peers kept the unknown writes and the call's timeout. The next `delete_source` cancelled them all, and spared `keep`.
