@@ -150,8 +150,11 @@ def _convert_unknown(value: Any) -> Any:
         return format_nanoseconds(plain_value, getattr(value, "nanosecond", 0))
     if not hasattr(value, "tolist"):
         raise TypeError(f"unsupported value {reprlib.repr(value)}")
-    if getattr(getattr(value, "dtype", None), "kind", "") == "M":
+    kind = getattr(getattr(value, "dtype", None), "kind", "")
+    if kind == "M":
         return list(value) if value.ndim else _convert_datetime64(value)
+    if kind == "m":
+        return list(value) if value.ndim else _convert_timedelta64(value)
     return value.tolist()
 
 
@@ -162,6 +165,18 @@ def _convert_datetime64(value: Any) -> Any:
     if value.dtype == "datetime64[ns]":
         return format_nanoseconds(value.astype("datetime64[us]").item(), item % 1000)
     return str(value)
+
+
+def _convert_timedelta64(value: Any) -> Any:
+    """`item` returns a count instead of a `timedelta` for nanoseconds, the default of pandas."""
+    item = value.item()
+    if not isinstance(item, int) or value.dtype != "timedelta64[ns]":
+        return item
+    if item % 1000 == 0:
+        return datetime.timedelta(microseconds=item // 1000)
+    days, nanoseconds = divmod(abs(item), 86_400 * 10**9)
+    prefix = ("-P" if item < 0 else "P") + (f"{days}D" if days else "")
+    return f"{prefix}T{nanoseconds // 10**9}.{nanoseconds % 10**9:09}S"
 
 
 def _read_shortest_decimals(array: Any) -> Any:
