@@ -19,6 +19,13 @@ NOON_TEXT = "2020-01-02T12:00:00"
 STRING_MAP = pa.map_(pa.string(), pa.string())
 
 
+def encode_as_fastparquet(table, **write_options):
+    stream = io.BytesIO()
+    pq.write_table(table, stream, **write_options)
+    writer = pq.read_metadata(stream).created_by.encode()
+    return stream.getvalue().replace(writer, b"fastparquet-python".ljust(len(writer)))
+
+
 def read_field(array, **write_options):
     table = pa.table({"source": ["a", "b"], "vector": [[1, 2]] * 2, "field": array})
     stream = io.BytesIO()
@@ -117,12 +124,28 @@ def test_fastparquet_duration_column_with_nat(numpy_type):
         {"source": ["a", "b"], "vector": [[1, 2]] * 2, "span": times},
         metadata={"pandas": json.dumps({"columns": [{"name": "span", "numpy_type": numpy_type}]})},
     )
-    stream = io.BytesIO()
-    pq.write_table(table, stream)
-    writer = pq.read_metadata(stream).created_by.encode()
-    content = stream.getvalue().replace(writer, b"fastparquet-python".ljust(len(writer)))
-    rows = read_rows(content, "parquet", metadata_columns=("span",))
+    rows = read_rows(encode_as_fastparquet(table), "parquet", metadata_columns=("span",))
     assert [row[2] for row in rows] == [{}, {"span": "PT7200S"}]
+
+
+@pytest.mark.parametrize(
+    ("unit", "nat_count", "is_int96"),
+    [("ns", -(2**63), False), ("us", -(2**63), False), ("us", -(2**63) // 1000, True)],
+)
+def test_fastparquet_timestamp_column_with_nat(unit, nat_count, is_int96):
+    times = pa.array([nat_count, 0], pa.timestamp(unit))
+    table = pa.table({"source": ["a", "b"], "vector": [[1, 2]] * 2, "time": times})
+    content = encode_as_fastparquet(table, use_deprecated_int96_timestamps=is_int96)
+    rows = read_rows(content, "parquet", metadata_columns=("time",))
+    assert [row[2] for row in rows] == [{}, {"time": "1970-01-01T00:00:00"}]
+
+
+@pytest.mark.parametrize("member", [{"value": b"\x0c*"}, {"typed_value": 42}])
+def test_variant_is_refused(member):
+    with pytest.raises(InvalidFileError, match=r"column 'field' .* VARIANT"):
+        read_field(pa.array([None, {"metadata": b"\x01\0\0", **member}]))
+    fields = {"metadata": "a", "value": "b"}
+    assert read_field(pa.array([None, fields])) == fields
 
 
 @pytest.mark.parametrize("is_nested", [False, True])

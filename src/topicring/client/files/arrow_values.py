@@ -46,6 +46,13 @@ def _check_extension(name: str) -> None:
         raise ValueError(f"{name} has no text form; convert the column to strings")
 
 
+def _check_struct(data_type: Any) -> None:
+    """pyarrow reads a VARIANT as the struct that stores it."""
+    members = {field.name: field.type for field in data_type}
+    if members.get("metadata") == pa.binary() and members.keys() & {"value", "typed_value"}:
+        raise ValueError("Parquet's VARIANT is not supported; convert the column to strings")
+
+
 def _convert_coordinates(array: Any) -> list[Any]:
     if isinstance(array, pa.ExtensionArray):
         _check_extension(array.type.extension_name)
@@ -85,6 +92,7 @@ def _convert_array(array: Any) -> list[Any]:
 def _convert_nested(array: Any) -> list[Any]:
     values: list[Any]
     if types.is_struct(array.type):
+        _check_struct(array.type)
         # A struct has every field in every row, so a null is an absent field.
         values = [{} for _ in range(len(array))]
         for field, child in zip(array.type, array.flatten(), strict=True):

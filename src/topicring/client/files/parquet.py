@@ -46,12 +46,15 @@ class ParquetReader(RecordReader):
         names = [field.name for field in fields.values()]
         _check_logical_types(file, names)
         duration_names = _find_duration_columns(file, fields.values())
+        is_fastparquet = _is_written_by_fastparquet(file)
         for batch in file.iter_batches(BATCH_ROW_COUNT, columns=names, use_threads=False):
             columns: list[Iterable[Any]] = [itertools.repeat(None)] * len(layout.names)
             for index, field in fields.items():
                 array = batch[field.name]
                 if field.name in duration_names:
-                    array = _decode_durations(array)
+                    array = _decode_counts(array, pa.duration(array.type.unit))
+                elif is_fastparquet and pa.types.is_timestamp(field.type):
+                    array = _decode_counts(array, field.type)
                 columns[index] = convert_column(field, array, index in layout.vector)
             first_row_number = self._completed_count + 1
             self._completed_count += len(batch)
@@ -70,11 +73,16 @@ def _check_logical_types(file: Any, names: list[str]) -> None:
             )
 
 
-def _decode_durations(times: Any) -> Any:
+def _decode_counts(times: Any, data_type: Any) -> Any:
     """In a column without nulls, fastparquet stores NaT as its int64 representation."""
     counts = times.view(pa.int64()).to_pylist()
-    values = [None if count == _NAT_COUNT else count for count in counts]
-    return pa.array(values, pa.duration(times.type.unit))
+    is_int96_unit = data_type == pa.timestamp("us")
+    nat_counts = {_NAT_COUNT, _NAT_COUNT // 1000} if is_int96_unit else {_NAT_COUNT}
+    return pa.array([None if count in nat_counts else count for count in counts], data_type)
+
+
+def _is_written_by_fastparquet(file: Any) -> bool:
+    return bool(file.metadata.created_by.startswith("fastparquet"))
 
 
 def _find_duration_columns(file: Any, fields: Iterable[Any]) -> set[str]:
@@ -84,7 +92,7 @@ def _find_duration_columns(file: Any, fields: Iterable[Any]) -> set[str]:
     """
     schema = file.schema_arrow
     time_names = {field.name for field in fields if pa.types.is_time64(field.type)}
-    if time_names and file.metadata.created_by.startswith("fastparquet"):
+    if time_names and _is_written_by_fastparquet(file):
         return time_names
     if not time_names or not schema.pandas_metadata:
         return set()
