@@ -307,7 +307,7 @@ def test_leaderless_range_raises_an_alert_and_is_not_counted(page, server):
 def search_conditions(page, server, conditions, **parameters):
     pairs = [("vector", "0 0 0"), *parameters.items()]
     for condition in conditions:
-        pairs += zip(("field", "operator", "value"), condition.split(), strict=True)
+        pairs += zip(("field", "operator", "value"), condition.split(maxsplit=2), strict=True)
     page.goto(f"{server.url}/#{urlencode(pairs)}")
 
 
@@ -373,6 +373,31 @@ def test_date_bounds_and_typographic_minus_match_numbers(
 ):
     publish_values(2014, "2014", "2014-03-01", 2016, "2016", -70, -10, 40)
     search_conditions(page, server, conditions)
+    expect(page.locator("#stats")).to_contain_text("exact result")
+    assert page.locator("#results .title").all_text_contents() == list(map(json.dumps, expected))
+
+
+EARLIER_TIMES = ["2015-02-01", "2015-02-01T08:00:00Z", "2015-02-01 09:59:59"]
+EQUAL_TIMES = ["2015-02-01T10:00", "2015-02-01 10:00:00", "2015-02-01T10:00:00.5Z"]
+LATER_TIMES = ["2015-02-01 12:00:00", "2015-02-01T12:00:00", "2015-02-02"]
+
+
+@pytest.mark.parametrize(
+    ("condition", "expected"),
+    [
+        ("x gte 2015-02-01", EARLIER_TIMES + EQUAL_TIMES + LATER_TIMES),
+        ("x lt 2015-02-01", []),
+        ("x gte 2015-02-01T10:00:00Z", EQUAL_TIMES + LATER_TIMES),
+        ("x lt 2015-02-01 10:00:00.000", EARLIER_TIMES),
+        ("x gt 2015-02-01 10:00", LATER_TIMES),
+        ("x lte 2015-02-01T10:00:00Z", EARLIER_TIMES + EQUAL_TIMES),
+    ],
+)
+def test_date_bound_matches_only_dates_in_any_spelling(
+    page, server, publish_values, condition, expected
+):
+    publish_values(*EARLIER_TIMES, *EQUAL_TIMES, *LATER_TIMES, "unknown", "-", "")
+    search_conditions(page, server, [condition])
     expect(page.locator("#stats")).to_contain_text("exact result")
     assert page.locator("#results .title").all_text_contents() == list(map(json.dumps, expected))
 

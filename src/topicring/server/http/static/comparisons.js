@@ -6,9 +6,11 @@ import { NUMBER } from "./vector.js";
 
 const ISO_DATE = /^(\d{4})-\d\d(?!\d)/;
 const YEAR = /^\d{4}$/;
-const PERIOD_START = /^(\d{4}(?:-\d\d)*?)(-01){0,2}([T ]00(:00)*(\.0+)?Z?)?$/;
+const PERIOD_START = /^(\d{4}(?:-\d\d)*?)(-01){0,2}(T00)?$/;
+const TRAILING_TIME_ZEROS = /(:00)*(\.0+)?$|(?<=\.\d+)0+$/;
 const YEAR_RANGE = { gte: 1000, lte: 9999 };
 const NUMERIC_TEXT = { gte: "+", lt: ":" }; // It starts with a sign, a point or a digit.
+const DATE_TEXT = { gte: "0", lt: ":" }; // It starts with a digit, unlike "unknown".
 const LAST_CHARACTER = "\u{10ffff}";
 const COMPARISONS = {
   gte: (left, right) => left >= right,
@@ -20,7 +22,7 @@ const COMPARISONS = {
 // `operands` has the user's text for each operator of one field; for `in` and `not_in`, a list.
 // Returns alternatives, each a peer's `condition` and, if that admits too much, `testValue`.
 export function planComparison(operands) {
-  const [shared, asNumber, asText, numberTests] = [{}, {}, {}, []];
+  const [shared, asNumber, asText, numberTests, timeTests] = [{}, {}, {}, [], []];
   let [mayBeNumber, hasNumber, hasDate] = [true, false, false];
   for (const [operator, operand] of Object.entries(operands)) {
     const text = operator in COMPARISONS ? normalizeSign(operand) : operand;
@@ -40,19 +42,27 @@ export function planComparison(operands) {
       hasDate = true;
       const isPeriodEnd = operator === "lte" || operator === "gt";
       // A stored year, month or day counts as its start, so 2015 is not before 2015-01-01.
-      asText[operator] = isPeriodEnd ? text + LAST_CHARACTER : text.replace(PERIOD_START, "$1");
-      asNumber[operator] = readNumber(text) + (isPeriodEnd || YEAR.test(asText[operator]) ? 0 : 1);
+      const bound = isPeriodEnd ? normalizeTime(text) + LAST_CHARACTER
+        : normalizeTime(text).replace(TRAILING_TIME_ZEROS, "").replace(PERIOD_START, "$1");
+      asText[operator] = bound;
+      asNumber[operator] = readNumber(text) + (isPeriodEnd || YEAR.test(bound) ? 0 : 1);
+      if (bound.includes("T")) { // A time has several spellings, so the peer admits the whole day.
+        asText[operator] = bound.split("T")[0] + (operator.startsWith("l") ? LAST_CHARACTER : "");
+        timeTests.push((value) => COMPARISONS[operator](normalizeTime(value), bound));
+      }
     } else {
       mayBeNumber = false;
       asText[operator] = text;
     }
   }
-  const textAlternative = { condition: { ...shared, ...asText } };
+  const textAlternative = { condition: { ...(hasDate && DATE_TEXT), ...shared, ...asText } };
+  const textTests = [...timeTests, ...numberTests];
   if (numberTests.length) {
     textAlternative.condition = { ...NUMERIC_TEXT, ...textAlternative.condition };
-    textAlternative.testValue = (value) => typeof value === "string"
-      && (!hasDate || ISO_DATE.test(value) || YEAR.test(value))
-      && numberTests.every((test) => test(value));
+    if (hasDate) textTests.push((value) => ISO_DATE.test(value) || YEAR.test(value));
+  }
+  if (textTests.length) {
+    textAlternative.testValue = (value) => typeof value === "string" && textTests.every((test) => test(value));
   }
   if (!(hasNumber || hasDate) || !mayBeNumber) return [textAlternative];
   const numberAlternative = { condition: { ...(hasDate && YEAR_RANGE), ...shared, ...asNumber } };
@@ -70,6 +80,10 @@ export function planComparison(operands) {
 function normalizeSign(text) {
   const ascii = text.replace(/[\u2212\u2013]/g, "-");
   return NUMBER.test(ascii.replaceAll(",", "")) || ISO_DATE.test(ascii) ? ascii : text;
+}
+
+function normalizeTime(text) {
+  return text.replace(" ", "T").replace(/Z$/, "");
 }
 
 function listSpellings(text) {
