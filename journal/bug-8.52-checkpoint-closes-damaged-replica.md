@@ -9,5 +9,8 @@
 - **Fix.** Every log write classifies its error. An append, a stored vote or a checkpoint that meets damage starts the rewrite at once, and a received snapshot becomes the new replica itself.
   `EIO` in the verification's reads counts as damage too. A rewrite that fails, as on a full disk, used to close the replica: now it frees what it wrote, reports `damaged_copy`, and is repeated.
 - **Rejected.** Deleting the damaged files to make room. SQLite reports a transient read error as corruption, so they may be a usable copy.
-- **Cost and limits.** Until there is room, the member acts like one whose disk hangs. A write that fails for lack of space before anything has met the damage still closes the replica.
+- **Cost and limits.** Until there is room, the member acts like one whose disk hangs.
+- **On a full disk.** A write that failed for lack of space before anything had met the damage still closed the replica, and the next load quarantined it.
+  With a damaged snapshot on 3 voters whose disks then filled, none of 10,000 rows returned with the space. Such a failure now first makes the checks of a load, and starts the rewrite if they fail: all rows returned, also after a restart.
+  This reads the replica once more before an intact one closes.
 - **Tests.** `test_checkpoint_of_damaged_log.py`, `tests/unit/raft/driver/test_damaged_logs.py`, `tests/simulation/test_damaged_copies.py`.

@@ -127,7 +127,12 @@ class ReplicaStore:
 
     def save_snapshot(self, snapshot: Snapshot, keep_later_entries: bool) -> None:
         member_id, directory = self._get_trailer().identity.member_id, self._directory
-        file = retry_without_descriptors(lambda: write_snapshot(directory, member_id, snapshot))
+        try:
+            file = retry_without_descriptors(lambda: write_snapshot(directory, member_id, snapshot))
+        except OSError as error:
+            if _is_out_of_space(error):
+                self.verify_files()  # See `_check_closed_replica`.
+            raise
 
         def refer_to_snapshot(log: LogFile) -> None:
             del self._files[str(directory / log.trailer.snapshot.name)]
@@ -285,8 +290,26 @@ class ReplicaStore:
                 if _is_corruption(error, log_path := self._directory / LOG_NAME):
                     self._corruption = CorruptDataError(f"{log_path} is damaged: {error}")
                     raise self._corruption from error
+                if _is_out_of_space(error):
+                    self._check_closed_replica()
                 raise
             return result
+
+    def _check_closed_replica(self) -> None:
+        """Raise if `load` would find damage. By then, the intact copy in memory would be gone."""
+
+        def read_files(directory: Path, log: LogFile) -> None:
+            deque(log.iterate_entries(), 0)
+            member_id = log.trailer.identity.member_id
+            deque(read_snapshot_payloads(directory, member_id, log.trailer.snapshot), 0)
+
+        try:
+            with suppress(OSError, sqlite3.Error):  # The failed write has the better message.
+                self._open_replica(self._directory, read_files)
+            self.close()
+        except CorruptDataError as error:
+            self._corruption = error
+            raise
 
     def _find_next_path(self, prefix: str) -> Path:
         return retry_without_descriptors(
@@ -321,6 +344,14 @@ def _read_replica(directory: Path, log: LogFile) -> StoredReplica:
     log.checkpoint_wal()  # The last commit may have been written but not synced.
     delete_other_snapshots(directory, trailer.snapshot)
     return StoredReplica(trailer.identity, trailer.hard_state, snapshot, entries)
+
+
+def _is_out_of_space(error: Exception) -> bool:
+    if isinstance(error, OSError):
+        return error.errno in (errno.ENOSPC, errno.EDQUOT)
+    # SQLite reports an exceeded quota, or a lack of space in a sync, as an I/O error.
+    codes = sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_WRITE, sqlite3.SQLITE_IOERR_FSYNC
+    return getattr(error, "sqlite_errorcode", 0) in codes
 
 
 def _is_corruption(error: Exception, path: Path) -> bool:

@@ -79,7 +79,6 @@ async def checkpoint_to_full_disk(disk):
         await WRITES["checkpoint"](disk)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 8.52")
 @pytest.mark.parametrize("damaged_name", ["log.sqlite", "snapshot-*"])
 @pytest.mark.parametrize("write_to_disk", [append_to_full_disk, checkpoint_to_full_disk])
 async def test_full_disk_does_not_hide_damage(tmp_path, write_to_disk, damaged_name):
@@ -91,7 +90,7 @@ async def test_full_disk_does_not_hide_damage(tmp_path, write_to_disk, damaged_n
         with pytest.raises(CorruptDataError):
             await write_to_disk(disk)
         with pytest.raises(CorruptDataError):
-            await disk.append(hard_state, [])
+            await disk.verify_replica()
 
 
 @pytest.mark.parametrize("write_to_disk", [append_to_full_disk, checkpoint_to_full_disk])
