@@ -5,11 +5,17 @@ import asyncio
 import pytest
 
 from tests.simulation.disk import SimulatedDisk
-from tests.simulation.recovery_harness import LEADER_LOSS_DELAY, get_keys, sort_leader_last
+from tests.simulation.recovery_harness import (
+    LEADER_LOSS_DELAY,
+    get_keys,
+    preview_recovery,
+    sort_leader_last,
+)
 from tests.simulation.test_recovery import harness  # noqa: F401
 from tests.simulation.test_retained_copies import lose_other_group
 from topicring.model.errors import UnavailableError
 from topicring.raft.driver.snapshots import SnapshotManager
+from topicring.raft.storage.disk import DiskFailedError
 
 # ruff: noqa: F811
 
@@ -89,19 +95,62 @@ def test_recovery_stops_for_a_returning_peer_that_is_still_reading_its_copy(
         await harness.check_nothing_is_lost()
 
 
-@pytest.mark.xfail(strict=True, reason="a peer listens only after it has loaded its replica")
-def test_recovery_stops_for_a_peer_that_is_still_starting(harness, monkeypatch):
+def delay_replica_loads(monkeypatch, delay):
     load = SimulatedDisk.load
 
     async def load_after_delay(disk):
-        await asyncio.sleep(30)
+        await asyncio.sleep(delay)
         return await load(disk)
 
+    monkeypatch.setattr(SimulatedDisk, "load", load_after_delay)
+
+
+def test_recovery_stops_for_a_peer_that_is_still_starting(harness, monkeypatch):
     @harness.run_test
     async def run_steps():
         stale, _ = await lose_other_group(harness)
-        monkeypatch.setattr(SimulatedDisk, "load", load_after_delay)
+        delay_replica_loads(monkeypatch, 30)
         await check_late_return(harness, stale)
+
+
+@pytest.mark.parametrize("fault", ["slow disk", "full disk"])
+def test_recovery_is_refused_while_a_peer_cannot_finish_its_start(harness, monkeypatch, fault):
+    async def fail_load(disk):
+        raise DiskFailedError("database or disk is full")
+
+    @harness.run_test
+    async def run_steps():
+        (starting, *lost), neighbours = await harness.start_groups(2)
+        starting.kill()
+        harness.destroy_nodes(lost)
+        with monkeypatch.context() as patch:
+            if fault == "slow disk":
+                delay_replica_loads(patch, 60)
+            else:
+                patch.setattr(SimulatedDisk, "load", fail_load)
+                patch.setattr(starting.drive, "capacity_bytes", starting.drive.image.count_bytes())
+            starting.start()
+            with pytest.raises(UnavailableError, match=f"still starting.*{starting.name}"):
+                await harness.recover_ranges(neighbours[0])
+        await harness.wait_until(lambda: starting.peer)
+        [takeover] = await harness.recover_ranges(neighbours[0])
+        assert takeover.peer == starting.name and not takeover.empty_ranges
+
+
+def test_peers_that_have_left_or_are_revoked_are_listed_apart(harness):
+    @harness.run_test
+    async def run_steps():
+        [nodes] = await harness.start_groups(1)
+        survivor, left, revoked, *lost = sort_leader_last(nodes)
+        await left.process.run(left.peer.leave())
+        left.decommission()
+        await asyncio.sleep(LEADER_LOSS_DELAY)
+        harness.destroy_nodes([revoked, *lost])
+        survivor.peer.endpoint.set_revocations(lambda name, _: name == revoked.name)
+        await asyncio.sleep(LEADER_LOSS_DELAY)
+        report = await preview_recovery(survivor)
+        assert report.unreachable_peers == sorted(node.name for node in lost)
+        assert report.former_peers == sorted([left.name, revoked.name])
 
 
 def test_recovery_waits_for_a_slow_read_of_a_quarantined_copy(harness, monkeypatch):

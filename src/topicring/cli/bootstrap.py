@@ -99,7 +99,8 @@ async def _wait_for_listener(endpoint: Endpoint, address: str) -> None:
             await endpoint.identify(address, _CONNECT_TIMEOUT)
             return
         except NotSentError as error:
-            if not isinstance(error.__cause__, ConnectionRefusedError):
+            is_refused = isinstance(error.__cause__, ConnectionRefusedError)
+            if not (is_refused or await endpoint.probe_startup(address, None, _CONNECT_TIMEOUT)):
                 return  # `found_ring` retries after a timeout, and reports any other error.
         if attempt == 0:
             click.echo(f"Waiting for a peer to listen on {address}.", err=True)

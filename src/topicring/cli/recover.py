@@ -101,6 +101,8 @@ def _describe_report(report: RecoveryReport) -> Iterator[str]:
     unreachable = report.unreachable_peers
     yield f"Reachable peers: {report.reachable_peer_count}"
     yield f"Unreachable peers: {', '.join(unreachable) or 'none known'}"
+    if report.former_peers:
+        yield f"Former peers (left, replaced or revoked): {', '.join(report.former_peers)}"
     if not unreachable:
         yield "An unreachable later member, which no remaining disk lists, may hold more writes."
     if len(unreachable) >= report.reachable_peer_count:

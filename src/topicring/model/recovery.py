@@ -24,3 +24,4 @@ class RecoveryReport(msgspec.Struct):
     reachable_peer_count: int
     unreachable_peers: list[str]
     takeovers: list[TakeoverReport]
+    former_peers: list[str] = []  # Unreachable too, but revoked, or members of no group.

@@ -71,7 +71,19 @@ class RecoveryProcedure:
 
     async def preview_recovery(self, kept_names: Sequence[str] = ()) -> RecoveryReport:
         """Describe what `recover_ranges` would do, and change nothing."""
-        return _build_report(*await self._create_plan(None, kept_names))
+        survey, plan = await self._create_plan(None, kept_names)
+        return _build_report(survey, plan, self._find_former_names(survey))
+
+    def _find_former_names(self, survey: Survey) -> set[str]:
+        """Return the unreachable peers that are revoked, or that no group lists any more."""
+        range_map, peers = self._gossip.range_map, survey.unreachable_peers
+        listed = [member.peer for record in range_map.get_records() for member in record.members]
+        listed += (peer for reply in survey.replies.values() for peer in reply.known_peers)
+        listed += (peer for f in survey.fences if self._needs_survivors(f) for peer in f.peers)
+        names = {peer.name for peer in peers if self._context.endpoint.is_peer_revoked(peer)}
+        if range_map.is_complete:
+            names |= {peer.name for peer in peers} - {peer.name for peer in listed}
+        return names
 
     async def recover_if(self, is_allowed: Callable[[Survey, Plan], bool]) -> None:
         """Execute the current plan without an operator's confirmation."""
@@ -173,7 +185,10 @@ class RecoveryProcedure:
         try:
             await asyncio.sleep(duration)
             if may_lose_peers and lost_peers and not has_new_copy:
-                absent = (p for p in survey.unreachable_peers if p not in survey.stalled_peers)
+                absent = [p for p in survey.unreachable_peers if p not in survey.stalled_peers]
+                probes = (endpoint.probe_startup(p.address, p.name, PROBE_TIMEOUT) for p in absent)
+                if any(await gather_results(*probes)):
+                    return True
                 returned = filter(endpoint.is_connected, absent)
                 await gather_results(*map(check_returned_peer, returned))
         finally:
@@ -221,6 +236,7 @@ class RecoveryProcedure:
         plan = plan_recovery(survey, range_map.routes, endpoint.local, kept_names)
         if plan.assignments:
             _check_refusals(survey.find_unaccounted_peers(range_map.get_records()), endpoint)
+            _check_startups(survey.starting_peers)
             _check_disks(survey.find_uninspected_peers(range_map.get_records()))
             _check_rivals(plan.undecided_choices)
             _check_versions(plan.assignments)
@@ -284,6 +300,16 @@ class RecoveryProcedure:
             await endpoint.call(
                 peer, TAKE_OVER, TakeoverRequest(fence, takeover, identity), COPY_TIMEOUT
             )
+
+
+def _check_startups(starting_peers: Sequence[PeerInfo]) -> None:
+    """Even a member of a live group may have the last copy of keys that the group gave away."""
+    if names := ", ".join(sorted(peer.name for peer in starting_peers)):
+        raise UnavailableError(
+            f"nothing was done: these peers are still starting: {names}. Retry once they have "
+            "loaded their copies; if their logs show a full disk, free some space. Only if their "
+            "data is to be given up, stop or revoke them"
+        )
 
 
 def _check_disks(uninspected_peers: list[PeerInfo]) -> None:
@@ -389,7 +415,7 @@ def _build_restoration(choice: Choice) -> Restoration:
     return copy.describe_source(choice.interval)
 
 
-def _build_report(survey: Survey, plan: Plan) -> RecoveryReport:
+def _build_report(survey: Survey, plan: Plan, former_names: set[str]) -> RecoveryReport:
     live = {group.best.identity: group.state for group in survey.groups if group.is_live}
     states = live | {copy.member.identity: copy.state for copy in survey.copies}
     takeovers = []
@@ -409,5 +435,8 @@ def _build_report(survey: Survey, plan: Plan) -> RecoveryReport:
                 ],
             )
         )
-    unreachable_names = sorted({peer.name for peer in survey.unreachable_peers})
-    return RecoveryReport(_compute_plan_id(plan), len(survey.replies), unreachable_names, takeovers)
+    unreachable_names = sorted({peer.name for peer in survey.unreachable_peers} - former_names)
+    plan_id, reachable_count = _compute_plan_id(plan), len(survey.replies)
+    return RecoveryReport(
+        plan_id, reachable_count, unreachable_names, takeovers, sorted(former_names)
+    )

@@ -31,6 +31,8 @@ from topicring.transport.method import CallError, NoReplyError
 SURVEY_TIMEOUT = 10.0
 PROBE_TIMEOUT = 3.0
 MAX_CONCURRENT_CALLS = 64
+STARTUP_POLL_PERIOD = 1.0
+STARTUP_POLL_COUNT = 10
 
 
 @dataclass(frozen=True)
@@ -72,6 +74,7 @@ class Survey:
     # The distinct copies outside the live groups. Those of one group are in order, best first.
     copies: Sequence[SurveyedCopy] = ()
     stalled_peers: Sequence[PeerInfo] = ()  # The unreachable peers that accept new connections.
+    starting_peers: Sequence[PeerInfo] = ()  # Those that have not finished their start.
 
     def find_unaccounted_peers(self, records: Iterable[RangeRecord]) -> list[PeerInfo]:
         """Return the unreachable peers, except members of live groups, whose copies are known."""
@@ -105,17 +108,29 @@ async def survey_peers(
     results: dict[PeerInfo, SurveyReply | None] = {}
     semaphore = asyncio.Semaphore(MAX_CONCURRENT_CALLS)
     stalled_peers: list[PeerInfo] = []
+    starting_peers: list[PeerInfo] = []
+
+    async def call_peer(peer: PeerInfo) -> SurveyReply | None:
+        # A reply may wait for the disk, so a peer that still accepts connections is not lost.
+        for timeout in (SURVEY_TIMEOUT, COPY_TIMEOUT):
+            with contextlib.suppress(NoReplyError):
+                return await endpoint.call(peer, SURVEY_PEER, request, timeout)
+            if peer.name != endpoint.local.name:
+                await endpoint.probe_address(peer, PROBE_TIMEOUT)
+        stalled_peers.append(peer)
+        return None
 
     async def survey_peer(peer: PeerInfo) -> SurveyReply | None:
         async with semaphore:
-            # A reply may wait for the disk, so a peer that still accepts connections is not lost.
             with contextlib.suppress(CallError):
-                for timeout in (SURVEY_TIMEOUT, COPY_TIMEOUT):
-                    with contextlib.suppress(NoReplyError):
-                        return await endpoint.call(peer, SURVEY_PEER, request, timeout)
-                    if peer.name != endpoint.local.name:
-                        await endpoint.probe_address(peer, PROBE_TIMEOUT)
-                stalled_peers.append(peer)
+                return await call_peer(peer)
+            for poll_count in range(STARTUP_POLL_COUNT):
+                if not await endpoint.probe_startup(peer.address, peer.name, PROBE_TIMEOUT):
+                    with contextlib.suppress(CallError):
+                        return await call_peer(peer) if poll_count else None
+                    return None
+                await asyncio.sleep(STARTUP_POLL_PERIOD)
+            starting_peers.append(peer)
             return None
 
     while peers := [peer for peer in dict.fromkeys(peers) if peer not in results]:
@@ -145,7 +160,9 @@ async def survey_peers(
             groups.append(SurveyedGroup(best, inspected[0].state))
     unreachable_peers = [peer for peer in results if peer.name not in replies]
     stalled_peers = [peer for peer in stalled_peers if peer.name not in replies]
-    return Survey(replies, unreachable_peers, groups, request.fences, copies, stalled_peers)
+    return Survey(
+        replies, unreachable_peers, groups, request.fences, copies, stalled_peers, starting_peers
+    )
 
 
 def _rank_reports(

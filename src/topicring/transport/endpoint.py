@@ -40,8 +40,12 @@ class Endpoint:
         self._remotes = self._pool.remotes
         self._encode_body = self._pool.dispatcher.encode_body
 
+    async def announce_startup(self) -> None:
+        """Listen, but answer only `probe_startup` until `start`."""
+        await self._pool.negotiator.listen(is_starting=True)
+
     async def start(self) -> None:
-        await self._pool.negotiator.listen()
+        await self._pool.negotiator.listen(is_starting=False)
 
     async def close(self) -> None:
         """Close every link, fail the pending calls and cancel the running handlers."""
@@ -104,6 +108,10 @@ class Endpoint:
         """Like `identify`, but require the name of `peer`, and large packets in both directions."""
         return await self._pool.negotiator.dial(peer.address, peer.name, "probe", timeout)
 
+    async def probe_startup(self, address: str, name: str | None, timeout: float) -> bool:
+        """Return whether the peer `name`, or any if it is None, is starting at `address`."""
+        return await self._pool.negotiator.probe_startup(address, name, timeout)
+
     def watch_duplicates(self, callback: Callable[[DuplicateNameError], None]) -> None:
         """Call `callback` whenever a peer refuses a link, because another process has this name."""
         self._pool.negotiator.on_duplicate = callback
@@ -139,6 +147,9 @@ class Endpoint:
         if is_peer_revoked(self.local.name, self.local.institution):
             self.mark_revoked()
         self._close_revoked_links()
+
+    def is_peer_revoked(self, peer: PeerInfo) -> bool:
+        return self._pool.negotiator.is_peer_revoked(peer.name, peer.institution)
 
     def mark_revoked(self) -> None:
         self._pool.negotiator.mark_revoked()

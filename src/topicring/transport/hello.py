@@ -33,8 +33,9 @@ HELLO_TIMEOUT = 10.0
 # More than one jumbo frame, so that a probe fails behind an MTU black hole.
 PROBE_PADDING_BYTES = 10_000
 
-# "identify" and "probe" open no link.
-Purpose = Literal["calls", "bulk", "identify", "probe"]
+# Only the first two open a link. A starting peer answers only "startup". Any other peer closes the
+# connection at that one, and so does release 0.4, which cannot decode it.
+Purpose = Literal["calls", "bulk", "identify", "probe", "startup"]
 _LINK_PURPOSES = ("calls", "bulk")
 
 
@@ -107,13 +108,23 @@ class Negotiator:
         self.on_revocation: Callable[[], None] = lambda: None
         self.refusals = RefusalTable(runtime.get_time)
         self.is_closed = False
+        self.is_starting = False
         self._network = network
         self._local = local
         self._digest = manifest.compute_digest()
         self._decoder = msgspec.msgpack.Decoder(Hello)
 
-    async def listen(self) -> None:
-        await self._network.listen(lambda connection: Negotiation(self, connection, None))
+    async def listen(self, is_starting: bool) -> None:
+        is_listening, self.is_starting = self.is_starting, is_starting
+        if not is_listening:
+            await self._network.listen(lambda connection: Negotiation(self, connection, None))
+
+    async def probe_startup(self, address: str, name: str | None, timeout: float) -> bool:
+        try:
+            await self._exchange_hellos(address, name, "startup", timeout)
+        except NotSentError:
+            return False
+        return True
 
     async def dial(self, address: str, name: str | None, purpose: Purpose, timeout: float) -> Hello:
         """Connect to the peer `name`, or to any peer if it is None. Raises `NotSentError`."""
@@ -183,6 +194,12 @@ class Negotiator:
     def is_other_ring(self, ring_id: RingId | None) -> bool:
         return ring_id is not None and self.ring_id is not None and ring_id != self.ring_id
 
+    def decode_hello(self, body: Body) -> Hello:
+        try:
+            return self._decoder.decode(body)
+        except Exception as error:
+            raise frames.UndecodableBodyError(error) from error
+
     def verify_hello(self, connection: Connection, version: int, body: Body) -> Hello:
         """Return the hello of the peer at the other end, if a link to it may open."""
         name = connection.remote_name
@@ -190,10 +207,7 @@ class Negotiator:
             raise IncompatiblePeerError(
                 f"{name} has protocol version {version}, not {frames.MIN_PROTOCOL_VERSION}"
             )
-        try:
-            hello = self._decoder.decode(body)
-        except Exception as error:
-            raise frames.UndecodableBodyError(error) from error
+        hello = self.decode_hello(body)
         if hello.min_version > frames.PROTOCOL_VERSION:
             problem = f"needs protocol version {hello.min_version}, not {frames.PROTOCOL_VERSION}"
         elif hello.lease_duration > MAX_LEASE_DURATION:
@@ -287,8 +301,8 @@ class Negotiation:
             fail_future(self._answer, IncompatiblePeerError(message))
         elif self._answer is not None:
             message = (
-                f"{self.connection.remote_name} sent no valid hello: it is stopping, or it does "
-                "not accept this peer's certificate"
+                f"{self.connection.remote_name} sent no valid hello: it is starting or stopping, "
+                "or it does not accept this peer's certificate"
             )
             fail_future(self._answer, NotSentError(message))
 
@@ -297,7 +311,15 @@ class Negotiation:
         if kind != frames.HELLO:
             raise ProtocolError(f"the first frame must be a hello, got kind {kind}")
         body = frame[frames.HEADER_BYTES :]
+        if not self.is_dialer and self._negotiator.is_starting:
+            # It knows neither its ring nor the revocations yet, so it acts on no hello.
+            if self._negotiator.decode_hello(body).purpose != "startup":
+                raise ProtocolError("this peer is still starting")
+            self.send_hello("startup")
+            return
         hello = self._negotiator.verify_hello(self.connection, version, body)
+        if not self.is_dialer and hello.purpose == "startup":
+            raise ProtocolError("this peer has started")
         if hello.purpose in _LINK_PURPOSES and (check := self._negotiator.find_duplicate(hello)):
             self._held_frames = []
             check.add_done_callback(functools.partial(self._finish_duplicate_check, hello))

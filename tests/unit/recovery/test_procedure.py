@@ -27,6 +27,7 @@ class FakeRing:
         context, gossip = mock.MagicMock(), mock.MagicMock(refresh_routes=mock.AsyncMock())
         context.endpoint.configure_mock(local=PEERS["a"], is_revoked=False, call=self._call_peer)
         context.endpoint.is_connected = lambda peer: peer.name in self.later_replies
+        context.endpoint.probe_startup = mock.AsyncMock(return_value=False)
         context.timing.max_lease_duration = 0.0
         context.runtime.rng.randrange = min
         self.fences = mock.Mock(fences=[], has_rivals=False, exchange_fences=mock.AsyncMock())
