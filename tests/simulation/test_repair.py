@@ -214,14 +214,20 @@ async def test_restart_of_a_willing_voter_beside_unwilling_peers_merges_no_range
     assert controller.get_group_ids() == group_ids
 
 
-@define_script_test(5, **TIMEOUT)
-async def test_last_willing_voter_can_leave(controller):
+async def add_unwilling_voters(controller):
+    """Start 5 peers with `--no-vote`, and return the original voters."""
     voters = controller.get_voters(controller.get_group_ids()[0])
     for _ in range(5):
         node = controller.exchange.create_node()
         node.avoids_voting = True
         node.start()
     await asyncio.sleep(20.0)
+    return voters
+
+
+@define_script_test(5, **TIMEOUT)
+async def test_last_willing_voter_can_leave(controller):
+    voters = await add_unwilling_voters(controller)
     async with asyncio.timeout(60.0):
         for node in voters:
             await node.leave()
@@ -229,12 +235,7 @@ async def test_last_willing_voter_can_leave(controller):
 
 @define_script_test(5, **TIMEOUT)
 async def test_last_willing_voters_can_leave_together(controller):
-    voters = controller.get_voters(controller.get_group_ids()[0])
-    for _ in range(5):
-        node = controller.exchange.create_node()
-        node.avoids_voting = True
-        node.start()
-    await asyncio.sleep(20.0)
+    voters = await add_unwilling_voters(controller)
     async with asyncio.timeout(60.0):
         for node in voters[2:]:
             await node.leave()
