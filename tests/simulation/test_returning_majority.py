@@ -11,6 +11,8 @@ from tests.simulation.scheduler import SimulationError
 from tests.simulation.test_recovery import harness  # noqa: F401
 from tests.simulation.test_required_waits import mark_open_bug
 from topicring.model.errors import UnavailableError
+from topicring.model.versions import PROTOCOL_VERSION_5
+from topicring.raft.driver.log import ReplicatedLog
 
 # ruff: noqa: F811
 
@@ -238,11 +240,11 @@ def test_a_majority_that_was_paused_while_its_disks_had_failed_is_checked(harnes
 _LEADS_UNCHECKED = pytest.mark.xfail(
     strict=True,
     raises=pytest.RaisesExc(SimulationError, match="is missing in a read"),
-    reason="a peer of 0.4.0 leads without a check",
+    reason="a majority of 0.4.0 makes no check",
 )
 
 
-@pytest.mark.parametrize("partition_duration", [0.3, pytest.param(20.0, marks=_LEADS_UNCHECKED)])
+@pytest.mark.parametrize("partition_duration", [0.3, 20.0])
 def test_a_majority_with_peers_of_the_previous_release_gives_no_stale_answer(
     harness, partition_duration
 ):
@@ -269,3 +271,78 @@ def test_a_majority_with_peers_of_the_previous_release_gives_no_stale_answer(
             lookup = asyncio.ensure_future(harness.client.get_descriptor(key, node=majority[-1]))
             await asyncio.sleep(partition_duration)
         await lookup
+
+
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+@pytest.mark.parametrize("older_count", [1, 2, pytest.param(3, marks=_LEADS_UNCHECKED)])
+@pytest.mark.usefixtures("skip_older_checks")
+def test_an_upgraded_voter_gives_no_majority_to_a_leader_of_the_previous_release(
+    harness, older_count, fault
+):
+    @harness.run_test
+    async def run_steps():
+        nodes = await start_mixed_group(harness, older_count)
+        survivor, _, *majority = nodes
+        with harness.refuse_connections(majority):
+            for node in majority:
+                getattr(node.process, fault)()
+            await harness.recover_ranges(survivor)
+            harness.add_nodes(1)
+            await asyncio.sleep(2 * LEADER_LOSS_DELAY)
+            registration = harness.create_registration(1)
+            assert await harness.client.send_write(registration, node=survivor)
+            for node in majority:
+                node.process.resume() if fault == "pause" else node.start()
+            await asyncio.sleep(LEADER_LOSS_DELAY)
+            for node in majority:
+                await harness.client.get_descriptor(registration.writes[0].key, node=node)
+                assert not await harness.client.send_write(
+                    harness.create_registration(1), 2.0, node
+                )
+        await asyncio.sleep(60)
+        await harness.client.get_descriptor(registration.writes[0].key, node=majority[-1])
+
+
+@pytest.mark.parametrize("remedy", [None, "returning voter", "recovery"])
+@pytest.mark.usefixtures("skip_older_checks")
+def test_the_first_upgraded_voter_waits_only_if_the_older_ones_are_no_majority(harness, remedy):
+    @harness.run_test
+    async def run_steps():
+        upgraded, *others = await start_mixed_group(harness, 4)
+        absent = others[: 2 if remedy else 1]
+        harness.destroy_nodes(absent)
+        upgraded.kill()
+        upgraded.start()
+        await asyncio.sleep(2 * LEADER_LOSS_DELAY)
+        assert upgraded.is_ready == (remedy is None)
+        if remedy == "recovery":
+            await harness.recover_ranges(upgraded)
+            harness.add_nodes(2)
+        else:
+            harness.restore_nodes(absent[:1])
+        await harness.check_nothing_is_lost()
+
+
+async def start_mixed_group(harness, older_count):
+    """Return 5 voters. The last `older_count` run release 0.4.0, and the very last leads."""
+    harness.exchange.older_names = {f"p{index}" for index in range(5 - older_count, 5)}
+    [nodes] = await harness.start_groups(1)
+    nodes.sort(key=lambda node: node.name)
+    harness.exchange.monitor.observe_replica = lambda _: None
+    leader = sort_leader_last(nodes)[-1]
+    await leader.process.run(
+        leader.replica.log.transfer_leadership(nodes[-1].replica.identity.member_id)
+    )
+    await harness.wait_until(lambda: nodes[-1].is_leader)
+    return nodes
+
+
+@pytest.fixture
+def skip_older_checks(monkeypatch):
+    suspend_service = ReplicatedLog.suspend_service
+
+    def suspend_unless_older(log):
+        if log._local.peer.version >= PROTOCOL_VERSION_5:  # Release 0.4.0 has no `FenceCheck`.
+            suspend_service(log)
+
+    monkeypatch.setattr(ReplicatedLog, "suspend_service", suspend_unless_older)

@@ -7,8 +7,10 @@ wins an election nor answers a quorum read, until it has the fences of
 - all peers with a slot in its group, of which any survivor took part in the recovery. As there
   may have been no survivor, the member then also asks other peers, for a limited time.
 
-A leader that confirms the member has passed the check itself. A voter on a suspended host has
-taken part in nothing meanwhile, so the other members on that host need no reply from it.
+A leader that confirms the member has passed the check itself, unless it runs release 0.4. So the
+member ignores such peers too, except where they are a majority without it and would serve anyway.
+A voter on a suspended host has taken part in nothing meanwhile, so the other members on that host
+need no reply from it.
 """
 
 import asyncio
@@ -23,6 +25,7 @@ from topicring.membership.fences import FenceSet
 from topicring.model.errors import TopicringError
 from topicring.model.ring import PeerInfo
 from topicring.model.versions import PROTOCOL_VERSION_5
+from topicring.raft.core import rules
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import Replica
 from topicring.runtime.tasks import TaskSet, gather_results
@@ -139,6 +142,8 @@ class FenceCheck:
             heard_names.update(self._optional_names & {peer.name})
             return
         heard_names.add(peer.name)
+        if self._has_heard_older_majority():
+            self._log.ignores_older_peers = False
         link = self._endpoint.get_link(peer.name)
         if not self._has_heard_all_voters() and link and link.peer.version >= PROTOCOL_VERSION_5:
             with contextlib.suppress(TopicringError):
@@ -174,6 +179,17 @@ class FenceCheck:
 
     def _has_heard_all_voters(self) -> bool:
         return self._log.last_index > 0 and not self.list_unheard_voters()
+
+    def _has_heard_older_majority(self) -> bool:
+        configuration = self._log.latest_configuration
+        older_ids = {
+            member.id
+            for member in configuration.get_slots()
+            if member.peer.name in self._heard_names
+            and (link := self._endpoint.get_link(member.peer.name))
+            and link.peer.version < PROTOCOL_VERSION_5
+        }
+        return rules.has_quorum(configuration, older_ids)
 
     def _resume_unless_fenced(self) -> None:
         if not self._fences.find_covering(self._replica):

@@ -249,7 +249,10 @@ def _can_win_election(candidate: MemberReport, replies: dict[str, SurveyReply]) 
             continue
         member, tombstones = replies[name].member, replies[name].tombstones
         if member is not None and member.identity.group_id == group_id:
-            if member.last_position <= position and not member.is_fenced:
+            # Until it has passed its check, a voter also ignores a candidate of release 0.4.
+            is_blocked = member.is_suspended and not _can_pass_fence_check(member, replies)
+            ignores_candidate = is_blocked and candidate.peer.version < PROTOCOL_VERSION_5
+            if member.last_position <= position and not (member.is_fenced or ignores_candidate):
                 voter_ids.add(member.identity.member_id)
                 electors[name] = (
                     rules.may_lack_entries(member.last_position, member.lost_position, position),

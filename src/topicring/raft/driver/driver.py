@@ -118,6 +118,8 @@ class Driver:
         # Gets a late timer's delay, and the time for which the host was suspended meanwhile.
         self.on_stall: Callable[[float, float], None] = lambda *_: None
         self._armed_suspend_time = runtime.get_suspend_time()
+        # While set, this member neither follows nor votes for a peer of release 0.4.
+        self.ignores_older_peers = False
 
     async def start(self) -> None:
         snapshot, self._stored_snapshot = self._stored_snapshot, None
@@ -198,6 +200,10 @@ class Driver:
         if not self._messenger.accept_sender(envelope.sender_id, peer):
             self._messenger.check_refused_lineage(envelope, peer)
             return None
+        if peer.version < PROTOCOL_VERSION_5:  # It leads even if it may have missed a recovery.
+            self.detect_stall()
+            if self.ignores_older_peers:
+                return None
         message: Message | None = envelope.message
         if envelope.receiver_id != self._local.id:
             message = self._node.convert_misaddressed(envelope.message, now)
