@@ -6,3 +6,4 @@
 - **Fix.** The reader names the fields that hold structs, and only a new value suggests a map. `--remove-field a.b` also covers `a.b.c`.
 - **Cost.** Such a run needs `--remove-field`.
 - **Test.** `tests/unit/files/test_nested_fields.py`.
+- **A second model tried** structs within lists, structs and maps. It found [8.145](bug-8.145-struct-in-map.md).

@@ -84,6 +84,19 @@ def test_struct_member_that_becomes_null_is_a_removal(
     assert result.exit_code == 0 if is_map else "--remove-field 'a.email'" in result.stderr
 
 
+@pytest.mark.parametrize(("column", "name"), [("metadata", "k.email"), ("a", "a.k.email")])
+def test_member_of_struct_in_map_is_protected(run_command, tmp_path, column, name):
+    def publish_value(value):
+        struct_type = pa.struct({"email": pa.string(), "phone": pa.string()})
+        array = pa.array([[("k", value)]], pa.map_(pa.string(), struct_type))
+        pq.write_table(pa.table({"source": ["s"], "vector": [[0, 0, 0]], column: array}), path)
+        return run_command("import", path, *["--metadata-column", "a"] * (column == "a"))
+
+    path = tmp_path / "catalog.parquet"
+    assert publish_value({"email": "ana@data.example"}).exit_code == 0
+    assert f"--remove-field {name!r}" in publish_value({"phone": "1"}).stderr
+
+
 @pytest.mark.parametrize(
     ("old", "new"),
     [

@@ -43,7 +43,7 @@ class FieldRemovals:
             old_values, new_values = ([row.get(name) for row in rows] for rows in (old, new))
             if old_values == new_values:
                 continue
-            is_struct = name in self.struct_fields
+            is_struct = name in self.struct_fields or ANY_FIELD in self.struct_fields
             if removals := dict(_find_removals(name, old_values, new_values, is_struct)):
                 for path, removal_count in removals.items():
                     self.counts[path] += min(removal_count, len(old))

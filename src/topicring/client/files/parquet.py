@@ -9,6 +9,7 @@ import pyarrow.parquet as pq
 
 from topicring.client.files.arrow_values import convert_column, is_text
 from topicring.client.files.columns import Layout, Record
+from topicring.client.files.field_removal import ANY_FIELD
 from topicring.client.files.formats import BATCH_ROW_COUNT, InvalidFileError
 from topicring.client.files.records import RecordReader
 
@@ -105,14 +106,20 @@ def _find_duration_columns(file: Any, fields: Iterable[Any]) -> set[str]:
 
 def _find_struct_fields(layout: Layout, schema: Any) -> frozenset[str]:
     fields = [(name, schema[index]) for name, index in layout.metadata_fields.items()]
-    if layout.metadata is not None and pa.types.is_struct(schema[layout.metadata].type):
-        fields += [(field.name, field) for field in schema[layout.metadata].type]
+    if layout.metadata is not None:
+        data_type = schema[layout.metadata].type
+        if pa.types.is_struct(data_type):
+            fields += [(field.name, field) for field in data_type]
+        elif pa.types.is_map(data_type):
+            fields.append((ANY_FIELD, data_type.item_field))
     return frozenset(name for name, field in fields if _holds_structs(field.type))
 
 
 def _holds_structs(data_type: Any) -> bool:
-    while hasattr(data_type, "value_type") and not pa.types.is_map(data_type):
-        data_type = data_type.value_type
+    if pa.types.is_map(data_type):
+        return _holds_structs(data_type.item_type)
+    if hasattr(data_type, "value_type"):
+        return _holds_structs(data_type.value_type)
     return bool(pa.types.is_struct(data_type))
 
 
