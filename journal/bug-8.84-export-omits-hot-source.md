@@ -9,3 +9,4 @@
 - **Cost.** During a `sync` of all 1,000,000 vectors, one export took 98 s instead of 57 s, but 76 MB of memory instead of 297 MB.
   Idle publishers are listed only twice.
 - **Test.** `tests/unit/files/test_export_during_updates.py`. The remainder of 8.4 stays open: a source can hide from all 12 listings.
+- **A second model tried** writes that were timed between pages. It found [8.144](bug-8.144-export-withdrawal-masks-source.md).

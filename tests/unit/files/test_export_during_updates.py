@@ -110,6 +110,19 @@ def test_registrations_do_not_mask_hidden_source(client, monkeypatch, numbers):
     assert (len(rows), listing_count) == (1, 12)
 
 
+def test_withdrawal_does_not_mask_hidden_source(client, monkeypatch):
+    def count_after_withdrawal(**options):
+        if listings.call_count == 5:  # Two listings in two parts each, after the set-up's.
+            client.delete(withdrawn_id)
+        return count_descriptors(**options)
+
+    withdrawn_id = list(client.list_descriptors())[2].id
+    count_descriptors, listings = client.count_descriptors, mock.Mock(wraps=client.list_descriptors)
+    monkeypatch.setattr(client, "list_descriptors", listings)
+    monkeypatch.setattr(client, "count_descriptors", count_after_withdrawal)
+    assert export_during_updates(client, monkeypatch, {1, 2})[0]
+
+
 class GrowingExchange:
     """Each of the `busy_publishers` gains a descriptor whenever it is listed."""
 
@@ -166,7 +179,7 @@ def test_refused_count_confirms_no_listing(client, monkeypatch):
 
 
 def test_refused_count_does_not_retract_earlier_mismatch(client, monkeypatch):
-    counts = mock.Mock(side_effect=[{"alice": 5}, *[OverloadedError("busy")] * 10])
+    counts = mock.Mock(side_effect=[{"alice": 5}, *[OverloadedError("busy")] * 11])
     monkeypatch.setattr(client, "count_descriptors", counts)
     assert export_during_updates(client, monkeypatch, range(12))[0]
 

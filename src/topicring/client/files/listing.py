@@ -42,9 +42,9 @@ def list_batches(
 ) -> Iterator[list[Descriptor]]:
     """Yield non-empty batches in id order, once the last listing has ended.
 
-    A publisher is listed until a listing adds none of its ids and equals its published count.
-    `on_listing_limit` receives the publishers for which none did. Raise TopicringError if their
-    counts show a descriptor that no listing had.
+    A publisher is listed until a listing adds none of its ids and equals its published counts
+    before and after it. `on_listing_limit` receives the publishers for which none did. Raise
+    TopicringError if their counts show a descriptor that no listing had.
     """
     with contextlib.closing(_ListingUnion()) as union:
         pending: set[str] | None = None  # None stands for all selected publishers.
@@ -55,12 +55,14 @@ def list_batches(
             rows = iter(heapq.merge(*listings, key=lambda descriptor: descriptor.id))
             batches = _fetch_batches(rows, f"Listing, pass {number}", on_progress)
             listed_counts, changed = union.add_listing(batches)
-            if number == 1:
-                continue
             if source is None and (counts := _fetch_counts(client, publisher)) is not None:
                 count_history.append(counts)
-                changed.update(name for name, _ in counts.items() ^ listed_counts.items())
+                # A withdrawal can offset a hidden source in the later count, but not in both.
+                for counts in count_history[-2:]:
+                    changed.update(name for name, _ in counts.items() ^ listed_counts.items())
             elif count_history or number < _UNCOUNTED_LISTING_COUNT or not union.row_count:
+                continue
+            if number == 1:
                 continue
             pending = changed if pending is None else pending & changed
             if not pending:
