@@ -9,3 +9,5 @@ all its strings differ. This replaces the batch decoder's own count of fields, w
 batch is parsed twice.
 
 **Test.** `tests/unit/http/test_json_text.py`
+
+A second model tried escaped and astral spellings of a key, repeated operators, and repeated arrays of 0 to 500 items, in bodies, options and files. All were refused.

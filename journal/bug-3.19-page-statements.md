@@ -9,3 +9,5 @@ Found by a model testing the web page. Live members of a leaderless range "did n
 spaces, Back after a reload and the focus after "More like this" are fixed too.
 
 **Test.** `tests/unit/http/test_page.py`
+
+A second model tried an empty exchange, and paused, killed and resumed voters up to the loss of every range, in Chromium on 10 peers. It found no false statement about a peer. The ring's total counts only ranges that are up.

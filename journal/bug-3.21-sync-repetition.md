@@ -15,4 +15,9 @@ of which the repeated file is the first half. Accepting it would let that trunca
 a record in the exchange could tell them apart. Deduplication records expire, and a marker descriptor would appear
 in answers. The refusal now names this cause, and the `--max-delete` that completes the run.
 
+**Rounds, built and rejected.** A prototype registered and deleted 1% of the sources at a time, so that an interruption stays below the guard.
+On 10 peers, a killed `sync` of 20,000 new vectors was then completed without its state directory. But it had deleted 7,200 descriptors while 12,800
+registrations were unsent, which breaks the promise above, and it took 4.1-4.2 s instead of 1.9 s. Every order that keeps the promise passes through the
+ambiguous state. So a fix must weaken that promise or the guard, or add publisher state to the exchange.
+
 **Test.** `tests/unit/files/test_repetition.py`

@@ -16,6 +16,7 @@ New exports write no closed quotation of this kind.
 **Open.** A stray apostrophe is still misread without the option: the 0.4.0 title `#MeToo' tweets`, and the 0.3.0 title `'#MeToo`.
 Exports of them by the real releases equal, byte for byte, the other release's exports of the ordinary titles
 `'#MeToo' tweets` and `#MeToo`. Refusing the first pair would refuse those backups, which is this bug's first symptom.
+That refusal was built: it also stopped a real 0.4.0 backup with the titles `#MeToo` and `Unknown`. An id covers no title, so it cannot decide either.
 An expected failure shows both.
 
 **Test.** `tests/unit/files/test_dialects.py`

@@ -11,3 +11,5 @@
 **Cost.** None.
 
 **Test.** `tests/unit/files/test_inherited_streams.py`.
+
+A second model tried `export`, `import`, `sync` and `delete` with up to three streams closed. Each worked or was refused.

@@ -9,3 +9,4 @@
 - **Cost.** A file with such a column needs a conversion if the column is published.
 - **Tests.** In `tests/unit/files/test_parquet_types.py`: `test_duration_that_fastparquet_stores_as_a_time`, `test_interval_is_refused_only_if_published`,
   and the times of `test_value_without_text_is_refused_only_if_published`.
+- **A second model tried** 29 files by DuckDB, fastparquet and Polars. It found [8.138](bug-8.138-parquet-nat-and-variant.md).

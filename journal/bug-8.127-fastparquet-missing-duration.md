@@ -6,3 +6,4 @@
 - **Fix.** That value is read as null. Every time column of a file by fastparquet is read as a duration, because it writes no times of day.
 - **Cost and limit.** No cost. fastparquet 2026.11.0 stores wrong numbers for `timedelta64[s]` and `datetime64[s]`, which it cannot read back either. They are published as stored.
 - **Test.** `test_fastparquet_duration_column_with_nat`.
+- **A second model tried** negative, indexed and categorical durations, which were right, and timestamps: [8.138](bug-8.138-parquet-nat-and-variant.md).

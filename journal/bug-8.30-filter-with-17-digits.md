@@ -12,3 +12,5 @@ digits that no float64 has, are still refused. The test of the refusal expected 
 has two others in its place.
 
 **Test.** `tests/unit/http/test_json_text.py`
+
+A second model tried 64 floats in 5 formats of `printf`. Each matched, but for 1e23 written out as an integer, which is another number.

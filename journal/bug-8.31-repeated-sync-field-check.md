@@ -10,3 +10,5 @@ titles.
 rows. Never counting them would refuse a run that stopped among its deletions.
 
 **Test.** `tests/unit/files/test_repetition.py`
+
+A second model tried four kills of one `sync` that moves two topics with different fields and adds a third. The fifth run completed it.

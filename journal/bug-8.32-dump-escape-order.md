@@ -11,3 +11,5 @@ delimiters.
 still refused.
 
 **Test.** `tests/unit/files/test_dialects.py`
+
+A second model tried an export and catalogs with escapes through a real PostgreSQL, with both delimiters. All titles were restored.

@@ -8,3 +8,5 @@ title)` writes every row as a continued line of an export.
 **Fix.** Marks do not count below an unmarked header, which no export with rows has.
 
 **Test.** `tests/unit/files/test_export_completeness.py`
+
+A second model tried three choices of `FORCE_QUOTE` in a real PostgreSQL. All were accepted.

@@ -16,4 +16,5 @@ with one or two needlessly quoted values needs `--backslashes text`.
 
 **Open.** A dump without backslashes, in which 3 or more titles are in quotation marks and no like title is without them,
 still loses the marks. It has the bytes of an ordinary quoted file, so refusing it would refuse those.
-An expected failure in that file shows it.
+PostgreSQL's `COPY` of three such titles equals, byte for byte, the output of `sqlite3` for the same titles without the marks. The refusal was built,
+and stopped that ordinary file. An expected failure in the test file shows the remainder.

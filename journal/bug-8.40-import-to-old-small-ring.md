@@ -6,3 +6,4 @@
 - **Fix.** It asks for one only where it skips writes. The other two need it, and now say that the peers must be upgraded.
 - **Cost.** None.
 - **Tests.** `tests/unit/client/test_command_failures.py`.
+- **A second model tried** repeated imports, an export and a restore on 3 and 5 peers of 0.4.0. They succeeded.

@@ -9,3 +9,5 @@ metadata cannot hold.
 **Fix.** The page sends such a value only as text.
 
 **Test.** `tests/unit/http/test_page.py`
+
+A second model tried 14 other long, tiny and huge numbers in Chromium. All were found but `1152921504606846976.0`, which the peer refuses as ambiguous, with that reason.

@@ -6,3 +6,4 @@
 - **Fix.** `BlockingReader` fills its buffer unless the stream ends, as a blocking read does. This also covers the signatures of other formats and encodings.
 - **Cost.** None.
 - **Test.** `test_pause_within_gzip_signature_is_not_truncation` in `tests/unit/files/test_inherited_streams.py`.
+- **A second model tried** one byte at a time through a non-blocking socket: gzip with one and two members, UTF-8 with a byte order mark, and UTF-16. All were read.

@@ -6,3 +6,4 @@
 - **Fix.** Metadata and filters use the Parquet reader's format.
 - **Cost.** Values that were stored in an old spelling must be registered again to match.
 - **Tests.** `tests/unit/client/test_caller_environment.py`.
+- **A second model tried** time zones, both sides of a change of daylight saving time, and durations. It found [8.137](bug-8.137-timedelta-unit.md).

@@ -5,3 +5,4 @@
 - **Cause.** Dates were compared as text, in which a prefix precedes every longer spelling of the same instant.
 - **Fix.** A bound for `≥` or `<` loses its trailing first month, first day and midnight. It has no cost.
 - **Test.** `tests/unit/http/test_page.py`. One of its cases expected the omission, and now has January 2 as its bound.
+- **A second model tried** 22 bounds against 26 values in Chromium. It found [8.139](bug-8.139-page-date-comparison.md).

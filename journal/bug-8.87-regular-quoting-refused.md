@@ -5,3 +5,4 @@
 - **Cause.** Each column had to show the writer's rule with 3 values, and each quoted row had to have Excel's line break.
 - **Fix.** One column shows the rule for the file, and the header shows the line break. Every column must still be consistent. It has no cost.
 - **Test.** `tests/unit/files/test_dialects.py`.
+- **A second model tried** 9 sets of titles written by `sqlite3` and by PostgreSQL as CSV. Only a file with two quoted values needed an option, as documented.
