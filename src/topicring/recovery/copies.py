@@ -35,6 +35,8 @@ class CopyReader:
         self._context = context
         self._membership = membership
         self._exports: dict[SegmentRequest, Iterator[bytes]] = {}  # By the next expected request.
+        # A read delays the log's writes, and a peer that waits to delete a copy repeats its survey.
+        self._reports: dict[object, list[MemberReport]] = {}  # By the state of the quarantine.
         context.endpoint.register(FETCH_SEGMENT, self._handle_segment_request)
 
     def get_replica(self) -> Replica | None:
@@ -50,12 +52,20 @@ class CopyReader:
                 f"peer {local.name} is catching up, and has no disk space to keep its old copy "
                 "beside the new one; retry in a few seconds"
             )
-        return [describe_stored_copy(each, local) async for each in self._load_copies()]
+        if self._membership.is_copy_inaccessible:
+            return []
+        key = self._membership.quarantine.added_count, *await self._context.disk.list_quarantined()
+        if (reports := self._reports.get(key)) is None:
+            reports = [describe_stored_copy(each, local) async for each in self._load_copies()]
+            self._reports = {key: reports}
+        return reports
+
+    def clear_reports(self) -> None:
+        """An operator may have replaced a directory under the same name."""
+        self._reports = {}
 
     async def _load_copies(self) -> AsyncGenerator[StoredReplica]:
         disk, ring_id = self._context.disk, self._context.endpoint.ring_id
-        if self._membership.is_copy_inaccessible:
-            return
         for name in await disk.list_quarantined():
             with contextlib.suppress(CorruptDataError):
                 stored = await disk.load_quarantined(name)
@@ -84,6 +94,7 @@ class CopyReader:
         elif stored := await self._find_copy(identity):
             segments, commands = stored.snapshot.segments, list_commands(stored, manifest)
         else:
+            self.clear_reports()
             name = self._context.endpoint.local.name
             raise UnavailableError(f"peer {name} has changed its group since the survey")
 

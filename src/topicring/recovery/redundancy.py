@@ -12,6 +12,7 @@ from collections.abc import Sequence
 from topicring.curve.interval import Interval
 from topicring.membership.fence import Fence, Restoration
 from topicring.membership.quarantine_store import CopyOrigin
+from topicring.raft.core.state import Position
 from topicring.recovery.messages import MemberReport, SurveyReply
 from topicring.recovery.ranking import Copy, list_copies, list_fence_intervals, split_interval
 from topicring.recovery.survey import SurveyedCopy
@@ -50,10 +51,12 @@ def is_redundant(
             each.group_id == holder.group_id and each.includes(own) for each in later_logs
         ):
             return False
-        has_stayed = any(each.group_id == holder.group_id for each in sources)
+        # A log of its group past the last one that had these keys may have given them away.
+        positions = (each.position for each in sources if each.group_id == holder.group_id)
+        max_position = max(positions, default=(0, 0))
         return min_copy_count <= sum(
             _has_owner_copy(reply, owner, holder.member)
-            or (has_stayed and _has_better_log(reply, holder.member))
+            or _has_better_log(reply, holder.member, max_position)
             for reply in replies
         )
 
@@ -84,10 +87,11 @@ def _has_owner_copy(reply: SurveyReply, owner: Copy, own: MemberReport) -> bool:
     )
 
 
-def _has_better_log(reply: SurveyReply, own: MemberReport) -> bool:
+def _has_better_log(reply: SurveyReply, own: MemberReport, max_position: Position) -> bool:
     return any(
         each.identity.group_id == own.identity.group_id
         and each.lineage.recovery_id == own.lineage.recovery_id
         and (each.last_position, each.peer.name) > (own.last_position, own.peer.name)
+        and each.last_position <= max_position
         for each in reply.list_reports()
     )

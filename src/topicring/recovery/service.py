@@ -54,6 +54,7 @@ class RecoveryService:
                 raise self._build_conflict_error()
             self._promised_generation = request.generation
             self._copies.cancel_exports()
+            self._copies.clear_reports()
         quarantined = await self._copies.describe_quarantined_copies()
         membership, local = self._membership, self._context.endpoint.local
         replica = self._copies.get_replica()

@@ -45,6 +45,20 @@ async def test_every_copy_with_data_of_this_ring_is_offered(change, expected_cou
     assert [x.identity for x in reports] == [x.identity for x in copies[:expected_count]]
 
 
+async def test_copies_are_read_again_only_after_a_change_or_for_a_takeover():
+    reader = create_reader([build_stored_copy()])
+    load_quarantined = reader._context.disk.load_quarantined
+    for _ in range(2):
+        assert await reader.describe_quarantined_copies()
+    assert load_quarantined.call_count == 1
+    reader._membership.quarantine.added_count = 1
+    await reader.describe_quarantined_copies()
+    assert load_quarantined.call_count == 2
+    reader.clear_reports()
+    await reader.describe_quarantined_copies()
+    assert load_quarantined.call_count == 3
+
+
 async def test_old_copy_does_not_replace_an_inaccessible_one():
     reader = create_reader([build_stored_copy()], is_copy_inaccessible=True)
     assert not await reader.describe_quarantined_copies()

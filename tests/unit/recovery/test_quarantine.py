@@ -90,11 +90,13 @@ async def delete_copy(ring):
         pytest.param(build_report("b", 2, (0, 0)), False, id="new owner without a copy"),
         pytest.param(build_report("b", 3), False, id="unrelated group"),
         pytest.param(build_report("b", 1, (1, 11)), True, id="longer log"),
+        pytest.param(build_report("b", 1, (1, 12)), False, id="may have given the keys away"),
         pytest.param(build_report("b", 1, (1, 10)), False, id="equal log, lower name"),
         pytest.param(build_report("b", 1, (2, 11), FORK), False, id="longer fork"),
     ],
 )
 async def test_only_a_better_copy_counts(ring, second_report, expected):
+    ring.fences = [build_fence(100, build_own_copy(1, (1, 11)))]
     ring.reports[1] = second_report
     assert bool(await delete_copy(ring)) == expected
 
