@@ -134,8 +134,7 @@ def _open_output(path: Path) -> Iterator[BinaryIO]:
         raise click.BadParameter(f"{str(path.parent)!r} is not a directory", param_hint="--output")
     if path == STANDARD_STREAM:
         check_standard_stream(1)
-        # Bytes that a buffer could not write would fail again at exit, with exit code 120.
-        yield getattr(sys.stdout.buffer, "raw", sys.stdout.buffer)
+        yield sys.stdout.buffer
     else:
         with open_atomically(path) as stream:
             yield stream

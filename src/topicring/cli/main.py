@@ -10,6 +10,7 @@ from typing import Any
 
 import click
 
+from topicring.client.files.streams import BlockingWriter
 from topicring.model.errors import TopicringError
 from topicring.server.signals import handle_startup_signals
 
@@ -76,6 +77,23 @@ def _open_closed_streams() -> None:
     os.close(descriptor)
 
 
+def _configure_standard_output() -> None:
+    """Make each write complete or fail at once.
+
+    With PYTHONUNBUFFERED, Python's own stream ignores a short write. Otherwise it fails on a
+    non-blocking pipe, and bytes left in its buffer fail again at exit, with exit code 120.
+    """
+    stream: Any = sys.stdout
+    if stream is sys.__stdout__ and stream is not None:
+        stream.flush()
+        raw_stream: Any = getattr(stream.buffer, "raw", stream.buffer)
+        writer: Any = BlockingWriter(raw_stream)
+        sys.stdout = io.TextIOWrapper(writer, stream.encoding, write_through=True)
+    if isinstance(sys.stdout, io.TextIOWrapper):
+        # Publishers' text may not fit the locale's encoding.
+        sys.stdout.reconfigure(errors="backslashreplace")
+
+
 class _LazyGroup(click.Group):
     def list_commands(self, ctx: click.Context) -> list[str]:
         return list(_COMMANDS)
@@ -105,9 +123,7 @@ class _LazyGroup(click.Group):
 
     def invoke(self, ctx: click.Context) -> Any:
         _open_closed_streams()
-        if isinstance(sys.stdout, io.TextIOWrapper):
-            # Publishers' text may not fit the locale's encoding.
-            sys.stdout.reconfigure(errors="backslashreplace")
+        _configure_standard_output()
         try:
             return super().invoke(ctx)
         except BrokenPipeError:

@@ -99,3 +99,27 @@ def test_closed_standard_stream_is_refused(server, arguments, expected_error):
 
 def test_export_needs_no_standard_error(server):
     assert run_in_shell(server, "export 2>&-").returncode == 0
+
+
+@pytest.mark.parametrize("is_unbuffered", [False, True])
+@pytest.mark.parametrize("options", [["--csv"], ["--json"], []])
+def test_output_that_exceeds_file_size_limit_fails(
+    server, run_command, tmp_path, options, is_unbuffered
+):
+    run_command("import", content=create_catalog(4))
+    arguments = ["query", "0,0,0", *options]
+    limit = len(run_command(*arguments).stdout_bytes) - 10
+    script = (
+        "import resource; from topicring.cli.main import main; "
+        f"resource.setrlimit(resource.RLIMIT_FSIZE, ({limit}, {limit})); main()"
+    )
+    with (tmp_path / "answer").open("wb") as stream:
+        result = subprocess.run(
+            [sys.executable, "-B", "-c", script, *arguments, "--url", server.url],
+            env={**os.environ, "PYTHONUNBUFFERED": "1" if is_unbuffered else ""},
+            stdout=stream,
+            stderr=subprocess.PIPE,
+            text=True,
+        )
+    assert result.returncode == 1
+    assert "File too large" in result.stderr

@@ -45,6 +45,12 @@ class BlockingWriter(io.RawIOBase):
     def writable(self) -> bool:
         return True
 
+    def fileno(self) -> int:
+        return self._stream.fileno()
+
+    def isatty(self) -> bool:
+        return self._stream.isatty()
+
     def write(self, data: Any) -> int:
         write_all(self._stream, data)
         return len(data)
