@@ -3,7 +3,7 @@ import asyncio
 import pytest
 
 from tests.simulation.script import run_script
-from tests.simulation.test_health import get_voters, limit_write_stall
+from tests.simulation.test_health import get_impairment, get_voters, limit_write_stall
 
 
 @pytest.mark.parametrize("seed", range(3))
@@ -30,12 +30,44 @@ def test_starved_voter_that_wins_an_election_soon_hands_over(seed):
 def test_leader_that_is_throttled_by_pauses_hands_over(seed):
     async def throttle_leader(controller):
         leader = get_voters(controller)[0]
-        leader.process.set_cpu_share(1.0)
-        for _ in range(6):
-            leader.process.pause()
-            await asyncio.sleep(0.6)
-            leader.process.resume()
-            await asyncio.sleep(0.002)
+        await pause_repeatedly([leader], 0.6, 6)
         assert not leader.replica.log.is_leader
 
     run_script(throttle_leader, (7,), seed=seed)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 8.136")
+@pytest.mark.parametrize(("pause_duration", "pause_count"), [(0.6, 3), (0.6, 8), (1.2, 3)])
+def test_leader_stays_if_its_voters_are_paused_too(pause_duration, pause_count):
+    async def pause_host(controller):
+        leader, nodes = get_voters(controller)[0], list(controller.exchange.nodes.values())
+        term = leader.replica.log.term
+        await pause_repeatedly(nodes, pause_duration, pause_count)
+        await asyncio.sleep(5)
+        assert leader.replica.log.term == term
+        assert not any(map(get_impairment, nodes))
+
+    run_script(pause_host, (7,))
+
+
+@pytest.mark.xfail(strict=True, reason="bug 8.136")
+@pytest.mark.parametrize("pause_duration", [0.15, 0.35])
+def test_leader_that_is_throttled_by_short_pauses_hands_over(pause_duration):
+    async def throttle_leader(controller):
+        leader = get_voters(controller)[0]
+        await pause_repeatedly([leader], pause_duration, round(3 / pause_duration))
+        assert not leader.replica.log.is_leader
+
+    run_script(throttle_leader, (7,))
+
+
+async def pause_repeatedly(nodes, pause_duration, pause_count):
+    for node in nodes:
+        node.process.set_cpu_share(1.0)
+    for _ in range(pause_count):
+        for node in nodes:
+            node.process.pause()
+        await asyncio.sleep(pause_duration)
+        for node in nodes:
+            node.process.resume()
+        await asyncio.sleep(0.002)
