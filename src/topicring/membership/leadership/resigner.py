@@ -48,6 +48,8 @@ STARVED_MEASUREMENT_COUNT = 6
 # grows so fast that any further measurement would take several seconds.
 UNRESPONSIVE_LAG_PER_SHARE = 80.0
 MIN_UNRESPONSIVE_LAG = 0.4
+# A timer counts as paused if it is this late without running or waiting for a core.
+MIN_PAUSE_DURATION = 0.1
 # A leader that lags although it gets more of a core is busy, as its successor would be.
 STARVED_CPU_SHARE = 0.3
 # Unless the overload is general, the voters' lag is below a starved leader's by this factor.
@@ -60,6 +62,7 @@ SATURATED_SPARE_CPU = 0.25
 SATURATION_DURATION = 10.0
 SATURATION_CHECK_PERIOD = 1.0
 LAG_CALL_TIMEOUT = 3.0
+PAUSED_LAG_CALL_TIMEOUT = 15.0  # A leader that hardly runs reads a reply seconds late.
 # After a comparison that found a general cause, so that the comparisons do not add to it.
 COMPARISON_PAUSE = 3.0
 # An unresponsive leader relies on a comparison of up to this age that found its voters starved.
@@ -78,7 +81,7 @@ class Resigner:
         self._endpoint = context.endpoint
         self._replica = replica
         self._copied_at = -math.inf
-        self._lag = self._pause_duration = 0.0  # Of the last timer.
+        self._was_late = False  # The last timer.
         self._log = replica.log
         self._own_id = replica.identity.member_id
         self._reconfigurator = reconfigurator
@@ -143,24 +146,44 @@ class Resigner:
     async def _wait_until_unresponsive(self) -> Impairment:
         while True:
             # A later timer would queue behind all that arrives meanwhile.
-            was_late = max(self._lag, self._pause_duration) > BUSY_LAG
-            delay = LAG_SAMPLE_INTERVAL if was_late else self._get_check_delay()
+            delay = LAG_SAMPLE_INTERVAL if self._was_late else self._get_check_delay()
             if await self._is_unresponsive(delay):
                 return Impairment.CPU_STARVED
 
     async def _is_unresponsive(self, delay: float) -> bool:
+        is_starved, is_paused = await self._sample_timer(delay)
+        is_unresponsive = is_starved or (is_paused and await self._is_paused_alone())
+        is_general = self._runtime.get_time() < self._voters_starved_until
+        return is_unresponsive and not (is_general or self._have_others_resigned())
+
+    async def _sample_timer(self, delay: float) -> tuple[bool, bool]:
+        """Return whether the timer waited too long for a core, and whether a pause delayed it."""
         runtime = self._runtime
         previous = runtime.get_time(), runtime.get_cpu_time(), runtime.get_cpu_wait_time()
         await asyncio.sleep(delay)
         readings = runtime.get_time(), runtime.get_cpu_time(), runtime.get_cpu_wait_time()
         duration, cpu_time, wait_time = map(operator.sub, readings, previous)
-        # A paused process does not wait. But repeated pauses, as by `cpulimit`, starve it too.
-        is_repeated = self._pause_duration > MIN_UNRESPONSIVE_LAG
-        self._lag = duration - delay if is_repeated else min(duration - delay, wait_time)
-        self._pause_duration = duration - delay - cpu_time - wait_time
+        lag = min(duration - delay, wait_time)  # A paused process does not wait.
+        pause_duration = duration - delay - cpu_time - wait_time
+        self._was_late = max(lag, pause_duration) > BUSY_LAG
         limit = max(UNRESPONSIVE_LAG_PER_SHARE * cpu_time / duration, MIN_UNRESPONSIVE_LAG)
-        is_general = readings[0] < self._voters_starved_until
-        return self._lag > limit and not (is_general or self._have_others_resigned())
+        return lag > limit, pause_duration > MIN_PAUSE_DURATION
+
+    async def _is_paused_alone(self) -> bool:
+        """Return whether pauses, as by `cpulimit`, delay each timer while the voters have no lag.
+
+        The voters measure within the series of pauses, so their lag includes any that they share.
+        """
+        calls = self._request_cpu_reports(PAUSED_LAG_CALL_TIMEOUT)
+        while True:
+            is_starved, is_paused = await self._sample_timer(LAG_SAMPLE_INTERVAL)
+            if is_starved or not is_paused:
+                return is_starved
+            # Awaiting the calls would take further loop iterations, and each may last for seconds.
+            if reports := self._collect_cpu_reports(calls):
+                return statistics.median(report.lag for report in reports) < BUSY_LAG
+            if all(call.done() for call in calls):
+                return False
 
     async def _wait_until_slowest(self) -> Impairment:
         while not await self._is_slower_than_voters(impairment := await self._wait_for_symptom()):
@@ -221,26 +244,34 @@ class Resigner:
         count = sum(state.avoids_leading for state in self._list_other_voters())
         return count >= VOTER_COUNT - COPY_COUNT
 
+    def _request_cpu_reports(self, timeout: float) -> list[asyncio.Future[CpuReport]]:
+        return [
+            self._endpoint.call(state.member.peer, MEASURE_CPU, None, timeout)
+            for state in self._list_other_voters()
+            if state.is_reachable
+        ]
+
+    def _collect_cpu_reports(self, calls: list[asyncio.Future[CpuReport]]) -> list[CpuReport]:
+        """Return no report unless a majority of the voters has sent one."""
+        reports = [call.result() for call in calls if call.done() and not call.exception()]
+        return reports if 2 * len(reports) > len(self._list_other_voters()) + 1 else []
+
     async def _is_slower_than_voters(self, impairment: Impairment) -> bool:
         if self._have_others_resigned():
             return False
-        others = self._list_other_voters()
-        calls = (
-            self._endpoint.call(state.member.peer, MEASURE_CPU, None, LAG_CALL_TIMEOUT)
-            for state in others
-            if state.is_reachable
-        )
-        results = asyncio.gather(*calls, return_exceptions=True)
+        calls = self._request_cpu_reports(LAG_CALL_TIMEOUT)
         own_lag = await measure_lag(self._runtime)
-        reports = [result for result in await results if isinstance(result, CpuReport)]
-        if 2 * len(reports) <= len(others) + 1:
+        await asyncio.gather(*calls, return_exceptions=True)
+        if not (reports := self._collect_cpu_reports(calls)):
             return False
         voter_lag = statistics.median(report.lag for report in reports)
         if statistics.median(report.spare_cpu for report in reports) < MIN_SUCCESSOR_SPARE_CPU:
             self._voters_starved_until = self._runtime.get_time() + COMPARISON_LIFETIME
             return False
         if impairment is Impairment.CPU_STARVED:
-            return voter_lag < STARVED_LAG < own_lag and own_lag > VOTER_LAG_RATIO * voter_lag
+            is_slower = voter_lag < STARVED_LAG < own_lag and own_lag > VOTER_LAG_RATIO * voter_lag
+            # A general pause may have ended before the voters began to measure.
+            return is_slower and await measure_lag(self._runtime) > STARVED_LAG
         return max(own_lag, voter_lag) < BUSY_LAG
 
     def _list_successors(self, impairment: Impairment) -> list[MemberId]:
