@@ -12,6 +12,9 @@
 
 **Cost and limits.** Without `--force`, `--finish` needs every range to answer, and also names a publisher whose descriptors an administrator token wrote.
 A later publisher without descriptors is still not named: tokens are issued offline, so no peer need know of it. Nor is one whose recorded tokens have all expired,
-since that would name every former publisher. An expected failure shows the first.
+since that would name every former publisher. An expected failure shows each.
+
+**Why no fix exists.** Issuing a token changes only the issuing copy, and a stored descriptor has neither a token id nor a time. The backup and the stored data are therefore the same with and without the later token,
+and a refusal in one case is a refusal in both. Counting only unexpired tokens as known was tried: it passed the second expected failure, and failed `test_former_publisher_does_not_block_a_replacement`.
 
 **Test.** `tests/integration/test_trust_changes.py`.

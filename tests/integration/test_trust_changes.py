@@ -19,6 +19,7 @@ from topicring.cli.trust_session import TrustSession
 from topicring.model.manifest import Manifest
 from topicring.trust import replacement
 from topicring.trust.authority import Authority
+from topicring.trust.issuances import Issuance
 
 
 def run_command(directory, peer, *arguments, expected_exit_code=0):
@@ -165,3 +166,24 @@ def test_backup_names_a_later_publisher_without_descriptors(tmp_path):
     authority.issue_token("lab")
     replacement.introduce_root(backup)
     assert replacement.list_outdated_publishers(backup) == ["lab"]
+
+
+def list_dependents_of_backup(directory, is_token_renewed):
+    """The publisher has descriptors, and its only token in the backup has expired."""
+    authority = Authority.create(directory / "exchange", Manifest(exchange_id="test"))
+    authority.record_issuance(Issuance("lab", expires_at=1, token_id="expired"))
+    backup = Authority.load(shutil.copytree(authority.directory, directory / "backup"))
+    if is_token_renewed:
+        authority.issue_token("lab")
+    replacement.introduce_root(backup)
+    unrecorded = replacement.list_unrecorded_publishers(backup, ["lab"])
+    return replacement.list_outdated_publishers(backup) + unrecorded
+
+
+def test_former_publisher_does_not_block_a_replacement(tmp_path):
+    assert list_dependents_of_backup(tmp_path, is_token_renewed=False) == []
+
+
+@pytest.mark.xfail(strict=True, reason="its inputs equal those for a former publisher")
+def test_backup_names_a_publisher_whose_expired_token_was_renewed(tmp_path):
+    assert list_dependents_of_backup(tmp_path, is_token_renewed=True) == ["lab"]
