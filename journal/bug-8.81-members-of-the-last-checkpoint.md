@@ -8,3 +8,6 @@
 - **Test.** `tests/simulation/test_members_after_restart.py`.
 - **Open.** Peers of other groups still display the checkpoint's members, and all display its descriptor count. An expected failure shows the first.
   Gossiping the logged configuration was rejected: it may be uncommitted, and its index would then outrank the true record in every map.
+- **Failed attempt.** A leaderless member gossiped its logged configuration if its stored acknowledged index covered it. That passed the first expected failure, but not a second,
+  in which the only returned member had stopped before the change. No running peer then knows the current voters, so no complete fix exists.
+  The attempt was dropped: for a display, it would pair new members with a checkpoint's old interval in the records that routing and the fork check use. `status` now says "last known voters".

@@ -12,13 +12,16 @@ from topicring.server.views import describe_ring
 from topicring.trust.revocation import RevocationList
 
 
-def run_after_restart(check_peers):
+def run_after_restart(check_peers, has_missed_change=False):
     """A voter leaves, all peers stop, and one peer of each group returns."""
 
     async def restart_peers(controller):
         group_id, other_id = controller.get_group_ids()
         member, former, *_ = controller.get_voters(group_id)
         outsider = controller.get_voters(other_id)[0]
+        if has_missed_change:
+            member = controller.get_voters(group_id)[-1]
+            member.kill()
         await former.leave()
         await asyncio.sleep(2)
         nodes = [node for node in controller.exchange.nodes.values() if node.peer]
@@ -32,7 +35,7 @@ def run_after_restart(check_peers):
             if node not in (member, outsider):
                 node.start()
 
-    run_script(restart_peers, (6, 5))
+    run_script(restart_peers, (6 + has_missed_change, 5))
 
 
 def list_voters(peer):
@@ -62,3 +65,14 @@ def test_peer_of_another_group_names_the_current_voters():
         assert former_name not in list_voters(outsider)
 
     run_after_restart(check_peers)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no running peer knows of the change")
+def test_member_that_missed_the_change_names_the_current_voters():
+    listed = []
+
+    def check_peers(member, _, former_name):
+        listed.append(former_name in list_voters(member))
+
+    run_after_restart(check_peers, has_missed_change=True)
+    assert listed == [False]

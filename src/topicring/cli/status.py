@@ -263,7 +263,7 @@ def _print_recovery_hint() -> None:
 
 def _list_conditions(entry: RingRange) -> list[str]:
     if entry.leaderless:
-        return [f"no live leader among {', '.join(entry.voters)}"]
+        return [f"no live leader among its last known voters {', '.join(entry.voters)}"]
     lagging = [f"{name} ({cause.replace('_', ' ')})" for name, cause in entry.impairments.items()]
     conditions = {
         "no leader": entry.leader is None,
