@@ -22,6 +22,7 @@ from topicring.client.settlement import (
 from topicring.model import api
 from topicring.model.errors import (
     ForbiddenError,
+    InsufficientStorageError,
     InvalidRequestError,
     OutcomeUnknownError,
     TooLargeError,
@@ -201,15 +202,18 @@ class BulkWrite:
             self._finish_batch(batch)
 
     def _write_rows(self, batch: _Batch, indices: list[int]) -> Procedure[None]:
-        """Write the rows with one call, or as two halves in turn if its body is too large."""
+        """Write the rows with one call, or as two halves in turn if they are too many for one."""
         call = Call(self._session, self._timeout, is_write=True, is_bulk=True)
         batch.pending, batch.first_sent_index = indices, indices[0]
         is_too_large = False
         write = RunningWrite(batch.get_items(indices))
         try:
-            yield from settle_items(self._session, call, write.items)
+            is_settled = yield from self._settle_rows(call, write.items)
         except TopicringError as error:
             batch.record_error(error)
+            return
+        if not is_settled:
+            yield from self._write_halves(batch)
             return
         with track_write(self._session, call, write):
             batch.call = call
@@ -228,11 +232,32 @@ class BulkWrite:
                 batch.record_unproven_refusals(refused)
             write.items = batch.get_unknown_items(failed)
         if is_too_large:
-            middle = len(batch.pending) // 2
-            first_half, second_half = batch.pending[:middle], batch.pending[middle:]
-            yield from self._write_rows(batch, first_half)
-            if all(index in batch.results for index in first_half):
-                yield from self._write_rows(batch, second_half)
+            yield from self._write_halves(batch)
+
+    def _settle_rows(self, call: Call, items: list[Item]) -> Procedure[bool]:
+        """Return False if `items` are too many deletions for a full range to cancel at once.
+
+        Each deletion refunds its cancellation, so even a single one waits for the other batches.
+        """
+        while True:
+            try:
+                yield from settle_items(self._session, call, items)
+            except InsufficientStorageError:
+                if not isinstance(items[0], str):
+                    raise
+                if len(items) > 1:
+                    return False
+                if not (yield from call.wait_for_retry()):
+                    raise
+            else:
+                return True
+
+    def _write_halves(self, batch: _Batch) -> Procedure[None]:
+        middle = len(batch.pending) // 2
+        first_half, second_half = batch.pending[:middle], batch.pending[middle:]
+        yield from self._write_rows(batch, first_half)
+        if all(index in batch.results for index in first_half):
+            yield from self._write_rows(batch, second_half)
 
     def _send_pending_rows(self, batch: _Batch, call: Call) -> Procedure[None]:
         while True:

@@ -86,6 +86,7 @@ class UnknownWrite(msgspec.Struct):
     ids: set[str]
     registered_sources: frozenset[str] = frozenset()
     deleted_source: str | None = None  # Of a deletion by source, which may affect any of its ids.
+    sources_by_id: dict[str, str] = {}  # Of the registrations whose ids are known.
 
 
 class Session:

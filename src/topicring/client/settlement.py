@@ -129,7 +129,9 @@ def settle_source(
                 yield from _compute_ids(session, call, [write])
                 if kept_key is not None and write.deleted_source is not None:
                     write.ids.add(kept_key.hex())  # The guard key stops no started attempt.
-                yield from _cancel_write(session, call, key, write, write.ids.copy())
+                # Not the other sources of a batch: a full range accepts few cancellations.
+                ids = {i for i in write.ids.copy() if write.sources_by_id.get(i, source) == source}
+                yield from _cancel_write(session, call, key, write, ids)
 
 
 @contextlib.contextmanager
@@ -241,7 +243,8 @@ def _compute_ids(session: Session, parent: Call, writes: list[UnknownWrite]) -> 
             yield from _compute_ids(session, parent, writes[len(writes) // 2 :])
         # Otherwise the write has an invalid row, for which a peer refuses all of it.
     else:
-        for (write, _), descriptor_id in zip(owned_rows, ids, strict=True):
+        for (write, row), descriptor_id in zip(owned_rows, ids, strict=True):
+            write.sources_by_id[descriptor_id] = row.source
             write.ids.add(descriptor_id)
     for write in writes:
         write.rows = []  # Last, so that another thread always finds the rows or their ids.
