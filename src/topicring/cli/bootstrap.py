@@ -93,15 +93,20 @@ async def _found_ring(
 
 
 async def _wait_for_listener(endpoint: Endpoint, address: str) -> None:
-    """A peer compiles its kernels before it listens, which takes up to a minute the first time."""
+    """A peer compiles its kernels before it serves, which takes up to a minute the first time."""
+    failure_count = 0  # One may be the end of its start, at which it reopens its listener.
     for attempt in itertools.count():
         try:
             await endpoint.identify(address, _CONNECT_TIMEOUT)
             return
         except NotSentError as error:
-            is_refused = isinstance(error.__cause__, ConnectionRefusedError)
-            if not (is_refused or await endpoint.probe_startup(address, None, _CONNECT_TIMEOUT)):
+            is_waiting = isinstance(error.__cause__, ConnectionRefusedError) or (
+                not isinstance(error.__cause__, TimeoutError)
+                and await endpoint.probe_startup(address, None, _CONNECT_TIMEOUT)
+            )
+            failure_count = 0 if is_waiting else failure_count + 1
+            if failure_count > 1 or isinstance(error.__cause__, TimeoutError):
                 return  # `found_ring` retries after a timeout, and reports any other error.
-        if attempt == 0:
+        if attempt == 0 and is_waiting:
             click.echo(f"Waiting for a peer to listen on {address}.", err=True)
         await asyncio.sleep(_RETRY_DELAY)

@@ -35,8 +35,10 @@ from topicring.server.revocations import RevocationEnforcer
 from topicring.server.settings import ProcessSettings
 from topicring.server.signals import STOP_SIGNALS, accept_reloads
 from topicring.server.stalls import log_stalls
+from topicring.server.startup import announce_startup_in_thread
 from topicring.server.streams import QueuedOutput, replace_standard_error
 from topicring.server.tls_contexts import HttpsContext, PeerContexts
+from topicring.transport.endpoint import Endpoint
 from topicring.transport.frames import PROTOCOL_VERSION
 from topicring.transport.tls import TlsNetwork
 from topicring.trust.credentials import Credentials
@@ -56,7 +58,8 @@ def run_peer_process(settings: ProcessSettings) -> None:
     watermark.check_runtime_directory(settings.runtime_directory)
     process = _PeerProcess(settings, credentials, standard_error)
     logger.info("loading the kernels; the first start compiles them, for up to a minute")
-    prepare_process(credentials.manifest)
+    with announce_startup_in_thread(process.create_startup_endpoint):
+        prepare_process(credentials.manifest)
     _check_memory_limit(settings.max_memory_bytes)
     uvloop.run(process.serve_until_stopped())
 
@@ -130,9 +133,7 @@ class _PeerProcess:
         cleanup.push_async_callback(disk.close)
         await claim_data_directory(disk, settings.data_directory, self._credentials)
         contexts = self._peer_contexts
-        network = TlsNetwork(
-            settings.peer_listen_address, contexts.server_context, contexts.client_context
-        )
+        network = self._create_network()
         peer = self._create_peer(network, disk)
         peer.certificate_expiries = self._certificate_expiries
         peer.process_warnings["logging"] = self._standard_error.describe_losses
@@ -178,9 +179,17 @@ class _PeerProcess:
         legacy_path = watermark.get_legacy_watermark_path(settings.data_directory)
         return SqliteDisk(settings.data_directory, path, legacy_path, settings.max_disk_bytes)
 
-    def _create_peer(self, network: TlsNetwork, disk: SqliteDisk) -> Peer:
+    def create_startup_endpoint(self) -> Endpoint:
+        network, manifest = self._create_network(), self._credentials.manifest
+        return Endpoint(SystemRuntime(), network, self._build_peer_info(), manifest)
+
+    def _create_network(self) -> TlsNetwork:
+        address, contexts = self._settings.peer_listen_address, self._peer_contexts
+        return TlsNetwork(address, contexts.server_context, contexts.client_context)
+
+    def _build_peer_info(self) -> PeerInfo:
         settings = self._settings
-        local = PeerInfo(
+        return PeerInfo(
             self._credentials.name,
             settings.advertised_address,
             settings.host,
@@ -190,7 +199,9 @@ class _PeerProcess:
             read_boot_id()[:_BOOT_ID_PREFIX_LENGTH],
             settings.avoids_voting,
         )
-        manifest = self._credentials.manifest
+
+    def _create_peer(self, network: TlsNetwork, disk: SqliteDisk) -> Peer:
+        settings, manifest = self._settings, self._credentials.manifest
         runtime = SystemRuntime(settings.max_memory_bytes)
         runtime.start_threads()
         peer = Peer(
@@ -198,7 +209,7 @@ class _PeerProcess:
             network,
             disk,
             manifest,
-            local,
+            self._build_peer_info(),
             settings.seeds,
             read_policy=settings.read_policy,
         )

@@ -1,0 +1,39 @@
+"""Answers startup probes while the process loads its kernels, before its event loop runs."""
+
+import asyncio
+import contextlib
+import threading
+from collections.abc import Callable, Iterator
+
+import uvloop
+
+from topicring.model.errors import TopicringError
+from topicring.server.memory import tune_allocator
+from topicring.transport.endpoint import Endpoint
+
+_STOP_CHECK_PERIOD = 0.02
+
+
+@contextlib.contextmanager
+def announce_startup_in_thread(create_endpoint: Callable[[], Endpoint]) -> Iterator[None]:
+    """The listen address is free again afterwards."""
+    is_finished = threading.Event()
+
+    async def answer_probes() -> None:
+        endpoint = create_endpoint()
+        with contextlib.suppress(OSError, TopicringError):  # The peer's own listener reports it.
+            await endpoint.announce_startup()
+            while not is_finished.is_set():
+                await asyncio.sleep(_STOP_CHECK_PERIOD)
+        await endpoint.close()
+
+    tune_allocator()  # Otherwise the thread gets an arena of its own.
+    thread = threading.Thread(target=lambda: uvloop.run(answer_probes()), daemon=True)
+    with contextlib.suppress(RuntimeError):  # The peer's own threads report the thread limit.
+        thread.start()
+    try:
+        yield
+    finally:
+        is_finished.set()
+        if thread.is_alive():
+            thread.join()
