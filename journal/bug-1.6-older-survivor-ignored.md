@@ -17,11 +17,15 @@ This part was tested only in the simulator.
 
 **Failed first.** A capture at every change of leader made members check owners, and keep copies, during plain balancing.
 
-**Rejected.** Checking before the log opens: the peer's own group may come back only later. Quarantining the replica and joining as new: its group may need this vote.
+**Without room for both copies,** a member used to catch up anyway. It now ends its membership before that write, and quarantines its replica by a rename.
+A removed member does the same instead of writing a second copy. On real processes, a removed peer with 1.5 times its size as `--max-disk` kept its copy through a power cut, and `recover` restored all 14,000 rows.
+The case of a member that catches up was tested only in the simulator.
 
-**Cost.** Each distinct log is replayed in each survey, on its own peer. A removed peer joins up to 4 s later while an owner is down, plus the time to write the copy.
-A member that missed a handoff syncs nothing for as long, which delays the writes of a group that needs its disk.
+**Rejected.** Checking before the log opens: the peer's own group may come back only later. Always quarantining the replica and joining as new: its group may need this vote.
+Holding the write until there is room: the member syncs nothing either way, and its copy would be hidden from the survey.
 
-**Open.** A member without room for both copies still catches up. Holding its write for good would stop a group that needs it, so that was not tried.
+**Cost.** Each distinct log is replayed in each survey, on its own peer. A removed peer joins up to 4 s later while an owner is down.
+A member that missed a handoff syncs nothing for as long, plus the time to write the copy, which delays the writes of a group that needs its disk.
+One without room stays out of its group until those keys have an owner again, so a group of 3 refuses writes meanwhile.
 
-**Tests.** `test_an_older_member_restores_the_keys_that_its_group_gave_away`, `tests/simulation/test_retained_copies.py`, and `tests/simulation/test_retention_durability.py`, whose last test is expected to fail.
+**Tests.** `test_an_older_member_restores_the_keys_that_its_group_gave_away`, `tests/simulation/test_retained_copies.py` and `tests/simulation/test_retention_durability.py`.

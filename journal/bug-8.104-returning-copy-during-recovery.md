@@ -8,7 +8,12 @@
   The peers of an earlier recovery are surveyed while one of its owners has fewer than 3 voters.
 - **Second fix.** A peer that was still reading its quarantined copy when the 22 s ended was missed: 0 of 20,000 rows at 1 MB/s.
   Each returned peer now gets a last survey. If that fails and the peer still completes a handshake, the command fails, and its repetition waits for the read.
-- **Cost.** The command must be repeated even if the copy that returned is not needed. The last survey takes up to 13 s.
-- **Limit.** A starting peer listens only once it has loaded its replica, and until then cannot be told from a stopped one.
-  Listening earlier was not tried: every handler assumes a loaded replica. `test_recovery_stops_for_a_peer_that_is_still_starting` is expected to fail.
-- **Tests.** `test_recovery_stops_for_*` in `tests/simulation/test_recovery_late_copies.py`.
+- **Third fix.** A starting peer listened only after it had loaded its kernels and its replica, and exited if a full disk failed that load. Either way it counted as lost.
+  It now listens at once, from a thread while it loads the kernels, but answers only a `startup` hello. `recover` sends that to every unreachable peer, and fails if one is starting.
+  On a full disk, the peer retries the load every 20 s. On real processes, a full tmpfs and a blocked read each stopped the command, and its repetition restored all 2,500 rows.
+- **Also.** The plan listed revoked peers, and saved contacts that had left, as unreachable. It now lists them apart. A peer that left cannot be told from a replaced one with an old copy, so both are still called.
+- **Rejected.** Refusing links with a reason: other peers would report a starting peer as misconfigured. Answering the existing probe: link checks would take it for healthy.
+- **Cost.** The command must be repeated even if the copy that returned is not needed. The last survey takes up to 13 s, and a host that drops packets adds 3 s to each survey and to the wait.
+  Peers complete a handshake with a starting peer before it closes the connection. `bootstrap` of 0.4.0 fails instead of waiting for such a peer.
+- **Limit.** A process cannot answer before Python has imported the package, and a peer of 0.4.0 never answers. A peer that exits for another disk error is a stopped peer.
+- **Tests.** `tests/simulation/test_recovery_late_copies.py`, `tests/faults/test_startup.py`.

@@ -1,7 +1,8 @@
-# 8.131: a newer quarantined copy hides a retained one (open)
+# 8.131: a newer quarantined copy hid a retained one
 
 - **Found by** a model reviewing the code. Shown only in the simulator.
-- **Symptom.** A member retains a copy for a lost group. Before any `recover`, it misses another handoff, whose target is lost too, and retains a second copy. The recovery then restarts the first group's keys empty, although they are on that member's disk.
-- **Cause.** A survey reply has one quarantined copy, and `CopyReader.load_quarantined_copy` chooses the newest.
-- **Not fixed.** No fix was attempted. Offering the oldest copy would instead revert the second group's keys without notice. The reply, the ranking and the export need a list of copies.
-- **Test.** `test_a_newer_retained_copy_does_not_hide_an_older_one`, expected to fail.
+- **Symptom.** A member retained a copy for a lost group. Before any `recover`, it missed another handoff, whose target was lost too, and retained a second copy. The recovery restarted the first group's keys empty, and the member then deleted that copy, because its keys had a live owner.
+- **Cause.** A survey reply had room for one quarantined copy. The deletion asked only whether the keys had an owner, not whether that owner had the copy's writes.
+- **Fix.** A reply lists every readable copy, and [one rule](deleting-quarantined-copies.md) decides each deletion.
+- **Cost.** A recovery replays every distinct quarantined copy in the ring. A peer that returns with any of them during its 22 s makes the command fail once.
+- **Tests.** `test_a_newer_retained_copy_does_not_hide_an_older_one`, `test_a_copy_that_returns_after_its_keys_restarted_empty_is_kept`.

@@ -1,7 +1,8 @@
-# 8.132: a peer that lacks space deletes a copy with entries that its group lost (open)
+# 8.132: a peer that lacked space deleted a copy with entries that its group had lost
 
 - **Found by** a model reviewing the code. Shown only in a unit test.
-- **Symptom.** After a resume from a memory snapshot (1.16), a group can elect a leader without a committed entry. A member that has the entry quarantines its copy. If it later lacks space, it deletes that copy as redundant.
-- **Cause.** `QuarantineCleaner` compares logs of one group by their last positions. A later term proves nothing once the group has lost committed entries.
-- **Not fixed.** No fix was attempted. The peer would have to store why it quarantined each copy.
-- **Test.** `test_copy_with_committed_entries_that_a_later_term_lacks_is_kept`, expected to fail.
+- **Symptom.** After a resume from a memory snapshot (1.16), a group can elect a leader without a committed entry. A member that has the entry quarantines its copy. If it later lacked space, it deleted that copy as redundant.
+- **Cause.** The cleaner compared logs of one group by their last positions. A later term proves nothing once the group has lost committed entries.
+- **Fix.** The member records such a copy as diverged before it quarantines it, and [the rule](deleting-quarantined-copies.md) never deletes one. The member that fell behind records nothing, so it can still free its space and rejoin.
+- **Cost.** One more read of the replica, for its stored identity. On a small disk, the peer joins no group until its operator moves the copy.
+- **Tests.** `test_a_copy_is_kept_if_its_group_has_lost_its_committed_entries`, which injects the error, and `test_copy_with_committed_entries_that_a_later_term_lacks_is_kept`.
