@@ -1,0 +1,79 @@
+"""A time has one stored form for all types and for `import`, and filters order it as its value."""
+
+import datetime
+import itertools
+import json
+import operator
+
+import pandas as pd
+import pyarrow as pa
+import pytest
+
+from topicring.client.encoding import copy_as_json, copy_filter
+from topicring.client.files.arrow_values import convert_column
+from topicring.model.errors import InvalidRequestError
+from topicring.oracle.filters import matches_filter
+
+pytestmark = pytest.mark.xfail(strict=True, reason="bugs 8.142 and 8.143")
+
+COMPARISONS = {"gt": operator.gt, "gte": operator.ge, "lt": operator.lt, "lte": operator.le}
+NANOSECONDS = [0, 1, 1000, 250_000_000, 250_000_001, 10**9]
+
+
+def encode_value(value):
+    return json.loads(bytes(copy_as_json(value)))
+
+
+def import_value(value, data_type):
+    return convert_column(pa.field("x", data_type), pa.array([value], data_type), False)[0]
+
+
+def is_match(condition, stored):
+    conditions = json.loads(bytes(copy_filter({"metadata.x": condition})))
+    return matches_filter(conditions, {"metadata": {"x": stored}})
+
+
+@pytest.mark.parametrize("zone", ["UTC", "Europe/London"])
+def test_bounds_order_timestamps_within_a_second(zone):
+    values = [pd.Timestamp("2024-03-01", tz=zone) + pd.Timedelta(count) for count in NANOSECONDS]
+    for value, bound, name in itertools.product(values, values, COMPARISONS):
+        assert is_match({name: bound}, encode_value(value)) == COMPARISONS[name](value, bound)
+
+
+@pytest.mark.parametrize(
+    ("zone", "expected"),
+    [
+        ("UTC", "2024-03-01T00:00:00+00:00"),
+        ("UTC", "2024-03-01T00:00:00.250000+00:00"),
+        ("Europe/Paris", "1901-01-01T00:00:00+00:09:21"),
+        ("Africa/Monrovia", "1970-06-01T00:00:00-00:44:30"),
+    ],
+)
+def test_timestamp_has_one_stored_form(zone, expected):
+    value = pd.Timestamp(datetime.datetime.fromisoformat(expected).astimezone(datetime.UTC))
+    value = value.tz_convert(zone)
+    assert encode_value([value, value.to_pydatetime(), {value}]) == [expected, expected, [expected]]
+    for unit in ("ms", "us", "ns"):
+        assert import_value(value, pa.timestamp(unit, zone)) == expected
+
+
+@pytest.mark.parametrize("stored", ["2024-03-01T00:00:00+00:00", "2024-03-01T00:00:00Z"])
+def test_filter_matches_both_utc_forms_of_release_0_4(stored):
+    value = datetime.datetime(2024, 3, 1, tzinfo=datetime.UTC)
+    assert encode_value(value).endswith("+00:00")
+    for condition in (value, {"in": [value]}, {"in": pd.Series([value])}, {"gte": value}):
+        assert is_match(condition, stored)
+    for name in ("gt", "lt"):
+        assert not is_match({name: value}, stored)
+    assert not is_match({"not_in": [value]}, stored)
+    assert not is_match({"gt": value, "not_in": ["other"]}, stored)
+
+
+@pytest.mark.parametrize("name", COMPARISONS)
+def test_duration_is_stored_but_refused_as_a_bound(name):
+    duration = pd.Timedelta(seconds=5)
+    for value in (duration, duration.to_pytimedelta(), duration.as_unit("ns").to_timedelta64()):
+        assert encode_value(value) == import_value(duration, pa.duration("ns")) == "PT5S"
+        assert is_match(value, "PT5S")
+        with pytest.raises(InvalidRequestError, match=f"{name} cannot compare durations"):
+            copy_filter({"metadata.x": {name: value}})
