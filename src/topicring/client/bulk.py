@@ -6,7 +6,7 @@ from collections.abc import Callable, Iterable, Iterator, Sized
 from typing import Any, SupportsIndex
 
 from topicring.client.effects import Procedure
-from topicring.client.encoding import convert_descriptor, encode_body
+from topicring.client.encoding import check_unique_labels, convert_descriptor, encode_body
 from topicring.client.errors import BulkWriteError
 from topicring.client.ordering import BatchIdentity
 from topicring.client.refusals import is_state_dependent
@@ -308,8 +308,11 @@ def plan_registration(
         "vectors": vectors.to_numpy() if _is_data_frame(vectors) else vectors,
         "sources": sources,
     }
-    if metadata is not None:
-        columns["metadata"] = metadata.to_dict("records") if _is_data_frame(metadata) else metadata
+    if _is_data_frame(metadata):
+        check_unique_labels(metadata)
+        columns["metadata"] = metadata.to_dict("records")
+    elif metadata is not None:
+        columns["metadata"] = metadata
     if publishers is not None:
         columns["publishers"] = publishers
     has_metadata = metadata is not None

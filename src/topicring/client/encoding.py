@@ -21,6 +21,8 @@ Metadata = dict[str, Any]
 _JSON_SCALAR_TYPES = frozenset((str, int, float, bool, type(None), msgspec.Raw))
 _BYTES_TYPES = (bytes, bytearray, memoryview)
 _NON_VECTOR_TYPES = (str, bytes, dict, set, frozenset)
+_TIME_TYPES = (datetime.datetime, datetime.time)
+_MAX_DECIMAL_DIGITS = 76  # Of Arrow's widest decimal.
 _BOUND_SELECTORS = {"gt": max, "gte": min, "lt": min, "lte": max}
 
 
@@ -54,6 +56,7 @@ def convert_descriptor(
     if type(source) is not str:  # The encoder would turn bytes into base64, which a peer accepts.
         validate_source(source)
     if hasattr(metadata, "to_dict"):  # A row of a DataFrame.
+        check_unique_labels(metadata)
         metadata = metadata.to_dict()
     if publisher is not None and type(publisher) is not str:
         validate_publisher(publisher)
@@ -61,6 +64,14 @@ def convert_descriptor(
         return RegisterRequest(values, source, copy_as_json(metadata), publisher)
     except InvalidRequestError as error:
         raise InvalidRequestError(f"metadata is invalid: {error}") from None
+
+
+def check_unique_labels(metadata: Any) -> None:
+    """`to_dict` of a Series or a DataFrame keeps only the last value of a repeated label."""
+    labels: Any = getattr(metadata, "columns", getattr(metadata, "index", None))
+    if not getattr(labels, "is_unique", True):
+        label = labels[labels.duplicated()][0]
+        raise InvalidRequestError(f"metadata has the label {reprlib.repr(label)} more than once")
 
 
 def copy_as_json(value: object) -> Any:
@@ -74,14 +85,15 @@ def copy_as_json(value: object) -> Any:
 
 
 def copy_filter(conditions: object) -> Any:
-    """Like `copy_as_json`, but a float32 also matches the shortest decimal that `import` stores."""
+    """Like `copy_as_json`, but a value also matches its other stored form, if it has one."""
     if isinstance(conditions, Mapping):
         conditions = {name: _add_stored_forms(value) for name, value in conditions.items()}
     return copy_as_json(conditions)
 
 
-def format_nanoseconds(value: datetime.datetime | datetime.time, nanoseconds: int) -> str:
-    text: str = msgspec.to_builtins(value)
+def format_nanoseconds(value: datetime.datetime | datetime.time, nanoseconds: int = 0) -> str:
+    """The encoder would round an offset, and write UTC as `Z`, which sorts after a fraction."""
+    text = value.isoformat()
     if not nanoseconds:
         return text
     fraction = f".{value.microsecond:06}{nanoseconds:03}"
@@ -102,16 +114,45 @@ def _add_stored_forms(condition: Any) -> Any:
     operands = dict(condition)
     for name, operand in condition.items():
         if name in _BOUND_SELECTORS:
-            operands[name] = _BOUND_SELECTORS[name](_list_stored_forms(operand))
-        elif isinstance(operand, list | tuple | set | frozenset):
+            operands[name] = _select_bound(name, operand)
+        elif isinstance(operand, list | tuple | set | frozenset) or _is_zoned_array(operand):
             operands[name] = [form for item in operand for form in _list_stored_forms(item)]
         elif _find_narrow_float_type(operand) and operand.ndim == 1:
             forms = [*_read_shortest_decimals(operand), *operand.tolist()]
             operands[name] = list(dict.fromkeys(forms))
+    excluded = operands.get("not_in", [])
+    if (z_form := _find_z_form(condition.get("gt"))) and isinstance(excluded, list):
+        operands["not_in"] = [*excluded, z_form]  # It equals the bound, but sorts after it.
     return operands
 
 
+def _select_bound(name: str, operand: Any) -> Any:
+    if isinstance(operand, datetime.timedelta) or type(operand).__name__ == "timedelta64":
+        raise InvalidRequestError(
+            f"filter operator {name} cannot compare durations, which are stored as text such as "
+            "'PT5S'; store and compare a number of seconds"
+        )
+    if isinstance(operand, decimal.Decimal) or _find_z_form(operand):
+        return operand
+    return _BOUND_SELECTORS[name](_list_stored_forms(operand))
+
+
+def _is_zoned_array(value: Any) -> bool:
+    return getattr(getattr(value, "dtype", None), "tz", None) is not None
+
+
+def _find_z_form(value: Any) -> str | None:
+    """Release 0.4.0 stored a `datetime` or a Parquet timestamp in UTC with `Z`."""
+    text = _convert_value(value) if isinstance(value, _TIME_TYPES) else None
+    return text.removesuffix("+00:00") + "Z" if text and text.endswith("+00:00") else None
+
+
 def _list_stored_forms(value: Any) -> list[Any]:
+    """`import` stores a float32 as its shortest decimal, and a Decimal as text."""
+    if isinstance(value, decimal.Decimal) and value.is_finite():
+        return [value, str(value) if abs(value.adjusted()) > _MAX_DECIMAL_DIGITS else f"{value:f}"]
+    if z_form := _find_z_form(value):
+        return [value, z_form]
     if _find_narrow_float_type(value) and value.ndim == 0 and math.isfinite(value):
         return sorted({_read_shortest_decimals(value), float(value)})
     return [value]
@@ -131,7 +172,9 @@ def _convert_value(value: Any) -> Any:
         return str(value, "utf-8")
     if isinstance(value, decimal.Decimal):
         return msgspec.Raw(str(value)) if value.is_finite() else None
-    kept_types = *_BYTES_TYPES, decimal.Decimal
+    if type(value) in _TIME_TYPES:
+        return format_nanoseconds(value)
+    kept_types = *_BYTES_TYPES, *_TIME_TYPES, decimal.Decimal
     return _convert_value(
         msgspec.to_builtins(value, builtin_types=kept_types, enc_hook=_convert_unknown)
     )
@@ -148,6 +191,8 @@ def _convert_unknown(value: Any) -> Any:
             return value.isoformat()
         plain_value = datetime.datetime.combine(value.date(), value.timetz())
         return format_nanoseconds(plain_value, getattr(value, "nanosecond", 0))
+    if hasattr(value, "to_timedelta64"):  # A Timedelta of pandas.
+        return value.to_timedelta64()
     if not hasattr(value, "tolist"):
         raise TypeError(f"unsupported value {reprlib.repr(value)}")
     kind = getattr(getattr(value, "dtype", None), "kind", "")

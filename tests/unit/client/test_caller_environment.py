@@ -57,8 +57,8 @@ def test_query_vectors_are_copied_as_they_are_read(client):
 @pytest.mark.parametrize(
     ("value", "expected"),
     [
-        (pd.Timestamp("2020-01-02", tz="UTC"), "2020-01-02T00:00:00Z"),
-        (pd.Timestamp(1, tz="UTC"), "1970-01-01T00:00:00.000000001Z"),
+        ([pd.Timestamp("2020-01-02", tz="UTC")], ["2020-01-02T00:00:00+00:00"]),
+        ([pd.Timestamp(1, tz="UTC")], ["1970-01-01T00:00:00.000000001+00:00"]),
         (np.array([-1], "datetime64[ns]"), ["1969-12-31T23:59:59.999999999"]),
         (np.datetime64("2020-01-02T03:04", "ms"), "2020-01-02T03:04:00"),
         (np.datetime64("2020-01-02"), "2020-01-02"),
@@ -113,6 +113,16 @@ def test_narrow_floats_of_a_data_frame_are_encoded_as_in_a_filter(server, dtype,
 def test_nested_data_frame_is_refused(server):
     with Client(server.url, server.token) as client, pytest.raises(topicring.InvalidRequestError):
         client.register([1, 2, 3], "s", {"x": pd.DataFrame({"a": [1]})})
+
+
+def test_repeated_label_is_refused(client):
+    frame = pd.DataFrame([[1, 2], [3, 4]], columns=["x", "x"], index=[0, 0])
+    with pytest.raises(topicring.InvalidRequestError, match="label 'x' more than once"):
+        client.register([1, 2, 3], "a", frame.iloc[0])
+    with pytest.raises(topicring.InvalidRequestError, match="label 'x' more than once"):
+        client.register_many(np.ones((2, 3)), ["a", "b"], frame)
+    ids = client.register_many(np.ones((2, 3)), ["a", "b"], frame.iloc[:, :1])
+    assert [client.get(key).metadata for key in ids] == [{"x": 1}, {"x": 3}]
 
 
 async def test_no_batch_is_in_flight_while_slow_input_blocks_the_loop(server):

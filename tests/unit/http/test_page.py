@@ -300,7 +300,7 @@ def test_leaderless_range_raises_an_alert_and_is_not_counted(page, server):
     expect(page.locator("#range-details")).to_contain_text("no live leader")
     expect(page.locator("#ranges .degraded")).to_have_count(1)
     expect(page.locator(".range.down .size")).to_have_css("fill", "rgb(192, 38, 45)")
-    expected = ["70", "descriptors", "1 of 2 ranges up", "6 of 12 peers known to be up"]
+    expected = ["≥70", "descriptors", "1 of 2 ranges up", "6 of 12 peers known to be up"]
     expect(page.locator("#ring text")).to_have_text(expected)
 
 
@@ -388,6 +388,7 @@ LATER_TIMES = ["2015-02-01 12:00:00", "2015-02-01T12:00:00", "2015-02-02"]
         ("x gte 2015-02-01", EARLIER_TIMES + EQUAL_TIMES + LATER_TIMES),
         ("x lt 2015-02-01", []),
         ("x gte 2015-02-01T10:00:00Z", EQUAL_TIMES + LATER_TIMES),
+        ("x gte 2015-02-01T10:00:00+00:00", EQUAL_TIMES + LATER_TIMES),
         ("x lt 2015-02-01 10:00:00.000", EARLIER_TIMES),
         ("x gt 2015-02-01 10:00", LATER_TIMES),
         ("x lte 2015-02-01T10:00:00Z", EARLIER_TIMES + EQUAL_TIMES),

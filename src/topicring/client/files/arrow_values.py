@@ -137,7 +137,8 @@ def _convert_times(array: Any) -> list[str | None]:
     if is_time := types.is_time(data_type):
         array.validate(full=True)  # `to_pylist` takes a time modulo 24 hours.
     if getattr(data_type, "unit", None) != "ns":
-        return _map_values(msgspec.to_builtins, array)
+        has_clock_time = is_time or types.is_timestamp(data_type)
+        return _map_values(format_nanoseconds if has_clock_time else msgspec.to_builtins, array)
     if types.is_duration(data_type):
         return _convert_times(array.cast(pa.duration("us")))  # Raises if it would lose digits.
     coarse_type = pa.time64("us") if is_time else pa.timestamp("us", data_type.tz)

@@ -83,7 +83,7 @@ function normalizeSign(text) {
 }
 
 function normalizeTime(text) {
-  return text.replace(" ", "T").replace(/Z$/, "");
+  return text.replace(" ", "T").replace(/(Z|\+00:00)$/, "");
 }
 
 function listSpellings(text) {

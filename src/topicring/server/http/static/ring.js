@@ -42,8 +42,8 @@ export class RingView {
     const total = live.reduce((sum, range) => sum + range.descriptor_count, 0);
     const livePeers = new Set(live.flatMap((range) =>
       listMembers(range).filter((name) => !range.unreachable.includes(name))));
-    getElement("ring-total").textContent =
-      total.toLocaleString("en", { notation: "compact", maximumSignificantDigits: 3 });
+    getElement("ring-total").textContent = (live.length < ranges.length ? "≥" : "")
+      + total.toLocaleString("en", { notation: "compact", maximumSignificantDigits: 3 });
     getElement("ring-ranges").textContent = formatShare(live.length, ranges.length, "range");
     // Only a leader reports which members of its range are reachable.
     const peerState = live.length < ranges.length ? "known to be up" : "up";

@@ -1,6 +1,7 @@
-"""A time has one stored form for all types and for `import`, and filters order it as its value."""
+"""Filters match and order times and decimals, whether a client or `import` stored them."""
 
 import datetime
+import decimal
 import itertools
 import json
 import operator
@@ -13,8 +14,6 @@ from topicring.client.encoding import copy_as_json, copy_filter
 from topicring.client.files.arrow_values import convert_column
 from topicring.model.errors import InvalidRequestError
 from topicring.oracle.filters import matches_filter
-
-pytestmark = pytest.mark.xfail(strict=True, reason="bugs 8.142 and 8.143")
 
 COMPARISONS = {"gt": operator.gt, "gte": operator.ge, "lt": operator.lt, "lte": operator.le}
 NANOSECONDS = [0, 1, 1000, 250_000_000, 250_000_001, 10**9]
@@ -77,3 +76,11 @@ def test_duration_is_stored_but_refused_as_a_bound(name):
         assert is_match(value, "PT5S")
         with pytest.raises(InvalidRequestError, match=f"{name} cannot compare durations"):
             copy_filter({"metadata.x": {name: value}})
+
+
+def test_decimal_matches_number_of_a_client_and_text_of_import():
+    value = decimal.Decimal("1.50")
+    for stored in (encode_value(value), import_value(value, pa.decimal128(3, 2))):
+        assert is_match(value, stored)
+        assert not is_match({"not_in": [value]}, stored)
+    assert is_match({"gte": value}, 10)
