@@ -137,6 +137,26 @@ def test_second_interrupt_does_not_abort_the_cleanup_of_the_first_start(tmp_path
     assert list(tmp_path.iterdir()) == []
 
 
+@pytest.mark.xfail(strict=True, reason="bug 8.90")
+def test_burst_of_signals_during_the_first_start_leaves_a_usable_directory(tmp_path):
+    script = """
+import ctypes, signal
+from topicring.cli.main import main
+from topicring.cluster.launcher import Launcher
+
+def send_signals(*_):
+    numbers = signal.SIGHUP, signal.SIGINT, signal.SIGQUIT, signal.SIGTERM
+    list(map(getattr(ctypes.CDLL(None), "raise"), numbers))  # All are pending before any handler.
+
+signal.signal(signal.SIGINT, signal.default_int_handler)
+Launcher._found_ring = send_signals
+main()
+"""
+    command = [sys.executable, "-c", script, "cluster", "up", "--data-dir", tmp_path]
+    assert subprocess.run(command, capture_output=True).returncode == 1
+    assert list(tmp_path.iterdir()) == []
+
+
 def test_only_the_first_hangup_interrupts_a_command():
     previous_handler, interrupt_count = signal.signal(signal.SIGHUP, signal.SIG_DFL), 0
     try:
