@@ -6,7 +6,7 @@
 
 **Cause.** Only rewritten files got the owner of `authority.json`.
 
-**Fix.** The logs are created in the same way.
+**Fix.** The logs are created in the same way. A later test found that root's `accept-admission` created `authority.json` for root too; it now gets the owner of the request's key.
 
 **Cost and limits.** New logs have mode 0600, like `authority.json`.
 

@@ -124,7 +124,7 @@ def accept_admission(directory: Path, content: bytes) -> Authority:
         root_updates=roots.signed_updates,
         institution_certificate=admission.certificate,
     )
-    write_authority_file(directory, stored, overwrite=True)
+    write_authority_file(directory, stored, overwrite=True, owner_path=directory / _KEY_FILE)
     return Authority(directory, stored)
 
 

@@ -325,8 +325,10 @@ class Authority:
         )
 
 
-def write_authority_file(directory: Path, stored: AuthorityFile, *, overwrite: bool) -> None:
+def write_authority_file(
+    directory: Path, stored: AuthorityFile, *, overwrite: bool, owner_path: Path | None = None
+) -> None:
     content = msgspec.json.format(msgspec.json.encode(stored))
     path = directory / AUTHORITY_FILE
-    owner_path = path if path_exists(path) else None
+    owner_path = path if path_exists(path) else owner_path
     write_private_file(path, content, overwrite=overwrite, owner_path=owner_path)

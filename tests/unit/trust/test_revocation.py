@@ -5,12 +5,14 @@ from concurrent.futures import ThreadPoolExecutor
 from unittest import mock
 
 import jwt
+import msgspec
 import pytest
 
 from tests.unit.trust.test_institutions import create_institution
 from topicring.model.errors import InvalidRequestError, UnauthenticatedError, UnavailableError
 from topicring.server.revocations import RevocationEnforcer
 from topicring.trust import replacement
+from topicring.trust.admission import accept_admission, admit_institution, request_admission
 from topicring.trust.authority import Authority
 from topicring.trust.revocation import RevocationList, RevocationSet
 from topicring.trust.tokens import Claims
@@ -132,6 +134,17 @@ def test_root_keeps_the_owner_of_the_directory_files(authority):
     authority.issue_peer("oslo")
     for name in ("authority.json", "revocations.jwt", "issued.jsonl", "subjects.jsonl"):
         assert (authority.directory / name).stat().st_uid == 65534
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can change a file's owner")
+def test_root_accepts_an_admission_for_the_owner_of_its_request(authority, tmp_path):
+    directory = tmp_path / "polar"
+    request, _ = request_admission(directory, "polar")
+    for path in directory.iterdir():
+        os.chown(path, 65534, 65534)
+    admission, _ = admit_institution(authority, "polar", request.encode())
+    accept_admission(directory, msgspec.json.encode(admission)).issue_token("polar")
+    assert {path.stat().st_uid for path in directory.iterdir()} == {65534}
 
 
 @pytest.mark.parametrize("publisher", ["lab", "ice@lab"])
