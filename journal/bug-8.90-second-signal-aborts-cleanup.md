@@ -6,5 +6,7 @@
 - **Fix.** An interrupted cleanup is repeated. Commands that clean up after a SIGHUP ignore further ones, since a closed terminal can send two.
   The launcher closes the fork server's pipe before it waits, which also ends that process.
 - **Also fixed.** A signal between saving `cluster.json` and detaching killed the restarted peers, which made `test_terminated_restart_leaves_its_peers_running` fail once. It now waits for both steps.
+- **Failed fix.** Repeating the cleanup was not enough: a further pending signal was raised between two attempts. Of 6 bursts of 8 signals, 3 left an unusable directory, and one of those commands hung.
+  The cluster commands now drop a stop signal while an earlier one's exception propagates. The cleanup also covers the creation of the exchange and the first save of `cluster.json`. None of 20 bursts then did.
 - **Cost.** Only SIGKILL aborts that cleanup.
 - **Tests.** `tests/integration/test_cluster_ownership.py`.

@@ -15,6 +15,7 @@ from topicring.cluster.fork_server import ForkServer
 from topicring.cluster.launcher import Launcher, stop_peers
 from topicring.cluster.state import ClusterDirectory
 from topicring.server.pid_file import wait_for_exit
+from topicring.trust.authority import Authority
 
 INIT = ["sh", "-c", '"$@"; exit $?', "sh"]
 PIPELINE = ["sh", "-c", '"$@" | cat', "sh"]
@@ -137,7 +138,6 @@ def test_second_interrupt_does_not_abort_the_cleanup_of_the_first_start(tmp_path
     assert list(tmp_path.iterdir()) == []
 
 
-@pytest.mark.xfail(strict=True, reason="bug 8.90")
 def test_burst_of_signals_during_the_first_start_leaves_a_usable_directory(tmp_path):
     script = """
 import ctypes, signal
@@ -155,6 +155,13 @@ main()
     command = [sys.executable, "-c", script, "cluster", "up", "--data-dir", tmp_path]
     assert subprocess.run(command, capture_output=True).returncode == 1
     assert list(tmp_path.iterdir()) == []
+
+
+@pytest.mark.parametrize("step", [(Authority, "issue_token"), (ClusterDirectory, "save_state")])
+def test_interrupt_before_or_after_the_founding_leaves_a_usable_directory(tmp_path, step):
+    with mock.patch.object(*step, side_effect=KeyboardInterrupt), pytest.raises(KeyboardInterrupt):
+        LocalCluster(3, tmp_path)
+    assert {path.name for path in tmp_path.iterdir()} <= {"logs"}
 
 
 def test_only_the_first_hangup_interrupts_a_command():

@@ -10,7 +10,11 @@ from typing import Any, get_args
 
 import click
 
-from topicring.cli.interruption import convert_stop_signals, report_interruption
+from topicring.cli.interruption import (
+    convert_stop_signals,
+    ignore_signals_during_cleanup,
+    report_interruption,
+)
 from topicring.cli.operator_options import (
     ADDRESS,
     DIRECTORY,
@@ -52,7 +56,11 @@ _add_timeout_option = click.option(
 @contextmanager
 def _open_launcher(directory: ClusterDirectory) -> Iterator[Launcher]:
     # As an exception, a signal lets the launcher record the peers that it has started.
-    with convert_stop_signals(), closing(Launcher(directory, is_background=True)) as launcher:
+    with (
+        convert_stop_signals(),
+        ignore_signals_during_cleanup(),
+        closing(Launcher(directory, is_background=True)) as launcher,
+    ):
         try:
             yield launcher
         except BaseException:

@@ -1,9 +1,11 @@
 """Tells the user what an interrupted command has done, and what continues without it."""
 
 import signal
+import sys
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
+from types import FrameType
 
 import click
 
@@ -35,6 +37,33 @@ def convert_stop_signals() -> Iterator[None]:
         for number in numbers:
             if signal.getsignal(number) != signal.SIG_IGN:
                 signal.signal(number, signal.SIG_DFL)
+
+
+@contextmanager
+def ignore_signals_during_cleanup() -> Iterator[None]:
+    """Drop the stop signals that arrive while an earlier one's `KeyboardInterrupt` propagates."""
+
+    def handle_signal(number: int, frame: FrameType | None) -> None:
+        error = sys.exception()
+        while error and not isinstance(error, KeyboardInterrupt):
+            error = error.__context__
+        if error is None:
+            handlers[number](number, frame)
+
+    handlers = {
+        int(number): handler
+        for number in (signal.SIGINT, signal.SIGTERM, signal.SIGHUP, signal.SIGQUIT)
+        if threading.current_thread() is threading.main_thread()
+        and callable(handler := signal.getsignal(number))
+    }
+    for number in handlers:
+        signal.signal(number, handle_signal)
+    try:
+        yield
+    finally:
+        for number, handler in handlers.items():
+            if signal.getsignal(number) != signal.SIG_IGN:
+                signal.signal(number, handler)
 
 
 def _raise_interrupt(number: int, frame: object) -> None:

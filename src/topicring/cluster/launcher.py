@@ -123,6 +123,7 @@ class Launcher:
             founders = [] if self.state.settings.seeds else peers[:_MAX_FOUNDER_COUNT]
             if founders:
                 self._found_ring(founders, timeout)
+            self._directory.save_state(self.state)
         except BaseException:
             # No client has seen the token yet, so there is no data to keep. The logs remain.
             while True:
@@ -131,7 +132,6 @@ class Launcher:
                     self._directory.delete_cluster(self.state)
                     break
             raise
-        self._directory.save_state(self.state)
         self._start_peers(peers[len(founders) :], timeout, is_new_ring=bool(founders))
 
     def _provision_peers(self, peer_count: int, seeds: Sequence[str]) -> list[ClusterPeer]:

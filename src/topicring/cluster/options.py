@@ -1,6 +1,7 @@
 """Turning the options of `cluster up` and `LocalCluster` into a cluster's initial state."""
 
 import secrets
+import shutil
 from collections.abc import Mapping
 from pathlib import Path
 from typing import Any, SupportsIndex
@@ -52,9 +53,16 @@ def create_state(
         raise InvalidRequestError("--join requires the --exchange-dir of the exchange to join")
     else:
         exchange_directory = directory.exchange_directory
-        authority = Authority.create(exchange_directory, build_manifest(options, peer_count))
+    try:
+        if owns_exchange:
+            authority = Authority.create(exchange_directory, build_manifest(options, peer_count))
+        token = authority.issue_token(_PUBLISHER)
+    except BaseException:
+        if owns_exchange:  # `check_unused` would refuse the next attempt.
+            shutil.rmtree(exchange_directory, ignore_errors=True)
+        raise
     return ClusterState(
-        token=authority.issue_token(_PUBLISHER),
+        token=token,
         exchange_dir=str(exchange_directory),
         owns_exchange=owns_exchange,
         settings=settings,
