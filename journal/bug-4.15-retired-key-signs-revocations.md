@@ -11,3 +11,5 @@
 **Cost and limits.** Credentials files grow by that list. A retirement in a ring with a 0.4.0 peer has none, so its keys keep this power until the next replacement.
 
 **Test.** `tests/unit/trust/test_revocation.py`.
+
+**Retested.** After each of two replacements, a backup with the old key could not deliver a revocation, and earlier ones held after a restart of all peers and on a new one.

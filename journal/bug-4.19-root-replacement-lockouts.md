@@ -11,3 +11,5 @@
 **Cost and limits.** A peer that is in no record and linked to nobody still needs new credentials.
 
 **Test.** `tests/integration/test_trust_changes.py`.
+
+**Retested.** In two replacements in a row, a stopped peer blocked `--finish` until it returned, and a backup from between the steps worked until the next replacement.

@@ -11,3 +11,5 @@
 **Cost and limits.** By the limits, one publisher sustains about 18,000 rows or 1,700 requests a second in one range. In a group with a 0.4.0 member, all publishers have one share.
 
 **Test.** `tests/simulation/test_record_limits.py`: the tests of the row limit and the request limit.
+
+**Retested.** Beside six publishers that sent 2.5 million deletions with future keys, and then twelve that sent small ones, all 2,356 writes of another succeeded.

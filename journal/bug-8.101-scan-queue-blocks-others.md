@@ -6,3 +6,4 @@
 - **Fix.** Only the records of the same publisher or of an administrator require a scan, and publishers are served round-robin. That median is now 0.01 s.
 - **Cost.** Building the index takes about 45 ms longer at the limit of 262,144 records. A write that needs a scan still waits for one scan of each other publisher that has any queued.
 - **Tests.** `tests/unit/replica/test_issue_times.py`.
+- **Retested.** Beside 600 connections of 12 publishers that mix old and new keys, all writes with keys 40 s old succeeded, in a median of 0.55 s.

@@ -15,3 +15,4 @@
 - **Fix.** The limit of 64 applies to all connections again.
 - **Cost.** Under overload, a request on a new connection can again wait in the listen backlog past its timeout.
 - **Test.** `test_accepts_per_iteration_are_limited_without_tls` in `tests/unit/http/test_listener.py`.
+- **Retested.** Beside 1,500 reconnecting loops, or 500 that reset their connection after the request, all 662 queries of a client that also reconnects were answered.

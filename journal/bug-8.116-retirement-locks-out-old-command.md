@@ -13,3 +13,5 @@ the peers' versions, but the commands may run on other hosts.
 **Cost.** None.
 
 **Test.** `test_retirement_has_the_format_that_older_commands_accept`.
+
+**Retested.** After each of two replacements, the 0.4.0 `renew`, `issue-token` and `revoke` worked for the administrator and for two institutions.

@@ -6,3 +6,4 @@
 - **Fix.** It does not wait for a descendant of process 1, unless it is process 1 itself.
 - **Cost.** None.
 - **Test.** `test_leave_waits_for_the_exit_if_the_script_of_the_container_runs_it`.
+- **Retested.** It also held with the peer in a subshell or a pipeline, and with `leave` as process 1.

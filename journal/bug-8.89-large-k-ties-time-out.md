@@ -6,3 +6,4 @@
 - **Fix.** A binary search finds the position. The batch takes 0.4 s.
 - **Cost.** None known.
 - **Test.** `test_tied_row_is_not_compared_with_every_hit`.
+- **Retested.** Among 60,000 duplicates of 3 vectors, with and without a filter, 30 queries with `k=1000` took at most 0.54 s, and each equalled the single query's answer.

@@ -6,3 +6,4 @@
 - **Fix.** It first reads the pids of all running peers.
 - **Cost.** Each call opens every pid file.
 - **Test.** `test_start_peer_saves_the_current_pids_of_other_peers`.
+- **Retested.** The pids were also right after `cluster add`, `add_peers` and a restart by hand.

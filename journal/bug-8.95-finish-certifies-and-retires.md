@@ -11,3 +11,5 @@
 **Cost and limits.** One more run of `--finish`. The repeat does not verify that the institution has run `renew` again.
 
 **Test.** `tests/integration/test_incomplete_trust_changes.py`.
+
+**Retested.** An institution without peers that 0.4.0 had admitted could still revoke after two replacements in a row.

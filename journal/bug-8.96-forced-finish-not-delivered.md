@@ -11,3 +11,5 @@
 **Cost and limits.** A repeat still exits with 1, because it [looks like a replacement that never began](bug-8.20-finish-without-replacement.md).
 
 **Test.** `tests/integration/test_incomplete_trust_changes.py`.
+
+**Retested.** With `--force` through an unjoined peer, the command failed as described, `renew` delivered the retirement, and a repeat with two `--via` reported it.

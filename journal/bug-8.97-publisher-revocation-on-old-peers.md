@@ -11,3 +11,5 @@
 **Cost and limits.** A peer of 0.4.0 cannot refuse a token whose id is unknown.
 
 **Test.** `tests/integration/test_incomplete_trust_changes.py`.
+
+**Retested.** With three upgraded peers and two of 0.4.0, the messages for a copy of the administrator's and of an institution's directory matched what each peer enforced.

@@ -11,3 +11,5 @@
 **Cost and limits.** With neither a record nor that file, the name counts as new.
 
 **Test.** `tests/unit/cli/test_admin.py`.
+
+**Retested.** A backup also kept the institution of a peer that 0.4.0 had issued.
