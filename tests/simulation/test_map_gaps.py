@@ -1,7 +1,13 @@
 import asyncio
 
+import pytest
+
+from tests.simulation.recovery_harness import RecoveryHarness, sort_leader_last
 from tests.simulation.script import define_script_test
+from tests.simulation.test_election_evidence import resume_nodes
+from tests.simulation.test_rival_forks import create_rival_forks
 from topicring.cli.status import summarize_ring
+from topicring.model.errors import UnavailableError
 from topicring.server.metrics import Metrics
 from topicring.server.views import describe_ring
 
@@ -35,3 +41,48 @@ async def test_restarted_minority_reports_its_leaderless_range(controller):
     assert summarize_ring(describe_ring(peer), is_member=True).leaderless_count == 1
     for node in voters[2:]:
         node.start()
+
+
+async def check_outage_is_reported(nodes):
+    metrics = [Metrics(node.peer) for node in nodes]
+    await asyncio.sleep(30.0)
+    for node, node_metrics in zip(nodes, metrics, strict=True):
+        assert b"topicring_ring_leaderless_ranges 1.0" in node_metrics.render_text()
+        is_member = node.peer.get_status().group_id is not None
+        assert summarize_ring(describe_ring(node.peer), is_member).leaderless_count == 1
+
+
+@pytest.mark.xfail(strict=True, reason="bug 8.140")
+def test_range_that_a_failed_recovery_has_fenced_counts_as_leaderless(monkeypatch):
+    harness = RecoveryHarness(0, monkeypatch)
+
+    @harness.run_test
+    async def run_steps():
+        [nodes] = await harness.start_groups(1)
+        stale, *majority = sort_leader_last(nodes)
+        stale.kill()
+        await harness.register_rows(20)
+        harness.destroy_nodes(majority)
+        stale.start()
+        recovery = asyncio.ensure_future(harness.recover_ranges(stale))
+        await harness.wait_until(lambda: stale.peer and stale.peer.membership.fences.fences)
+        harness.restore_nodes(majority)
+        with pytest.raises(UnavailableError, match="has changed since the survey"):
+            await recovery
+        await check_outage_is_reported(nodes)
+        await harness.recover_ranges(stale)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 8.140")
+def test_range_with_rival_forks_counts_as_leaderless(monkeypatch):
+    harness = RecoveryHarness(0, monkeypatch)
+
+    @harness.run_test
+    async def run_steps():
+        founders, others = await create_rival_forks(harness)
+        resume_nodes(others)
+        await check_outage_is_reported(founders + others)
+        run, recovery, names = others[0].process.run, others[0].peer.recovery, [others[0].name]
+        report = await run(recovery.preview_recovery(names))
+        await run(recovery.recover_ranges(report.plan_id, names))
+        await harness.wait_until_settled()
