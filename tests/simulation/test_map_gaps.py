@@ -52,7 +52,6 @@ async def check_outage_is_reported(nodes):
         assert summarize_ring(describe_ring(node.peer), is_member).leaderless_count == 1
 
 
-@pytest.mark.xfail(strict=True, reason="bug 8.140")
 def test_range_that_a_failed_recovery_has_fenced_counts_as_leaderless(monkeypatch):
     harness = RecoveryHarness(0, monkeypatch)
 
@@ -73,7 +72,6 @@ def test_range_that_a_failed_recovery_has_fenced_counts_as_leaderless(monkeypatc
         await harness.recover_ranges(stale)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 8.140")
 def test_range_with_rival_forks_counts_as_leaderless(monkeypatch):
     harness = RecoveryHarness(0, monkeypatch)
 

@@ -21,7 +21,7 @@ class PeerStatus(msgspec.Struct, frozen=True, kw_only=True):
     # None if the peer is ready: it is caught up with a leader, and knows an owner for every key.
     unready_reason: str | None
     ring_id: RingId | None = None
-    group_id: GroupId | None = None
+    group_id: GroupId | None = None  # Also of a fenced replica.
     interval: Interval | None = None
     generation: int = 0
     descriptor_count: int = 0

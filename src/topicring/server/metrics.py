@@ -124,17 +124,17 @@ class Metrics:
         self._buffered_requests.clear()
         self._buffered_queries.clear()
 
-    def _count_gaps(self) -> int:
+    def _count_gaps(self, is_member: bool) -> int:
         """A range that is down may have no record. A starting or unjoined peer has gaps too."""
         peer, range_map = self._peer, self._peer.gossip.range_map
         if peer.runtime.get_time() < self._started_at + LEADERLESS_AFTER:
             return 0
-        return len(range_map.gaps) if range_map.routes or peer.membership.replica else 0
+        return len(range_map.gaps) if range_map.routes or is_member else 0
 
     def collect(self) -> Iterator[Metric]:
         status = self._peer.get_status()
         ring = describe_ring(self._peer)
-        ranges = ring.ranges
+        ranges, gap_count = ring.ranges, self._count_gaps(status.group_id is not None)
         monitor = self._peer.coordinator.admission.monitor
         for name, description, value in (
             ("ready", "1 if /readyz succeeds.", status.unready_reason is None),
@@ -170,12 +170,12 @@ class Metrics:
             (
                 "ring_under_replicated_ranges",
                 "Ranges with fewer than 5 reachable, caught-up voters.",
-                sum(entry.under_replicated for entry in ranges) + self._count_gaps(),
+                sum(entry.under_replicated for entry in ranges) + gap_count,
             ),
             (
                 "ring_leaderless_ranges",
                 "Ranges that have had no live leader for longer than an election.",
-                sum(entry.leaderless for entry in ranges) + self._count_gaps(),
+                sum(entry.leaderless for entry in ranges) + gap_count,
             ),
         ):
             yield GaugeMetricFamily(f"topicring_{name}", description, value)

@@ -143,7 +143,10 @@ class Peer:
             return set()  # Every probe is refused, which says nothing about the groups.
         current = self.membership.current
         local_reports = current.liveness.leaderless_groups if current else ()
-        return find_leaderless_ids(self.gossip.range_map, local_reports)
+        group_ids = find_leaderless_ids(self.gossip.range_map, local_reports)
+        if fenced := self.membership.fenced_replica:  # Its group may have no member that probes.
+            group_ids.add(fenced.identity.group_id)
+        return group_ids
 
     def apply_logged_members(self, record: RangeRecord) -> RangeRecord:
         """For display only. Without a leader, a restarted member has applied only a checkpoint."""
@@ -160,7 +163,7 @@ class Peer:
 
     def get_status(self) -> PeerStatus:
         counters, replica = self._context.counters, self.membership.replica
-        warnings = self._find_warnings()
+        warnings, held_replica = self._find_warnings(), replica or self.membership.fenced_replica
         status = PeerStatus(
             peer=self.endpoint.local,
             role=self._get_role(),
@@ -169,6 +172,7 @@ class Peer:
                 self._context.read_policy, replica.log.latest_configuration if replica else None
             ),
             ring_id=self.endpoint.ring_id,
+            group_id=held_replica.identity.group_id if held_replica else None,
             is_revoked=self.endpoint.is_revoked,
             refusals=self.endpoint.get_refusals(),
             certificate_expiries=self.certificate_expiries,
@@ -184,7 +188,6 @@ class Peer:
         state, log = replica.state, replica.log
         return msgspec.structs.replace(
             status,
-            group_id=replica.identity.group_id,
             interval=state.interval,
             generation=state.generation,
             descriptor_count=state.table.count_rows(state.interval) if state.interval else 0,
