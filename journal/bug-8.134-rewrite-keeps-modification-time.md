@@ -7,3 +7,4 @@
 - **Fix.** A hash of the content is compared too. The change time would refuse a safe replacement by rename.
 - **Cost.** A file is read twice more, also a Parquet file's unused columns.
 - **Test.** `test_rewrite_that_keeps_modification_time_is_refused` in `tests/unit/files/test_dialects.py`.
+- **A second model tried** pipes, standard input at an offset, gzip, and a rename, `chmod` and `cp -p` during the read. Only the last is refused. A cached Parquet file of 1 GB took 0.8 s, against 0.6 s in 0.4.0, in one run each.

@@ -5,3 +5,4 @@
 - **Cause.** A descriptor is written without a buffer, and `GzipFile` ignores the count that `write` returns.
 - **Fix.** The compressor writes through `write_all`. It has no cost.
 - **Test.** `test_short_writes_lose_no_compressed_bytes` in `tests/unit/files/test_export_completeness.py`.
+- **A second model tried** a non-blocking pipe with a late reader. All 60,000 rows arrived.

@@ -6,3 +6,4 @@
 - **Fix.** Both become ISO 8601 text. Months and years have no fixed length, and stay integers.
 - **Cost.** As for 8.7.
 - **Test.** `test_equal_values_are_encoded_alike` in `tests/unit/client/test_caller_environment.py`.
+- **A second model tried** durations as bounds, and found [8.149](bug-8.149-duration-bound.md).

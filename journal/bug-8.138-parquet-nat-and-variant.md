@@ -6,3 +6,4 @@
 - **Fix.** `NaT` is null in fastparquet's timestamps too, also as INT96. A struct with a `VARIANT`'s members is refused.
 - **Cost and limit.** A published `VARIANT` column needs a conversion. DuckDB stores an infinite `TIMESTAMP_NS` as the last instant of that type, in 2262. It is published as stored.
 - **Tests.** `test_fastparquet_timestamp_column_with_nat` and `test_variant_is_refused`.
+- **A second model tried** fastparquet's timestamps in 3 units, with zones, categories and INT96, with and without nulls. The fix held.

@@ -6,3 +6,4 @@
 - **Fix.** It admits only text that starts with a digit. With a time, the peer admits the whole day, and the page compares one spelling. Times compare as displayed, without their offsets being applied.
 - **Cost.** A bound with a time gives an error if over 10,000 nearer rows of that day fail it.
 - **Test.** `test_date_bound_matches_only_dates_in_any_spelling` in `tests/unit/http/test_page.py`.
+- **A second model tried** the offset `+00:00`, which the page now treats like `Z`.

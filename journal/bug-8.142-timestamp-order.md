@@ -8,5 +8,6 @@
 - **Rejected.** Keeping `Z` and adapting only the bounds: the values up to a whole second are no interval of text, so `lte` would stay wrong.
   Converting every offset to UTC would order mixed zones too, but changes the local dates that 0.4.0 stored.
 - **Cost.** `datetime` and Parquet values in UTC change their stored form, so a filter written as text needs `+00:00`. Until a row with `Z` is registered again,
-  `lte` misses it if it equals the bound, and it is misordered against a bound with a fraction in its own second.
+  `lte` misses it if it equals the bound, it is misordered against a bound with a fraction in its own second, and `gt` misses a list that holds the bound.
+  No bound can close this: any text interval that holds `00:00:00+00:00` and `00:00:00Z` also holds the later fractions. An expected failure shows it.
 - **Tests.** `tests/unit/client/test_stored_forms.py`.

@@ -6,3 +6,4 @@
 - **Fix.** It includes a map's items.
 - **Cost.** Replacing an entry of a published map of structs needs `--remove-field` too, as it does for a map within a struct.
 - **Test.** `test_member_of_struct_in_map_is_protected` in `tests/unit/files/test_nested_fields.py`.
+- **A second model tried** new entries, new members and a removed member, in `metadata` and in another column. Only the removal is refused.

@@ -10,3 +10,4 @@
   But a catalog with rows by both releases then held both forms, and neither plain float matched all its rows.
 - **Cost.** A `float32` counts twice among a filter's 1,000 listed values. As in 0.4.0, the literal 0.1 does not match a stored 0.10000000149011612, which is another number.
 - **Tests.** `tests/unit/client/test_float32_filters.py`.
+- **A second model tried** narrow and widened values as equality, list and bound, on real peers. The fix held.

@@ -84,3 +84,9 @@ def test_decimal_matches_number_of_a_client_and_text_of_import():
         assert is_match(value, stored)
         assert not is_match({"not_in": [value]}, stored)
     assert is_match({"gte": value}, 10)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8.142: Z follows a fraction")
+def test_inclusive_upper_bound_matches_z_form_of_release_0_4():
+    bound = datetime.datetime(2024, 3, 1, tzinfo=datetime.UTC)
+    assert is_match({"lte": bound}, "2024-03-01T00:00:00Z")
