@@ -1,6 +1,9 @@
 """A revocation, renewal or root replacement that succeeds has happened, and locks nobody out."""
 
+import itertools
 import shutil
+import subprocess
+import sys
 from pathlib import Path
 
 import msgspec
@@ -16,8 +19,9 @@ from tests.unit.trust.test_institutions import create_institution
 from topicring import Client, LocalCluster
 from topicring.cli.main import main
 from topicring.cli.trust_session import TrustSession
+from topicring.model.errors import InvalidRequestError
 from topicring.model.manifest import Manifest
-from topicring.trust import replacement
+from topicring.trust import admission, replacement
 from topicring.trust.authority import Authority
 from topicring.trust.issuances import Issuance
 
@@ -45,6 +49,76 @@ def test_revocation_counts_no_revoked_or_stopped_voter():
         assert "under 3 running voters" in revoke_peers(others[2:3], 1)
         revoked_names = Authority.load(cluster.exchange_dir).read_revocations().peer_names
         assert revoked_names == {others[0].name}
+
+
+def overlap_commands(monkeypatch, method_name, directory, peer, *commands, call_index=0):
+    """Run `commands` in other processes, just before call `call_index` of the method returns."""
+    method, call_indices = getattr(TrustSession, method_name), itertools.count()
+
+    async def call_and_run_commands(*arguments, **options):
+        result = await method(*arguments, **options)
+        for each in commands if next(call_indices) == call_index else ():
+            command = [sys.executable, "-m", "topicring", *each]
+            subprocess.run(
+                [*command, "--exchange-dir", directory, "--via", peer.address], check=True
+            )
+        return result
+
+    monkeypatch.setattr(TrustSession, method_name, call_and_run_commands)
+
+
+@pytest.mark.xfail(strict=True, reason="FIXME")
+@pytest.mark.parametrize(
+    "uses_copy",
+    [
+        False,
+        pytest.param(
+            True,
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="two directories share no lock"
+            ),
+        ),
+    ],
+)
+def test_overlapping_revocations_keep_3_voters(monkeypatch, tmp_path, uses_copy):
+    with LocalCluster(peers=5) as cluster:
+        directory, (first, *others) = cluster.exchange_dir, cluster.peers
+        options = [f"--peer={peer.name}" for peer in others]
+        other_directory = shutil.copytree(directory, tmp_path / "copy") if uses_copy else directory
+        other_command = ["revoke", *options[:2]]
+        overlap_commands(monkeypatch, "find_running_names", other_directory, first, other_command)
+        output = run_command(directory, first, "revoke", options[2], expected_exit_code=1)
+        assert "nothing is revoked" in output
+        assert others[2].name not in Authority.load(directory).read_revocations().peer_names
+
+
+@pytest.mark.xfail(strict=True, reason="FIXME")
+def test_finish_retires_no_root_that_it_has_not_checked(monkeypatch):
+    with LocalCluster(peers=3) as cluster:
+        directory, peer = cluster.exchange_dir, cluster.peers[0]
+        run_command(directory, peer, "replace-root")
+        Authority.load(directory).issue_token("local")
+        finish = ["replace-root", "--finish"]
+        overlap_commands(
+            monkeypatch, "exchange_revocations", directory, peer, finish, finish[:1], call_index=1
+        )
+        assert "keys are unchanged" in run_command(directory, peer, *finish, expected_exit_code=1)
+        assert Authority.load(directory).stored.previous_ca_key
+
+
+@pytest.mark.xfail(strict=True, reason="FIXME")
+def test_overlapping_admissions_accept_one_key(monkeypatch, tmp_path):
+    directory = Authority.create(tmp_path / "exchange", Manifest(exchange_id="ab" * 8)).directory
+    allow_intermediates = admission.allow_intermediates
+
+    def admit_other_key(authority):
+        monkeypatch.undo()
+        create_institution(Authority.load(directory), tmp_path / "other", "polar")
+        allow_intermediates(authority)
+
+    monkeypatch.setattr(admission, "allow_intermediates", admit_other_key)
+    with pytest.raises(InvalidRequestError, match="another key"):
+        create_institution(Authority.load(directory), tmp_path / "polar", "polar")
 
 
 def test_root_replacement_locks_out_no_peer_institution_or_backup(tmp_path):

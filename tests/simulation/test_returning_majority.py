@@ -323,6 +323,31 @@ def test_the_first_upgraded_voter_waits_only_if_the_older_ones_are_no_majority(h
         await harness.check_nothing_is_lost()
 
 
+@pytest.mark.xfail(strict=True, reason="FIXME")
+@pytest.mark.parametrize("fault", ["kill", "pause"])
+@pytest.mark.usefixtures("skip_older_checks")
+def test_the_first_upgraded_voter_follows_older_voters_that_joined_in_its_absence(harness, fault):
+    @harness.run_test
+    async def run_steps():
+        upgraded, *others = await start_mixed_group(harness, 4)
+        harness.exchange.older_names |= {"p5", "p6"}
+        harness.add_nodes(2)
+        await harness.wait_until_settled()
+        member_id = upgraded.replica.identity.member_id
+        assert member_id in upgraded.replica.log.configuration.get_voter_ids()
+        with harness.refuse_connections([upgraded]):
+            getattr(upgraded.process, fault)()
+            for node in others[:2]:
+                await node.leave()
+                assert not node.is_running
+            await asyncio.sleep(6)
+        upgraded.process.resume() if fault == "pause" else upgraded.start()
+        await asyncio.sleep(10)
+        assert upgraded.is_ready
+        assert upgraded.replica.identity.member_id == member_id
+        await harness.check_nothing_is_lost()
+
+
 async def start_mixed_group(harness, older_count):
     """Return 5 voters. The last `older_count` run release 0.4.0, and the very last leads."""
     harness.exchange.older_names = {f"p{index}" for index in range(5 - older_count, 5)}

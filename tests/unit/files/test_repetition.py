@@ -4,10 +4,14 @@ import itertools
 
 import pytest
 
+from tests.unit.client.test_write_outcomes import proxied_server
 from tests.unit.files.test_commands import HEADER, create_catalog, export_rows
 from topicring.client.files import writing
 from topicring.client.sync_client import Client
 from topicring.model.errors import QuotaExceededError
+from topicring.replica.messages import RowOutcome
+
+__all__ = ["proxied_server"]
 
 
 def create_topics(version, titles=("Title", "")):
@@ -114,8 +118,11 @@ def test_run_above_quota_writes_nothing(run_command, authority, command):
 
 
 @pytest.mark.parametrize("command", COMMANDS)
+@pytest.mark.parametrize(
+    "proves_refusals", [True, pytest.param(False, marks=pytest.mark.xfail(strict=True))]
+)
 def test_replacements_near_quota_are_completed(
-    run_command, server, authority, monkeypatch, command
+    run_command, server, authority, monkeypatch, request, command, proves_refusals
 ):
     async def charge_rows(charge, timeout):
         """Like a peer, count replaced rows as new until a refusal causes a recount."""
@@ -125,6 +132,12 @@ def test_replacements_near_quota_are_completed(
             raise QuotaExceededError("full")
         charged_count += charge.row_count
 
+    async def cancel_without_proof(keys, *_):
+        return [RowOutcome.ABSENT] * len(keys)
+
+    if not proves_refusals:  # Like a peer of release 0.4.0.
+        request.getfixturevalue("proxied_server")
+        monkeypatch.setattr(server.coordinator, "cancel_request", cancel_without_proof)
     charged_count = 0
     monkeypatch.setattr(server.coordinator, "charge_rows", charge_rows)
     monkeypatch.setattr(writing, "_RECOUNT_DELAYS", [0], raising=False)
