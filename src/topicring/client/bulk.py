@@ -76,6 +76,10 @@ class _Batch:
     def get_items(self, indices: Iterable[int]) -> list[Item]:
         return [self.items[index] for index in indices]
 
+    def split_pending_indices(self) -> tuple[list[int], list[int]]:
+        middle = len(self.pending) // 2
+        return self.pending[:middle], self.pending[middle:]
+
     def get_unknown_items(self, indices: Iterable[int]) -> list[Item]:
         return self.get_items(
             index for index in indices if isinstance(self.get_outcome(index), OutcomeUnknownError)
@@ -99,7 +103,7 @@ class _Batch:
 
     def record_unproven_refusals(self, indices: Iterable[int]) -> None:
         for index in indices:
-            refusal = self._errors.get(index, "the request body is too large")
+            refusal = self._errors.get(index) or TooLargeError("the request body is too large")
             self._errors[index] = describe_unproven_refusal(refusal)
 
     def get_outcome(self, index: int) -> Outcome:
@@ -205,7 +209,7 @@ class BulkWrite:
         """Write the rows with one call, or as two halves in turn if they are too many for one."""
         call = Call(self._session, self._timeout, is_write=True, is_bulk=True)
         batch.pending, batch.first_sent_index = indices, indices[0]
-        is_too_large = False
+        is_too_large, is_deletion = False, isinstance(batch.items[0], str)
         write = RunningWrite(batch.get_items(indices))
         try:
             is_settled = yield from self._settle_rows(call, write.items)
@@ -221,9 +225,9 @@ class BulkWrite:
                 write.items = []
                 return
             try:
-                yield from self._send_pending_rows(batch, call)
+                yield from (self._send_ids if is_deletion else self._send_pending_rows)(batch, call)
             except TopicringError as error:
-                is_too_large = _is_too_large(error) and len(batch.pending) > 1
+                is_too_large = not is_deletion and _is_too_large(error) and len(batch.pending) > 1
                 if not is_too_large or isinstance(error, OutcomeUnknownError):
                     batch.record_error(error)
             failed = [index for index in indices if index not in batch.results]
@@ -253,11 +257,28 @@ class BulkWrite:
                 return True
 
     def _write_halves(self, batch: _Batch) -> Procedure[None]:
-        middle = len(batch.pending) // 2
-        first_half, second_half = batch.pending[:middle], batch.pending[middle:]
+        first_half, second_half = batch.split_pending_indices()
         yield from self._write_rows(batch, first_half)
         if all(index in batch.results for index in first_half):
             yield from self._write_rows(batch, second_half)
+
+    def _send_ids(self, batch: _Batch, call: Call) -> Procedure[None]:
+        """Halves keep the key, whose record has the `deleted` flags of any applied attempt."""
+        try:
+            return (yield from self._send_pending_rows(batch, call))
+        except TopicringError as error:
+            if not (_is_too_large(error) and len(batch.pending) > 1):
+                raise
+            if isinstance(error, OutcomeUnknownError):
+                batch.record_error(error)
+        first_half, second_half = batch.split_pending_indices()
+        batch.pending = first_half
+        try:
+            yield from self._send_ids(batch, call)
+        finally:
+            batch.pending = batch.pending + second_half
+        if all(index in batch.results for index in first_half):
+            yield from self._send_ids(batch, call)
 
     def _send_pending_rows(self, batch: _Batch, call: Call) -> Procedure[None]:
         while True:

@@ -89,11 +89,13 @@ def confirm_refusal(session: Session, call: Call, items: Iterable[Item]) -> Proc
         return False
 
 
-def describe_unproven_refusal(error: object) -> OutcomeUnknownError:
-    return OutcomeUnknownError(
+def describe_unproven_refusal(error: TopicringError) -> OutcomeUnknownError:
+    unknown_outcome = OutcomeUnknownError(
         "the write was refused, but no peer confirmed that a proxy delivered no other copy of it "
         f"(peers of release 0.4.0 never do): {error}"
     )
+    unknown_outcome.__cause__ = error
+    return unknown_outcome
 
 
 def settle_items(session: Session, call: Call, items: Iterable[Item]) -> Procedure[None]:

@@ -44,7 +44,6 @@ class ProxiedRange(ScriptedShell):
         return [result.deleted for result in write.collect_results()]
 
 
-@pytest.mark.xfail(strict=True, reason="FIXME")
 @pytest.mark.parametrize("first_reply", [DISCONNECTED, TOO_LARGE])
 def test_parts_report_the_results_of_the_applied_attempt(first_reply):
     shell = ProxiedRange(first_reply)
@@ -52,7 +51,6 @@ def test_parts_report_the_results_of_the_applied_attempt(first_reply):
     assert not shell.session.unknown_writes
 
 
-@pytest.mark.xfail(strict=True, reason="FIXME")
 @pytest.mark.parametrize("first_reply", [DISCONNECTED, TOO_LARGE])
 def test_parts_after_a_failed_one_stay_unknown(first_reply):
     shell = ProxiedRange(first_reply, refused_id=IDS[3])
