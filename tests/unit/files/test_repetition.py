@@ -118,9 +118,7 @@ def test_run_above_quota_writes_nothing(run_command, authority, command):
 
 
 @pytest.mark.parametrize("command", COMMANDS)
-@pytest.mark.parametrize(
-    "proves_refusals", [True, pytest.param(False, marks=pytest.mark.xfail(strict=True))]
-)
+@pytest.mark.parametrize("proves_refusals", [True, False])
 def test_replacements_near_quota_are_completed(
     run_command, server, authority, monkeypatch, request, command, proves_refusals
 ):

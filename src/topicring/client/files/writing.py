@@ -75,9 +75,7 @@ def register_rows(
             try:
                 return register_chunk(pending_rows)
             except BulkWriteError as error:
-                if error.unknown or not isinstance(
-                    error.refused[min(error.refused)], QuotaExceededError
-                ):
+                if not _is_quota_refusal(error):
                     raise
                 pending_rows = [
                     row for index, row in enumerate(pending_rows) if index not in error.saved
@@ -94,6 +92,13 @@ def register_rows(
         sizes += _split_count(new_count, _RETAINED_ROW_COUNT)
     _write_chunks(client, "Registering", write_chunk, rows, sizes, on_progress)
     return changed_id_count
+
+
+def _is_quota_refusal(error: BulkWriteError) -> bool:
+    """Also if it is unproven, as with peers of release 0.4.0: a retry first cancels such rows."""
+    refusals = error.refused | {row: each.__cause__ for row, each in error.unknown.items()}
+    rows = min(refusals), *error.unknown
+    return all(isinstance(refusals[row], QuotaExceededError) for row in rows)
 
 
 def delete_rows(
