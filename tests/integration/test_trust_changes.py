@@ -4,6 +4,7 @@ import itertools
 import shutil
 import subprocess
 import sys
+from concurrent.futures import ThreadPoolExecutor, wait
 from pathlib import Path
 
 import msgspec
@@ -67,7 +68,6 @@ def overlap_commands(monkeypatch, method_name, directory, peer, *commands, call_
     monkeypatch.setattr(TrustSession, method_name, call_and_run_commands)
 
 
-@pytest.mark.xfail(strict=True, reason="FIXME")
 @pytest.mark.parametrize(
     "uses_copy",
     [
@@ -92,7 +92,6 @@ def test_overlapping_revocations_keep_3_voters(monkeypatch, tmp_path, uses_copy)
         assert others[2].name not in Authority.load(directory).read_revocations().peer_names
 
 
-@pytest.mark.xfail(strict=True, reason="FIXME")
 def test_finish_retires_no_root_that_it_has_not_checked(monkeypatch):
     with LocalCluster(peers=3) as cluster:
         directory, peer = cluster.exchange_dir, cluster.peers[0]
@@ -106,19 +105,22 @@ def test_finish_retires_no_root_that_it_has_not_checked(monkeypatch):
         assert Authority.load(directory).stored.previous_ca_key
 
 
-@pytest.mark.xfail(strict=True, reason="FIXME")
 def test_overlapping_admissions_accept_one_key(monkeypatch, tmp_path):
     directory = Authority.create(tmp_path / "exchange", Manifest(exchange_id="ab" * 8)).directory
-    allow_intermediates = admission.allow_intermediates
+    allow_intermediates, futures = admission.allow_intermediates, []
 
-    def admit_other_key(authority):
+    def start_other_admission(authority):
         monkeypatch.undo()
-        create_institution(Authority.load(directory), tmp_path / "other", "polar")
+        arguments = Authority.load(directory), tmp_path / "other", "polar"
+        futures.append(executor.submit(create_institution, *arguments))
+        wait(futures, timeout=1)  # Without a lock, it finishes now.
         allow_intermediates(authority)
 
-    monkeypatch.setattr(admission, "allow_intermediates", admit_other_key)
-    with pytest.raises(InvalidRequestError, match="another key"):
+    monkeypatch.setattr(admission, "allow_intermediates", start_other_admission)
+    with ThreadPoolExecutor() as executor:
         create_institution(Authority.load(directory), tmp_path / "polar", "polar")
+    with pytest.raises(InvalidRequestError, match="another key"):
+        futures[0].result()
 
 
 def test_root_replacement_locks_out_no_peer_institution_or_backup(tmp_path):

@@ -104,6 +104,7 @@ async def _start_replacement(
 
 async def _finish_replacement(authority: Authority, addresses: Sequence[str], force: bool) -> None:
     was_in_progress = authority.stored.previous_ca_key is not None
+    root_number = authority.roots.newest_root.number
     async with open_session(authority, addresses) as session:
         if authority.stored.previous_ca_key:  # Otherwise another copy may have finished it.
             report = await session.renew_peers(is_forced=False)
@@ -115,7 +116,13 @@ async def _finish_replacement(authority: Authority, addresses: Sequence[str], fo
                     publishers += replacement.list_unrecorded_publishers(authority, stored)
                 _check_dependents(report, publishers)
             await session.exchange_revocations()  # The retirement replaces the old key's lists.
-            replacement.retire_root(authority, report.version)
+            with authority.lock_directory():
+                if authority.roots.newest_root.number != root_number:
+                    raise InvalidRequestError(
+                        "the keys are unchanged, because another command has started a "
+                        "replacement since this one began. Repeat the command to finish that one"
+                    )
+                replacement.retire_root(authority, report.version)
             if report.version < PROTOCOL_VERSION_5:
                 click.echo(
                     "The old keys can still sign revocations, because some peers have release "

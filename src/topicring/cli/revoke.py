@@ -93,14 +93,21 @@ def revoke_access(
         institutions, (each.institution for each in authority.read_subjects())
     )
     added = RevocationList(peer_names=frozenset(peer_names), institutions=spellings)
-    if address and (institutions or peer_names):
-        added = asyncio.run(_inspect_ring(authority, address, added, force))
-    authority.revoke(
-        token_ids=revoked_ids,
-        peer_names=peer_names,
-        institutions=added.institutions,
-        publishers=publishers,
-    )
+    # The check runs without the lock, so that a slow one delays no other revocation.
+    while True:
+        checked = authority.read_revocations()
+        if address and (institutions or peer_names):
+            added = asyncio.run(_inspect_ring(authority, address, added, force))
+        with authority.lock_directory():
+            saved = replace(authority.read_revocations(), token_ids=frozenset())
+            if checked.includes(saved):  # Otherwise another command has revoked peers meanwhile.
+                authority.revoke(
+                    token_ids=revoked_ids,
+                    peer_names=peer_names,
+                    institutions=added.institutions,
+                    publishers=publishers,
+                )
+                break
     if address is None:
         outcome = "Not in force yet: run `topicring revoke --via ADDRESS` to send it to a peer."
     else:

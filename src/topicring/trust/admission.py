@@ -61,25 +61,28 @@ def admit_institution(
         raise InvalidRequestError(f"the signing request is invalid: {error}") from error
     if requested_name != institution:
         raise InvalidRequestError(f"the request is for {requested_name!r}, not {institution!r}")
-    if institution in authority.read_revocations().institutions:
-        raise InvalidRequestError(f"institution {institution} is revoked; choose another name")
-    digest = certificates.compute_institution_digest(institution, key)
-    known_digests = {
-        issuance.institution_digest
-        for issuance in authority.read_issuances()
-        if issuance.name == institution and issuance.institution_digest
-    }
-    if known_digests and digest not in known_digests and not allows_new_key:
-        raise InvalidRequestError(
-            f"institution {institution} was admitted with another key, which stays valid; "
-            "if that key was lost, pass --new-key"
+    with authority.lock_directory():
+        if institution in authority.read_revocations().institutions:
+            raise InvalidRequestError(f"institution {institution} is revoked; choose another name")
+        digest = certificates.compute_institution_digest(institution, key)
+        known_digests = {
+            issuance.institution_digest
+            for issuance in authority.read_issuances()
+            if issuance.name == institution and issuance.institution_digest
+        }
+        if known_digests and digest not in known_digests and not allows_new_key:
+            raise InvalidRequestError(
+                f"institution {institution} was admitted with another key, which stays valid; "
+                "if that key was lost, pass --new-key"
+            )
+        allow_intermediates(authority)
+        certificate = certificates.create_institution_certificate(
+            authority.issuer, institution, key
         )
-    allow_intermediates(authority)
-    certificate = certificates.create_institution_certificate(authority.issuer, institution, key)
-    expires_at = certificates.read_expiry(certificate)
-    pem = certificates.encode_chain(certificate)
-    authority.record_issuance(Issuance(institution, expires_at, institution_digest=digest))
-    authority.record_subject(Subject(institution, certificate=pem))
+        expires_at = certificates.read_expiry(certificate)
+        pem = certificates.encode_chain(certificate)
+        authority.record_issuance(Issuance(institution, expires_at, institution_digest=digest))
+        authority.record_subject(Subject(institution, certificate=pem))
     admission = Admission(
         authority.manifest,
         pem,

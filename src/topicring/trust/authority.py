@@ -8,6 +8,7 @@ import contextlib
 import fcntl
 import os
 import secrets
+import threading
 import time
 from collections.abc import Collection, Iterable, Iterator
 from pathlib import Path
@@ -68,6 +69,7 @@ class Authority:
         self._revocations_path = directory / "revocations.jwt"
         self._issuances_path = directory / "issued.jsonl"
         self._subjects_path = directory / "subjects.jsonl"
+        self._lock_thread_id: int | None = None
         self._set_stored(stored)
 
     @classmethod
@@ -112,13 +114,18 @@ class Authority:
 
     @contextlib.contextmanager
     def lock_directory(self) -> Iterator[None]:
-        """Exclude other commands' changes, and load those that they have made."""
+        """Exclude other commands' changes, and load those that they have made. Reentrant."""
+        if self._lock_thread_id == threading.get_ident():
+            yield
+            return
         descriptor = os.open(self.directory, os.O_RDONLY)
         try:
             fcntl.flock(descriptor, fcntl.LOCK_EX)
             self._set_stored(Authority.load(self.directory).stored)
+            self._lock_thread_id = threading.get_ident()
             yield
         finally:
+            self._lock_thread_id = None
             os.close(descriptor)
 
     def save_changes(self, **changes: Any) -> None:

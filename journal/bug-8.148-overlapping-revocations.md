@@ -1,0 +1,12 @@
+# 8.148: overlapping `revoke --peer` commands all passed the guard
+
+- **Found by** a model testing the operator's commands.
+- **Symptom.** 3 commands from one exchange directory each revoked one of 5 voters. In 3 of 6 runs all succeeded, and the range stopped for good.
+- **Cause.** Nothing tied the check of the ranges to the list that was then saved.
+- **Fix.** Under the directory's lock, the command saves only if no peer or institution was revoked since its check began. Otherwise it checks again.
+  Holding the lock during the check was rejected: a command that waits for a silent peer would delay the revocation of a stolen token.
+- **The same mistake elsewhere.** `replace-root --finish` could retire the root of a replacement that other commands had begun after its check. Two `admit-institution` commands
+  could admit two keys for one name without `--new-key`. Both now decide under the lock.
+- **What stays open.** Commands from two directories, such as two institutions', share no lock. Neither can see the other's list before it is delivered, and a delivered list is final.
+  A peer cannot refuse it either: lists reach different peers first, and `--force` must work without a majority. It would take a reservation that every affected group commits before the list is signed; that was not tried.
+- **Tests.** `test_overlapping_revocations_keep_3_voters`, whose case with two directories is expected to fail, and the two after it.
