@@ -12,3 +12,4 @@
 - **Cost.** A quorum read by 0.4.0 that needs a restarted voter fails until that voter has passed its check. Peers of 0.4.0 do not report their pauses, so they cannot vouch for a restarted or paused voter.
   If a voter is down, the others of 0.4.0 are no majority, and no other upgraded peer has kept running, the range waits for that voter or for `recover`. An example is the first upgrade of a ring while 2 of its group's 5 voters are down.
 - **Tests.** `test_a_majority_with_peers_of_the_previous_release_gives_no_stale_answer` and the two after it. The case of 3 peers of 0.4.0 is expected to fail.
+- **Attempt to break the second fix.** Real rings of 3 and 5 were upgraded under load, with pauses of 7 s and power cuts at each step. Only the stated cost stopped a range, with 3 voters and one down. A change of voters showed 8.159.

@@ -7,3 +7,4 @@
 - **Cost and limit.** A published `VARIANT` column needs a conversion. DuckDB stores an infinite `TIMESTAMP_NS` as the last instant of that type, in 2262. It is published as stored.
 - **Tests.** `test_fastparquet_timestamp_column_with_nat` and `test_variant_is_refused`.
 - **A second model tried** fastparquet's timestamps in 3 units, with zones, categories and INT96, with and without nulls. The fix held.
+- **Also reported as** 8.152 (the timestamp) and 8.153 (the `VARIANT`). They are the same bug, and their cases pass with this fix.

@@ -8,3 +8,4 @@
 - **Rejected.** Deleting without the cancellation: a copy in the proxy could be applied as soon as the deletion has made room. Exempting cancellations of stored descriptors: they can be repeated under new keys, which is 4.5.
 - **Cost and limits.** 19,990 deletions took 3.1 s with `--max-disk 80M`, and 0.8 s with 300M. The refused rows beyond the allowance are still reported as unknown, and `settle_writes` fails for them until they are deleted or the range has room.
 - **Tests.** `tests/unit/client/test_full_range_behind_proxy.py`.
+- **Attempt to break it.** It held behind a body limit of 256 kB, with 3 vectors per source, `keep`, 11,994 shuffled ids in 8 concurrent batches, and a follower's crash.

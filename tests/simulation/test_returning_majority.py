@@ -323,7 +323,6 @@ def test_the_first_upgraded_voter_waits_only_if_the_older_ones_are_no_majority(h
         await harness.check_nothing_is_lost()
 
 
-@pytest.mark.xfail(strict=True, reason="FIXME")
 @pytest.mark.parametrize("fault", ["kill", "pause"])
 @pytest.mark.usefixtures("skip_older_checks")
 def test_the_first_upgraded_voter_follows_older_voters_that_joined_in_its_absence(harness, fault):

@@ -17,7 +17,7 @@ import asyncio
 import contextlib
 import functools
 import math
-from collections.abc import Iterator
+from collections.abc import Iterable, Iterator
 
 from topicring.gossip.gossip import Gossip
 from topicring.membership.fence import Fence
@@ -26,6 +26,7 @@ from topicring.model.errors import TopicringError
 from topicring.model.ring import PeerInfo
 from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.raft.core import rules
+from topicring.raft.core.state import Configuration
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import Replica
 from topicring.runtime.tasks import TaskSet, gather_results
@@ -66,9 +67,7 @@ class FenceCheck:
         self._log.on_stall = self._handle_stall
 
     def list_unheard_voters(self) -> list[PeerInfo]:
-        peers = (member.peer for member in self._log.latest_configuration.get_slots())
-        heard_names = {self._endpoint.local.name, *self._heard_names}
-        return [peer for peer in peers if peer.name not in heard_names]
+        return self._list_unheard_peers(m.peer for m in self._log.latest_configuration.get_slots())
 
     async def run(self) -> None:
         log = self._log
@@ -132,6 +131,8 @@ class FenceCheck:
 
     def _choose_peers(self) -> Iterator[PeerInfo]:
         yield from self.list_unheard_voters()
+        if self._log.ignores_older_peers and (later := self._find_later_configuration()):
+            yield from self._list_unheard_peers(member.peer for member in later.get_slots())
         known_peers = [*self._gossip.contacts, *self._list_members()]
         for peers in filter(None, (self._endpoint.get_connected_peers(), known_peers)):
             yield self._rng.choice(peers)
@@ -142,7 +143,8 @@ class FenceCheck:
             heard_names.update(self._optional_names & {peer.name})
             return
         heard_names.add(peer.name)
-        if self._has_heard_older_majority():
+        configurations = self._log.latest_configuration, self._find_later_configuration()
+        if any(map(self._has_heard_older_majority, filter(None, configurations))):
             self._log.ignores_older_peers = False
         link = self._endpoint.get_link(peer.name)
         if not self._has_heard_all_voters() and link and link.peer.version >= PROTOCOL_VERSION_5:
@@ -154,8 +156,11 @@ class FenceCheck:
             self._resume_unless_fenced()
 
     def _list_other_peers(self) -> list[PeerInfo]:
-        heard_names = {self._endpoint.local.name, *self._heard_names}
         peers = dict.fromkeys([*self._gossip.contacts, *self._list_members()])
+        return self._list_unheard_peers(peers)
+
+    def _list_unheard_peers(self, peers: Iterable[PeerInfo]) -> list[PeerInfo]:
+        heard_names = {self._endpoint.local.name, *self._heard_names}
         return [peer for peer in peers if peer.name not in heard_names]
 
     async def _ask_other_peers(self) -> None:
@@ -180,8 +185,14 @@ class FenceCheck:
     def _has_heard_all_voters(self) -> bool:
         return self._log.last_index > 0 and not self.list_unheard_voters()
 
-    def _has_heard_older_majority(self) -> bool:
-        configuration = self._log.latest_configuration
+    def _find_later_configuration(self) -> Configuration | None:
+        """Return the group's gossiped members, if they have changed since the end of the log."""
+        record = self._gossip.range_map.get_record(self._replica.identity.group_id)
+        if record is None or record.configuration_index <= self._log.latest_configuration.index:
+            return None
+        return Configuration(record.configuration_index, record.members)
+
+    def _has_heard_older_majority(self, configuration: Configuration) -> bool:
         older_ids = {
             member.id
             for member in configuration.get_slots()
