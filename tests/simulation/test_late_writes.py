@@ -7,13 +7,14 @@ import pytest
 
 from tests.simulation.script import define_script_test, run_script
 from topicring.coordinator.writes import SupersededError
+from topicring.model.batch import build_batch
 from topicring.model.errors import (
     InvalidRequestError,
     OutcomeUnknownError,
     RequestExpiredError,
     UnavailableError,
 )
-from topicring.model.request_id import generate_request_id
+from topicring.model.request_id import add_request_scope, generate_request_id
 from topicring.replica import history, issue_times
 from topicring.replica.messages import (
     WRITE,
@@ -273,3 +274,45 @@ async def test_leader_writes_after_its_clock_has_stepped_during_a_write(controll
     await asyncio.sleep(5.0)
     writer.renew_request_id()
     assert await writer.delete_key() == RowOutcome.ABSENT
+
+
+@pytest.mark.xfail(strict=True, reason="8.157")
+@define_script_test(5, request_rate=0.001)
+async def test_held_registration_of_an_administrator_does_not_undo_a_deletion(controller):
+    client, node = controller.client, controller.get_voters(controller.get_group_ids()[0])[0]
+    vector = client.history.get_vector(client.history.keys[0])
+    batch = build_batch(controller.exchange.manifest, "lab", [vector], ["held"])
+    runtime, coordinator = node.peer.runtime, node.peer.coordinator
+    request_id = add_request_scope(generate_request_id(runtime.get_wall_time(), runtime.rng), None)
+    await asyncio.sleep(20.0)
+    deletion_id = generate_request_id(runtime.get_wall_time(), runtime.rng)
+    deletion = coordinator.delete([batch.key_data], "lab", add_request_scope(deletion_id, "lab"), 5)
+    assert await node.process.run(deletion) == [RowOutcome.ABSENT]
+    [result] = await node.process.run(coordinator.register(batch, request_id, 5.0))
+    assert isinstance(result, SupersededError)
+
+
+@pytest.mark.xfail(strict=True, reason="8.158")
+@pytest.mark.parametrize("generation_size", [1, 100])
+def test_record_from_the_future_neither_supersedes_nor_hides_a_write(generation_size):
+    async def script(controller):
+        client, voters = controller.client, controller.get_voters(controller.get_group_ids()[0])
+        node, keys = voters[0], client.history.keys[:2]
+        for each in voters:
+            each.host.wall_clock_error = 7200
+        await asyncio.sleep(5.0)
+        runtime = node.peer.runtime
+        for key in keys:
+            request_id = generate_request_id(runtime.get_wall_time(), runtime.rng)
+            with mock.patch.object(client, "_generate_request_id", return_value=request_id):
+                await controller.update_key(key, node)
+        for each in voters:
+            each.host.synchronize_wall_clock()
+        await asyncio.sleep(10.0)
+        deletions = [client.create_deletion([key], None) for key in keys]
+        await asyncio.sleep(20.0)
+        await controller.update_key(keys[1], node)
+        assert [await client.send_write(each, node=node) for each in deletions] == [True, False]
+
+    with mock.patch.object(issue_times, "GENERATION_SIZE", generation_size):
+        run_script(script, (5,), request_rate=0.001)
