@@ -276,7 +276,6 @@ async def test_leader_writes_after_its_clock_has_stepped_during_a_write(controll
     assert await writer.delete_key() == RowOutcome.ABSENT
 
 
-@pytest.mark.xfail(strict=True, reason="8.157")
 @define_script_test(5, request_rate=0.001)
 async def test_held_registration_of_an_administrator_does_not_undo_a_deletion(controller):
     client, node = controller.client, controller.get_voters(controller.get_group_ids()[0])[0]
@@ -292,7 +291,6 @@ async def test_held_registration_of_an_administrator_does_not_undo_a_deletion(co
     assert isinstance(result, SupersededError)
 
 
-@pytest.mark.xfail(strict=True, reason="8.158")
 @pytest.mark.parametrize("generation_size", [1, 100])
 def test_record_from_the_future_neither_supersedes_nor_hides_a_write(generation_size):
     async def script(controller):

@@ -5,6 +5,7 @@ just before it appends. The log and the replicated state know nothing of conditi
 """
 
 import itertools
+import math
 from collections import deque
 from collections.abc import Mapping
 
@@ -64,10 +65,14 @@ class RecentChanges:
 
 
 def find_overtaken_rows(
-    write: Write, index: IssueTimeIndex, history: RequestHistory, pending: PendingCommands
+    write: Write,
+    index: IssueTimeIndex,
+    history: RequestHistory,
+    pending: PendingCommands,
+    max_time: float = math.inf,
 ) -> Mask:
     """Return, for each row, whether it would undo a recent request with a later issue time."""
-    is_overtaken = np.array(index.find_overtaken_rows(write, history), np.bool_)
+    is_overtaken = np.array(index.find_overtaken_rows(write, history, max_time), np.bool_)
     if pending_keys := collect_overtaking_keys(write, pending.values()):
         is_overtaken |= _match_hashes(write, _hash_keys(pending_keys))
     return is_overtaken

@@ -1,12 +1,14 @@
 """Finds the rows of a late write that would undo a request with a later issue time."""
 
 import asyncio
+import math
 import struct
-from collections.abc import Iterable
+from collections.abc import Iterable, Iterator
 from weakref import WeakValueDictionary
 
 from topicring.curve.interval import KEY_BYTES
-from topicring.model.request_id import ISSUE_TIME_BYTES, REQUEST_ID_BYTES
+from topicring.model.descriptor import read_publisher
+from topicring.model.request_id import ISSUE_TIME_BYTES, REQUEST_ID_BYTES, get_issue_time
 from topicring.replica.commands import DecodedCommand, Write
 from topicring.replica.history import SCOPE_OFFSET, RequestHistory, select_rows, split_record
 from topicring.replica.messages import NO_PUBLISHER, RowOutcome, may_delete
@@ -29,6 +31,9 @@ class IssueTimeIndex:
 
     It is built on first use, and dropped after a generation without one. A write that is older
     than a record of its publisher outside the index needs `scan_records`.
+
+    A record that was issued after `max_time` is from clocks that have since been corrected, and
+    supersedes nothing. It hides its keys' other records in the index, so they need a scan too.
     """
 
     def __init__(self) -> None:
@@ -47,17 +52,26 @@ class IssueTimeIndex:
         self._scope_locks: WeakValueDictionary[bytes, asyncio.Lock] = WeakValueDictionary()
         self._unscanned_keys: list[bytes] | None = None  # Of the running scan.
 
-    def find_overtaken_rows(self, write: Write, history: RequestHistory) -> list[bool]:
+    def find_overtaken_rows(
+        self, write: Write, history: RequestHistory, max_time: float = math.inf
+    ) -> list[bool]:
         self._ensure_index(history)
-        return self._compare_times(write)
+        return self._compare_times(write, max_time)
 
-    def needs_scan(self, write: Write, history: RequestHistory) -> bool:
+    def needs_scan(self, write: Write, history: RequestHistory, max_time: float = math.inf) -> bool:
         self._ensure_index(history)
+        if (
+            history.newest_issue_time_ms > 1000 * max_time
+            and max(self._iterate_latest_times(write, max_time)) > max_time
+        ):
+            return True
         bounds, last_key = self._omitted_bounds, _get_last_key(write)
         scopes = (b"", write.scope) if write.scope else bounds
         return any(bounds.get(scope, b"") > last_key for scope in scopes)
 
-    async def scan_records(self, write: Write, history: RequestHistory) -> list[bool]:
+    async def scan_records(
+        self, write: Write, history: RequestHistory, max_time: float = math.inf
+    ) -> list[bool]:
         """Like `find_overtaken_rows`, for all records that exist when this returns."""
         matches, last_key = IssueTimeIndex(), _get_last_key(write)
         scope_lock = self._scope_locks.setdefault(write.scope, asyncio.Lock())
@@ -75,31 +89,40 @@ class IssueTimeIndex:
                             if (byte_count := byte_count + len(records[-1])) >= SLICE_BYTES:
                                 break
                     for index, record in select_rows(records, write.keys):
-                        matches._index_record(keys[index], record)
+                        if get_issue_time(keys[index]) <= max_time:
+                            matches._index_record(keys[index], record)
                     if unscanned_keys:
                         await asyncio.sleep(SLICE_DELAY)
             finally:
                 self._unscanned_keys = None
-        return matches._compare_times(write)
+        return matches._compare_times(write, max_time)
 
     def _ensure_index(self, history: RequestHistory) -> None:
         if history is not self._history:
             self._build_index(history)
         self._is_used = True
 
-    def _compare_times(self, write: Write) -> list[bool]:
-        own_time, results = write.request_key[:ISSUE_TIME_BYTES], []
-        digests = _DIGEST.iter_unpack(write.compute_digests())
-        for (key_hash,), (digest,) in zip(_KEY_HASH.iter_unpack(write.keys), digests, strict=True):
+    def _compare_times(self, write: Write, max_time: float) -> list[bool]:
+        own_time = get_issue_time(write.request_key)
+        times = self._iterate_latest_times(write, max_time)
+        return [own_time < time <= max_time for time in times]
+
+    def _iterate_latest_times(self, write: Write, max_time: float) -> Iterator[float]:
+        """Yield for each row the latest issue time of a request that it would undo, or 0."""
+        hashes, digests = (
+            _KEY_HASH.iter_unpack(write.keys),
+            _DIGEST.iter_unpack(write.compute_digests()),
+        )
+        for (key_hash,), (digest,), scope in zip(hashes, digests, _list_scopes(write), strict=True):
             latest = self._get_latest(key_hash)
             if write.rows is not None:
+                is_equal = latest.endswith(digest) and get_issue_time(latest) <= max_time
                 latest = max(
-                    b"" if latest.endswith(digest) else latest,  # An equal one is not undone.
+                    b"" if is_equal else latest,  # An equal one is not undone.
                     self._get_latest(key_hash + b"d"),
-                    self._get_latest(key_hash + b"d" + write.scope),
+                    self._get_latest(key_hash + b"d" + scope),
                 )
-            results.append(latest[:ISSUE_TIME_BYTES] > own_time)
-        return results
+            yield get_issue_time(latest)
 
     def _get_latest(self, name: bytes) -> bytes:
         return max(self._current.get(name, b""), self._previous.get(name, b""))
@@ -156,6 +179,13 @@ def collect_overtaking_keys(write: Write, pending: Iterable[DecodedCommand]) -> 
         and _may_share_keys(write, each.scope)
         and (each.rows is not None or (write.rows is not None and may_delete(each.publisher)))
     )
+
+
+def _list_scopes(write: Write) -> list[bytes]:
+    """Return the scope of each row. In an administrator's registration, it is the publisher's."""
+    if write.scope or (rows := write.rows) is None:
+        return [write.scope] * write.row_count
+    return [read_publisher(rows.payloads, offset).encode() for offset in rows.offsets[:-1].tolist()]
 
 
 def _raise_bounds(bounds: dict[bytes, bytes], request_keys: Iterable[bytes]) -> None:

@@ -130,6 +130,11 @@ async def commit_write(
     return None
 
 
+def compute_max_issue_time(replica: Replica) -> float:
+    """Return the latest issue time that the leader now admits."""
+    return replica.log.get_voter_time() + MAX_CLOCK_LEAD
+
+
 def _get_wall_time(context: ReplicaContext, replica: Replica) -> float:
     """A slow clock would extend the deadline by its error."""
     own_time = context.runtime.get_wall_time() - min(replica.log.clock_error or 0.0, 0.0)
@@ -149,10 +154,11 @@ async def _scan_records(
     if not ((condition := get_condition(request)) and condition.is_ordered_by_issue_time):
         return []
     index, history, is_overtaken = replica.machine.issue_times, replica.state.history, []
-    if index.needs_scan(write, history) and replica.state.find_new_keys(write):
+    max_time = compute_max_issue_time(replica)
+    if index.needs_scan(write, history, max_time) and replica.state.find_new_keys(write):
         try:
             async with asyncio.timeout(timeout):
-                is_overtaken = await index.scan_records(write, history)
+                is_overtaken = await index.scan_records(write, history, max_time)
         except TimeoutError:
             raise OverloadedError(
                 "the range had no time to compare an old Idempotency-Key with its later requests"
@@ -200,8 +206,9 @@ def _check_condition(
             write, position.index, machine.pending
         )
     if condition.is_ordered_by_issue_time:
+        history, max_time = replica.state.history, compute_max_issue_time(replica)
         is_omitted |= find_overtaken_rows(
-            write, machine.issue_times, replica.state.history, machine.pending
+            write, machine.issue_times, history, machine.pending, max_time
         )
     if is_overtaken:
         is_omitted |= is_overtaken
