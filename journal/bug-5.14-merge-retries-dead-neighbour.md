@@ -10,3 +10,6 @@ longest ago, and backs off.
 **Cost.** After repeated failures, a handoff may begin 30 s late.
 
 **Test.** `tests/simulation/test_repair.py`.
+
+**Tried again** on real peers, with a paused neighbour, both neighbours paused, a target paused in mid-merge, and a crash instead of `leave`. Each merge completed
+within 30 s of having a live neighbour, and the listings were exact.

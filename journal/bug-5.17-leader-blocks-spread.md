@@ -7,3 +7,6 @@
 **Fix.** Every 15 s outside a handoff, it hands over if its own replacement is the only due change. The search still takes single improving steps.
 
 **Test.** `tests/simulation/test_repair.py`.
+
+**Tried again** on real peers under writes, with voters paused in turn, and with a learner that reached only the leader for 50 s. The voters were spread within 16 s of the
+end of the fault, after one change of leader.

@@ -18,3 +18,6 @@ Its log entries still count until they are deleted. Tests: `test_early_checkpoin
 
 The simulator met the same delay (seed 201288 at eb4b497): a burst of retries after a recovery filled 3 disks of 1.1 MB with log, beside a state of 70 kB.
 With only the immediate check added, that run passes. A burst that takes three quarters of the margin before the checkpoint starts still postpones it until there is room.
+
+**Tried again** on real peers with disks of 100 MB. After each of 3 merges that a killed leader aborted, both ranges took registrations. Three rewrites of all rows,
+with restarts between them, completed too, although refusals of about a second slowed them.

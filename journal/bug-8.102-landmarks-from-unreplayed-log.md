@@ -12,3 +12,5 @@ landmarks of the snapshot's rows, here none, for at least 15 s. The first guess,
 **Cost.** A range without a leader gives no new landmarks, so it can delay a restarted peer's readiness by the full 2 s.
 
 **Test.** `test_restarted_peer_has_all_landmarks_once_it_is_ready` now checks their row counts. Without the fix, 5 of its 6 seeds fail.
+
+**Tried again** on real peers. A killed leader, and a peer that restarted beside a paused range, needed 1 round at once. A restart of the whole group did not: see 8.164.

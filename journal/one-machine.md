@@ -239,3 +239,17 @@ In its first two runs, the default grid's queries alone took 2.57 and 2.52 ms wi
 One run of `one_machine.sh peak churn` at commit 0d54b71 had 167 joins, 83 leaves and 84 crashes. None of 998 checked answers was wrong, and no write failed.
 The three peak stages missed nothing. During churn, 1.14% of the queries were missed, with a p99 of 3.0 s, and 38 leaders handed over as `cpu_starved`.
 Release 0.4.0's run had neither. The cause is unknown: the host took 1.4 cores on average, two installations and some tests ran beside the ring, and the logs were not kept.
+
+We then ran 24 peers with churn on a busy machine, in turn with 0.4.0. Each run lasted 30 to 45 s, and no checked answer was wrong.
+
+| Fault | Queries a second | Missed by 0.4.0 | Missed by the fixed code |
+|---|--:|---|---|
+| None | 500 | 0 | 0 |
+| All peers paused, 0.3 to 3 s at a time | 500 | 1.1, 0.4, 0.4% | 3.8, 0.3, 0.1% |
+| Series of 2 to 4 such pauses, each under 0.9 s | 500 | 1.4% | 2.1% |
+| The same | 75 | 0.7% | 0.4%; after the fix of 8.136, 1.0 and 1.0% |
+| 60 busy loops on the peers' 3 cores, 3 s at a time | 500 | 1.6, 6.4, 4.7% | 2.6, 0.8, 3.2% |
+
+Only the run with 0.4% had handovers, which were [a regression](bug-8.136-host-pauses-cause-handovers.md). Both versions miss queries when their host stalls,
+mostly as `overloaded`, and these noisy runs show no consistent difference. The fence check starts only after 15 s of pauses, or 5 s in an upgrade.
+Churn on 400 simulated peers took 240 CPU-seconds under a profiler, against 250 for 0.4.0. So the host's load may explain the large run's misses, but that is not shown.
