@@ -66,3 +66,23 @@ async def test_restarted_peer_has_all_landmarks_although_fetching_them_takes_sec
         node = await restart_follower(controller)
         await controller.exchange.wait_until(lambda: node.is_ready, 0.01)
     assert len(node.peer.coordinator.landmarks._entries) == 2
+
+
+@pytest.mark.xfail(strict=True, reason="bug 8.164")
+@pytest.mark.parametrize("seed", [0, 1, 3])
+def test_landmarks_are_complete_soon_after_a_restart_of_all_peers(seed):
+    async def check_landmarks(controller):
+        nodes = list(controller.exchange.nodes.values())
+        await asyncio.sleep(20)
+        for node in nodes:
+            node.kill()
+        for node in nodes:
+            node.read_policy = ReadPolicy(radius_prediction="always")
+            node.start()
+        await controller.exchange.wait_until(lambda: all(node.is_ready for node in nodes), 0.01)
+        await asyncio.sleep(7)
+        caches = [node.peer.coordinator.landmarks._entries.values() for node in nodes]
+        row_counts = [sum(each.landmarks.row_count for each in cache) for cache in caches]
+        assert row_counts == [300] * len(nodes)
+
+    run_script(check_landmarks, (5, 5), seed=seed, region_count=3)
