@@ -68,7 +68,6 @@ async def test_restarted_peer_has_all_landmarks_although_fetching_them_takes_sec
     assert len(node.peer.coordinator.landmarks._entries) == 2
 
 
-@pytest.mark.xfail(strict=True, reason="bug 8.164")
 @pytest.mark.parametrize("seed", [0, 1, 3])
 def test_landmarks_are_complete_soon_after_a_restart_of_all_peers(seed):
     async def check_landmarks(controller):

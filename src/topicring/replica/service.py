@@ -193,7 +193,8 @@ class ReplicaService:
         replica = self.get_replica(group_id)
         if replica is None or (record := replica.build_record()) is None:
             raise UnavailableError(f"this peer holds no range of group {group_id:x}")
-        if not replica.log.is_current():  # After a restart, its table lacks the rows of its log.
+        # After a restart, its table lacks the rows of its log.
+        if not (replica.log.is_current() and replica.log.has_applied_earlier_terms()):
             raise UnavailableError(f"this peer has not caught up with group {group_id:x}")
         return await self._landmark_builder.load_landmarks(replica.state.table, record)
 

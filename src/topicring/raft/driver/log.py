@@ -345,6 +345,11 @@ class ReplicatedLog(Driver):
         """Return whether a confirmed leader found this member caught up in the last seconds."""
         return self._runtime.get_time() < self._local.lease.expiry
 
+    def has_applied_earlier_terms(self) -> bool:
+        """A restarted member can be current before it has applied its log."""
+        index = self.applied_index  # It precedes the log while a snapshot is being installed.
+        return index >= self._log.base_index and self._log.get_term(index) == self._local.term
+
     def has_lease(self) -> bool:
         return self.get_lease_deadline() > -math.inf
 
