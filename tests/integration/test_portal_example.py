@@ -84,6 +84,10 @@ def publish_dataset(url, token, retry_token=None, **fields):
     if retry_token:
         assignment = f"process.env.TOPICRING_TOKEN = {json.dumps(retry_token)}"
         program = f"{program}.catch(() => null); {assignment}; {program}"
+    return run_program(program, url, token)
+
+
+def run_program(program, url, token):
     environment = {**os.environ, "TOPICRING_URL": url, "TOPICRING_TOKEN": token}
     command = ["node", "--input-type=module", "--eval", program]
     return (
@@ -111,6 +115,17 @@ def test_administrator_updates_the_named_publisher(authority, server):
     token = authority.issue_token("root", is_administrator=True)
     assert publish_dataset(server.url, token, publisher="alice")
     assert [key.hex() == old_id for key in server.coordinator.rows] == [False]
+
+
+@pytest.mark.xfail(strict=True, reason="the unsent write is never cancelled")
+def test_dataset_that_is_not_json_does_not_block_its_source(server):
+    program = """
+        const { publishDataset } = await import("./portal.js");
+        await publishDataset({ source: "s", vector: [1n, 2n, 3n] }).catch(() => null);
+        await publishDataset({ source: "s", vector: [1, 2, 3] });
+    """
+    assert run_program(program, server.url, server.token)
+    assert len(server.coordinator.rows) == 1
 
 
 def test_failed_writes_are_cancelled(server):

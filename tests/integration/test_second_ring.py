@@ -1,5 +1,6 @@
 """An exchange directory founds no second ring while its first one may exist."""
 
+import contextlib
 import shutil
 
 import pytest
@@ -7,11 +8,13 @@ from click.testing import CliRunner
 
 from tests.integration.test_cluster_commands import is_ready, wait_until
 from tests.integration.test_trust_changes import run_command
-from topicring import LocalCluster
+from topicring import Client, LocalCluster
 from topicring.cli.main import main
 from topicring.cluster.state import ClusterDirectory
 from topicring.membership import founding
 from topicring.model.errors import TopicringError, UnavailableError
+from topicring.trust.authority import Authority
+from topicring.trust.ring_file import read_ring_file
 
 
 def run_bootstrap(directory, peers, *options, expected_exit_code=0):
@@ -35,6 +38,11 @@ def restart_empty(cluster, peers):
         cluster.start_peer(peer.name)
 
 
+def knows_ring(peer):
+    with contextlib.suppress(TopicringError), Client(peer.url) as client:
+        return bool(client.get_ring().ranges)
+
+
 def test_stopped_peer_of_the_ring_prevents_another_unless_it_is_declared_lost():
     with LocalCluster(peers=4) as cluster:
         *founders, stopped = cluster.peers
@@ -44,6 +52,34 @@ def test_stopped_peer_of_the_ring_prevents_another_unless_it_is_declared_lost():
         assert stopped.name in output and "--replace-ring" in output
         run_bootstrap(cluster.exchange_dir, founders, "--replace-ring")
         wait_until(lambda: all(map(is_ready, founders)))
+
+
+@pytest.mark.parametrize(
+    "is_copy",
+    [
+        pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="8.141")),
+        pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="8.141: it has no record")),
+    ],
+)
+def test_commands_refuse_a_peer_of_the_replaced_ring(tmp_path, is_copy):
+    with LocalCluster(peers=4) as cluster:
+        directory, (*founders, returned) = cluster.exchange_dir, cluster.peers
+        copy = shutil.copytree(directory, tmp_path / "copy")
+        cluster.kill_peer(returned.name)
+        restart_empty(cluster, founders)
+        run_bootstrap(directory, founders, "--replace-ring")
+        wait_until(lambda: all(map(is_ready, founders)))
+        run_command(directory, founders[0], "revoke")  # Rewrites the record.
+        cluster.start_peer(returned.name)
+        wait_until(lambda: knows_ring(returned))
+        directory = copy if is_copy else directory
+        record = read_ring_file(Authority.load(directory))
+        for command in ("revoke", "renew", "replace-root"):
+            assert "replaced" in run_command(directory, returned, command, expected_exit_code=1)
+        assert read_ring_file(Authority.load(directory)) == record
+        assert "of 3 peers" in run_command(
+            directory, founders[0], "renew", "--via", returned.address
+        )
 
 
 def test_ring_whose_peers_are_all_empty_is_founded_again():

@@ -1,0 +1,62 @@
+"""Calls of an `AsyncClient` that wait for one of a peer's connections."""
+
+import asyncio
+import socket
+
+import pytest
+
+import topicring
+from topicring import AsyncClient
+from topicring.client import async_transport
+from topicring.client.async_transport import AsyncTransport
+from topicring.server.http.server import HttpServer
+
+
+@pytest.fixture(autouse=True)
+def single_connection(monkeypatch):
+    monkeypatch.setattr(async_transport, "MAX_CONNECTIONS_PER_PEER", 1)
+
+
+@pytest.fixture
+def silent_url():
+    with socket.create_server(("127.0.0.1", 0)) as listener:
+        yield f"http://127.0.0.1:{listener.getsockname()[1]}"
+
+
+@pytest.mark.xfail(strict=True, reason="8.160")
+async def test_wait_for_a_connection_fails_no_attempt(server, monkeypatch):
+    run_call, send_request, requests = HttpServer._run_call, AsyncTransport.send_request, []
+
+    async def delay_call(*arguments):
+        await asyncio.sleep(0.5)
+        return await run_call(*arguments)
+
+    async def record_request(transport, request):
+        requests.append(request)
+        return await send_request(transport, request)
+
+    monkeypatch.setattr(HttpServer, "_run_call", delay_call)
+    monkeypatch.setattr(AsyncTransport, "send_request", record_request)
+    async with AsyncClient(server.url, timeout=20) as client:  # An attempt has 6 s.
+        await asyncio.gather(*(client.get_status() for _ in range(8)))
+    assert len(requests) == 8
+
+
+async def test_waiting_calls_leave_a_silent_peer(server, silent_url):
+    async with AsyncClient([silent_url, server.url]) as client:
+        statuses = await asyncio.gather(*(client.get_status() for _ in range(20)))
+    assert {status.name for status in statuses} == {"peer-0"}
+
+
+@pytest.mark.xfail(strict=True, reason="8.160")
+async def test_wait_ends_at_the_deadline_and_a_cancellation_frees_the_connection(silent_url):
+    async with AsyncClient(silent_url, "token") as client:
+        for _ in range(2):
+            holder = asyncio.create_task(client.get_status(timeout=600))
+            await asyncio.sleep(0)
+            with pytest.raises(topicring.UnavailableError, match="connections stayed in use"):
+                await client.register([1, 2, 3], "s", timeout=0.2)
+            holder.cancel()
+            await asyncio.wait([holder])
+        with pytest.raises(topicring.OutcomeUnknownError):
+            await client.register([1, 2, 3], "s", timeout=1)
