@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections import defaultdict
 from ssl import SSLContext
 from types import SimpleNamespace
 
@@ -28,22 +29,49 @@ class AsyncTransport:
         # Created on first use, because it needs the running event loop.
         self._session: aiohttp.ClientSession | None = None
         self._loop: asyncio.AbstractEventLoop | None = None
+        self._slots: defaultdict[str, asyncio.Semaphore] = defaultdict(  # By URL.
+            lambda: asyncio.Semaphore(MAX_CONNECTIONS_PER_PEER)
+        )
 
     def __reduce__(self) -> tuple[object, ...]:
         check_picklable(self._ssl_context)
         return AsyncTransport, (None,)
 
     async def send_request(self, request: HttpRequest) -> Reply:
+        session = self._open_session()
+        while True:
+            url, slots = request.url, self._slots[request.url]
+            must_wait = slots.locked()
+            try:
+                async with asyncio.timeout(request.queue_timeout if must_wait else None):
+                    await slots.acquire()
+            except TimeoutError:
+                message = f"this client's {MAX_CONNECTIONS_PER_PEER} connections stayed in use"
+                return TransportFailure(TimeoutError(message), may_have_arrived=False)
+            try:
+                if session.closed:
+                    return TransportFailure(OSError("the client is closed"), may_have_arrived=False)
+                request = request.rebuild() if must_wait else request
+                if request.url == url:
+                    return await _exchange_messages(session, request)
+            finally:
+                slots.release()
+
+    async def close(self) -> None:
+        if self._session is not None:
+            await self._session.close()
+            self._session = None
+
+    def _open_session(self) -> aiohttp.ClientSession:
         loop = asyncio.get_running_loop()
         if self._session is None:
             self._loop = loop
+            self._slots.clear()  # A semaphore belongs to one event loop.
             tracing = aiohttp.TraceConfig()
             tracing.on_connection_create_end.append(_mark_as_sent)
             tracing.on_connection_reuseconn.append(_mark_as_sent)
             self._session = aiohttp.ClientSession(
-                connector=aiohttp.TCPConnector(
-                    ssl=self._ssl_context or True, limit=0, limit_per_host=MAX_CONNECTIONS_PER_PEER
-                ),
+                connector=aiohttp.TCPConnector(ssl=self._ssl_context or True, limit=0),
                 cookie_jar=aiohttp.DummyCookieJar(),
                 trace_configs=[tracing],
             )
@@ -52,35 +80,34 @@ class AsyncTransport:
                 "this AsyncClient is open in another event loop; "
                 "use `async with` inside each `asyncio.run`"
             )
-        # Half, so that a request that has waited for a connection still has time for its reply.
-        timeout = aiohttp.ClientTimeout(
-            connect=request.timeout / 2, sock_connect=CONNECT_TIMEOUT, ceil_threshold=math.inf
-        )
-        attempt = _Attempt()
-        try:
-            async with (
-                asyncio.timeout(request.timeout),
-                self._session.request(
-                    request.method,
-                    request.url + request.target,
-                    data=request.body,
-                    headers=request.headers,
-                    allow_redirects=False,
-                    timeout=timeout,
-                    middlewares=(_send_once,),
-                    trace_request_ctx=attempt,
-                ) as response,
-            ):
-                retry_after = response.headers.get("Retry-After", "")
-                is_direct = is_direct_response(response.headers)
-                return HttpResponse(response.status, await response.read(), retry_after, is_direct)
-        except (aiohttp.ClientError, OSError) as error:
-            return TransportFailure(error, may_have_arrived=attempt.is_sent)
+        return self._session
 
-    async def close(self) -> None:
-        if self._session is not None:
-            await self._session.close()
-            self._session = None
+
+async def _exchange_messages(session: aiohttp.ClientSession, request: HttpRequest) -> Reply:
+    # Half, so that a request that was slow to connect still has time for its reply.
+    timeout = aiohttp.ClientTimeout(
+        connect=request.timeout / 2, sock_connect=CONNECT_TIMEOUT, ceil_threshold=math.inf
+    )
+    attempt = _Attempt()
+    try:
+        async with (
+            asyncio.timeout(request.timeout),
+            session.request(
+                request.method,
+                request.url + request.target,
+                data=request.body,
+                headers=request.headers,
+                allow_redirects=False,
+                timeout=timeout,
+                middlewares=(_send_once,),
+                trace_request_ctx=attempt,
+            ) as response,
+        ):
+            retry_after = response.headers.get("Retry-After", "")
+            is_direct = is_direct_response(response.headers)
+            return HttpResponse(response.status, await response.read(), retry_after, is_direct)
+    except (aiohttp.ClientError, OSError) as error:
+        return TransportFailure(error, may_have_arrived=attempt.is_sent)
 
 
 class _Attempt:

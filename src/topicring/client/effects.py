@@ -4,7 +4,7 @@ A procedure is a generator. It yields an `HttpRequest` and is sent the reply, or
 of seconds to sleep and is sent None.
 """
 
-from collections.abc import Generator, Iterable
+from collections.abc import Callable, Generator, Iterable
 from typing import TypeVar
 
 from msgspec import Struct
@@ -24,6 +24,9 @@ class HttpRequest(Struct, frozen=True):
     headers: dict[str, str]
     body: bytes | None
     timeout: float
+    queue_timeout: float  # How long it may wait for a free connection before `timeout` starts.
+    # Called after such a wait, during which the time left and the preferred URL have changed.
+    rebuild: "Callable[[], HttpRequest]"
 
     def __repr__(self) -> str:
         # Without the headers: tracebacks that show local variables must not show the token.

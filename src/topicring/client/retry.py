@@ -230,20 +230,22 @@ class Call:
         """Repeat the request until it succeeds, is refused permanently, or the deadline passes."""
         session = self._session
         while True:
-            request = self._build_request(method, target, body)
-            reply = yield request
+            self._url = session.selector.choose_url(
+                self._urls, session.clock(), self._should_rotate
+            )
+            reply = yield self._build_request(method, target, body)
             if reply is None:
                 raise TypeError("reply must be an HttpResponse or a TransportFailure, got None")
             try:
-                result = self._decode_reply(request.url, reply, response_type)
+                result = self._decode_reply(self._url, reply, response_type)
             except TopicringError as error:
                 failure = error
             else:
-                session.selector.record_success(request.url)
+                session.selector.record_success(self._url)
                 return result
             if isinstance(failure, OutcomeUnknownError):
                 self.unknown_outcome = failure
-            if is_retryable(failure) or request.url in self._foreign_urls:
+            if is_retryable(failure) or self._url in self._foreign_urls:
                 self.avoid_peer()
                 has_peer_url = not self._foreign_urls.issuperset(self._urls)
                 if has_peer_url and (yield from self.wait_for_retry()):
@@ -273,14 +275,27 @@ class Call:
         return True
 
     def _build_request(self, method: str, target: str, body: bytes | None) -> HttpRequest:
+        def rebuild_request() -> HttpRequest:
+            urls = [self._url, *self._urls]  # It leaves only a peer that has failed meanwhile.
+            self._url = self._session.selector.choose_url(urls, self._session.clock(), False)
+            return self._build_request(method, target, body)
+
         now = self._session.clock()
         timeout = max(min(self._attempt_timeout, self._deadline - now), 0.001)
         peer_timeout = min(self._peer_timeout, timeout - min(RESPONSE_MARGIN, timeout / 4))
-        target += f"{'&' if '?' in target else '?'}timeout_ms={math.ceil(peer_timeout * 1000)}"
+        query = f"{'&' if '?' in target else '?'}timeout_ms={math.ceil(peer_timeout * 1000)}"
         if method != "GET" and (topic_space := self._session.topic_space):
-            target += f"&topic_space={quote(topic_space, safe='', errors='replace')}"
-        self._url = self._session.selector.choose_url(self._urls, now, self._should_rotate)
-        return HttpRequest(self._url, method, target, self._headers, body, timeout)
+            query += f"&topic_space={quote(topic_space, safe='', errors='replace')}"
+        return HttpRequest(
+            self._url,
+            method,
+            target + query,
+            self._headers,
+            body,
+            timeout,
+            self._deadline - now - timeout / 10,  # Leaves time for the reply.
+            rebuild_request,
+        )
 
     def _decode_reply(self, url: str, reply: Reply, response_type: type[T]) -> T:
         if isinstance(reply, TransportFailure) and not reply.may_have_arrived:

@@ -23,7 +23,6 @@ def silent_url():
         yield f"http://127.0.0.1:{listener.getsockname()[1]}"
 
 
-@pytest.mark.xfail(strict=True, reason="8.160")
 async def test_wait_for_a_connection_fails_no_attempt(server, monkeypatch):
     run_call, send_request, requests = HttpServer._run_call, AsyncTransport.send_request, []
 
@@ -48,7 +47,6 @@ async def test_waiting_calls_leave_a_silent_peer(server, silent_url):
     assert {status.name for status in statuses} == {"peer-0"}
 
 
-@pytest.mark.xfail(strict=True, reason="8.160")
 async def test_wait_ends_at_the_deadline_and_a_cancellation_frees_the_connection(silent_url):
     async with AsyncClient(silent_url, "token") as client:
         for _ in range(2):
