@@ -35,6 +35,7 @@ const unknownWrites = new Set();
  */
 export async function publishDataset(dataset) {
   const body = structuredClone(dataset);
+  JSON.stringify(body); // Throws for a BigInt: a write that cannot be sent cannot be cancelled either.
   const { source, publisher } = body;
   const { id } = await sendWrite(source, "id", (key) => cancelRegistration(body, key), (headers) =>
     client.POST("/v1/descriptors", { body, headers }));

@@ -117,7 +117,6 @@ def test_administrator_updates_the_named_publisher(authority, server):
     assert [key.hex() == old_id for key in server.coordinator.rows] == [False]
 
 
-@pytest.mark.xfail(strict=True, reason="the unsent write is never cancelled")
 def test_dataset_that_is_not_json_does_not_block_its_source(server):
     program = """
         const { publishDataset } = await import("./portal.js");
