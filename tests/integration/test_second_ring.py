@@ -57,7 +57,7 @@ def test_stopped_peer_of_the_ring_prevents_another_unless_it_is_declared_lost():
 @pytest.mark.parametrize(
     "is_copy",
     [
-        pytest.param(False, marks=pytest.mark.xfail(strict=True, reason="8.141")),
+        False,
         pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="8.141: it has no record")),
     ],
 )

@@ -68,7 +68,9 @@ async def _found_ring(
     earlier_ring = read_ring_file(authority)
 
     def record_ring(ring_id: RingId, is_confirmed: bool) -> None:
-        write_ring_file(authority, RingFile(f"{ring_id:016x}", tuple(addresses), is_confirmed))
+        earlier_ids = (*earlier_ring.replaced_ids, earlier_ring.ring_id) if earlier_ring else ()
+        ring = RingFile(f"{ring_id:016x}", tuple(addresses), is_confirmed, earlier_ids)
+        write_ring_file(authority, ring)
 
     def record_attempt(ring_id: RingId) -> None:
         with authority.lock_directory():

@@ -33,7 +33,7 @@ from topicring.transport.method import CallError
 from topicring.trust.authority import Authority
 from topicring.trust.renewal import Renewer
 from topicring.trust.revocation import RevocationList, unite_lists, verify_revocations
-from topicring.trust.ring_file import RingFile, write_ring_file
+from topicring.trust.ring_file import RING_FILE, RingFile, read_ring_file, write_ring_file
 
 _CALL_TIMEOUT = 10.0
 _SESSION_TIMEOUT = 7200.0  # Each call has a timeout of its own.
@@ -103,8 +103,11 @@ class TrustSession:
             return
         others = sorted({each.peer.address for record in self.records for each in record.members})
         addresses = tuple(dict.fromkeys([self.peer.address, *others[:_RECORDED_ADDRESS_COUNT]]))
+        ring = RingFile(
+            f"{self.ring_id:016x}", addresses, True, _read_replaced_ids(self._authority)
+        )
         with suppress(OSError):  # A read-only directory can still distribute its revocations.
-            write_ring_file(self._authority, RingFile(f"{self.ring_id:016x}", addresses))
+            write_ring_file(self._authority, ring)
 
     def find_map_problem(self) -> str | None:
         """Return why `records` may omit some of the ring's members, or None."""
@@ -220,6 +223,10 @@ class TrustSession:
             raise InvalidRequestError(f"peer {peer.name} at {peer.address} is itself revoked")
 
 
+def _read_replaced_ids(authority: Authority) -> tuple[str, ...]:
+    return ring.replaced_ids if (ring := read_ring_file(authority)) else ()
+
+
 async def _visit_peers(
     peers: Iterable[PeerInfo], visit_peer: Callable[[PeerInfo], Awaitable[None]]
 ) -> None:
@@ -270,6 +277,12 @@ async def connect_session(authority: Authority, endpoint: Endpoint, address: str
                 "institution then needs a new admission file for its first request"
             ) from error
         raise UnavailableError(str(error)) from error
+    if hello.ring_id is not None and f"{hello.ring_id:016x}" in _read_replaced_ids(authority):
+        raise UnavailableError(
+            f"peer {hello.peer.name} at {address} belongs to ring {hello.ring_id:016x}, which "
+            "`bootstrap` has replaced; restart it on an empty directory. Only if that ring is in "
+            f"use after all, delete {authority.directory / RING_FILE}"
+        )
     peer = msgspec.structs.replace(hello.peer, address=address)
     session = TrustSession(authority, endpoint, peer)
     session.ring_id = hello.ring_id

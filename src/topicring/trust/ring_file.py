@@ -15,6 +15,7 @@ class RingFile(msgspec.Struct, frozen=True):
     ring_id: str
     addresses: tuple[str, ...]  # Of its founders, or of some later members.
     is_confirmed: bool = True  # False from before any founder stores the ring until all have.
+    replaced_ids: tuple[str, ...] = ()  # The earlier rings that `bootstrap` has replaced.
     format_version: Literal[1] = 1
 
 
