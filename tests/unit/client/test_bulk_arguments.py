@@ -1,0 +1,39 @@
+"""What the clients make of a mapping, and of a concurrency that a token's rate cannot sustain."""
+
+import asyncio
+from collections import UserDict
+from types import MappingProxyType
+
+import pytest
+
+import topicring
+from tests.unit.client.test_clients import client, client_type
+
+__all__ = ["client", "client_type"]
+
+
+@pytest.mark.xfail(strict=True, reason="its keys are read")
+@pytest.mark.parametrize("mapping_type", [UserDict, MappingProxyType])
+def test_mapping_is_neither_a_vector_nor_a_column(client, server, mapping_type):
+    with pytest.raises(topicring.InvalidRequestError, match="sequence of numbers"):
+        client.register(mapping_type({0: 0.5, 1: 0.25, 2: 0.25}), "s")
+    with pytest.raises(topicring.InvalidRequestError, match="one value for each row"):
+        client.register_many([[1, 2, 3]], mapping_type({"key": "source"}))
+    assert not server.coordinator.rows
+
+
+@pytest.mark.xfail(strict=True, reason="batches compete")
+def test_batches_do_not_compete_for_a_low_write_rate(client_type, authority, server, monkeypatch):
+    register, running, running_counts = server.coordinator.register, [], []
+
+    async def delay_registration(*arguments, **options):
+        running.append(None)
+        running_counts.append(len(running))
+        await asyncio.sleep(0.1)
+        running.pop()
+        return await register(*arguments, **options)
+
+    monkeypatch.setattr(server.coordinator, "register", delay_registration)
+    with client_type(server.url, authority.issue_token("alice", write_rate=5)) as client:
+        client.register_many([[1, 2, 3]] * 60, [f"s{row}" for row in range(60)], batch_size=20)
+    assert running_counts == [1, 1, 1]
