@@ -8,6 +8,7 @@ from click.testing import CliRunner
 
 from tests.integration.test_cluster_commands import is_ready, wait_until
 from tests.integration.test_trust_changes import run_command
+from tests.open_bugs import mark_open_bug
 from topicring import Client, LocalCluster
 from topicring.cli.main import main
 from topicring.cluster.state import ClusterDirectory
@@ -58,7 +59,7 @@ def test_stopped_peer_of_the_ring_prevents_another_unless_it_is_declared_lost():
     "is_copy",
     [
         False,
-        pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="8.141: it has no record")),
+        pytest.param(True, marks=mark_open_bug("it has no record", match="peer-003 enforces it")),
     ],
 )
 def test_commands_refuse_a_peer_of_the_replaced_ring(tmp_path, is_copy):
@@ -146,7 +147,7 @@ def test_failed_command_is_repeated_only_with_all_its_founders(monkeypatch):
         run_bootstrap(directory, founders)
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="it equals a first bootstrap")
+@mark_open_bug("it equals a first bootstrap", match="DID NOT RAISE")
 def test_copy_that_never_reached_the_ring_founds_no_other(tmp_path):
     directory = tmp_path / "exchange"
     assert CliRunner().invoke(main, ["init", "--exchange-dir", str(directory)]).exit_code == 0

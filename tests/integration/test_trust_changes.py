@@ -16,6 +16,7 @@ from tests.integration.test_cluster_commands import (
     is_token_refused,
     wait_until,
 )
+from tests.open_bugs import mark_open_bug
 from tests.unit.trust.test_institutions import create_institution
 from topicring import Client, LocalCluster
 from topicring.cli.main import main
@@ -72,12 +73,7 @@ def overlap_commands(monkeypatch, method_name, directory, peer, *commands, call_
     "uses_copy",
     [
         False,
-        pytest.param(
-            True,
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="two directories share no lock"
-            ),
-        ),
+        pytest.param(True, marks=mark_open_bug("two directories share no lock", match="peers: 3,")),
     ],
 )
 def test_overlapping_revocations_keep_3_voters(monkeypatch, tmp_path, uses_copy):
@@ -235,13 +231,13 @@ def test_finish_from_a_backup_names_a_later_publisher_with_descriptors(tmp_path)
         run_command(*finish)
 
 
-@pytest.mark.xfail(strict=True, reason="only the copy that issued an unused token knows of it")
+@mark_open_bug("only the copy that issued an unused token knows of it")
 def test_backup_names_a_later_publisher_without_descriptors(tmp_path):
     authority = Authority.create(tmp_path / "exchange", Manifest(exchange_id="test"))
     backup = Authority.load(shutil.copytree(authority.directory, tmp_path / "backup"))
     authority.issue_token("lab")
     replacement.introduce_root(backup)
-    assert replacement.list_outdated_publishers(backup) == ["lab"]
+    assert replacement.list_outdated_publishers(backup) == ["lab"], "open bug"
 
 
 def list_dependents_of_backup(directory, is_token_renewed):
@@ -260,6 +256,6 @@ def test_former_publisher_does_not_block_a_replacement(tmp_path):
     assert list_dependents_of_backup(tmp_path, is_token_renewed=False) == []
 
 
-@pytest.mark.xfail(strict=True, reason="its inputs equal those for a former publisher")
+@mark_open_bug("its inputs equal those for a former publisher")
 def test_backup_names_a_publisher_whose_expired_token_was_renewed(tmp_path):
-    assert list_dependents_of_backup(tmp_path, is_token_renewed=True) == ["lab"]
+    assert list_dependents_of_backup(tmp_path, is_token_renewed=True) == ["lab"], "open bug"

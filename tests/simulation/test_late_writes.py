@@ -5,6 +5,7 @@ from unittest import mock
 
 import pytest
 
+from tests.open_bugs import mark_open_bug
 from tests.simulation.script import define_script_test, run_script
 from topicring.coordinator.writes import SupersededError
 from topicring.model.batch import build_batch
@@ -78,7 +79,7 @@ async def test_leader_starts_no_write_that_the_network_delayed(controller):
         "slow voters",
         pytest.param(
             "voters that are slow by the delay",
-            marks=pytest.mark.xfail(strict=True, reason="the delay cancels the offset"),
+            marks=mark_open_bug("the delay cancels the offset"),
         ),
     ],
 )
@@ -100,7 +101,7 @@ def test_wrong_clocks_do_not_extend_the_deadline(fault):
         await asyncio.sleep(5.0)
         for node in nodes:
             node.host.synchronize_wall_clock()
-        assert not writer.is_applied()
+        assert not writer.is_applied(), "open bug"
 
     run_script(script, (5, 5))
 
@@ -118,16 +119,14 @@ async def test_held_registration_does_not_undo_later_requests(controller):
     assert [bool(write.attempt_starts) for write in held.writes] == [False, False, True]
 
 
-@pytest.mark.xfail(
-    strict=True, reason="a key within its timeout cannot be told from a slow clock's"
-)
+@mark_open_bug("a key within its timeout cannot be told from a slow clock's")
 @define_script_test(5, 5)
 async def test_briefly_held_deletion_does_not_undo_a_later_registration(controller):
     client, writer = controller.client, Writer(controller)
     held = client.create_deletion(client.history.keys[:1], None)
     await asyncio.sleep(5.0)
     await controller.update_key(client.history.keys[0], writer.node)
-    assert not await client.send_write(held, node=writer.node)
+    assert not await client.send_write(held, node=writer.node), "open bug"
 
 
 @define_script_test(5, 5)

@@ -4,9 +4,9 @@ import asyncio
 
 import pytest
 
+from tests.open_bugs import mark_open_bug
 from tests.simulation.recovery_harness import get_keys, sort_leader_last
 from tests.simulation.test_recovery import harness  # noqa: F401
-from tests.simulation.test_required_waits import mark_open_bug
 from topicring.model.errors import RequestExpiredError
 from topicring.model.request_id import generate_request_id, get_issue_time
 from topicring.replica.messages import RowOutcome

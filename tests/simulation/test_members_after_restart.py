@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from tests.open_bugs import mark_open_bug
 from tests.simulation.script import run_script
 from topicring.cli.revoke import _check_map
 from topicring.model.errors import UnavailableError
@@ -59,15 +60,15 @@ def test_revocation_trusts_no_record_without_a_leader():
     run_after_restart(check_peers)
 
 
-@pytest.mark.xfail(strict=True, reason="gossip carries only applied configurations")
+@mark_open_bug("gossip carries only applied configurations")
 def test_peer_of_another_group_names_the_current_voters():
     def check_peers(_, outsider, former_name):
-        assert former_name not in list_voters(outsider)
+        assert former_name not in list_voters(outsider), "open bug"
 
     run_after_restart(check_peers)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no running peer knows of the change")
+@mark_open_bug("no running peer knows of the change")
 def test_member_that_missed_the_change_names_the_current_voters():
     listed = []
 
@@ -75,4 +76,4 @@ def test_member_that_missed_the_change_names_the_current_voters():
         listed.append(former_name in list_voters(member))
 
     run_after_restart(check_peers, has_missed_change=True)
-    assert listed == [False]
+    assert listed == [False], "open bug"

@@ -5,6 +5,7 @@ from unittest import mock
 
 import pytest
 
+from tests.open_bugs import mark_open_bug
 from tests.simulation.script import run_script
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
 from topicring.raft.core.leader import Leader
@@ -133,9 +134,7 @@ def test_last_acknowledged_write_is_returned_after_an_election_among_two_voters(
     "is_durable",
     [
         True,
-        pytest.param(
-            False, marks=pytest.mark.xfail(strict=True, reason="it may have been acknowledged")
-        ),
+        pytest.param(False, marks=mark_open_bug("it may have been acknowledged")),
     ],
 )
 def test_write_on_two_disks_is_not_returned_after_an_election(is_durable):
@@ -147,7 +146,7 @@ def test_write_on_two_disks_is_not_returned_after_an_election(is_durable):
         if is_durable:
             await expect_durable_listing_to_fail(second)
         else:
-            assert not await controller.client.get_descriptor(key, second)
+            assert not await controller.client.get_descriptor(key, second), "open bug"
         third.start()
 
     run_script(script, [3])

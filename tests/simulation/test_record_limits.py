@@ -4,8 +4,7 @@ import asyncio
 import random
 from unittest import mock
 
-import pytest
-
+from tests.open_bugs import mark_open_bug
 from tests.simulation.script import define_script_test
 from tests.simulation.test_disk_reserve import fill_disks
 from tests.simulation.test_health import register_batch
@@ -218,14 +217,14 @@ async def test_absent_ids_do_not_take_the_last_room_of_a_range(controller):
     publisher.leader.replica.space.check_room()
 
 
-@pytest.mark.xfail(strict=True, reason="a member of release 0.4.0 must reach the same state")
+@mark_open_bug("a member of release 0.4.0 must reach the same state")
 @define_script_test(3)
 async def test_group_of_version_4_lets_no_other_publisher_cancel_a_write(controller):
     lab, other = Publisher(controller, "lab"), Publisher(controller, "other")
     request = lab.generate_keys(1), lab.generate_id()
     with mock.patch.object(Configuration, "version", 4):
         await other.cancel_request(*request)
-        assert await lab.delete_keys(*request) == {RowOutcome.ABSENT}
+        assert await lab.delete_keys(*request) == {RowOutcome.ABSENT}, "open bug"
 
 
 async def check_last_memory(controller, voters):

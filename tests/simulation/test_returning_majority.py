@@ -5,21 +5,19 @@ from dataclasses import replace
 
 import pytest
 
+from tests.open_bugs import mark_open_bug
 from tests.simulation.network import Partition
 from tests.simulation.recovery_harness import LEADER_LOSS_DELAY, sort_leader_last
-from tests.simulation.scheduler import SimulationError
 from tests.simulation.test_recovery import harness  # noqa: F401
-from tests.simulation.test_required_waits import mark_open_bug
 from topicring.model.errors import UnavailableError
 from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.raft.driver.log import ReplicatedLog
 
 # ruff: noqa: F811
 
-_IS_UNDETECTABLE = pytest.mark.xfail(
-    strict=True,
-    raises=SimulationError,
-    reason="a voter that ran throughout cannot tell a recovering minority from a stopped one",
+_IS_UNDETECTABLE = mark_open_bug(
+    "a voter that ran throughout cannot tell a recovering minority from a stopped one",
+    match="is missing in a read",
 )
 
 
@@ -237,11 +235,7 @@ def test_a_majority_that_was_paused_while_its_disks_had_failed_is_checked(harnes
         await harness.check_nothing_is_lost()
 
 
-_LEADS_UNCHECKED = pytest.mark.xfail(
-    strict=True,
-    raises=pytest.RaisesExc(SimulationError, match="is missing in a read"),
-    reason="a majority of 0.4.0 makes no check",
-)
+_LEADS_UNCHECKED = mark_open_bug("a majority of 0.4.0 makes no check", match="is missing in a read")
 
 
 @pytest.mark.parametrize("partition_duration", [0.3, 20.0])

@@ -5,9 +5,9 @@ import asyncio
 import pytest
 from msgspec.structs import astuple
 
+from tests.open_bugs import mark_open_bug
 from tests.simulation.recovery_harness import get_keys, preview_recovery, sort_leader_last
 from tests.simulation.test_recovery import harness  # noqa: F401
-from tests.simulation.test_required_waits import mark_open_bug
 from topicring.membership.fence import Fence
 from topicring.membership.fences import FenceSet
 from topicring.model.errors import UnavailableError

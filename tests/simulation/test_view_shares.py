@@ -5,8 +5,7 @@ import itertools
 import math
 from unittest import mock
 
-import pytest
-
+from tests.open_bugs import mark_open_bug
 from tests.simulation.runtime import SimulatedRuntime
 from tests.simulation.script import define_script_test
 from topicring.coordinator.admission import estimate_read
@@ -72,7 +71,7 @@ async def test_clients_of_one_peer_have_separate_shares(controller):
     await check_light_client_is_answered(controller, 1, 2.0, [node] * 5)
 
 
-@pytest.mark.xfail(strict=True, reason="a request of protocol version 4 does not name its client")
+@mark_open_bug("a request of protocol version 4 does not name its client", match="are overloaded")
 def test_clients_of_one_older_peer_have_separate_shares():
     with send_version_4_requests():
         test_clients_of_one_peer_have_separate_shares()

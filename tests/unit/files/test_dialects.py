@@ -10,6 +10,7 @@ import select
 import pytest
 from hypothesis import given, strategies
 
+from tests.open_bugs import mark_open_bug
 from tests.unit.files.test_commands import export_rows
 from tests.unit.files.test_misreads import read_metadata
 from tests.unit.files.test_reader import CLEAN_CSV, EXCHANGE, encode_parquet, read_rows
@@ -84,10 +85,10 @@ def test_export_is_read_by_the_rule_of_one_release(cells):
         assert read_metadata(content) == expected
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the other release writes it too")
+@mark_open_bug("the other release writes it too")
 @pytest.mark.parametrize(("cell", "text"), [("'#MeToo' x", "#MeToo' x"), ("'#MeToo", "'#MeToo")])
 def test_old_export_restores_stray_apostrophe(cell, text):
-    assert read_texts(format_old_export(cell))[1] == text
+    assert read_texts(format_old_export(cell))[1] == text, "open bug"
 
 
 @given(
@@ -220,10 +221,10 @@ def test_quoting_rule_of_one_column_explains_another():
         read_metadata(format_licences('"CC BY"', "CC0", "CC BY"), **options)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals ordinary quoted TSV")
+@mark_open_bug("it equals ordinary quoted TSV")
 def test_dump_with_quotation_marks_in_every_title_keeps_them_or_is_refused():
     with contextlib.suppress(InvalidFileError):
-        assert read_metadata(format_titles(QUOTED_TITLES))[0] == {"title": '"Sea ice"'}
+        assert read_metadata(format_titles(QUOTED_TITLES))[0] == {"title": '"Sea ice"'}, "open bug"
 
 
 @pytest.mark.parametrize(("delimiter", "source"), [("\t", r"\\host\data"), (",", r"C:\new")])

@@ -14,6 +14,7 @@ import pyarrow.csv as arrow_csv
 import pyarrow.json as arrow_json
 import pytest
 
+from tests.open_bugs import mark_open_bug
 from tests.unit.files.test_commands import create_catalog, export_rows
 from topicring.cli import export
 from topicring.client.files import listing
@@ -49,12 +50,13 @@ def test_export_truncated_at_any_offset_is_refused(client, run_command, tmp_path
             import_content(content[:length])
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it equals a whole, smaller export")
+@mark_open_bug("it equals a whole, smaller export")
 def test_export_of_release_0_4_truncated_at_line_break_is_refused(client, run_command):
     header, row, *_ = run_command("export", "--format", "csv").stdout.splitlines(True)
     descriptor_id, cells = row.split(",", 1)
-    # Release 0.4.0 quotes the id in every row.
-    assert run_command("import", content=f'{header}"{descriptor_id}",{cells}').exit_code != 0
+    # Release 0.4.0 quotes nothing in the header, and the id in every row.
+    content = header.replace('"', "") + f'"{descriptor_id}",{cells}'
+    assert run_command("import", content=content).exit_code != 0, "open bug"
 
 
 @pytest.mark.parametrize("content", [b"", b"\x1f"])

@@ -12,6 +12,7 @@ from unittest import mock
 
 import pytest
 
+from tests.open_bugs import mark_open_bug
 from tests.unit.files.test_export_completeness import client
 from topicring.client.files import listing
 from topicring.client.files.exporting import export_descriptors
@@ -68,11 +69,11 @@ def test_export_fails_if_topic_moves_during_every_listing(client, monkeypatch, s
         export_during_updates(client, monkeypatch, range(100), stable_topic_count)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it looks like a steady import")
+@mark_open_bug("it looks like a steady import")
 def test_export_has_source_that_always_moves_beside_registrations(client, monkeypatch):
     register_before_each_listing(client, monkeypatch)
     with contextlib.suppress(TopicringError):
-        assert export_during_updates(client, monkeypatch, range(100))[0]
+        assert export_during_updates(client, monkeypatch, range(100))[0], "open bug"
 
 
 def test_stale_counts_of_release_0_4_do_not_fail_export(client, monkeypatch):

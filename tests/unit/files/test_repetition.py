@@ -4,6 +4,7 @@ import itertools
 
 import pytest
 
+from tests.open_bugs import mark_open_bug
 from tests.unit.client.test_write_outcomes import proxied_server
 from tests.unit.files.test_commands import HEADER, create_catalog, export_rows
 from topicring.client.files import writing
@@ -82,14 +83,15 @@ def test_sync_needs_no_writable_state_directory(run_command, monkeypatch):
     assert run_command("sync", content=create_topics(1)).exit_code == 0
 
 
-@pytest.mark.xfail(strict=True, reason="the record of an unfinished sync is on its own machine")
+@mark_open_bug("the record of an unfinished sync is on its own machine", match="omits 400 of")
 def test_interrupted_sync_is_completed_on_another_machine(
     run_command, interrupt_sync, monkeypatch, tmp_path
 ):
     run_command("sync", content=create_topics(1))
     interrupt_sync(create_topics(2), "register_many", 400)
     monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path))
-    assert run_command("sync", content=create_topics(2)).exit_code == 0
+    result = run_command("sync", content=create_topics(2))
+    assert result.exit_code == 0, result.stderr
 
 
 def test_interrupted_sync_equals_catalog_that_a_truncated_file_would_halve(

@@ -1,13 +1,12 @@
 import time
 
-import pytest
-
+from tests.open_bugs import mark_open_bug
 from topicring.coordinator.admission import Admission
 from topicring.model.errors import OverloadedError
 from topicring.server.http import connections
 
 
-@pytest.mark.xfail(strict=True, reason="a backlog of refusals ignores their deadlines")
+@mark_open_bug("a backlog of refusals ignores their deadlines")
 def test_refusal_behind_a_backlog_arrives_near_its_deadline(server, monkeypatch):
     def refuse_request(*_):
         raise OverloadedError("full")
@@ -17,4 +16,4 @@ def test_refusal_behind_a_backlog_arrives_near_its_deadline(server, monkeypatch)
     start_time = time.monotonic()
     response = server.send_request("GET", "/v1/descriptors?timeout_ms=100")
     assert response.status == 429
-    assert time.monotonic() - start_time < 0.15
+    assert time.monotonic() - start_time < 0.15, "open bug"

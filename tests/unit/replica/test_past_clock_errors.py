@@ -1,14 +1,13 @@
-import pytest
-
+from tests.open_bugs import mark_open_bug
 from tests.unit.replica.support import Group, build_deletion, build_registration
 from tests.unit.replica.test_deduplication import DAY_MS, ROWS
 from topicring.replica import history
 
 
-@pytest.mark.xfail(strict=True, reason="a new request cannot be told from an evicted one")
+@mark_open_bug("a new request cannot be told from an evicted one")
 def test_new_request_is_accepted_in_a_span_that_fast_clocks_have_used(monkeypatch):
     monkeypatch.setattr(history, "SOFT_REQUEST_LIMIT", 1)
     group = Group()
     for step in range(3):
         group.apply_command(build_deletion(DAY_MS + step * 2 * history.RETENTION_MS, ROWS))
-    assert group.apply_command(build_registration(DAY_MS, ROWS)) == bytes(len(ROWS))
+    assert group.apply_command(build_registration(DAY_MS, ROWS)) == bytes(len(ROWS)), "open bug"

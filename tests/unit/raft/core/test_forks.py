@@ -5,6 +5,7 @@ import random
 import pytest
 from msgspec.structs import replace
 
+from tests.open_bugs import mark_open_bug
 from tests.unit.raft.core.group import Group, create_member
 from tests.unit.raft.core.test_recovery import has_leader, reboot_members
 
@@ -164,7 +165,7 @@ def test_random_fork_keeps_the_writes_of_the_earlier_side(seed):
     assert count_copies(group, growing_side) >= 2
 
 
-@pytest.mark.xfail(strict=True, reason="old disks after a reboot look exactly like a power cut")
+@mark_open_bug("old disks after a reboot look exactly like a power cut")
 def test_old_disks_of_rebooted_founders_form_no_second_group():
     group, images = start_group(is_cold_backup=True)
     add_voters(group)
@@ -172,4 +173,4 @@ def test_old_disks_of_rebooted_founders_form_no_second_group():
     group.isolate_members(*FOUNDER_IDS)
     for member_id, image in images.items():
         group[member_id].restart_with_image(image)
-    assert not group.run_for(30, lambda: has_leader(group))
+    assert not group.run_for(30, lambda: has_leader(group)), "open bug"

@@ -4,6 +4,7 @@ import copy
 
 import pytest
 
+from tests.open_bugs import mark_open_bug
 from tests.unit.raft.core.group import TIMING, Group
 from tests.unit.raft.core.test_recovery import has_leader
 from topicring.raft.core.errors import StateRollbackError
@@ -64,7 +65,7 @@ def test_witness_of_a_lost_write_does_not_mix_it_with_the_new_log():
         group.run_for(5)
 
 
-@pytest.mark.xfail(strict=True, reason="no running member has seen the voter's later state")
+@mark_open_bug("no running member has seen the voter's later state")
 def test_unobserved_memory_snapshot_forms_no_quorum_with_lagging_voters():
     group = start_group_with_lagging_voters()
     resume_member = take_snapshot(group, 3)
@@ -74,4 +75,4 @@ def test_unobserved_memory_snapshot_forms_no_quorum_with_lagging_voters():
     resume_member()
     group[4].start()
     group[5].start()
-    assert not group.run_for(30, lambda: has_leader(group))
+    assert not group.run_for(30, lambda: has_leader(group)), "open bug"
