@@ -6,8 +6,15 @@ import math
 import pytest
 
 from tests.simulation.disk import SimulatedDisk
-from tests.simulation.recovery_harness import get_keys, sort_leader_last
+from tests.simulation.recovery_harness import (
+    LEADER_LOSS_DELAY,
+    get_keys,
+    preview_recovery,
+    sort_leader_last,
+)
 from tests.simulation.test_recovery import harness  # noqa: F401
+from topicring.membership.quarantine_store import QuarantineStore
+from topicring.model.errors import UnavailableError
 from topicring.raft.storage.disk import DiskFailedError
 
 # ruff: noqa: F811
@@ -81,3 +88,40 @@ def test_a_member_without_room_for_both_copies_keeps_the_old_one(
         stale.reboot()
         await check_recovery(harness, stale, expected_keys)
         await harness.wait_until(lambda: not stale.drive.image.quarantined)
+
+
+@pytest.mark.xfail(strict=True, reason="every survey fails")
+def test_a_member_without_room_for_a_snapshot_does_not_block_a_recovery(harness):
+    @harness.run_test
+    async def run_steps():
+        stale, others, expected_keys = await lose_keys_of_stopped_member(harness, True)
+        stale.drive.capacity_bytes = stale.drive.image.count_bytes() + 1000
+        stale.start()
+        await harness.wait_until(lambda: stale.replica and stale.replica.log.cannot_hold_copy)
+        await asyncio.sleep(LEADER_LOSS_DELAY)
+        with pytest.raises(UnavailableError, match="no disk space to keep its old copy"):
+            await preview_recovery(others[0])
+        await harness.recover_ranges(others[0])
+        stale.drive.capacity_bytes = math.inf
+        await harness.wait_until_settled()
+        assert harness.list_stored_keys() == expected_keys
+
+
+@pytest.mark.xfail(strict=True, reason="a member of a live group counts as inspected")
+def test_no_keys_restart_empty_while_a_member_of_a_live_group_has_a_failed_disk(
+    harness, monkeypatch
+):
+    async def refuse_write(*_):
+        raise DiskFailedError("database or disk is full")
+
+    @harness.run_test
+    async def run_steps():
+        stale, others, expected_keys = await lose_keys_of_stopped_member(harness, False)
+        with monkeypatch.context() as patch:
+            patch.setattr(QuarantineStore, "_write_origins", refuse_write)
+            stale.start()
+            await harness.wait_until(lambda: stale.peer and stale.peer.membership.disk_error)
+            with pytest.raises(UnavailableError, match=stale.name):
+                await preview_recovery(others[0])
+        await harness.wait_until(lambda: stale.drive.image.quarantined)
+        await check_recovery(harness, stale, expected_keys)
