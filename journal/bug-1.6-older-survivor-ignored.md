@@ -19,7 +19,7 @@ This part was tested only in the simulator.
 
 **Without room for both copies,** a member used to catch up anyway. It now ends its membership before that write, and quarantines its replica by a rename.
 A removed member does the same instead of writing a second copy. On real processes, a removed peer with 1.5 times its size as `--max-disk` kept its copy through a power cut, and `recover` restored all 14,000 rows.
-The case of a member that catches up was tested only in the simulator.
+A member that catches up on a real, full disk showed [8.162](bug-8.162-member-without-room-blocks-recover.md).
 
 **Rejected.** Checking before the log opens: the peer's own group may come back only later. Always quarantining the replica and joining as new: its group may need this vote.
 Holding the write until there is room: the member syncs nothing either way, and its copy would be hidden from the survey.

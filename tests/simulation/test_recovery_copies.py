@@ -218,7 +218,7 @@ def test_a_copy_is_kept_if_its_group_has_lost_its_committed_entries(harness, has
         limit_disks([node])
         term, index = node.replica.log.last_position
         error = StateRollbackError((term, index if has_lost_entries else index + 1))
-        node.peer.membership.current._end_membership(error)
+        node.peer.membership.current.end_membership(error)
         await harness.wait_until(lambda: node.drive.image.quarantined, 0.002)
         node.reboot()
         await asyncio.sleep(90)

@@ -90,7 +90,6 @@ def test_a_member_without_room_for_both_copies_keeps_the_old_one(
         await harness.wait_until(lambda: not stale.drive.image.quarantined)
 
 
-@pytest.mark.xfail(strict=True, reason="every survey fails")
 def test_a_member_without_room_for_a_snapshot_does_not_block_a_recovery(harness):
     @harness.run_test
     async def run_steps():
@@ -107,7 +106,6 @@ def test_a_member_without_room_for_a_snapshot_does_not_block_a_recovery(harness)
         assert harness.list_stored_keys() == expected_keys
 
 
-@pytest.mark.xfail(strict=True, reason="a member of a live group counts as inspected")
 def test_no_keys_restart_empty_while_a_member_of_a_live_group_has_a_failed_disk(
     harness, monkeypatch
 ):

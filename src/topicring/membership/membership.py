@@ -54,7 +54,7 @@ class Membership:
         fences: FenceSet,
         stored: StoredReplica,
     ) -> None:
-        self.replica = Replica(context, stored, self._end_membership)
+        self.replica = Replica(context, stored, self.end_membership)
         self.liveness = LivenessMonitor(context, gossip.range_map, self.replica)
         self.fence_check = FenceCheck(context, gossip, fences, self.replica)
         self._health = HealthMonitor(context, self.replica)
@@ -113,7 +113,7 @@ class Membership:
             if not log.accept_lineage(notice.lineage):
                 return
             self.is_copy_redundant &= not log.has_forked(notice.lineage)
-        self._end_membership(notice)
+        self.end_membership(notice)
 
     async def request_removal(self) -> bool:
         """Ask to be replaced until the membership ends. Return False if no peer can replace it."""
@@ -152,7 +152,7 @@ class Membership:
                 await self._check_member_status(is_leaving=True)
                 await asyncio.sleep(LEAVE_REQUEST_PERIOD)
 
-    def _end_membership(self, outcome: RemovalNotice | Exception) -> None:
+    def end_membership(self, outcome: RemovalNotice | Exception) -> None:
         if self._outcome is None:
             self._outcome = outcome
             self.replica.log.control_changed.notify()
@@ -161,7 +161,7 @@ class Membership:
         """Act on the replica's state, then wait until it changes."""
         replica, log = self.replica, self.replica.log
         if self.is_fenced:
-            self._end_membership(
+            self.end_membership(
                 RemovalNotice(replica.identity.group_id, replica.identity.member_id)
             )
             return
@@ -204,7 +204,7 @@ class Membership:
         if self.replica.log.is_leader:
             for member in self.replica.log.configuration.members:
                 self._context.endpoint.send(member.peer, NOTIFY_REMOVAL, notice)
-        self._end_membership(notice)
+        self.end_membership(notice)
 
     async def _watch_leader_silence(self) -> None:
         while True:

@@ -60,6 +60,11 @@ class CopyRetention:
         self._stored_interval: Interval | None = None
         self._lock = asyncio.Lock()
 
+    @property
+    def is_capture_stored(self) -> bool:
+        """Whether the stored replica still has every key of the capture."""
+        return self._capture is not None and self._stored_interval == self._capture.interval
+
     def discard_capture(self) -> None:
         self._capture = None
 

@@ -5,6 +5,7 @@ from collections.abc import AsyncGenerator, Iterable, Iterator
 
 from topicring.curve.interval import KEY_SPACE, Interval
 from topicring.membership.lifecycle import MembershipLifecycle
+from topicring.membership.retention import RetentionSpaceError
 from topicring.model.errors import UnavailableError
 from topicring.model.manifest import Manifest
 from topicring.model.request_id import get_issue_time
@@ -46,8 +47,13 @@ class CopyReader:
         """Return every readable copy that this peer has given up, oldest first."""
         local, replica = self._context.endpoint.local, self._membership.replica
         # It may still be catching up. Without a leader, the survey inspects the replica itself.
-        is_unsaved = replica and not await self._membership.retention.save_capture(replica)
+        retention = self._membership.retention
+        is_unsaved = replica and not await retention.save_capture(replica)
         if is_unsaved and replica and replica.log.leader:
+            # As its write barrier would, which a snapshot that does not fit never reaches.
+            current = self._membership.current
+            if current and current.replica is replica and retention.is_capture_stored:
+                current.end_membership(RetentionSpaceError())
             raise UnavailableError(
                 f"peer {local.name} is catching up, and has no disk space to keep its old copy "
                 "beside the new one; retry in a few seconds"

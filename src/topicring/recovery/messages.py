@@ -54,6 +54,7 @@ class SurveyReply(msgspec.Struct, array_like=True):
     tombstones: dict[GroupId, Tombstone] | None
     quarantined: list[MemberReport] = []  # The copies that it has given up, oldest first.
     watermarks: dict[GroupId, WatermarkEvidence] = {}
+    lacks_capacity: bool = False  # It is in no group, because no range fits its disk or memory.
 
     def list_reports(self) -> list[MemberReport]:
         """Return all copies of the peer, oldest first."""

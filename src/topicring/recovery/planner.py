@@ -70,7 +70,16 @@ def plan_recovery(
     copies = [*list_copies(blocked), *list_copies(survey.copies)]
     choices = _merge_choices(list(choose_copies(gaps, copies, survey, kept_names)))
 
-    remaining = [each for each in choices if not _assign_to_holder(survey, live, owners, each)]
+    def lacks_capacity(choice: Choice) -> bool:
+        """A holder of a quarantined copy needs room for a second one to found a group."""
+        holder = choice.copy.holder if choice.copy else None
+        return bool(holder and holder.is_quarantined and survey.replies[holder.name].lacks_capacity)
+
+    remaining = [
+        each
+        for each in sorted(choices, key=lacks_capacity)
+        if (owners and lacks_capacity(each)) or not _assign_to_holder(survey, live, owners, each)
+    ]
     if remaining and not owners:
         if any(choice.copy for choice in remaining):
             raise UnavailableError("the peers with copies are joining a group: retry in a minute")

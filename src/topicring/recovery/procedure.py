@@ -155,7 +155,7 @@ class RecoveryProcedure:
             has_copy = member and (member.is_fenced or member.last_position > (0, 0))
             if has_copy or reply.tombstones is None:
                 has_new_copy |= peer in lost_peers
-            if reply.quarantined:
+            if reply.quarantined or reply.tombstones is None:
                 has_new_copy |= peer.name not in survey.replies
 
         async def call_until_answered(peer: PeerInfo) -> None:
@@ -237,7 +237,10 @@ class RecoveryProcedure:
         if plan.assignments:
             _check_refusals(survey.find_unaccounted_peers(range_map.get_records()), endpoint)
             _check_startups(survey.starting_peers)
-            _check_disks(survey.find_uninspected_peers(range_map.get_records()))
+            # A member of a live group may have the last copy of keys that the group gave away.
+            has_copies = all(x.copy and not x.copy.holder.is_quarantined for x in plan.choices)
+            exempt_records = range_map.get_records() if has_copies else []
+            _check_disks(survey.find_uninspected_peers(exempt_records))
             _check_rivals(plan.undecided_choices)
             _check_versions(plan.assignments)
         return survey, plan

@@ -75,6 +75,7 @@ class RecoveryService:
             tombstones,
             quarantined,
             membership.read_watermarks(),
+            membership.get_capacity_warning() is not None,
         )
 
     async def _handle_inspection(self, identity: Identity, _: Sender) -> StateSummary:
