@@ -9,6 +9,8 @@ import time
 import urllib.request
 from pathlib import Path
 
+import pytest
+
 from tests.integration.test_cluster_commands import (
     fetch_status,
     get_credentials_path,
@@ -101,3 +103,17 @@ def test_expired_peers_are_reported_and_not_recovered_and_an_interrupted_leave_i
             os.kill(peer.pid, signal.SIGHUP)
         wait_until(lambda: all(map(is_ready, cluster.peers)))
         wait_until(lambda: not fetch_status(valid).refused_links)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 8.161")
+def test_command_via_an_expired_peer_advises_new_credentials():
+    with LocalCluster(peers=3) as cluster:
+        peer = cluster.peers[0]
+        credentials = Authority.load(cluster.exchange_dir).issue_peer(peer.name, lifetime=4)
+        credentials.save(get_credentials_path(peer))
+        os.kill(peer.pid, signal.SIGHUP)
+        wait_until(lambda: fetch_status(peer).certificate_expires_at == credentials.expires_at)
+        wait_until(lambda: time.time() > credentials.expires_at + 1)
+        renew = ["renew", "--exchange-dir", cluster.exchange_dir, "--via", peer.address]
+        message = run_command(*renew, expected_exit_code=1).stderr
+        assert "issue-peer --overwrite" in message and "another exchange" not in message
