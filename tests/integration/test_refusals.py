@@ -9,8 +9,6 @@ import time
 import urllib.request
 from pathlib import Path
 
-import pytest
-
 from tests.integration.test_cluster_commands import (
     fetch_status,
     get_credentials_path,
@@ -105,7 +103,6 @@ def test_expired_peers_are_reported_and_not_recovered_and_an_interrupted_leave_i
         wait_until(lambda: not fetch_status(valid).refused_links)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 8.161")
 def test_command_via_an_expired_peer_advises_new_credentials():
     with LocalCluster(peers=3) as cluster:
         peer = cluster.peers[0]

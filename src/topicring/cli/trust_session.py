@@ -270,13 +270,7 @@ async def connect_session(authority: Authority, endpoint: Endpoint, address: str
     except TopicringError as error:
         if endpoint.is_revoked:
             raise InvalidRequestError(f"institution {authority.institution} is revoked") from error
-        # Either side may be the one that rejects the other's certificate.
-        if "certificate" in str(error).lower() or "unknown ca" in str(error):
-            raise UnavailableError(
-                f"{error}; the peer is of another exchange, or its root has been replaced; an "
-                "institution then needs a new admission file for its first request"
-            ) from error
-        raise UnavailableError(str(error)) from error
+        raise UnavailableError(_add_certificate_advice(str(error))) from error
     if hello.ring_id is not None and f"{hello.ring_id:016x}" in _read_replaced_ids(authority):
         raise UnavailableError(
             f"peer {hello.peer.name} at {address} belongs to ring {hello.ring_id:016x}, which "
@@ -289,3 +283,22 @@ async def connect_session(authority: Authority, endpoint: Endpoint, address: str
     await session.exchange_roots(peer)
     await session.fetch_records()
     return session
+
+
+def _add_certificate_advice(message: str) -> str:
+    """Either side may be the one that rejects the other's certificate, in OpenSSL's words."""
+    if "certificate has expired" in message:
+        return (
+            f"{message}; unless this host's clock is wrong, issue the peer's name again with "
+            "`topicring issue-peer --overwrite`, install the credentials, and reload the peer. "
+            "Meanwhile, pass another peer to --via"
+        )
+    # The command's own certificate is new, so only a clock can invalidate its dates.
+    if "certificate expired" in message or "certificate is not yet valid" in message:
+        return f"{message}; synchronize the clocks of this host and of the peer"
+    if "certificate" in message.lower() or "unknown ca" in message:
+        return (
+            f"{message}; the peer may be of another exchange, or its root may have been replaced; "
+            "an institution then needs a new admission file for its first request"
+        )
+    return message
