@@ -1,6 +1,7 @@
 """An overdue registration adds no descriptor to a source that a later request has deleted."""
 
 import asyncio
+from unittest import mock
 
 import pytest
 
@@ -8,6 +9,8 @@ from tests.simulation.script import define_script_test, run_script
 from tests.simulation.test_source_deletion import Portal
 from topicring.coordinator.writes import SupersededError
 from topicring.model.errors import NotFoundError
+from topicring.model.source_markers import compute_marker_key, compute_marker_prefix
+from topicring.replica import history
 from topicring.replica.messages import RowOutcome
 
 
@@ -25,7 +28,6 @@ async def send_registration(portal, request):
     return list(map(type, results))
 
 
-@pytest.mark.xfail(strict=True, reason="8.157")
 @pytest.mark.parametrize("event", ["withdrawal", "update", "restart", "merge", "reverse merge"])
 def test_held_registration_does_not_undo_a_deletion_by_source(event):
     async def script(controller):
@@ -89,3 +91,52 @@ async def test_overdue_registration_of_the_kept_descriptor_is_applied(controller
     await asyncio.sleep(20.0)
     await portal.delete_source(portal.generate_request_id(), kept_key)
     assert await send_registration(portal, request) == [RowOutcome]
+
+
+@define_script_test(5, request_rate=0.001)
+async def test_marker_from_corrected_clocks_supersedes_nothing(controller):
+    portal, voters = Portal(controller), controller.get_voters(controller.get_group_ids()[0])
+    for node in voters:
+        node.host.wall_clock_error = 7200
+    await asyncio.sleep(5.0)
+    await portal.delete_source(portal.generate_request_id())
+    for node in voters:
+        node.host.synchronize_wall_clock()
+    request = create_registration(portal)
+    await asyncio.sleep(20.0)
+    assert await send_registration(portal, request) == [RowOutcome]
+
+
+@mock.patch.object(history, "SOFT_REQUEST_LIMIT", 1)
+@define_script_test(5, request_rate=0.001)
+async def test_marker_is_evicted_with_its_record(controller):
+    portal = Portal(controller)
+    await portal.delete_source(portal.generate_request_id())
+    records, arguments = portal.node.replica.state.history, (compute_marker_prefix("lab"), 0, 2**48)
+    assert records.list_markers(*arguments) == [compute_marker_key("lab", "s")]
+    await asyncio.sleep(130.0)
+    await portal.register_source(0)
+    assert not records.list_markers(*arguments)
+
+
+@pytest.mark.parametrize(
+    "is_deleted",
+    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="8.157: no marker"))],
+)
+def test_overdue_registration_during_an_outage_of_the_markers_range(is_deleted):
+    async def script(controller):
+        portal = Portal(controller)
+        index = int(compute_marker_key("lab", "s") in controller.get_interval(portal.group_ids[0]))
+        portal.node = controller.get_voters(portal.group_ids[index])[0]
+        request = create_registration(portal, index)
+        await asyncio.sleep(20.0)
+        if is_deleted:
+            await portal.delete_source(portal.generate_request_id())
+        for node in (lost_nodes := controller.get_voters(portal.group_ids[1 - index])[:3]):
+            node.kill()
+        expected = SupersededError if is_deleted else RowOutcome
+        assert await send_registration(portal, request) == [expected]
+        for node in lost_nodes:
+            node.start()
+
+    run_script(script, (5, 5), request_rate=0.001)

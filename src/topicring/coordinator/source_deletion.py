@@ -8,6 +8,8 @@
 So no version that is newer than the first recorded attempt is deleted. Of overlapping updates, take
 the one whose step 2 is the last to find its kept key. Any deletion that another has yet to make was
 listed before that step, so that key remains. Neither argument involves a clock.
+
+After a complete listing, step 3 also records a marker for the source: see `source_markers`.
 """
 
 import asyncio
@@ -16,6 +18,7 @@ from dataclasses import dataclass
 
 from topicring.coordinator.context import CoordinatorContext
 from topicring.coordinator.scan import run_scan
+from topicring.coordinator.source_markers import compute_marker_timeout
 from topicring.coordinator.writes import AbandonmentCheck, RowResult, SupersededError, delete_keys
 from topicring.curve.interval import KEY_SPACE_END, KEY_SPACE_START, Interval, increment_key
 from topicring.curve.interval_set import IntervalSet
@@ -31,7 +34,14 @@ from topicring.model.errors import (
 )
 from topicring.model.keys import split_keys
 from topicring.model.request_id import compute_guard_key
-from topicring.replica.messages import GUARD_PREFIX, LogPosition, RowOutcome, ScanRequest
+from topicring.model.source_markers import compute_marker_key
+from topicring.replica.messages import (
+    GUARD_PREFIX,
+    MARKER_PUBLISHER,
+    LogPosition,
+    RowOutcome,
+    ScanRequest,
+)
 
 # Of the request's timeout. An unreachable range must leave time to delete in the others.
 LISTING_TIMEOUT_FRACTION = 1 / 3
@@ -101,9 +111,14 @@ async def delete_source(
             f"{error_texts.NOTHING_DELETED}except must be the id of one of "
             f"{selector.publisher}'s descriptors of this source, got {kept_key.hex()}{suffix}"
         )
-    if not keys or is_repeat:
+    if keys and is_repeat:
         return dict.fromkeys(keys, InvalidRequestError(_REPEAT_MESSAGE)), missing
-    results = await delete_keys(
+    marker_keys = [] if missing else [compute_marker_key(selector.publisher, selector.source)]
+    marker_timeout = compute_marker_timeout(get_timeout())
+    marker = delete_keys(
+        context, marker_keys, MARKER_PUBLISHER, request_id, marker_timeout, is_abandoned
+    )
+    deletion = delete_keys(
         context,
         keys,
         selector.publisher,
@@ -113,6 +128,7 @@ async def delete_source(
         read_positions=positions,
         is_ordered_by_issue_time=selector.is_ordered_by_issue_time,
     )
+    _, results = await asyncio.gather(marker, deletion)  # Only a late write needs the marker.
     # Clients continue with a new key after this error.
     results = [
         InvalidRequestError(str(each)) if isinstance(each, SupersededError) else each

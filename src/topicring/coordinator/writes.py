@@ -17,6 +17,7 @@ from collections.abc import Callable, Iterator, Mapping, Sequence
 
 from topicring.coordinator.context import IMMEDIATE_RETRY_COUNT, CoordinatorContext
 from topicring.coordinator.leader_locator import LeaderLocator
+from topicring.coordinator.source_markers import find_withdrawn_keys
 from topicring.curve.interval import Interval, increment_key
 from topicring.gossip.range_map import Route
 from topicring.model.batch import DescriptorBatch
@@ -93,8 +94,8 @@ _CONFLICT_MESSAGE = (
 )
 _UNSENT_MESSAGE = "timeout_ms left this peer no time to send the rows; raise it, or send fewer rows"
 _SUPERSEDED_MESSAGE = (
-    "a later request may have written this descriptor, so nothing was written. Send a new "
-    "Idempotency-Key; if that fails too, check the clock that issues it"
+    "a later request may have written this descriptor or deleted its source, so nothing was "
+    "written. Send a new Idempotency-Key; if that fails too, check the clock that issues it"
 )
 
 
@@ -115,6 +116,7 @@ async def register_rows(
         write = _RoutedWrite(
             context, [batch.key_data], lambda _: registration, timeout, is_abandoned, full_timeout
         )
+        await write.check_sources(batch, request_id)
         await write.run([0, 1])
         return [write.results[batch.key_data]]
     order, ranks = sort_unique_keys(batch.keys)
@@ -125,6 +127,7 @@ async def register_rows(
         return Registration(request_id, batch.take(order[rows.start : rows.stop]).encode())
 
     write = _RoutedWrite(context, ascending, encode_rows, timeout, is_abandoned, full_timeout)
+    await write.check_sources(batch, request_id)
     await write.run(batch.find_cuts(MAX_WRITE_BYTES, order))
     return [write.results[ascending[rank]] for rank in ranks.tolist()]
 
@@ -193,6 +196,7 @@ class _RoutedWrite:
         self.results: dict[bytes, RowResult] = {}
         self.read_positions: Mapping[bytes, LogPosition] | None = None
         self.is_ordered_by_issue_time = False
+        self.withdrawn_keys: set[bytes] = set()
         self.full_timeout = full_timeout or timeout
         self.wall_deadline = _get_wall_time(context) + timeout
         self.deadline = context.runtime.get_time() + timeout
@@ -200,6 +204,17 @@ class _RoutedWrite:
         self.batching_period = (
             _compute_bulk_batching_period(context, len(keys)) if len(keys) > 1 else 0.0
         )
+
+    async def check_sources(self, batch: DescriptorBatch, request_id: bytes) -> None:
+        timeout = self.deadline - self.context.runtime.get_time()
+        if self._is_overdue(request_id, timeout):
+            self.withdrawn_keys = await find_withdrawn_keys(
+                self.context, batch, request_id, timeout
+            )
+
+    def _is_overdue(self, request_id: bytes, remaining_time: float) -> bool:
+        wall_time = self.wall_deadline - remaining_time  # Ignores steps of the clock.
+        return wall_time > get_issue_time(request_id) + self.full_timeout
 
     def build_condition(
         self, message: Registration | Deletion, rows: range, remaining_time: float
@@ -210,8 +225,10 @@ class _RoutedWrite:
         if positions := self.read_positions:
             keys = self.keys[rows.start : rows.stop]
             position = _find_earliest_position({positions[key] for key in keys if key in positions})
-        wall_time = self.wall_deadline - remaining_time  # Ignores steps of the clock.
-        is_overdue = wall_time > get_issue_time(message.request_id) + self.full_timeout
+        if self.withdrawn_keys:
+            withdrawn_keys = self.withdrawn_keys.intersection(self.keys[rows.start : rows.stop])
+            return WriteCondition(position, True, b"".join(sorted(withdrawn_keys)))
+        is_overdue = self._is_overdue(message.request_id, remaining_time)
         is_ordered = is_overdue or self.is_ordered_by_issue_time
         return WriteCondition(position, is_ordered) if position or is_ordered else None
 

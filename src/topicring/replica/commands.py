@@ -9,7 +9,7 @@ from topicring.model.keys import count_keys
 from topicring.model.request_id import ADMINISTRATOR_SCOPE, REQUEST_ID_BYTES
 from topicring.model.ring import GroupId
 from topicring.replica.handoff.steps import SourceStep, TargetStep
-from topicring.replica.history import SCOPE_OFFSET, compute_digest, compute_digests
+from topicring.replica.history import SCOPE_OFFSET, compute_deletion_digest, compute_digests
 from topicring.replica.messages import Deletion, Registration
 
 
@@ -85,7 +85,7 @@ class Write(msgspec.Struct, gc=False):
     def compute_digests(self) -> bytes:
         """Digest all that the write says about each key, other than the key."""
         if self.rows is None:
-            return compute_digest(msgspec.msgpack.encode(self.publisher)) * self.row_count
+            return compute_deletion_digest(self.publisher) * self.row_count
         return compute_digests(self.rows)
 
     def get_span(self) -> Interval:

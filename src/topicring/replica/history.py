@@ -17,16 +17,17 @@ import struct
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from itertools import pairwise
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
-from topicring.curve.interval import KEY_BYTES, Interval
+from topicring.curve.interval import CURVE_BYTES, KEY_BYTES, Interval
 from topicring.model.batch import DescriptorBatch
 from topicring.model.keys import KEY_STRING
 from topicring.model.request_id import ISSUE_TIME_BYTES, REQUEST_ID_BYTES, get_issue_time_ms
 from topicring.model.versions import PROTOCOL_VERSION_5
-from topicring.replica.messages import RowOutcome
+from topicring.replica.messages import MARKER_PUBLISHER, RowOutcome
 
 NOT_APPLIED = 255  # In place of a RowOutcome.
 SCOPE_OFFSET = REQUEST_ID_BYTES + 1  # In a request key.
@@ -73,6 +74,8 @@ class RequestHistory:
         self._eviction_heap: list[bytes] = []
         self.row_count = 0
         self._usage: dict[bytes, tuple[int, int]] = {}
+        # The source markers in `records`: by key prefix, each one's request key and key.
+        self._markers: dict[bytes, set[tuple[bytes, bytes]]] = {}
 
     @property
     def newest_issue_time_ms(self) -> int:
@@ -123,6 +126,16 @@ class RequestHistory:
     def get_usage(self, scope: bytes) -> tuple[int, int]:
         """Return the number of records that `scope` has, and the number of their rows."""
         return self._usage.get(scope, (0, 0))
+
+    def list_markers(self, prefix: bytes, first_time_ms: int, last_time_ms: int) -> list[bytes]:
+        """Return the keys of the source markers that were issued in this inclusive span."""
+        return sorted(
+            {
+                key
+                for request_key, key in self._markers.get(prefix, ())
+                if first_time_ms <= get_issue_time_ms(request_key) <= last_time_ms
+            }
+        )
 
     def count_record_rows(self, request_key: bytes) -> int:
         return len(self.records.get(request_key, b"")) // _ROW.itemsize
@@ -181,6 +194,8 @@ class RequestHistory:
                 self._digests = None
         if self.on_record:
             self.on_record(request_key, record)
+        for key in _find_marker_keys(record):
+            self._markers.setdefault(key[:CURVE_BYTES], set()).add((request_key, key))
         previous = self.records.get(request_key, b"")
         if previous:
             record = _merge_records(previous, record)
@@ -210,7 +225,10 @@ class RequestHistory:
                 return
             oldest = heapq.heappop(self._eviction_heap)
             self._add_usage(oldest[SCOPE_OFFSET:], -1, -self.count_record_rows(oldest))
-            del self.records[oldest]
+            for key in _find_marker_keys(self.records.pop(oldest)):
+                (markers := self._markers[key[:CURVE_BYTES]]).remove((oldest, key))
+                if not markers:
+                    del self._markers[key[:CURVE_BYTES]]
             self.add_evicted_spans([(oldest_ms, oldest_ms)])
 
     def _exceeds_limits(self, request_limit: int, row_limit: int) -> bool:
@@ -239,6 +257,19 @@ def compute_digests(rows: DescriptorBatch) -> bytes:
 
 def compute_digest(content: bytes) -> bytes:
     return xxh3_64_intdigest(content).to_bytes(8, "little")[:_DIGEST_BYTES]
+
+
+def compute_deletion_digest(publisher: str | None) -> bytes:
+    return compute_digest(msgspec.msgpack.encode(publisher))
+
+
+_MARKER_DIGEST = compute_deletion_digest(MARKER_PUBLISHER)
+
+
+def _find_marker_keys(record: bytes) -> list[bytes]:
+    if _MARKER_DIGEST not in record:
+        return []
+    return [key for key, _, digest in split_record(record) if digest == _MARKER_DIGEST]
 
 
 def list_fingerprints(keys: bytes) -> list[int]:

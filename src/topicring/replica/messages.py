@@ -121,6 +121,17 @@ class CountReply(msgspec.Struct, array_like=True, tag=1):
     lease: LeaseClaim | None = None
 
 
+class MarkerRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
+    """Ask the leader for one publisher's source markers that have a later issue time."""
+
+    prefix: bytes
+    issue_time_ms: int
+
+
+class MarkerReply(msgspec.Struct, array_like=True, tag=1):
+    keys: bytes  # Concatenated.
+
+
 class Landmarks(msgspec.Struct, array_like=True, gc=False):
     """A range's landmarks, and its state when they were computed."""
 
@@ -146,6 +157,8 @@ class Registration(msgspec.Struct, array_like=True, tag=0, gc=False, forbid_unkn
 NO_PUBLISHER = ""
 # Nor does one in a name with this prefix, but for a WriteCondition it changes its keys.
 GUARD_PREFIX = "#"
+# A deletion in this name records that its request deleted a source: see `model.source_markers`.
+MARKER_PUBLISHER = GUARD_PREFIX + "source"
 
 
 def may_delete(publisher: str | None) -> bool:
@@ -198,6 +211,8 @@ class WriteRequest(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fie
 class WriteCondition(msgspec.Struct, array_like=True, gc=False, forbid_unknown_fields=True):
     unchanged_since: LogPosition | None  # Omit the keys that a later entry may have changed.
     is_ordered_by_issue_time: bool  # Omit the rows that would undo a request with a later id.
+    # Omit those of these concatenated keys that are absent: a later request deleted their source.
+    withdrawn_keys: bytes = b""
 
 
 class ConditionalWriteRequest(WriteRequest, gc=False):
@@ -250,6 +265,10 @@ READ_CLOCK: Method[None, ClockReading | None] = Method(23, None, ClockReading | 
 GET_LANDMARKS: Method[GroupId, Landmarks] = Method(24, GroupId, Landmarks, may_forward=True)
 COUNT_ROWS: Method[CountRequest, CountReply | Redirect] = Method(
     34, CountRequest, CountReply | Redirect, may_forward=True
+)
+# From protocol version 5 on.
+LIST_MARKERS: Method[MarkerRequest, MarkerReply | Redirect] = Method(
+    102, MarkerRequest, MarkerReply | Redirect, may_forward=True, ends_on_stall=True
 )
 
 

@@ -6,7 +6,7 @@ from collections.abc import Awaitable
 import msgspec
 import xxhash
 
-from topicring.curve.interval import Interval
+from topicring.curve.interval import KEY_BYTES, Interval, increment_key
 from topicring.model.clocks import ClockReading
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import GroupId, MemberId, PeerInfo
@@ -18,6 +18,7 @@ from topicring.replica.messages import (
     CONDITIONAL_WRITE,
     COUNT_ROWS,
     GET_LANDMARKS,
+    LIST_MARKERS,
     READ_CLOCK,
     SCAN,
     SEARCH,
@@ -29,6 +30,8 @@ from topicring.replica.messages import (
     CountRequest,
     Landmarks,
     LogPosition,
+    MarkerReply,
+    MarkerRequest,
     Redirect,
     ScanReply,
     ScanRequest,
@@ -52,7 +55,12 @@ from topicring.replica.reads import (
 from topicring.replica.replica import Replica
 from topicring.replica.selection import SelectionService
 from topicring.replica.space import REPORT_LOW_SPACE, REPORT_SPARE_BYTES
-from topicring.replica.writes import commit_write, relay_write, validate_write
+from topicring.replica.writes import (
+    commit_write,
+    compute_max_issue_time,
+    relay_write,
+    validate_write,
+)
 from topicring.transport.method import Sender
 
 
@@ -77,6 +85,7 @@ class ReplicaService:
             context.endpoint.register(method, self._handle_write)
         context.endpoint.register(GET_LANDMARKS, self._handle_landmarks)
         context.endpoint.register(COUNT_ROWS, self._handle_count)
+        context.endpoint.register(LIST_MARKERS, self._handle_markers)
         context.endpoint.register(REPORT_LOW_SPACE, self._handle_low_space)
         context.endpoint.register(REPORT_SPARE_BYTES, self._handle_spare_bytes)
 
@@ -188,6 +197,15 @@ class ReplicaService:
         if interval is None or interval.start != request.interval.start:
             return self._redirect_to_owners(request.interval)
         return CountReply({}, interval.end)
+
+    def _handle_markers(self, request: MarkerRequest, _: Sender) -> MarkerReply | Redirect:
+        replica, key = self.replica, request.prefix.ljust(KEY_BYTES, b"\0")
+        if replica is None or replica.state.interval is None or key not in replica.state.interval:
+            return self._redirect_to_owners(Interval(key, increment_key(key)))
+        if not replica.log.is_leader:
+            return self.redirect_to_leader(replica.identity.group_id)
+        span = request.issue_time_ms + 1, int(1000 * compute_max_issue_time(replica))
+        return MarkerReply(b"".join(replica.state.history.list_markers(request.prefix, *span)))
 
     async def _handle_landmarks(self, group_id: GroupId, _: Sender) -> Landmarks:
         replica = self.get_replica(group_id)

@@ -37,6 +37,7 @@ from topicring.replica.history import MAX_RECORD_ROWS, RETENTION_MS, SCOPE_OFFSE
 from topicring.replica.lost_writes import may_undo_later_write
 from topicring.replica.messages import (
     GUARD_PREFIX,
+    MARKER_PUBLISHER,
     DeadlinePassed,
     Deletion,
     Redirect,
@@ -210,12 +211,18 @@ def _check_condition(
         is_omitted |= find_overtaken_rows(
             write, machine.issue_times, history, machine.pending, max_time
         )
+    if withdrawn_keys := condition.withdrawn_keys:
+        stored_keys = replica.state.table.get_rows(withdrawn_keys).key_data
+        is_omitted |= _match_keys(write, withdrawn_keys) & ~_match_keys(write, stored_keys)
     if is_overtaken:
         is_omitted |= is_overtaken
     if is_omitted.any():
-        new_keys = np.frombuffer(replica.state.find_new_keys(write), KEY_STRING)
-        is_omitted &= np.isin(np.frombuffer(write.keys, KEY_STRING), new_keys)
+        is_omitted &= _match_keys(write, replica.state.find_new_keys(write))
     return is_omitted
+
+
+def _match_keys(write: Write, keys: bytes) -> Mask:
+    return np.isin(np.frombuffer(write.keys, KEY_STRING), np.frombuffer(keys, KEY_STRING))
 
 
 async def relay_write(
@@ -337,6 +344,8 @@ def _check_room(replica: Replica, write: Write) -> None:
             return
         if (spare_bytes := replica.space.find_exceeded_spare_bytes(write.scope)) is None:
             return
+    if write.publisher == MARKER_PUBLISHER:  # The allowance is for what a deletion needs.
+        raise InsufficientStorageError("the range is nearly full, and records no source markers")
     new_keys, pending = replica.state.find_new_keys(write), replica.machine.pending.values()
     matched_count = count_matched_keys(replica.state, pending, write, new_keys)
     key_count = len(new_keys) // KEY_BYTES - matched_count
