@@ -154,3 +154,16 @@ def test_copy_that_never_reached_the_ring_founds_no_other(tmp_path):
     backup = shutil.copytree(directory, tmp_path / "backup")
     with LocalCluster(peers=3, exchange_dir=directory), pytest.raises(TopicringError):
         LocalCluster(peers=3, exchange_dir=backup, name_prefix="second").close()
+
+
+@mark_open_bug("a moved data directory looks deleted", match="DID NOT RAISE")
+def test_new_cluster_does_not_replace_a_stopped_ring_whose_data_has_moved(tmp_path):
+    directory, stopped = tmp_path / "exchange", tmp_path / "stopped"
+    assert CliRunner().invoke(main, ["init", "--exchange-dir", str(directory)]).exit_code == 0
+    LocalCluster(3, stopped, exchange_dir=directory).close()
+    stopped.rename(tmp_path / "moved")
+    try:
+        with pytest.raises(TopicringError):
+            LocalCluster(peers=3, exchange_dir=directory).close()
+    finally:
+        ClusterDirectory((tmp_path / "moved").rename(stopped)).delete_tree()

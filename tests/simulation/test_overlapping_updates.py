@@ -7,6 +7,7 @@ from unittest import mock
 
 import pytest
 
+from tests.open_bugs import mark_open_bug
 from tests.simulation.script import define_script_test, run_script
 from tests.simulation.test_source_deletion import Portal
 from topicring.client.refusals import is_state_dependent
@@ -128,3 +129,32 @@ def test_registration_after_the_listing_is_spared(event):
         assert isinstance(result, Exception) and await portal.has_key(key)
 
     run_script(script, (5, 5))
+
+
+@mark_open_bug("a leader of release 0.4.0 deletes without a condition")
+def test_overlapping_updates_leave_a_descriptor_on_peers_of_the_previous_release():
+    async def script(controller):
+        portal = Portal(controller)
+        keys = [await portal.register_source(index) for index in range(2)]
+        deletions = [
+            await list_and_defer(portal, portal.generate_request_id(), key) for key in keys
+        ]
+        for send_deletion in deletions:
+            await send_deletion()
+        assert any([await portal.has_key(key) for key in keys]), "open bug"
+
+    run_script(script, (5, 5), older_names=[f"p{index}" for index in range(10)])
+
+
+@mark_open_bug("it equals a deletion that was issued after the registration")
+@define_script_test(5, 5, request_rate=0.001)
+async def test_late_first_copy_spares_a_later_registration_from_a_slow_clock(controller):
+    portal = Portal(controller)
+    slow_id = portal.generate_request_id()
+    await asyncio.sleep(2.5)
+    deletion_id = portal.generate_request_id()
+    await asyncio.sleep(2.5)
+    with mock.patch("tests.simulation.client.generate_request_id", return_value=slow_id):
+        key = await portal.register_source(1)
+    await portal.delete_source(deletion_id, is_ordered_by_issue_time=True)
+    assert await portal.has_key(key), "open bug"

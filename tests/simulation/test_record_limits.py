@@ -106,15 +106,19 @@ async def test_load_beyond_the_row_limit_is_slowed_and_never_refused(controller)
             assert await publisher.delete_keys(keys, timeout=15.0) == {RowOutcome.ABSENT}
 
 
-@define_script_test(3)
-async def test_key_from_a_fast_clock_does_not_shorten_the_retention(controller):
+async def repeat_beside_fast_clock(controller):
     lab, fast = Publisher(controller, "lab"), Publisher(controller, "fast")
     request = lab.generate_keys(5), lab.generate_id()
     with mock.patch.object(history, "SOFT_ROW_LIMIT", 1):
         await lab.delete_keys(*request)
         await asyncio.sleep(110.0)
         await fast.delete_keys(fast.generate_keys(1), fast.generate_id(58.0))
-        assert await lab.delete_keys(*request) == {RowOutcome.ABSENT}
+        return await lab.delete_keys(*request)
+
+
+@define_script_test(3)
+async def test_key_from_a_fast_clock_does_not_shorten_the_retention(controller):
+    assert await repeat_beside_fast_clock(controller) == {RowOutcome.ABSENT}
 
 
 @define_script_test(3)
@@ -250,3 +254,10 @@ async def test_absent_ids_do_not_take_the_last_memory_of_a_range(controller):
 @define_script_test(3)
 async def test_absent_ids_do_not_take_the_last_memory_of_the_followers(controller):
     await check_last_memory(controller, controller.get_voters(controller.get_group_ids()[0])[1:])
+
+
+@mark_open_bug("a member of release 0.4.0 must evict the same records")
+@define_script_test(3)
+async def test_group_of_version_4_keeps_the_retention_beside_a_fast_clock(controller):
+    with mock.patch.object(Configuration, "version", 4):
+        assert await repeat_beside_fast_clock(controller) == {RowOutcome.ABSENT}, "open bug"

@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from tests.open_bugs import mark_open_bug
 from tests.simulation.disk import SimulatedDisk
 from tests.simulation.recovery_harness import (
     LEADER_LOSS_DELAY,
@@ -16,6 +17,7 @@ from tests.simulation.test_retained_copies import lose_other_group
 from topicring.model.errors import UnavailableError
 from topicring.raft.driver.snapshots import SnapshotManager
 from topicring.raft.storage.disk import DiskFailedError
+from topicring.transport.endpoint import Endpoint
 
 # ruff: noqa: F811
 
@@ -185,3 +187,23 @@ def test_a_paused_peer_still_counts_as_unreachable(harness):
         paused.process.pause()
         await recovery
         assert get_keys(survivor) == expected_keys
+
+
+@mark_open_bug("it answers no startup probe", match="DID NOT RAISE")
+@pytest.mark.parametrize("fault", ["slow start of 0.4.0", "disk error"])
+def test_recovery_is_refused_while_a_starting_peer_cannot_announce_it(harness, monkeypatch, fault):
+    async def fail_load(disk):
+        raise DiskFailedError("disk I/O error")
+
+    @harness.run_test
+    async def run_steps():
+        (starting, *lost), neighbours = await harness.start_groups(2)
+        starting.kill()
+        harness.destroy_nodes(lost)
+        if fault == "disk error":  # The peer exits, and its supervisor restarts it.
+            monkeypatch.setattr(SimulatedDisk, "load", fail_load)
+        else:  # Release 0.4.0 listens only after it has loaded its replica.
+            monkeypatch.setattr(Endpoint, "announce_startup", lambda _: asyncio.sleep(3600))
+        starting.start()
+        with pytest.raises(UnavailableError, match=starting.name):
+            await harness.recover_ranges(neighbours[0])

@@ -364,3 +364,23 @@ def skip_older_checks(monkeypatch):
             suspend_service(log)
 
     monkeypatch.setattr(ReplicatedLog, "suspend_service", suspend_unless_older)
+
+
+@mark_open_bug("it equals a restart of the only running group", match="is missing in a read")
+def test_a_whole_group_that_returns_behind_a_partition_gives_no_stale_answer(harness):
+    @harness.run_test
+    async def run_steps():
+        nodes, others = await harness.start_groups(2)
+        harness.exchange.monitor.observe_replica = lambda _: None
+        interval = nodes[0].replica.state.interval
+        with harness.refuse_connections(nodes):
+            for node in nodes:
+                node.kill()
+            await harness.recover_ranges(others[0])
+            registration = harness.create_registration(20)
+            assert await harness.client.send_write(registration, node=others[0])
+            key = next(each.key for each in registration.writes if each.key in interval)
+            for node in nodes:
+                node.start()
+            await asyncio.sleep(LEADER_LOSS_DELAY)
+            await harness.client.get_descriptor(key, node=nodes[0])

@@ -4,6 +4,7 @@ import json
 
 import pytest
 
+from tests.open_bugs import mark_open_bug
 from tests.unit.client.test_clients import client_type
 from tests.unit.client.test_retry import ScriptedShell
 from tests.unit.client.test_write_outcomes import (
@@ -28,9 +29,19 @@ def create_forwarded_error(error_type, message):
     return HttpResponse(error_type.http_status, body, is_direct=False)
 
 
+@pytest.mark.parametrize(
+    "server_fixture",
+    [
+        "proxied_server",
+        pytest.param(
+            "server", marks=mark_open_bug("the proxy changes no header", match="^token .* revoked")
+        ),
+    ],
+)
 def test_revocation_between_two_copies_gives_an_unknown_outcome(
-    proxied_server, authority, verifier, monkeypatch
+    request, server_fixture, authority, verifier, monkeypatch
 ):
+    server = request.getfixturevalue(server_fixture)
     token = authority.issue_token("alice")
     revocations = RevocationList(token_ids=frozenset([authority.decode_token(token).token_id]))
 
@@ -39,7 +50,7 @@ def test_revocation_between_two_copies_gives_an_unknown_outcome(
         monkeypatch.setattr(verifier, "revocations", revocations)
         return send_request(request)
 
-    with Client(proxied_server.url, token) as client:
+    with Client(server.url, token) as client:
         send_request = client._transport.send_request
         monkeypatch.setattr(client._transport, "send_request", send_twice)
         with pytest.raises(errors.OutcomeUnknownError, match="is revoked") as raised:
@@ -47,7 +58,7 @@ def test_revocation_between_two_copies_gives_an_unknown_outcome(
         assert isinstance(raised.value.__cause__, errors.UnauthenticatedError)
         with pytest.raises(errors.UnauthenticatedError):
             client.register([1, 2, 3], "other")
-    assert len(proxied_server.coordinator.rows) == 1
+    assert len(server.coordinator.rows) == 1
 
 
 def test_token_that_has_just_expired_gives_an_unknown_outcome(

@@ -8,6 +8,7 @@ import jwt
 import msgspec
 import pytest
 
+from tests.open_bugs import mark_open_bug
 from tests.unit.trust.test_institutions import create_institution
 from topicring.model.errors import InvalidRequestError, UnauthenticatedError, UnavailableError
 from topicring.server.revocations import RevocationEnforcer
@@ -113,16 +114,19 @@ def test_publisher_is_revoked_from_a_copy_that_lacks_its_token(authority, tmp_pa
         token = later_token
 
 
-def test_retired_key_revokes_nothing_new_and_its_revocations_stay(authority, tmp_path):
+@pytest.mark.parametrize(
+    "version", [5, pytest.param(4, marks=mark_open_bug("the retirement lists no revocations"))]
+)
+def test_retired_key_revokes_nothing_new_and_its_revocations_stay(authority, tmp_path, version):
     authority.revoke(peer_names=["earlier"])
     stolen = Authority.load(shutil.copytree(authority.directory, tmp_path / "stolen"))
     replacement.introduce_root(authority)
-    replacement.retire_root(authority)
+    replacement.retire_root(authority, version)
     stolen.revoke(peer_names=["later"])
     verifier, gossip = authority.issue_peer("oslo").create_token_verifier(), mock.Mock()
     RevocationEnforcer(verifier, mock.Mock(), gossip)
     _, merge_lists = gossip.watch_set.call_args.args
-    assert merge_lists([stolen.read_signed_revocations()]) == []
+    assert merge_lists([stolen.read_signed_revocations()]) == [], "open bug"
     assert verifier.revocations.peer_names == {"earlier"}
 
 
@@ -201,3 +205,16 @@ def test_retirement_has_the_format_that_older_commands_accept(authority):
     retirement = jwt.decode(authority.roots.signed_updates[-1], options={"verify_signature": False})
     assert retirement["revocations"]["peer_names"] == ["earlier"]
     assert retirement["format_version"] == 1
+
+
+@mark_open_bug("the backup knows the name only as its own publisher", match="DID NOT RAISE")
+def test_backup_revokes_a_publisher_that_has_since_become_an_institution(authority, tmp_path):
+    credentials = authority.issue_peer("oslo")
+    verifier = credentials.create_token_verifier()
+    authority.issue_token("lab")
+    backup = Authority.load(shutil.copytree(authority.directory, tmp_path / "backup"))
+    token = create_institution(authority, tmp_path / "lab", "lab").issue_token("lab")
+    backup.revoke(publishers=["lab"])
+    verifier.revocations = credentials.verify_revocations(backup.read_signed_revocations())
+    with pytest.raises(UnauthenticatedError, match="revoked"):
+        verifier.verify_token(token, 0)

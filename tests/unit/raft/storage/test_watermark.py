@@ -5,6 +5,7 @@ from pathlib import Path
 
 import pytest
 
+from tests.open_bugs import mark_open_bug
 from tests.unit.raft.storage.support import open_disk
 from topicring.model.errors import InvalidRequestError
 from topicring.raft.storage import records, watermark
@@ -81,3 +82,15 @@ async def test_legacy_watermark_counts_only_if_it_is_the_newer_one(tmp_path, is_
     legacy = disk.read_legacy_watermark()
     await disk.close()
     assert (legacy is not None) == is_newer
+
+
+@mark_open_bug("only modification times order the two watermarks")
+async def test_older_legacy_watermark_is_ignored_after_a_backward_clock_step(tmp_path):
+    sample = shutil.copytree(SAMPLE, tmp_path / "sample")
+    disk = SqliteDisk(sample / "data", tmp_path / "watermark", sample / "watermark")
+    disk.write_watermark(b"of a copy of the directory")
+    stepped_time = (sample / "watermark").stat().st_mtime - 60
+    os.utime(tmp_path / "watermark", (stepped_time, stepped_time))
+    legacy = disk.read_legacy_watermark()
+    await disk.close()
+    assert legacy is None, "open bug"
