@@ -8,3 +8,6 @@ Found by a model testing the file commands. At 200 rows a second, it stopped at 
 The same case now completes in about 140 s.
 
 **Test.** `tests/unit/files/test_repetition.py`
+
+**The clients.** `register_many` of 50,000 rows failed in the same way at 500 rows a second. Below 5,000 a second, it now runs only as many batches at once as hold 4 s of the rate, and at least one.
+The test is in `tests/unit/client/test_bulk_arguments.py`.

@@ -245,7 +245,7 @@ class AsyncClient:
             procedure.close()  # An interrupted write records its unknown outcome.
 
     async def _run_batches(self, write: bulk.BulkWrite, concurrency: int) -> list[api.BatchResult]:
-        bulk.check_concurrency(concurrency)
+        concurrency = write.limit_concurrency(concurrency)
         running: set[asyncio.Task[None]] = set()
         is_input_slow, read_start_time = False, time.monotonic()
         try:

@@ -2,7 +2,7 @@
 
 import functools
 import itertools
-from collections.abc import Callable, Iterable, Iterator, Sized
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sized
 from typing import Any, SupportsIndex
 
 from topicring.client.effects import Procedure
@@ -33,6 +33,8 @@ from topicring.model.errors import (
 # Even rows of the largest valid size keep such a batch below the body limit.
 DEFAULT_BATCH_SIZE = 5_000
 DEFAULT_CONCURRENCY = 4
+# At a write rate below the default, concurrent batches hold at most this many seconds of it.
+MAX_PENDING_SECONDS = 4
 # For a batch that waits for an earlier one with the same descriptor.
 ORDER_POLL_INTERVAL = 0.002
 
@@ -122,6 +124,7 @@ class BulkWrite:
         request_type: Callable[[list[Any]], object],
         batch_size: int,
         timeout: float | None,
+        write_rate: int = 0,
     ) -> None:
         if not (isinstance(batch_size, SupportsIndex) and 1 <= batch_size <= api.MAX_BATCH_SIZE):
             raise InvalidRequestError(
@@ -136,11 +139,20 @@ class BulkWrite:
         self._request_type = request_type
         self._batch_size = batch_size
         self._timeout = timeout
+        self._write_rate = write_rate
         self._max_body_bytes = api.MAX_BODY_BYTES  # Lowered by a proxy's refusal.
         self._running: dict[_Batch, BatchIdentity] = {}
         self._outcomes: dict[int, list[Outcome]] = {}  # By the batch's first row.
         self._has_failed = False
         self._is_abandoned = False
+
+    def limit_concurrency(self, concurrency: int) -> int:
+        """Of several batches that compete for a low rate, one could lose until its deadline."""
+        if concurrency < 1:
+            raise InvalidRequestError(f"concurrency must be at least 1, got {concurrency}")
+        if not 0 < self._write_rate < DEFAULT_BATCH_SIZE:
+            return concurrency
+        return max(1, min(concurrency, MAX_PENDING_SECONDS * self._write_rate // self._batch_size))
 
     def plan_batches(self) -> Iterator[Procedure[None]]:
         """Read the input one batch at a time. Stop once a batch has failed."""
@@ -346,6 +358,7 @@ def plan_registration(
         api.BatchRegisterRequest,
         batch_size,
         timeout,
+        session.write_rate,
     )
 
 
@@ -361,11 +374,6 @@ def plan_deletion(
         batch_size,
         timeout,
     )
-
-
-def check_concurrency(concurrency: int) -> None:
-    if concurrency < 1:
-        raise InvalidRequestError(f"concurrency must be at least 1, got {concurrency}")
 
 
 def _convert_descriptor_row(index: int, row: Row, has_metadata: bool) -> api.RegisterRequest:
@@ -385,7 +393,11 @@ def _count_rows(columns: dict[str, Iterable[Any]]) -> int:
     """Return the common length of the columns that have one; 0 if none has."""
     for name, column in columns.items():
         is_table = hasattr(type(column), "columns")  # Iteration would give columns, not rows.
-        if is_table or isinstance(column, str | bytes | dict) or not isinstance(column, Iterable):
+        if (
+            is_table
+            or isinstance(column, str | bytes | Mapping)
+            or not isinstance(column, Iterable)
+        ):
             raise InvalidRequestError(
                 f"{name} must hold one value for each row, got a single {type(column).__name__}"
             )

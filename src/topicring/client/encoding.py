@@ -20,7 +20,7 @@ Metadata = dict[str, Any]
 
 _JSON_SCALAR_TYPES = frozenset((str, int, float, bool, type(None), msgspec.Raw))
 _BYTES_TYPES = (bytes, bytearray, memoryview)
-_NON_VECTOR_TYPES = (str, bytes, dict, set, frozenset)
+_NON_VECTOR_TYPES = (str, bytes, Mapping, set, frozenset)
 _TIME_TYPES = (datetime.datetime, datetime.time)
 _MAX_DECIMAL_DIGITS = 76  # Of Arrow's widest decimal.
 _BOUND_SELECTORS = {"gt": max, "gte": min, "lt": min, "lte": max}

@@ -10,6 +10,7 @@ from urllib.parse import quote
 
 import msgspec
 
+from topicring.client.claims import decode_claims
 from topicring.client.effects import HttpRequest, HttpResponse, Procedure, Reply, TransportFailure
 from topicring.client.peers import PeerSelector, is_confidential, normalize_url
 from topicring.client.refusals import is_state_dependent, may_have_accepted_token
@@ -132,6 +133,11 @@ class Session:
     def running_writes(self) -> dict[str, RunningWrite]:
         """By idempotency key. A forked child must not cancel the calls that its parent runs."""
         return self._running_writes.setdefault(os.getpid(), {})
+
+    @property
+    def write_rate(self) -> int:
+        """Of the token, in descriptors a second. 0 means no limit."""
+        return claims.write_rate if (claims := decode_claims(self._token)) else 0
 
     def check_write_access(self) -> None:
         if not self._token:

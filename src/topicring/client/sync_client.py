@@ -244,7 +244,7 @@ class Client:
         raise InterruptedError  # Ends the thread of a batch that Ctrl-C abandoned.
 
     def _run_batches(self, write: bulk.BulkWrite, concurrency: int) -> list[api.BatchResult]:
-        bulk.check_concurrency(concurrency)
+        concurrency = write.limit_concurrency(concurrency)
         try:
             run_concurrently(self._run_procedure, write.plan_batches(), concurrency)
         finally:

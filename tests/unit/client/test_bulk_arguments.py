@@ -12,7 +12,6 @@ from tests.unit.client.test_clients import client, client_type
 __all__ = ["client", "client_type"]
 
 
-@pytest.mark.xfail(strict=True, reason="its keys are read")
 @pytest.mark.parametrize("mapping_type", [UserDict, MappingProxyType])
 def test_mapping_is_neither_a_vector_nor_a_column(client, server, mapping_type):
     with pytest.raises(topicring.InvalidRequestError, match="sequence of numbers"):
@@ -22,7 +21,6 @@ def test_mapping_is_neither_a_vector_nor_a_column(client, server, mapping_type):
     assert not server.coordinator.rows
 
 
-@pytest.mark.xfail(strict=True, reason="batches compete")
 def test_batches_do_not_compete_for_a_low_write_rate(client_type, authority, server, monkeypatch):
     register, running, running_counts = server.coordinator.register, [], []
 
