@@ -27,4 +27,4 @@ The kernel reports a suspend, in which no voter on that host can have run, so th
 
 **Cost.** If every peer of the exchange was stopped or paused, and every group lacks a voter, the ranges wait for it or for `recover`. A leader steps down after such a pause. `recover` takes 18 s longer. One new method.
 
-**Tests.** `tests/simulation/test_returning_majority.py`. The cases `only partitioned` and the pause of 60 s are expected to fail.
+**Tests.** `tests/simulation/test_returning_majority.py`. Each row of the table has an expected failure: `only partitioned`, a whole group behind a partition, and the pause of 60 s.

@@ -7,5 +7,6 @@
   The last mark's key therefore remains. The leader checks this against its last 4,096 changes before it appends, so the log and the snapshots are unchanged.
   If it cannot tell, as after a handoff of the key, it refuses the key. On 10 real peers, 100 of 100 rounds of 4 overlapping updates left exactly one descriptor.
 - **Not built.** A version in each row changes the stored format. Ordering updates by their keys trusts clocks. A lock for each source needs an expiry.
-- **Cost.** Both updates can get 207, and must repeat. So can a deletion that a handoff overtakes. Two new methods (100, 101) and a field in `ScanReply`; up to about 2 MB for each replica. While a peer of 0.4.0 lists, relays or leads, the old behaviour remains. An absent `except` now gives 404 even if the source is empty.
+- **Cost.** Both updates can get 207, and must repeat. So can a deletion that a handoff overtakes. Two new methods (100, 101) and a field in `ScanReply`; up to about 2 MB for each replica. An absent `except` now gives 404 even if the source is empty.
+- **Open.** While a peer of 0.4.0 lists, relays or leads, the bug remains: that release has no marks or conditions. Refusing updates meanwhile would stop them for a whole upgrade, and was not tried. An expected failure shows it.
 - **Tests.** `tests/simulation/test_overlapping_updates.py`.

@@ -7,4 +7,4 @@
 - **Remainder.** If the later registration's key comes from a slower clock, the peers see exactly the messages of a deletion that was issued after it, and must obey. Only a cancellation tells the two apart.
   No rule on the peers can fix that: one that refuses this deletion refuses every deletion that follows a registration. Asking the client whether it still waits would, but makes each write two requests, which no 0.4.0 program sends.
 - **Cost.** A client whose clock is behind another writer's gets 207 for that writer's descriptors, for as long as the clocks differ.
-- **Tests.** `tests/simulation/test_overlapping_updates.py`.
+- **Tests.** `tests/simulation/test_overlapping_updates.py`. An expected failure there shows the remainder.

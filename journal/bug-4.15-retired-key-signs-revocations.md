@@ -8,7 +8,7 @@
 
 **Fix.** The retirement, which the new key signs, contains all that was revoked until then, and peers refuse lists of the keys that it retires. A list of the new key also displaces the old ones from gossip.
 
-**Cost and limits.** Credentials files grow by that list. A retirement in a ring with a 0.4.0 peer has none, so its keys keep this power until the next replacement.
+**Cost and limits.** Credentials files grow by that list. A retirement in a ring with a 0.4.0 peer has none, so its keys keep this power until the next replacement. An expected failure shows that remainder; no fix was tried.
 
 **Test.** `tests/unit/trust/test_revocation.py`.
 

@@ -10,4 +10,6 @@
 
 **Cost and limits.** A new log command, used once all members have protocol version 5.
 
+**Open.** Until then the old rule applies, because a member of 0.4.0 must evict the same records. An expected failure shows it.
+
 **Test.** `tests/simulation/test_record_limits.py`: `test_key_from_a_fast_clock_does_not_shorten_the_retention`.

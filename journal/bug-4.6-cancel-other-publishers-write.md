@@ -10,4 +10,6 @@
 
 **Cost and limits.** A retry with another publisher's token is a new request. Scopes are removed for a peer or a group of 0.4.0.
 
+**Open.** In such a group the bug remains, because a member of 0.4.0 must reach the same state. An expected failure shows it.
+
 **Test.** `tests/simulation/test_record_limits.py`: `test_only_its_publisher_or_an_administrator_cancels_a_write`, and `tests/unit/replica/test_request_scopes.py`.

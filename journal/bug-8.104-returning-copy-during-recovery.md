@@ -15,5 +15,7 @@
 - **Rejected.** Refusing links with a reason: other peers would report a starting peer as misconfigured. Answering the existing probe: link checks would take it for healthy.
 - **Cost.** The command must be repeated even if the copy that returned is not needed. The last survey takes up to 13 s, and a host that drops packets adds 3 s to each survey and to the wait.
   Peers complete a handshake with a starting peer before it closes the connection. `bootstrap` of 0.4.0 fails instead of waiting for such a peer.
-- **Limit.** A process cannot answer before Python has imported the package, and a peer of 0.4.0 never answers. A peer that exits for another disk error is a stopped peer.
+- **Open.** A process cannot answer before Python has imported the package, and a peer of 0.4.0 never answers. A peer that exits for another disk error is a stopped peer.
+  `recover` lists each as unreachable, and gives up its copy once the operator confirms. Expected failures show the last two.
+  A process that does not listen cannot be told from a lost one, so only an upgrade fixes the peer of 0.4.0. Keeping a peer running after any disk error was not tried.
 - **Tests.** `tests/simulation/test_recovery_late_copies.py`, `tests/faults/test_startup.py`.

@@ -26,4 +26,4 @@ The exchange directory now lists where local clusters keep their data. A new clu
 
 - **Rejected.** Dropping the option would refuse a new cluster after `cluster down --delete`. With the same `--base-port`, it would also take the new, empty peers for the stopped ones.
   A record that the deletion writes would miss a directory that its owner removes, such as a temporary one.
-- **Cost and limits.** After an `issue-peer`, an admission or a change of hostname, a new cluster needs `ring.json` deleted. A cluster that is moved or unmounted counts as deleted.
+- **Cost and limits.** After an `issue-peer`, an admission or a change of hostname, a new cluster needs `ring.json` deleted. A cluster that is moved or unmounted counts as deleted. An expected failure shows that remainder.

@@ -8,6 +8,6 @@
 
 **Fix.** The administrator also adds an entry for the institution that can issue this name. An institution still revokes only its own tokens.
 
-**Cost and limits.** The institution's new tokens for that publisher work only after its `renew` or `revoke --via`. A backup that has tokens for a plain name, and predates the admission of an institution of that name, covers only the administrator's.
+**Cost and limits.** The institution's new tokens for that publisher work only after its `renew` or `revoke --via`. A backup that has tokens for a plain name, and predates the admission of an institution of that name, covers only the administrator's. An expected failure shows that remainder; no fix was tried.
 
 **Test.** `tests/unit/trust/test_revocation.py`.
