@@ -1,13 +1,14 @@
-# 8.142: UTC timestamps did not order within a second
+# 8.142: UTC timestamps did not order within a second (partly open)
 
 - **Found by** a model testing the clients. For pandas values, a regression of 8.7; 0.4.0 has it for `datetime` and Parquet values.
 - **Symptom.** Of 8 rows 250 ms apart, `gte` the first returned 5, and `lt` the first returned 3.
-- **Cause.** Text compares by code point, and the `Z` of `00:00:00Z` follows the point of `00:00:00.250000Z`.
-- **Fix.** The clients and `import` write `+00:00`, as 0.4.0 does for pandas values. `+` precedes the point and every digit.
-  A client's filter also lists the form with `Z` for equality, `in` and `not_in`, and excludes it for `gt`.
-- **Rejected.** Keeping `Z` and adapting only the bounds: the values up to a whole second are no interval of text, so `lte` would stay wrong.
-  Converting every offset to UTC would order mixed zones too, but changes the local dates that 0.4.0 stored.
-- **Cost.** `datetime` and Parquet values in UTC change their stored form, so a filter written as text needs `+00:00`. Until a row with `Z` is registered again,
-  `lte` misses it if it equals the bound, it is misordered against a bound with a fraction in its own second, and `gt` misses a list that holds the bound.
-  No bound can close this: any text interval that holds `00:00:00+00:00` and `00:00:00Z` also holds the later fractions. An expected failure shows it.
+- **Cause.** Text compares by code point, and the `Z` of `00:00:00Z` follows the point of `00:00:00.250000Z`. The `+` of `+00:00` precedes it.
+- **Fix.** Pandas values are stored with `+00:00` again, so all UTC forms are those of 0.4.0. A client's filter lists both forms for equality, `in` and `not_in`.
+  It sends `gte`, `gt` and `lt` with `+00:00`, and excludes the `Z` form for `gt`. At a whole second, these are right for every stored form.
+- **Failed attempt.** Storing `+00:00` for `datetime` and Parquet values too ordered all new rows, and was undone. After the next `sync`, every filter that is written
+  as text with `Z`, by any searcher, would have silently missed equal values. Before it, `lte` missed them. We judged that the commoner wrong answer.
+- **Rejected.** Converting every offset to UTC would order mixed zones too, but changes the local dates that 0.4.0 stored.
+- **Open.** As in 0.4.0, `lte` and a bound with a fraction can misjudge a `Z` value in the bound's own second. No bound can close this: any text interval that holds
+  `00:00:00Z` and earlier seconds also holds the later fractions. It needs a timestamp type in the peers' filters.
+- **Cost.** A UTC timestamp counts twice in a list's limit.
 - **Tests.** `tests/unit/client/test_stored_forms.py`.

@@ -75,7 +75,7 @@ def check_unique_labels(metadata: Any) -> None:
 
 
 def copy_as_json(value: object) -> Any:
-    """Encode metadata or a filter. Equal values get the same text."""
+    """Encode metadata or a filter."""
     if value is None or isinstance(value, msgspec.Raw):
         return value
     try:
@@ -91,9 +91,11 @@ def copy_filter(conditions: object) -> Any:
     return copy_as_json(conditions)
 
 
-def format_nanoseconds(value: datetime.datetime | datetime.time, nanoseconds: int = 0) -> str:
-    """The encoder would round an offset, and write UTC as `Z`, which sorts after a fraction."""
-    text = value.isoformat()
+def format_nanoseconds(
+    value: datetime.datetime | datetime.time, nanoseconds: int = 0, utc_suffix: str = "Z"
+) -> str:
+    """The encoder would round an offset to minutes."""
+    text = re.sub(r"\+00:00$", utc_suffix, value.isoformat())
     if not nanoseconds:
         return text
     fraction = f".{value.microsecond:06}{nanoseconds:03}"
@@ -121,8 +123,8 @@ def _add_stored_forms(condition: Any) -> Any:
             forms = [*_read_shortest_decimals(operand), *operand.tolist()]
             operands[name] = list(dict.fromkeys(forms))
     excluded = operands.get("not_in", [])
-    if (z_form := _find_z_form(condition.get("gt"))) and isinstance(excluded, list):
-        operands["not_in"] = [*excluded, z_form]  # It equals the bound, but sorts after it.
+    if (forms := _list_utc_forms(condition.get("gt"))) and isinstance(excluded, list):
+        operands["not_in"] = [*excluded, max(forms)]  # It equals the bound, but sorts after it.
     return operands
 
 
@@ -132,8 +134,11 @@ def _select_bound(name: str, operand: Any) -> Any:
             f"filter operator {name} cannot compare durations, which are stored as text such as "
             "'PT5S'; store and compare a number of seconds"
         )
-    if isinstance(operand, decimal.Decimal) or _find_z_form(operand):
+    if isinstance(operand, decimal.Decimal):
         return operand
+    if forms := _list_utc_forms(operand):
+        # A second's fractions sort between its two forms, so `lte` cannot suit both.
+        return operand if name == "lte" else min(forms)
     return _BOUND_SELECTORS[name](_list_stored_forms(operand))
 
 
@@ -141,18 +146,19 @@ def _is_zoned_array(value: Any) -> bool:
     return getattr(getattr(value, "dtype", None), "tz", None) is not None
 
 
-def _find_z_form(value: Any) -> str | None:
-    """Release 0.4.0 stored a `datetime` or a Parquet timestamp in UTC with `Z`."""
+def _list_utc_forms(value: Any) -> list[str]:
+    """UTC is stored as `+00:00` for a pandas value, and as `Z` for any other."""
     text = _convert_value(value) if isinstance(value, _TIME_TYPES) else None
-    return text.removesuffix("+00:00") + "Z" if text and text.endswith("+00:00") else None
+    match = re.fullmatch(r"(.+)(?:Z|\+00:00)", text or "")
+    return [match[1] + "+00:00", match[1] + "Z"] if match else []
 
 
 def _list_stored_forms(value: Any) -> list[Any]:
     """`import` stores a float32 as its shortest decimal, and a Decimal as text."""
     if isinstance(value, decimal.Decimal) and value.is_finite():
         return [value, str(value) if abs(value.adjusted()) > _MAX_DECIMAL_DIGITS else f"{value:f}"]
-    if z_form := _find_z_form(value):
-        return [value, z_form]
+    if forms := _list_utc_forms(value):
+        return forms
     if _find_narrow_float_type(value) and value.ndim == 0 and math.isfinite(value):
         return sorted({_read_shortest_decimals(value), float(value)})
     return [value]
@@ -190,7 +196,7 @@ def _convert_unknown(value: Any) -> Any:
         if not datetime.MINYEAR <= value.year <= datetime.MAXYEAR:
             return value.isoformat()
         plain_value = datetime.datetime.combine(value.date(), value.timetz())
-        return format_nanoseconds(plain_value, getattr(value, "nanosecond", 0))
+        return format_nanoseconds(plain_value, getattr(value, "nanosecond", 0), "+00:00")
     if hasattr(value, "to_timedelta64"):  # A Timedelta of pandas.
         return value.to_timedelta64()
     if not hasattr(value, "tolist"):

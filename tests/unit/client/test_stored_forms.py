@@ -16,6 +16,7 @@ from topicring.model.errors import InvalidRequestError
 from topicring.oracle.filters import matches_filter
 
 COMPARISONS = {"gt": operator.gt, "gte": operator.ge, "lt": operator.lt, "lte": operator.le}
+MIDNIGHT = datetime.datetime(2024, 3, 1, tzinfo=datetime.UTC)
 NANOSECONDS = [0, 1, 1000, 250_000_000, 250_000_001, 10**9]
 
 
@@ -42,24 +43,26 @@ def test_bounds_order_timestamps_within_a_second(zone):
 @pytest.mark.parametrize(
     ("zone", "expected"),
     [
-        ("UTC", "2024-03-01T00:00:00+00:00"),
-        ("UTC", "2024-03-01T00:00:00.250000+00:00"),
+        ("UTC", "2024-03-01T00:00:00Z"),
+        ("UTC", "2024-03-01T00:00:00.250000Z"),
         ("Europe/Paris", "1901-01-01T00:00:00+00:09:21"),
         ("Africa/Monrovia", "1970-06-01T00:00:00-00:44:30"),
     ],
 )
-def test_timestamp_has_one_stored_form(zone, expected):
+def test_timestamp_keeps_its_offset_and_the_utc_form_of_release_0_4(zone, expected):
     value = pd.Timestamp(datetime.datetime.fromisoformat(expected).astimezone(datetime.UTC))
     value = value.tz_convert(zone)
-    assert encode_value([value, value.to_pydatetime(), {value}]) == [expected, expected, [expected]]
+    pandas_form = expected.replace("Z", "+00:00")
+    assert encode_value([value, {value}]) == [pandas_form, [pandas_form]]
+    assert encode_value(value.to_pydatetime()) == expected
     for unit in ("ms", "us", "ns"):
         assert import_value(value, pa.timestamp(unit, zone)) == expected
 
 
 @pytest.mark.parametrize("stored", ["2024-03-01T00:00:00+00:00", "2024-03-01T00:00:00Z"])
-def test_filter_matches_both_utc_forms_of_release_0_4(stored):
-    value = datetime.datetime(2024, 3, 1, tzinfo=datetime.UTC)
-    assert encode_value(value).endswith("+00:00")
+@pytest.mark.parametrize("value", [MIDNIGHT, pd.Timestamp(MIDNIGHT)], ids=["datetime", "pandas"])
+def test_filter_matches_both_utc_forms(value, stored):
+    assert is_match({"lte": value}, encode_value(value))
     for condition in (value, {"in": [value]}, {"in": pd.Series([value])}, {"gte": value}):
         assert is_match(condition, stored)
     for name in ("gt", "lt"):
@@ -86,7 +89,21 @@ def test_decimal_matches_number_of_a_client_and_text_of_import():
     assert is_match({"gte": value}, 10)
 
 
+@pytest.mark.parametrize("name", ["gt", "gte", "lt"])
+def test_whole_second_bound_orders_z_forms(name):
+    for count in (-(10**6), -1, 0, 1, 250_000, 10**6):
+        value = MIDNIGHT + datetime.timedelta(microseconds=count)
+        assert is_match({name: MIDNIGHT}, encode_value(value)) == COMPARISONS[name](value, MIDNIGHT)
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8.142: Z follows a fraction")
-def test_inclusive_upper_bound_matches_z_form_of_release_0_4():
-    bound = datetime.datetime(2024, 3, 1, tzinfo=datetime.UTC)
-    assert is_match({"lte": bound}, "2024-03-01T00:00:00Z")
+@pytest.mark.parametrize(
+    ("name", "bound", "value"),
+    [
+        ("lte", pd.Timestamp(MIDNIGHT), MIDNIGHT),
+        ("lte", MIDNIGHT, MIDNIGHT.replace(microsecond=1)),
+        ("lt", MIDNIGHT.replace(microsecond=1), MIDNIGHT),
+    ],
+)
+def test_bound_orders_z_form_in_its_own_second(name, bound, value):
+    assert is_match({name: bound}, encode_value(value)) == COMPARISONS[name](value, bound)

@@ -39,7 +39,7 @@ def read_field(array, **write_options):
     ("data_type", "value", "expected"),
     [
         *((pa.timestamp(unit), NOON, NOON_TEXT) for unit in ("s", "ms", "us", "ns")),
-        *((pa.timestamp(unit, "UTC"), NOON, f"{NOON_TEXT}+00:00") for unit in ("us", "ns")),
+        *((pa.timestamp(unit, "UTC"), NOON, f"{NOON_TEXT}Z") for unit in ("us", "ns")),
         (pa.timestamp("ns", "+01:00"), 1_000_000_001, "1970-01-01T01:00:01.000000001+01:00"),
         (pa.timestamp("ns"), -1, "1969-12-31T23:59:59.999999999"),
         (pa.date32(), NOON.date(), "2020-01-02"),
