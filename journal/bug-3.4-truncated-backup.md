@@ -20,3 +20,4 @@ Checked with the real release, in CSV, TSV and JSON Lines: the first 20 rows of 
 its whole export after the other 30 are deleted. A restore starts from an empty exchange, so there is no other evidence.
 Guessing from the last id fails too, because clustered ids end anywhere in the key space. Refusing that file would refuse
 every text backup by 0.4.0.
+The test first used the header of the current export, so its file was a whole export of this release. It now has that of 0.4.0.
