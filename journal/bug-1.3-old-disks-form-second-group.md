@@ -15,4 +15,4 @@
   The same holds for one founder with the first state of a new ring, if the others have neither disks nor watermarks.
 - **Cost.** A ring of 3 peers on one host serves 10 s later after a reboot.
 - **Tests.** `test_no_recovery_from_a_log_that_ends_before_a_range_record`, `test_range_record_of_another_peer_prevents_a_second_group`,
-  `test_small_group_waits_for_a_newer_log_before_it_recovers`. Expected to fail: `test_old_disks_of_rebooted_founders_form_no_second_group`.
+  `test_small_group_waits_for_a_newer_log_before_it_recovers`. Expected to fail: the last two of `tests/unit/raft/core/test_forks.py`.

@@ -384,3 +384,16 @@ def test_a_whole_group_that_returns_behind_a_partition_gives_no_stale_answer(har
                 node.start()
             await asyncio.sleep(LEADER_LOSS_DELAY)
             await harness.client.get_descriptor(key, node=nodes[0])
+
+
+@mark_open_bug("peers of 0.4.0 do not report their pauses")
+@pytest.mark.usefixtures("skip_older_checks")
+def test_three_of_five_voters_serve_after_the_only_upgraded_one_restarts(harness):
+    @harness.run_test
+    async def run_steps():
+        upgraded, *others = await start_mixed_group(harness, 4)
+        harness.destroy_nodes(others[:2])
+        upgraded.kill()
+        upgraded.start()
+        await asyncio.sleep(60)
+        assert upgraded.is_ready, "open bug"

@@ -5,6 +5,7 @@ from unittest import mock
 
 import pytest
 
+from tests.open_bugs import mark_open_bug
 from tests.simulation.script import define_script_test, run_script
 from tests.simulation.test_source_deletion import Portal
 from topicring.coordinator.writes import SupersededError
@@ -121,7 +122,7 @@ async def test_marker_is_evicted_with_its_record(controller):
 
 @pytest.mark.parametrize(
     "is_deleted",
-    [False, pytest.param(True, marks=pytest.mark.xfail(strict=True, reason="8.157: no marker"))],
+    [False, pytest.param(True, marks=mark_open_bug("the marker cannot be read"))],
 )
 def test_overdue_registration_during_an_outage_of_the_markers_range(is_deleted):
     async def script(controller):
@@ -135,7 +136,7 @@ def test_overdue_registration_during_an_outage_of_the_markers_range(is_deleted):
         for node in (lost_nodes := controller.get_voters(portal.group_ids[1 - index])[:3]):
             node.kill()
         expected = SupersededError if is_deleted else RowOutcome
-        assert await send_registration(portal, request) == [expected]
+        assert await send_registration(portal, request) == [expected], "open bug"
         for node in lost_nodes:
             node.start()
 

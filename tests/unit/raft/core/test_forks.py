@@ -6,8 +6,8 @@ import pytest
 from msgspec.structs import replace
 
 from tests.open_bugs import mark_open_bug
-from tests.unit.raft.core.group import Group, create_member
-from tests.unit.raft.core.test_recovery import has_leader, reboot_members
+from tests.unit.raft.core.group import DiskImage, Group, create_member
+from tests.unit.raft.core.test_recovery import reboot_members
 
 FOUNDER_IDS, LATER_IDS = (1, 2, 3), (4, 5)
 
@@ -173,4 +173,23 @@ def test_old_disks_of_rebooted_founders_form_no_second_group():
     group.isolate_members(*FOUNDER_IDS)
     for member_id, image in images.items():
         group[member_id].restart_with_image(image)
-    assert not group.run_for(30, lambda: has_leader(group)), "open bug"
+    is_forked = group.run_for(30, lambda: any(group[each].is_leader for each in FOUNDER_IDS))
+    assert not is_forked, "open bug"
+
+
+@mark_open_bug("empty disks without watermarks look like founders that never stored the ring")
+def test_founder_with_the_first_state_forms_no_second_group_with_empty_disks():
+    group = Group(3)
+    [image] = group[1].images
+    configuration = image.base.configuration
+    settings = replace(configuration.settings, is_first_group=True)
+    base = replace(image.base, configuration=replace(configuration, settings=settings))
+    group.start()
+    group.checker.is_enabled = False
+    add_voters(group)
+    commit_and_sync(group, b"newest")
+    group.isolate_members(*FOUNDER_IDS)
+    group[1].restart_with_image(DiskImage(image.hard_state, base))
+    for member_id in FOUNDER_IDS[1:]:
+        group[member_id].lose_copy()
+    assert not group.run_for(30, lambda: group[1].is_leader), "open bug"
