@@ -6,3 +6,4 @@
 - **Fix.** The recovery keeps surveying a returned peer until the wait ends.
 - **Cost.** 2 calls a second to each returned peer, for up to 22 s.
 - **Test.** `test_an_old_copy_that_returns_during_a_recovery_stops_it`.
+- **On real processes,** a member without room for two copies started 6 s and 20 s into the command. Each run stopped, and its repetition restored all 14,000 rows.

@@ -6,6 +6,7 @@ kernel's record of the connecting user decides access: the peer's own user, or r
 """
 
 import asyncio
+import errno
 import logging
 import os
 import secrets
@@ -75,7 +76,13 @@ class ControlServer:
         self._server: asyncio.Server | None = None
 
     async def start(self) -> None:
-        write_private_file(self._data_directory / _NAME_FILE, secrets.token_hex(16).encode())
+        path = self._data_directory / _NAME_FILE
+        try:
+            write_private_file(path, secrets.token_hex(16).encode())
+        except OSError as error:
+            # Keep the last name on a full disk: a recovery takes a peer that has exited for lost.
+            if error.errno not in (errno.ENOSPC, errno.EDQUOT) or not path.exists():
+                raise
         listener = socket.socket(socket.AF_UNIX)
         listener.bind(_read_address(self._data_directory))
         self._server = await asyncio.start_unix_server(self._accept_connection, sock=listener)

@@ -170,6 +170,13 @@ async def test_copy_of_a_dissolved_group_may_be_a_fork_unless_retained(ring, ori
     assert bool(await delete_copy(ring)) == expected
 
 
+async def test_deletion_keeps_the_origins_of_other_copies():
+    store, kept = QuarantineStore(mock.AsyncMock()), SUCCESSOR.member.identity
+    store.origins = {OWN.member.identity: CopyOrigin.RETAINED, kept: CopyOrigin.DIVERGED}
+    await store.delete_copy("quarantine-1", OWN.member.identity)
+    assert store.origins == {kept: CopyOrigin.DIVERGED}
+
+
 async def test_every_owner_of_the_keys_needs_two_copies(ring):
     ring.copies = [build_own_copy(interval=LOW.join(MIDDLE))]
     ring.reports.append(build_leader(3, MIDDLE, 2, name="c"))

@@ -1,4 +1,5 @@
 import asyncio
+import errno
 import os
 import shutil
 import signal
@@ -26,6 +27,19 @@ async def data_directory(tmp_path):
 
 async def test_command_returns_its_result(data_directory):
     assert await asyncio.to_thread(send_command, data_directory, "echo", 30, k=1) == {"k": 1}
+
+
+async def test_server_restarts_on_a_full_disk(tmp_path, monkeypatch):
+    def refuse_write(*_):
+        raise OSError(errno.ENOSPC, "No space left on device")
+
+    server = ControlServer(tmp_path, {"echo": asyncio.Queue().put})
+    await server.start()
+    await server.close()
+    monkeypatch.setattr(control, "write_private_file", refuse_write)
+    await server.start()
+    assert await asyncio.to_thread(send_command, tmp_path, "echo", 30) is None
+    await server.close()
 
 
 async def test_unknown_command_is_refused(data_directory):
