@@ -98,6 +98,22 @@ def test_outage_of_one_peer_causes_no_merge_beyond_the_disks_of_either_group(lim
     run_script(stop_peer, (5, 5), **OPTIONS)
 
 
+@pytest.mark.xfail(strict=True, reason="bug 8.168")
+@define_script_test(5, 5, **OPTIONS)
+async def test_leaving_peer_learns_that_the_merge_lacks_room(controller):
+    source_id, target_id = controller.get_group_ids()
+    leaving, targets = controller.get_voters(source_id)[1], controller.get_voters(target_id)
+    await limit_disks(targets, 3.0)
+    controller.is_balancer_enabled = True
+    leave = asyncio.create_task(leaving.leave())
+    await asyncio.sleep(30.0)
+    obstacle = leaving.peer.membership.current.removal_obstacle
+    assert "without room" in obstacle and all(node.name in obstacle for node in targets)
+    remove_limits(controller.exchange)
+    await leave
+    assert not leaving.is_running
+
+
 @define_script_test(5, 5, **OPTIONS)
 async def test_stages_of_an_aborted_merge_do_not_keep_the_reserve_in_use(controller):
     source_id, target_id = controller.get_group_ids()
