@@ -304,7 +304,6 @@ def test_leaderless_range_raises_an_alert_and_is_not_counted(page, server):
     expect(page.locator("#ring text")).to_have_text(expected)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 8.151")
 def test_total_is_a_lower_bound_while_the_map_has_a_gap(page, server):
     server.peer.set_records([create_record(0, create_intervals(2)[0], descriptor_count=70)])
     expect(page.locator("#ring-error")).to_contain_text("does not know every range")

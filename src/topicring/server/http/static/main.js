@@ -188,7 +188,7 @@ async function pollPeer() {
     if (!editor) connectForm(await fetchJson("v1/exchange"));
     if (!document.hidden) {
       const { ranges, complete } = await fetchJson("v1/ring");
-      ringView.setRanges(ranges);
+      ringView.setRanges(ranges, complete);
       showMissingRanges(ringView.getMissingRanges());
       showAlert("ring-error", describeRingProblem(ranges, complete));
     }

@@ -36,17 +36,18 @@ export class RingView {
     });
   }
 
-  setRanges(ranges) {
+  setRanges(ranges, isComplete) {
     this.#ranges = ranges;
     const live = ranges.filter((range) => !range.leaderless);
     const total = live.reduce((sum, range) => sum + range.descriptor_count, 0);
     const livePeers = new Set(live.flatMap((range) =>
       listMembers(range).filter((name) => !range.unreachable.includes(name))));
-    getElement("ring-total").textContent = (live.length < ranges.length ? "≥" : "")
+    const isLowerBound = !isComplete || live.length < ranges.length;
+    getElement("ring-total").textContent = (isLowerBound ? "≥" : "")
       + total.toLocaleString("en", { notation: "compact", maximumSignificantDigits: 3 });
     getElement("ring-ranges").textContent = formatShare(live.length, ranges.length, "range");
     // Only a leader reports which members of its range are reachable.
-    const peerState = live.length < ranges.length ? "known to be up" : "up";
+    const peerState = isLowerBound ? "known to be up" : "up";
     getElement("ring-peers").textContent =
       formatShare(livePeers.size, new Set(ranges.flatMap(listMembers)).size, "peer", peerState);
     this.#drawRing();
