@@ -95,6 +95,8 @@ def test_expired_peers_are_reported_and_not_recovered_and_an_interrupted_leave_i
             command.terminate()
             assert "is cancelled" in command.stderr.read()
         assert command.returncode == 1
+        timed_leave = ["leave", "--data-dir", valid.data_dir, "--timeout", "4"]
+        wait_until(lambda: "No leader" in run_command(*timed_leave, expected_exit_code=1).stderr)
 
         for peer in expiring:
             authority.issue_peer(peer.name).save(get_credentials_path(peer))

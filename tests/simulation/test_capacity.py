@@ -98,7 +98,6 @@ def test_outage_of_one_peer_causes_no_merge_beyond_the_disks_of_either_group(lim
     run_script(stop_peer, (5, 5), **OPTIONS)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 8.168")
 @define_script_test(5, 5, **OPTIONS)
 async def test_leaving_peer_learns_that_the_merge_lacks_room(controller):
     source_id, target_id = controller.get_group_ids()

@@ -13,6 +13,8 @@ from topicring.model.errors import TopicringError
 from topicring.server.control import CommandCancelledError, send_command
 from topicring.server.pid_file import wait_for_exit
 
+_OBSTACLE_TIMEOUT = 3.0
+
 
 @click.command("leave")
 @click.option(
@@ -39,9 +41,17 @@ def leave_exchange(data_directory: Path, timeout: float) -> None:
     except CommandCancelledError as error:
         raise TopicringError(
             f"{error}. The peer keeps running. If its group still removes it, it joins again."
+            + _fetch_obstacle_line(data_directory)
         ) from None
     with suppress(psutil.NoSuchProcess), report_interruption("The peer has left, and is exiting."):
         # The main process of a container gives no pid, and waits for this process instead.
         if pid and wait_for_exit([psutil.Process(pid)], timeout):
             raise TopicringError(f"the peer has left, but its process {pid} has not exited")
     click.echo(f"The peer on {data_directory} has left the exchange.")
+
+
+def _fetch_obstacle_line(data_directory: Path) -> str:
+    with suppress(TopicringError):  # A peer of release 0.4.0 lacks the command.
+        if obstacle := send_command(data_directory, "get-removal-obstacle", _OBSTACLE_TIMEOUT):
+            return f"\n{obstacle}."
+    return ""

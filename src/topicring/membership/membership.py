@@ -23,6 +23,7 @@ from topicring.membership.messages import (
 from topicring.membership.status import (
     CALL_TIMEOUT,
     build_status_request,
+    describe_removal_obstacle,
     fetch_member_status,
     is_group_dissolved,
 )
@@ -60,6 +61,7 @@ class Membership:
         self._health = HealthMonitor(context, self.replica)
         self.leader: LeaderTasks | None = None  # Set while this member leads.
         self.is_copy_redundant = True  # False if the membership ended without proof of that.
+        self.removal_obstacle: str | None = None  # Why the last request to leave had no effect.
         self._context = context
         self._fences = fences
         self._gossip = gossip
@@ -270,6 +272,8 @@ class Membership:
         reply = await fetch_member_status(
             self._context, self._gossip.range_map, replica, is_leaving
         )
+        if is_leaving:
+            self.removal_obstacle = describe_removal_obstacle(reply)
         if reply is None:
             return None
         self._handle_status(reply)

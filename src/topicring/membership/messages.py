@@ -58,6 +58,7 @@ class MemberStatusReply(msgspec.Struct, array_like=True, tag=1):
     status: MemberStatus
     lineage: Lineage | None  # As in `RemovalNotice`, like `position`.
     position: Position | None = None
+    handoff_failure: str | None = None  # The last error of a handoff while a voter is leaving.
 
 
 class RemovalNotice(msgspec.Struct, array_like=True):

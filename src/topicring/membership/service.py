@@ -93,7 +93,8 @@ class MembershipService:
                 messages.JoinRequest(group_id, member, verify_address=False)
             )
         status = await leader.reconfigurator.check_member_status(request)
-        return MemberStatusReply(status, log.build_lineage(), log.configuration_position)
+        failure = leader.rebalancer.handoff_failure
+        return MemberStatusReply(status, log.build_lineage(), log.configuration_position, failure)
 
     def _handle_removal_notice(self, notice: messages.RemovalNotice, _: Sender) -> None:
         if self._membership.current:

@@ -49,6 +49,17 @@ async def fetch_member_status(
     return None
 
 
+def describe_removal_obstacle(reply: MemberStatusReply | None) -> str | None:
+    if reply is None:
+        return "No leader of its group answered"
+    if reply.handoff_failure is None:
+        return None
+    return (
+        "Unless a new peer joins, its group must merge with a neighbour, and the last handoff "
+        f"failed: {reply.handoff_failure}"
+    )
+
+
 async def fetch_fresh_record(context: ReplicaContext, hint: RangeRecord) -> RangeRecord | None:
     """Return None unless the group of `hint` commits an entry, and owns some keys."""
     group = GroupCaller(context, hint.group_id, hint.members)

@@ -228,8 +228,12 @@ class _PeerProcess:
                 self._leave_clients.append(psutil.Process(arguments["client_pid"]))
             return None
 
+        async def get_removal_obstacle(_: dict[str, Any]) -> str | None:
+            return current.removal_obstacle if (current := peer.membership.current) else None
+
         handlers: dict[str, CommandHandler] = {
             "leave": leave_exchange,
+            "get-removal-obstacle": get_removal_obstacle,
             "doctor": lambda _: peer.doctor.run_checks(),
             "preview-recovery": lambda arguments: peer.recovery.preview_recovery(
                 arguments.get("keep", "").split()

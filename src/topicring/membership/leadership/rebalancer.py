@@ -86,6 +86,7 @@ class Rebalancer:
         reconfigurator: Reconfigurator,
         publisher: RecordPublisher,
     ) -> None:
+        self.handoff_failure: str | None = None  # For the operator of a leaving voter.
         self._context = context
         self._runtime = context.runtime
         self._endpoint = context.endpoint
@@ -145,6 +146,8 @@ class Rebalancer:
     async def _balance_group(self, own: RangeRecord) -> None:
         states = self._reconfigurator.get_states()
         leaving_count = sum(state.is_leaving and state.member.is_voter for state in states)
+        if not leaving_count:
+            self.handoff_failure = None
         now = self._runtime.get_time()
         action = self._balancer.plan_action(own, self._range_map, now, leaving_count)
         match action:
@@ -174,7 +177,8 @@ class Rebalancer:
     def _record_failure(self, target: RangeRecord) -> Iterator[None]:
         try:
             yield
-        except TopicringError:
+        except TopicringError as error:
+            self.handoff_failure = str(error)
             self._balancer.partner_failures.record_failure(target, self._runtime.get_time())
             raise
 
