@@ -6,6 +6,7 @@ import itertools
 import json
 import operator
 
+import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pytest
@@ -107,3 +108,22 @@ def test_whole_second_bound_orders_z_forms(name):
 )
 def test_bound_orders_z_form_in_its_own_second(name, bound, value):
     assert is_match({name: bound}, encode_value(value)) == COMPARISONS[name](value, bound)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8.176")
+@pytest.mark.parametrize("bound", [MIDNIGHT, pd.Timestamp(MIDNIGHT)], ids=["datetime", "pandas"])
+def test_gt_matches_a_list_that_also_holds_the_bound(bound):
+    assert is_match({"gt": bound}, encode_value([MIDNIGHT, MIDNIGHT.replace(day=2)]))
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8.177")
+@pytest.mark.parametrize("unit", ["M", "h", "m", "ms", "us", "ns"])
+def test_datetime64_filter_matches_the_form_of_release_0_4(unit):
+    values = np.datetime64("2024-03-01", unit) + np.array([-1, 0, 1, 250, 1000])
+    for value, operand in itertools.product(values, values):
+        for stored in (str(value), encode_value(value)):
+            for condition in (operand, {"in": [operand]}, {"in": np.array([operand])}):
+                assert is_match(condition, stored) == (value == operand)
+            assert is_match({"not_in": [operand]}, stored) == (value != operand)
+            for name, compare in COMPARISONS.items():
+                assert is_match({name: operand}, stored) == compare(value, operand)

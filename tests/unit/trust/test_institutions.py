@@ -1,3 +1,6 @@
+import contextlib
+import fcntl
+import os
 import ssl
 import time
 
@@ -242,3 +245,24 @@ def test_directory_of_an_institution_refuses_what_it_may_not_issue(polar):
         with pytest.raises(InvalidRequestError):
             issue()
     assert polar.read_issuances() == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8.148")
+def test_acceptance_keeps_a_root_update_saved_before_it_gets_the_lock(
+    authority, polar, monkeypatch
+):
+    request, _ = request_admission(polar.directory, "polar")
+    admission, _ = admit_institution(authority, "polar", request.encode())
+    replacement.introduce_root(authority)
+
+    def save_update_and_lock(descriptor, operation):
+        monkeypatch.undo()
+        assert os.path.samestat(os.fstat(descriptor), polar.directory.stat())
+        Renewer(polar).adopt_state(list(authority.roots.signed_updates), chain)
+        fcntl.flock(descriptor, operation)
+
+    chain = polar.issue_peer("oslo").certificate
+    monkeypatch.setattr(fcntl, "flock", save_update_and_lock)
+    with contextlib.suppress(InvalidRequestError):
+        accept_admission(polar.directory, msgspec.json.encode(admission))
+    assert Authority.load(polar.directory).roots.signed_updates == authority.roots.signed_updates
