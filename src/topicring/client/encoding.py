@@ -117,14 +117,11 @@ def _add_stored_forms(condition: Any) -> Any:
     for name, operand in condition.items():
         if name in _BOUND_SELECTORS:
             operands[name] = _select_bound(name, operand)
-        elif isinstance(operand, list | tuple | set | frozenset) or _is_zoned_array(operand):
+        elif isinstance(operand, list | tuple | set | frozenset) or _is_timestamp_array(operand):
             operands[name] = [form for item in operand for form in _list_stored_forms(item)]
         elif _find_narrow_float_type(operand) and operand.ndim == 1:
             forms = [*_read_shortest_decimals(operand), *operand.tolist()]
             operands[name] = list(dict.fromkeys(forms))
-    excluded = operands.get("not_in", [])
-    if (forms := _list_utc_forms(condition.get("gt"))) and isinstance(excluded, list):
-        operands["not_in"] = [*excluded, max(forms)]  # It equals the bound, but sorts after it.
     return operands
 
 
@@ -137,13 +134,13 @@ def _select_bound(name: str, operand: Any) -> Any:
     if isinstance(operand, decimal.Decimal):
         return operand
     if forms := _list_utc_forms(operand):
-        # A second's fractions sort between its two forms, so `lte` cannot suit both.
-        return operand if name == "lte" else min(forms)
+        # A second's fractions sort between its two forms, so `gt` and `lte` cannot suit both.
+        return operand if name in ("gt", "lte") else min(forms)
     return _BOUND_SELECTORS[name](_list_stored_forms(operand))
 
 
-def _is_zoned_array(value: Any) -> bool:
-    return getattr(getattr(value, "dtype", None), "tz", None) is not None
+def _is_timestamp_array(value: Any) -> bool:
+    return getattr(getattr(value, "dtype", None), "kind", "") == "M" and value.ndim == 1
 
 
 def _list_utc_forms(value: Any) -> list[str]:
@@ -159,6 +156,8 @@ def _list_stored_forms(value: Any) -> list[Any]:
         return [value, str(value) if abs(value.adjusted()) > _MAX_DECIMAL_DIGITS else f"{value:f}"]
     if forms := _list_utc_forms(value):
         return forms
+    if type(value).__name__ == "datetime64" and (text := _convert_value(value)):
+        return sorted({text, str(value)})  # Release 0.4.0 stored the digits of the value's unit.
     if _find_narrow_float_type(value) and value.ndim == 0 and math.isfinite(value):
         return sorted({_read_shortest_decimals(value), float(value)})
     return [value]

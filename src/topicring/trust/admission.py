@@ -13,7 +13,13 @@ from topicring.model.errors import InvalidRequestError
 from topicring.model.manifest import Manifest
 from topicring.runtime.files import create_directory, path_exists, write_private_file
 from topicring.trust import certificates
-from topicring.trust.authority import AUTHORITY_FILE, Authority, AuthorityFile, write_authority_file
+from topicring.trust.authority import (
+    AUTHORITY_FILE,
+    Authority,
+    AuthorityFile,
+    lock_exchange_directory,
+    write_authority_file,
+)
 from topicring.trust.issuances import Issuance, Subject
 from topicring.trust.names import validate_admitted_name
 from topicring.trust.replacement import allow_intermediates
@@ -107,15 +113,6 @@ def accept_admission(directory: Path, content: bytes) -> Authority:
     institution = certificates.read_institution(certificate)
     if certificate.public_key() != key.public_key():
         raise InvalidRequestError(f"the admission of {institution} is for another directory's key")
-    if path_exists(directory / AUTHORITY_FILE):
-        current = Authority.load(directory)
-        if (current.institution, current.roots.updates[0]) != (institution, roots.updates[0]):
-            raise InvalidRequestError(
-                f"{directory} belongs to institution {current.institution} of exchange "
-                f"{current.manifest.exchange_id}; request this admission in a new directory"
-            )
-        if len(current.roots.updates) > len(roots.updates):
-            raise InvalidRequestError(f"the admission is older than the one in {directory}")
     pem = certificates.encode_private_key(key)
     stored = AuthorityFile(
         format_version=2,
@@ -127,7 +124,17 @@ def accept_admission(directory: Path, content: bytes) -> Authority:
         root_updates=roots.signed_updates,
         institution_certificate=admission.certificate,
     )
-    write_authority_file(directory, stored, overwrite=True, owner_path=directory / _KEY_FILE)
+    with lock_exchange_directory(directory):
+        if path_exists(directory / AUTHORITY_FILE):
+            current = Authority.load(directory)
+            if (current.institution, current.roots.updates[0]) != (institution, roots.updates[0]):
+                raise InvalidRequestError(
+                    f"{directory} belongs to institution {current.institution} of exchange "
+                    f"{current.manifest.exchange_id}; request this admission in a new directory"
+                )
+            if len(current.roots.updates) > len(roots.updates):
+                raise InvalidRequestError(f"the admission is older than the one in {directory}")
+        write_authority_file(directory, stored, overwrite=True, owner_path=directory / _KEY_FILE)
     return Authority(directory, stored)
 
 

@@ -118,15 +118,13 @@ class Authority:
         if self._lock_thread_id == threading.get_ident():
             yield
             return
-        descriptor = os.open(self.directory, os.O_RDONLY)
-        try:
-            fcntl.flock(descriptor, fcntl.LOCK_EX)
+        with lock_exchange_directory(self.directory):
             self._set_stored(Authority.load(self.directory).stored)
             self._lock_thread_id = threading.get_ident()
-            yield
-        finally:
-            self._lock_thread_id = None
-            os.close(descriptor)
+            try:
+                yield
+            finally:
+                self._lock_thread_id = None
 
     def save_changes(self, **changes: Any) -> None:
         """Change fields of `authority.json`. Call it within `lock_directory`."""
@@ -330,6 +328,17 @@ class Authority:
             verification_key=first_root.verification_key,
             root_updates=self.roots.signed_updates,
         )
+
+
+@contextlib.contextmanager
+def lock_exchange_directory(directory: Path) -> Iterator[None]:
+    """Not reentrant. The kernel releases the lock of a killed command."""
+    descriptor = os.open(directory, os.O_RDONLY)
+    try:
+        fcntl.flock(descriptor, fcntl.LOCK_EX)
+        yield
+    finally:
+        os.close(descriptor)
 
 
 def write_authority_file(

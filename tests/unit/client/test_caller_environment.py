@@ -60,7 +60,7 @@ def test_query_vectors_are_copied_as_they_are_read(client):
         ([pd.Timestamp("2020-01-02", tz="UTC")], ["2020-01-02T00:00:00+00:00"]),
         ([pd.Timestamp(1, tz="UTC")], ["1970-01-01T00:00:00.000000001+00:00"]),
         (np.array([-1], "datetime64[ns]"), ["1969-12-31T23:59:59.999999999"]),
-        (np.datetime64("2020-01-02T03:04", "ms"), "2020-01-02T03:04:00"),
+        (np.datetime64("2020-01-02T03:04", "s"), "2020-01-02T03:04:00"),
         (np.datetime64("2020-01-02"), "2020-01-02"),
         *((np.timedelta64(5, "s").astype(f"m8[{unit}]"), "PT5S") for unit in ("s", "us", "ns")),
         (np.array([-1, "NaT"], "timedelta64[ns]"), ["-PT0.000000001S", None]),

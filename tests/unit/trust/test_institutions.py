@@ -247,7 +247,6 @@ def test_directory_of_an_institution_refuses_what_it_may_not_issue(polar):
     assert polar.read_issuances() == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8.148")
 def test_acceptance_keeps_a_root_update_saved_before_it_gets_the_lock(
     authority, polar, monkeypatch
 ):
