@@ -64,3 +64,15 @@ def test_neighbours_are_found_across_gaps():
     range_map = build_map([low, high])
     assert range_map.get_neighbours(build_interval(4, 5)) == [low, high]
     assert range_map.get_neighbours(low.interval) == [high]
+
+
+@pytest.mark.xfail(strict=True, reason="the record itself is unchanged")
+def test_known_record_that_takes_a_route_is_a_member_change():
+    owner, interval = build_record(1, build_interval(0, 4), 5), build_interval(2, 4)
+    range_map = build_map([owner, build_record(2, interval, 6)])
+    range_map.exclude_records(lambda record: record.group_id == 2)
+    range_map.merge_record(build_record(3, interval, 1))
+    revision = range_map.member_revision
+    range_map.merge_record(owner)
+    assert [route.record for route in range_map.routes] == [owner, owner]
+    assert range_map.member_revision > revision
