@@ -99,8 +99,10 @@ class RangeMap:
         self._routes[first:stop] = new_routes
         self._index_routes(old_routes, new_routes)
         self.revision += 1
+        # A known record can regain keys that an excluded one had taken.
+        has_new_owner = _get_owners(old_routes) != _get_owners(new_routes)
         # Last, because the waiters' conditions read the map.
-        if is_member_change(known, record):
+        if has_new_owner or is_member_change(known, record):
             self.mark_member_change()
         elif is_structural_change(known, record):
             self.structure_revision += 1
@@ -152,6 +154,10 @@ class RangeMap:
 
 def _get_layout(routes: list[Route]) -> list[Interval]:
     return [route.interval for route in routes]
+
+
+def _get_owners(routes: list[Route]) -> list[GroupId]:
+    return [route.record.group_id for route in routes]
 
 
 def _overlay_record(routes: list[Route], record: RangeRecord) -> list[Route] | None:

@@ -66,7 +66,6 @@ def test_neighbours_are_found_across_gaps():
     assert range_map.get_neighbours(low.interval) == [high]
 
 
-@pytest.mark.xfail(strict=True, reason="the record itself is unchanged")
 def test_known_record_that_takes_a_route_is_a_member_change():
     owner, interval = build_record(1, build_interval(0, 4), 5), build_interval(2, 4)
     range_map = build_map([owner, build_record(2, interval, 6)])
