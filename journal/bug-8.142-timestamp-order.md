@@ -12,3 +12,4 @@
   `00:00:00Z` and earlier seconds also holds the later fractions. It needs a timestamp type in the peers' filters.
 - **Cost.** A UTC timestamp counts twice in a list's limit.
 - **Tests.** `tests/unit/client/test_stored_forms.py`.
+- **A second model tried** 32,544 pairs of a stored value and a filter, with both releases' clients and `import`. It found 8.176 and [8.177](bug-8.177-datetime64-filter-misses-old-rows.md). Now 4,126 are wrong, against 4,772 with 0.4.0, and none that 0.4.0 got right.

@@ -10,3 +10,4 @@
 - **What stays open.** Commands from two directories, such as two institutions', share no lock. Neither can see the other's list before it is delivered, and a delivered list is final.
   A peer cannot refuse it either: lists reach different peers first, and `--force` must work without a majority. It would take a reservation that every affected group commits before the list is signed; that was not tried.
 - **Tests.** `test_overlapping_revocations_keep_3_voters`, whose case with two directories is expected to fail, and the two after it.
+- **A second model tried** 8 overlapping commands, a killed lock holder and a read-only directory. All held. `accept-admission` could overwrite a root update that `renew` had just saved, and now takes the lock too.

@@ -5,3 +5,4 @@
 - **Cause.** The command waited for the peers' recount only after a proven refusal, and 0.4.0 proves none.
 - **Fix.** It also retries unknown rows whose last attempt was refused for the quota. The client cancels their earlier key first, as before any write.
 - **Test.** `test_replacements_near_quota_are_completed`.
+- **A second model tried** a paused leader, a leader that was killed and upgraded, and a proxy's body limit. Each `sync` completed.

@@ -6,3 +6,4 @@
 - **Fix.** A majority of the voters in a later gossiped record of its group counts too. It serves without this peer, like a majority of the earlier voters.
   On real peers, the peer was ready at once, both after a quick restart and after 80 s, in which it had been replaced.
 - **Test.** `test_the_first_upgraded_voter_follows_older_voters_that_joined_in_its_absence`.
+- **A second model tried** a pause while 3 fellow voters left, a split in its absence, and a return after a `recover` by 0.4.0. The peer rejoined each time, with no wrong answer.
