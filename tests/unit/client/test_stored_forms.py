@@ -127,3 +127,27 @@ def test_datetime64_filter_matches_the_form_of_release_0_4(unit):
             assert is_match({"not_in": [operand]}, stored) == (value != operand)
             for name, compare in COMPARISONS.items():
                 assert is_match({name: operand}, stored) == compare(value, operand)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 8.156")
+@pytest.mark.parametrize(
+    "create_array",
+    [
+        pd.Series,
+        np.array,
+        pa.array,
+        pd.Categorical,
+        lambda values: pd.Series(values, dtype=pd.ArrowDtype(pa.decimal128(3, 2))),
+    ],
+)
+def test_array_of_decimals_matches_like_a_list(create_array):
+    value = decimal.Decimal("1.50")
+    for stored in (encode_value(value), import_value(value, pa.decimal128(3, 2))):
+        assert is_match({"in": create_array([value])}, stored)
+        assert not is_match({"not_in": create_array([value])}, stored)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 8.149")
+def test_zero_dimensional_duration_array_is_refused_as_a_bound():
+    with pytest.raises(InvalidRequestError, match="gte cannot compare durations"):
+        copy_filter({"metadata.x": {"gte": np.array(5, "timedelta64[s]")}})
