@@ -5,3 +5,4 @@
 - **Cause.** `to_dict` overwrites a repeated key.
 - **Fix.** The clients refuse such metadata. A DataFrame's row index may still repeat.
 - **Test.** `test_repeated_label_is_refused` in `tests/unit/client/test_caller_environment.py`.
+- **A second model** found that a whole DataFrame as the metadata of one descriptor lost the values of a repeated row label. It is now refused.

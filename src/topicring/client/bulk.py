@@ -342,7 +342,7 @@ def plan_registration(
         "sources": sources,
     }
     if _is_data_frame(metadata):
-        check_unique_labels(metadata)
+        check_unique_labels(metadata.columns)
         columns["metadata"] = metadata.to_dict("records")
     elif metadata is not None:
         columns["metadata"] = metadata

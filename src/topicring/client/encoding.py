@@ -56,7 +56,8 @@ def convert_descriptor(
     if type(source) is not str:  # The encoder would turn bytes into base64, which a peer accepts.
         validate_source(source)
     if hasattr(metadata, "to_dict"):  # A row of a DataFrame.
-        check_unique_labels(metadata)
+        for labels in getattr(metadata, "axes", ()):
+            check_unique_labels(labels)
         metadata = metadata.to_dict()
     if publisher is not None and type(publisher) is not str:
         validate_publisher(publisher)
@@ -66,9 +67,8 @@ def convert_descriptor(
         raise InvalidRequestError(f"metadata is invalid: {error}") from None
 
 
-def check_unique_labels(metadata: Any) -> None:
+def check_unique_labels(labels: Any) -> None:
     """`to_dict` of a Series or a DataFrame keeps only the last value of a repeated label."""
-    labels: Any = getattr(metadata, "columns", getattr(metadata, "index", None))
     if not getattr(labels, "is_unique", True):
         label = labels[labels.duplicated()][0]
         raise InvalidRequestError(f"metadata has the label {reprlib.repr(label)} more than once")
@@ -122,11 +122,15 @@ def _add_stored_forms(condition: Any) -> Any:
         elif _find_narrow_float_type(operand) and operand.ndim == 1:
             forms = [*_read_shortest_decimals(operand), *operand.tolist()]
             operands[name] = list(dict.fromkeys(forms))
+        elif _is_object_array(operand):
+            operands[name] = [
+                form for item in operand.tolist() for form in _list_stored_forms(item)
+            ]
     return operands
 
 
 def _select_bound(name: str, operand: Any) -> Any:
-    if isinstance(operand, datetime.timedelta) or type(operand).__name__ == "timedelta64":
+    if isinstance(operand, datetime.timedelta) or _get_dtype_kind(operand) == "m":
         raise InvalidRequestError(
             f"filter operator {name} cannot compare durations, which are stored as text such as "
             "'PT5S'; store and compare a number of seconds"
@@ -139,8 +143,18 @@ def _select_bound(name: str, operand: Any) -> Any:
     return _BOUND_SELECTORS[name](_list_stored_forms(operand))
 
 
+def _get_dtype_kind(value: Any) -> str:
+    return getattr(getattr(value, "dtype", None), "kind", "")
+
+
 def _is_timestamp_array(value: Any) -> bool:
-    return getattr(getattr(value, "dtype", None), "kind", "") == "M" and value.ndim == 1
+    return _get_dtype_kind(value) == "M" and value.ndim == 1
+
+
+def _is_object_array(value: Any) -> bool:
+    """Such as a column of decimals. An Arrow array has no `dtype`."""
+    is_arrow = hasattr(value, "to_pylist") and hasattr(value, "tolist")
+    return is_arrow or (_get_dtype_kind(value) == "O" and value.ndim == 1)
 
 
 def _list_utc_forms(value: Any) -> list[str]:
@@ -200,7 +214,7 @@ def _convert_unknown(value: Any) -> Any:
         return value.to_timedelta64()
     if not hasattr(value, "tolist"):
         raise TypeError(f"unsupported value {reprlib.repr(value)}")
-    kind = getattr(getattr(value, "dtype", None), "kind", "")
+    kind = _get_dtype_kind(value)
     if kind == "M":
         return list(value) if value.ndim else _convert_datetime64(value)
     if kind == "m":

@@ -125,7 +125,6 @@ def test_repeated_label_is_refused(client):
     assert [client.get(key).metadata for key in ids] == [{"x": 1}, {"x": 3}]
 
 
-@pytest.mark.xfail(strict=True, reason="bug 8.150")
 def test_data_frame_of_one_descriptor_needs_unique_row_labels(client):
     with pytest.raises(topicring.InvalidRequestError, match="label 'r' more than once"):
         client.register([1, 2, 3], "a", pd.DataFrame({"x": [1, 2]}, index=["r", "r"]))

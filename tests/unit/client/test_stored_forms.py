@@ -129,7 +129,6 @@ def test_datetime64_filter_matches_the_form_of_release_0_4(unit):
                 assert is_match({name: operand}, stored) == compare(value, operand)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 8.156")
 @pytest.mark.parametrize(
     "create_array",
     [
@@ -147,7 +146,6 @@ def test_array_of_decimals_matches_like_a_list(create_array):
         assert not is_match({"not_in": create_array([value])}, stored)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 8.149")
 def test_zero_dimensional_duration_array_is_refused_as_a_bound():
     with pytest.raises(InvalidRequestError, match="gte cannot compare durations"):
         copy_filter({"metadata.x": {"gte": np.array(5, "timedelta64[s]")}})
