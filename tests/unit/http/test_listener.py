@@ -15,6 +15,7 @@ from tests.unit.http.fake_peer import FakePeer, serve_peer
 from tests.unit.server.test_tls_contexts import create_anonymous_context
 from topicring.server.http.listener import MAX_ACCEPTS_PER_ITERATION, Listener
 from topicring.server.http.server import HttpServer
+from topicring.server.http.tcp_state import has_client_closed
 from topicring.server.tls_contexts import HttpsContext
 
 
@@ -114,3 +115,32 @@ def test_idle_connections_leave_file_descriptors_and_lock_nobody_out(
         client.request("GET", "/livez")
         assert client.getresponse().status == 200
         assert psutil.Process().num_fds() - initial_count - 201 <= 24
+
+
+@pytest.mark.parametrize("iteration_count", range(6))
+def test_close_leaves_opening_connections_to_their_protocol(iteration_count):
+    """uvloop closes the transport of a cancelled opening without telling its protocol."""
+    transports = set()
+
+    class TrackingProtocol(asyncio.Protocol):
+        def connection_made(self, transport):
+            self.transport = transport
+            transports.add(transport)
+
+        def connection_lost(self, exc):
+            transports.remove(self.transport)
+
+    async def close_during_accept():
+        listener = Listener(TrackingProtocol, None)
+        with socket.create_connection(("127.0.0.1", await listener.start("127.0.0.1", 0)), 60):
+            for _ in range(iteration_count):
+                await asyncio.sleep(0)
+            await listener.close()
+            for transport in transports:
+                assert not has_client_closed(transport)
+                transport.abort()
+            for _ in range(3):
+                await asyncio.sleep(0)
+        assert not transports
+
+    uvloop.run(close_during_accept())

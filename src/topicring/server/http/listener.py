@@ -51,6 +51,10 @@ class Listener:
         while self._sockets:
             with self._sockets.pop() as listening:
                 asyncio.get_running_loop().remove_reader(listening)
+        # On cancellation, uvloop closes a transport without notifying its protocol, which may have
+        # a request. Without TLS, an opening takes only a few iterations.
+        while self._opening and self._ssl_context is None:
+            await asyncio.sleep(0)
         await self._tasks.close()
         while self._opening:  # Their tasks were cancelled before they started.
             self._opening.popitem()[0].close()
