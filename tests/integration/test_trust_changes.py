@@ -1,7 +1,9 @@
 """A revocation, renewal or root replacement that succeeds has happened, and locks nobody out."""
 
+import contextlib
 import itertools
 import shutil
+import socket
 import subprocess
 import sys
 from concurrent.futures import ThreadPoolExecutor, wait
@@ -21,7 +23,7 @@ from tests.unit.trust.test_institutions import create_institution
 from topicring import Client, LocalCluster
 from topicring.cli.main import main
 from topicring.cli.trust_session import TrustSession
-from topicring.model.errors import InvalidRequestError
+from topicring.model.errors import InvalidRequestError, TopicringError
 from topicring.model.manifest import Manifest
 from topicring.trust import admission, replacement
 from topicring.trust.authority import Authority
@@ -51,6 +53,35 @@ def test_revocation_counts_no_revoked_or_stopped_voter():
         assert "under 3 running voters" in revoke_peers(others[2:3], 1)
         revoked_names = Authority.load(cluster.exchange_dir).read_revocations().peer_names
         assert revoked_names == {others[0].name}
+
+
+def test_revocation_counts_no_voter_that_has_just_lost_its_disk(monkeypatch):
+    fetch_revocations = TrustSession.fetch_revocations
+    with LocalCluster(peers=4) as cluster, socket.socket() as unused:
+        unused.bind(("127.0.0.1", 0))
+        first, revoked, _, emptied = cluster.peers
+
+        async def restart_empty_and_fetch(session):
+            """The session's records still list `emptied` as a healthy voter."""
+            monkeypatch.undo()
+            cluster.kill_peer(emptied.name)
+            shutil.rmtree(emptied.data_dir)
+            emptied.find_watermark_path().unlink(missing_ok=True)
+            # The leader cannot connect to this address, so the peer cannot rejoin.
+            emptied.command.append(f"--advertise=127.0.0.1:{unused.getsockname()[1]}")
+            cluster.start_peer(emptied.name)
+            wait_until(lambda: is_listening(emptied))
+            return await fetch_revocations(session)
+
+        monkeypatch.setattr(TrustSession, "fetch_revocations", restart_empty_and_fetch)
+        arguments = "revoke", f"--peer={revoked.name}"
+        output = run_command(cluster.exchange_dir, first, *arguments, expected_exit_code=1)
+        assert "under 3 running voters" in output
+
+
+def is_listening(peer):
+    with contextlib.suppress(TopicringError), Client(peer.url) as client:
+        return bool(client.get_status())
 
 
 def overlap_commands(monkeypatch, method_name, directory, peer, *commands, call_index=0):

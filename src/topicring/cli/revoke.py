@@ -2,7 +2,6 @@
 
 import asyncio
 import contextlib
-import itertools
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
@@ -195,7 +194,7 @@ def _check_map(session: TrustSession, added: RevocationList) -> None:
 async def _check_ranges(authority: Authority, session: TrustSession, added: RevocationList) -> None:
     earlier = await session.fetch_revocations()
     revoked = unite_lists([added, earlier, authority.read_revocations()])
-    survivor_lists = []
+    survivors_by_group = {}
     for record in session.records:
         voters = [member for member in record.members if member.is_voter]
         identities = {voter: (voter.peer.name, voter.peer.institution) for voter in voters}
@@ -203,16 +202,18 @@ async def _check_ranges(authority: Authority, session: TrustSession, added: Revo
             added.covers_peer(*identity) and not earlier.covers_peer(*identity)
             for identity in identities.values()
         ):
-            survivor_lists.append(
-                [
-                    voter.peer
-                    for voter, identity in identities.items()
-                    if not revoked.covers_peer(*identity)
-                    and voter.id not in record.load.unreachable_ids
-                ]
-            )
-    running_names = await session.find_running_names(itertools.chain(*survivor_lists))
-    running_counts = (sum(peer.name in running_names for peer in each) for each in survivor_lists)
+            survivors_by_group[record.group_id] = [
+                voter.peer
+                for voter, identity in identities.items()
+                if not revoked.covers_peer(*identity)
+                and voter.id not in record.load.unreachable_ids
+            ]
+    group_ids = {peer: key for key, peers in survivors_by_group.items() for peer in peers}
+    running_names = await session.find_running_names(group_ids)
+    running_counts = (
+        sum(peer.name in running_names and group_ids[peer] == group_id for peer in peers)
+        for group_id, peers in survivors_by_group.items()
+    )
     if stopped_count := sum(count < COPY_COUNT for count in running_counts):
         names = " and ".join(sorted(added.institutions | added.peer_names))
         raise InvalidRequestError(

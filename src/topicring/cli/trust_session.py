@@ -1,7 +1,7 @@
 """What `revoke`, `renew` and `replace-root` do over the peer protocol."""
 
 import asyncio
-from collections.abc import AsyncIterator, Awaitable, Callable, Iterable
+from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
 
@@ -11,13 +11,14 @@ from topicring.cli.peer_connection import open_endpoint
 from topicring.curve.interval import KEY_SPACE
 from topicring.curve.interval_set import IntervalSet
 from topicring.gossip.messages import FETCH, FetchRequest
+from topicring.membership.messages import IS_CURRENT
 from topicring.model.errors import (
     InvalidRequestError,
     TopicringError,
     UnauthenticatedError,
     UnavailableError,
 )
-from topicring.model.ring import PeerInfo, RangeRecord, RingId, get_live_members
+from topicring.model.ring import GroupId, PeerInfo, RangeRecord, RingId, get_live_members
 from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.replica.messages import COUNT_ROWS, CountReply, CountRequest
 from topicring.runtime.tasks import gather_results
@@ -37,6 +38,7 @@ from topicring.trust.ring_file import RING_FILE, RingFile, read_ring_file, write
 
 _CALL_TIMEOUT = 10.0
 _SESSION_TIMEOUT = 7200.0  # Each call has a timeout of its own.
+_PROBE_DELAYS = (0.0, 0.5, 1.5)  # A voter is briefly not current after a change of leader.
 _CONCURRENT_PEER_COUNT = 32
 _RECORDED_ADDRESS_COUNT = 32
 _CERTIFICATES_PER_CALL = 256  # The peer verifies them on its event loop.
@@ -118,15 +120,22 @@ class TrustSession:
             return f"peer {name} knows no owner of {len(gaps)} intervals, such as {gaps[0]}"
         return None
 
-    async def find_running_names(self, peers: Iterable[PeerInfo]) -> set[str]:
-        """A range record reports a failure only after seconds."""
+    async def find_running_names(self, group_ids: Mapping[PeerInfo, GroupId]) -> set[str]:
+        """Return the peers that have a current copy of their group in `group_ids`.
+
+        A range record reports a failure, or the loss of a disk, only after seconds.
+        """
         names = set()
 
         async def probe_peer(peer: PeerInfo) -> None:
             with suppress(TopicringError):
-                names.add((await self._endpoint.identify(peer.address, _CALL_TIMEOUT)).peer.name)
+                for delay in _PROBE_DELAYS:
+                    await asyncio.sleep(delay)
+                    if await self._endpoint.call(peer, IS_CURRENT, group_ids[peer], _CALL_TIMEOUT):
+                        names.add(peer.name)
+                        return
 
-        await _visit_peers(peers, probe_peer)
+        await _visit_peers(group_ids, probe_peer)
         return names
 
     async def fetch_publishers(self) -> set[str]:
