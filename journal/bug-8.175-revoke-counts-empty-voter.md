@@ -5,5 +5,6 @@
 - **Cause.** The range's record still listed that voter as healthy, and the [guard's](bug-4.17-revocation-stops-range.md) probe only asked for the peer's name.
 - **Fix.** The probe asks whether the peer is a caught-up member of that group. Release 0.4.0 has the same call.
 - **Cost.** A voter that is catching up no longer counts. The command asks it three times in 2 s, so that a change of leader causes no refusal.
+- **Limit.** An emptied voter that has caught up again counts before it is promoted. It has a copy by then.
 - **Not changed.** Revoking a dead voter of a range that already has under 3 running ones still needs `--force`. Its disk may have the last copy of an acknowledged write, and a revocation is permanent.
 - **Test.** `test_revocation_counts_no_voter_that_has_just_lost_its_disk`.

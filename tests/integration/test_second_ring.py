@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+import time
 
 import pytest
 from click.testing import CliRunner
@@ -12,6 +13,7 @@ from tests.open_bugs import mark_open_bug
 from topicring import Client, LocalCluster
 from topicring.cli.main import main
 from topicring.cluster.state import ClusterDirectory
+from topicring.gossip.gossip import JOINING_ROUND_INTERVAL
 from topicring.membership import founding
 from topicring.model.errors import TopicringError, UnavailableError
 from topicring.trust.authority import Authority
@@ -81,6 +83,36 @@ def test_commands_refuse_a_peer_of_the_replaced_ring(tmp_path, is_copy):
         assert "of 3 peers" in run_command(
             directory, founders[0], "renew", "--via", returned.address
         )
+
+
+@mark_open_bug("the returned peer knows no newer ring")
+def test_empty_peer_that_reached_the_replaced_ring_can_join_the_new_one():
+    with LocalCluster(peers=5) as cluster:
+        *founders, returned, late = cluster.peers
+        for peer in (returned, late):
+            cluster.kill_peer(peer.name)
+        restart_empty(cluster, founders)
+        run_bootstrap(cluster.exchange_dir, founders, "--replace-ring")
+        wait_until(lambda: all(map(is_ready, founders)))
+        cluster.start_peer(returned.name)
+        wait_until(lambda: knows_ring(returned))
+        shutil.rmtree(late.data_dir)
+        late.find_watermark_path().unlink(missing_ok=True)
+        late.command[late.command.index("--join") :] = ["--join", returned.address]
+        cluster.start_peer(late.name)
+        wait_until(lambda: knows_ring(late))
+        time.sleep(2 * JOINING_ROUND_INTERVAL)  # A gossip round stores the ring id.
+        for peer in (returned, late):
+            cluster.stop_peer(peer.name)
+        late.command[-1] = founders[0].address
+        cluster.start_peer(late.name)
+        wait_until(lambda: get_ring_id(late))
+        assert get_ring_id(late) == get_ring_id(founders[0]), "open bug"
+
+
+def get_ring_id(peer):
+    with contextlib.suppress(TopicringError), Client(peer.url) as client:
+        return client.get_status().ring_id
 
 
 def test_ring_whose_peers_are_all_empty_is_founded_again():

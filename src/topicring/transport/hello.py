@@ -225,7 +225,7 @@ class Negotiator:
         elif hello.manifest_digest != self._digest:
             problem = f"has manifest {hello.manifest_digest.hex()}, not {self._digest.hex()}"
         elif self.is_other_ring(hello.ring_id):
-            problem = f"has ring id {hello.ring_id}, not {self.ring_id}"
+            problem = f"has ring id {hello.ring_id:016x}, not {self.ring_id:016x}"
         elif hello.is_receiver_revoked or self.is_revoked:
             # Revoked peers must not form a majority among themselves.
             self.mark_revoked()

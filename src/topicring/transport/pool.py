@@ -175,7 +175,7 @@ class LinkPool:
 
     def check_ring_id(self, link: Link) -> None:
         if self.negotiator.is_other_ring(link.ring_id):
-            link.fail(f"it has ring id {link.ring_id}, not {self.negotiator.ring_id}")
+            link.fail(f"it has ring id {link.ring_id:016x}, not {self.negotiator.ring_id:016x}")
 
     def withdraw_link(self, link: Link) -> None:
         self.remotes[link.peer.name].channels[link.is_bulk].withdraw_link(link)
