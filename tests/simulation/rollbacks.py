@@ -74,7 +74,9 @@ async def _restore_majority(exchange, rng, workload):
     await asyncio.sleep(SYNC_DELAY)
     await exchange.wait_until_converged()
     log = rng.choice(list(images)).replica.log
-    intact = exchange.nodes[rng.choice(log.configuration.get_slots()).peer.name]
+    intact = None
+    while intact is None:  # A destroyed voter keeps its slot until another peer replaces it.
+        intact = exchange.nodes.get(rng.choice(log.configuration.get_slots()).peer.name)
     damaged = [x for x in exchange.get_group_nodes(log.identity.group_id) if x is not intact]
     exchange.counters["fault.old_majority"] += 1
     intact.process.pause()
