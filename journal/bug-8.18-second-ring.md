@@ -27,3 +27,5 @@ The exchange directory now lists where local clusters keep their data. A new clu
 - **Rejected.** Dropping the option would refuse a new cluster after `cluster down --delete`. With the same `--base-port`, it would also take the new, empty peers for the stopped ones.
   A record that the deletion writes would miss a directory that its owner removes, such as a temporary one.
 - **Cost and limits.** After an `issue-peer`, an admission or a change of hostname, a new cluster needs `ring.json` deleted. A cluster that is moved or unmounted counts as deleted. An expected failure shows that remainder.
+
+**Retested by another model.** A failed first start, `cluster add`, `--join`, a relative directory and a deletion behaved as documented. One certificate issued elsewhere, even for a deleted cluster of 0.4.0, makes every later new cluster need `ring.json` deleted; so does, once, a `--via` that is not the advertised address.

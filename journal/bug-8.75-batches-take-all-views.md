@@ -9,3 +9,5 @@
 - **Beside 0.4.0.** All requests from such peers first counted as one client, so a heavy client still refused those of other old peers. Each calling peer now counts as one.
 - **Open.** Clients of the same 0.4.0 entry peer or relay share its views: its requests carry nothing that tells them apart, so only its upgrade can fix that. A 0.4.0 replica has no shares at all. An expected failure shows the first.
 - **Test.** `tests/simulation/test_view_shares.py`.
+
+**Retested by another model.** While 60 threads sent costly batches through one peer of 0.4.0, all 2,831 batches through another got the expected answer.

@@ -10,3 +10,5 @@
   The cluster commands now drop a stop signal while an earlier one's exception propagates. The cleanup also covers the creation of the exchange and the first save of `cluster.json`. None of 20 bursts then did.
 - **Cost.** Only SIGKILL aborts that cleanup.
 - **Tests.** `tests/integration/test_cluster_ownership.py`.
+
+**Retested by another model.** After each of 16 streams of mixed stop signals, to the command or its process group, `cluster up` and `cluster down --delete` worked.

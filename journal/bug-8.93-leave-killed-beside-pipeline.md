@@ -8,3 +8,5 @@
   The third took a child of process 1 in another session for a daemon, and so missed an init that calls `setsid`.
 - **Cost.** In a container that outlives its peer, the command returns just before the peer exits.
 - **Test.** `test_leave_reports_success_inside_the_container_of_its_peer`.
+
+**Retested by another model.** `leave` succeeded in four more pid namespaces: with two sidecars, a background pipeline, a daemon, and `setsid -w timeout`.

@@ -11,3 +11,5 @@
 **Cost and limits.** New logs have mode 0600, like `authority.json`.
 
 **Test.** `tests/unit/trust/test_revocation.py`.
+
+**Retested by another model.** After root's admission, renewal, `replace-root` and `cluster up`, every file in both directories had their owner.
