@@ -249,7 +249,7 @@ async def test_identify_reports_the_peer_or_what_differs(fabric, a, b):
     assert (hello.peer, hello.ring_id) == (b.peer, 7)
     assert (await identify_node(a)).peer == a.peer
     await a.run_function(a.endpoint.set_ring_id, 8)
-    with pytest.raises(IncompatiblePeerError, match="ring id 7, not 8"):
+    with pytest.raises(IncompatiblePeerError, match=f"ring id {7:016x}, not {8:016x}"):
         await identify_node(b)
     with pytest.raises(IncompatiblePeerError, match="manifest"):
         await identify_node(await start_node(fabric, "c", manifest=Manifest(exchange_id="other")))
