@@ -26,7 +26,9 @@ class SuspendedMember:
         self.fences.find_covering.return_value = []
         context, replica = mock.Mock(endpoint=self.endpoint), mock.Mock(log=self.log)
         context.runtime.get_time.return_value = 100.0
-        self.check = FenceCheck(context, mock.MagicMock(), self.fences, replica)
+        gossip = mock.MagicMock()
+        gossip.range_map.get_record.return_value = None
+        self.check = FenceCheck(context, gossip, self.fences, replica)
 
     async def is_resumed_by_voters(self):
         for each in MEMBERS[1:]:
