@@ -11,3 +11,4 @@
 - **Cost.** With pauses of 0.6 s after every 2 ms, writes stall for 3.6 to 9.7 s (7 runs), against 4.2 to 7.9 s before (15 runs). The slower comparison takes 0.5 s longer.
 - **Not explained.** The missed queries of the large run: 0.4.0 also misses queries under such pauses. See [the comparison](one-machine.md#churn-after-the-fixes).
 - **Test.** `test_leader_does_not_resign_if_its_voters_are_paused_too`.
+- **A second model tried** 3 voters, and an upgraded leader beside voters of 0.4.0, on real peers under load (one run each). Pauses of all peers and a single pause caused no handover. A leader with repeated pauses of 0.5 s was replaced after 7.6 and 2.5 s.

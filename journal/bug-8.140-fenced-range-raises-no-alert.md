@@ -7,3 +7,4 @@
 - **Fix.** A fenced peer reports its group's id, and counts that group as leaderless.
 - **Cost.** `status --safe-to-stop` now fails on a fenced peer, as on any member that is not ready.
 - **Test.** `tests/simulation/test_map_gaps.py`.
+- **A second model tried** an ordinary `recover` on 5 and 10 peers, returning voters, `--allow-empty`, and a failed `recover` with a restart. The alert and `--safe-to-stop` were right, and the alert ended with the recovery.

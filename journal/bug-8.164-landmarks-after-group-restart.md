@@ -6,3 +6,4 @@
 - **Fix.** It also refuses the call until it has applied an entry of the current term. On real peers, second rounds then ended 1 and 4 s after readiness (one run each).
 - **Cost.** A fetch during an election is repeated at the next check.
 - **Test.** `test_landmarks_are_complete_soon_after_a_restart_of_all_peers`.
+- **A second model tried** a power cut, an orderly restart of all peers, an election in the other range, and an empty disk. Second rounds ended 0.5, 1.3, 0 and 5.5 s after readiness (one run each).
