@@ -10,7 +10,17 @@ reports still stands, also after a restart.
 
 **Rejected.** Requiring an answer from every group would let one dead range block every `leave`, which is bug 5.14.
 
-**Cost and limit.** A new peer that joins while a range is down cannot leave until that range is back. The reports take about 20 s to reach the other side of a
-partition, so a peer that becomes a voter, loses its disk and rejoins within that time is still treated like a dead voter.
+**The first 20 s.** The reports take that long to reach the other side of a partition, so a peer that rejoined sooner still left. A new directory now also
+probes each group once, 4 at a time, and stores those that fail. `leave` probes the stored groups again, or all groups until the first probes have ended.
+On 10 real peers, a peer that joined 15 s into a partition left before this change. After it, that peer was refused, also after a restart, and left once the
+partition had healed. A peer that had joined earlier left in 1 s.
 
-**Test.** `test_diskless_voter_that_is_cut_off_from_its_group_does_not_leave`. The next test shows the limit, and is expected to fail.
+Collecting reports for 30 s more was rejected: it would also stop a peer that joined just before a range failed. Skipping each range whose record is empty
+failed the test, because a cut-off group's record is outdated. Only an empty ring is skipped, so founding costs nothing.
+
+**Cost.** A new peer that joins while a range is down cannot leave until that range is back. A peer that joins a ring with data makes one call for each range.
+20 peers that joined 100 simulated ones caused 695 and 698 handshakes, against 696 without probes.
+
+**Limit.** Only the reports apply if no record shows any descriptor, or if the peer restarts before its probes have ended. They take 4 s for each 4 groups that fail.
+
+**Test.** `test_diskless_voter_that_is_cut_off_from_its_group_does_not_leave`, and the tests after it. An expected failure shows the restart.

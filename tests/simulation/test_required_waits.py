@@ -80,7 +80,7 @@ async def check_diskless_voter_stays(controller):
                 await asyncio.sleep(30.0)
             for _ in range(2):  # A restart changes nothing.
                 await asyncio.wait([asyncio.create_task(node.leave())], timeout=30.0)
-                assert node.is_running, "open bug"
+                assert node.is_running
                 node.kill()
                 node.start()
                 await asyncio.sleep(10.0)
@@ -96,8 +96,53 @@ async def test_diskless_voter_that_is_cut_off_from_its_group_does_not_leave(cont
     await check_diskless_voter_stays(controller)
 
 
-@mark_open_bug("only the reports that exist when the peer rejoins are stored")
 @define_script_test(5, 5)
 async def test_diskless_voter_that_rejoins_before_the_partition_is_reported_stays(controller):
     with mock.patch("topicring.membership.liveness.LEADERLESS_AFTER", 3600.0):
         await check_diskless_voter_stays(controller)
+
+
+async def start_new_peer(controller, node, leader):
+    """Start `node`, and wait until it is a member of the group of `leader`."""
+    record = leader.replica.build_record()
+    with mock.patch("topicring.membership.joiner.choose_group", return_value=record):
+        node.start()
+        await controller.exchange.wait_until(lambda: node.is_ready, 0.01)
+
+
+async def leave_after_joining_in_partition(controller, is_restarted):
+    """Return whether the `leave` was refused."""
+    voters, others = map(controller.get_voters, controller.get_group_ids())
+    await asyncio.sleep(5.0)  # The leaders publish their row counts.
+    node = controller.exchange.create_node()
+    with controller.partition_nodes(voters, [*others, node]):
+        await start_new_peer(controller, node, others[0])
+        if is_restarted:
+            node.kill()
+            await start_new_peer(controller, node, others[0])
+        await asyncio.wait_for(node.leave(), 30.0)
+    return node.is_running
+
+
+@define_script_test(5, 5)
+async def test_new_peer_stays_while_its_first_probes_are_in_progress(controller):
+    assert await leave_after_joining_in_partition(controller, is_restarted=False)
+
+
+@mark_open_bug("a restart ends the first probes")
+@define_script_test(5, 5)
+async def test_new_peer_stays_although_it_restarts_during_its_first_probes(controller):
+    assert await leave_after_joining_in_partition(controller, is_restarted=True), "open bug"
+
+
+@define_script_test(5, 5)
+async def test_new_peer_leaves_if_it_has_reached_the_group_that_is_cut_off(controller):
+    voters, others = map(controller.get_voters, controller.get_group_ids())
+    await asyncio.sleep(5.0)  # The leaders publish their row counts.
+    node = controller.exchange.create_node()
+    await start_new_peer(controller, node, others[0])
+    await asyncio.sleep(1.0)
+    with controller.partition_nodes(voters, [*others, node]):
+        await asyncio.sleep(30.0)  # Until the group is reported.
+        await asyncio.wait_for(node.leave(), 30.0)
+        assert not node.is_running

@@ -74,9 +74,7 @@ class MembershipLifecycle:
         self._service = service
         self._joiner = Joiner(context, gossip.range_map, self._report_fatal_error)
         self._locator = MemberLocator(context, gossip.range_map)
-        self._unknown_slots = UnknownSlots(
-            context.disk, gossip.range_map, context.endpoint.local.name
-        )
+        self._unknown_slots = UnknownSlots(context.disk, gossip.range_map, context.endpoint)
         self._fatal_error: asyncio.Future[TopicringError] = asyncio.Future()
         self._tasks = TaskSet()
         self._changed = Signal()
@@ -161,6 +159,8 @@ class MembershipLifecycle:
     async def leave(self) -> None:
         """Return once no group gives this peer a slot, and its replica is deleted."""
         runtime, endpoint = self._context.runtime, self._context.endpoint
+        if not self.disk_error:
+            await self._unknown_slots.check_reachability()
         contact_deadline = runtime.get_time() + RING_CONTACT_TIMEOUT
         self._leave_count += 1
         self._changed.notify()
@@ -173,7 +173,7 @@ class MembershipLifecycle:
                     )
                 if self.disk_error:
                     raise UnavailableError("the disk failed: stop the peer, and it is replaced")
-                await self._unknown_slots.check_leave()
+                self._unknown_slots.check_reports()
                 if self.current and not await self.current.request_removal():
                     raise UnavailableError(
                         f"the exchange would have fewer than {COPY_COUNT} healthy peers"
@@ -559,7 +559,7 @@ class MembershipLifecycle:
         self._elector.withdraw_id(group_id)
         self._released_group_ids.discard(group_id)
         await self.tombstones.record_membership(group_id)
-        await self._unknown_slots.record_membership()
+        await self._unknown_slots.record_membership(self._tasks)
         min_position = self.tombstones.get_tombstone(group_id).min_position
         stored = dataclasses.replace(stored, min_position=min_position)
         self._context.endpoint.set_ring_id(stored.identity.ring_id)

@@ -6,6 +6,7 @@ same for itself, because there may be no live leader that could tell it.
 """
 
 import asyncio
+from collections.abc import Iterable
 
 from topicring.gossip.range_map import RangeMap
 from topicring.membership.messages import IS_CURRENT
@@ -13,6 +14,7 @@ from topicring.model.errors import TopicringError
 from topicring.model.ring import GroupId, GroupTerm, PeerInfo, RangeRecord
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import Replica
+from topicring.transport.endpoint import Endpoint
 
 PROBE_INTERVAL = 5.0
 PROBE_TIMEOUT = 2.0
@@ -29,6 +31,18 @@ def find_leaderless_ids(range_map: RangeMap, local_reports: tuple[GroupTerm, ...
     reports = {report for record in records for report in record.load.leaderless_groups}
     reports.update(local_reports)
     return {record.group_id for record in records if (record.group_id, record.term) in reports}
+
+
+async def probe_members(endpoint: Endpoint, peers: Iterable[PeerInfo], group_id: GroupId) -> bool:
+    """Return whether any of `peers` is a current member of the group."""
+    return any(await asyncio.gather(*(_probe_member(endpoint, each, group_id) for each in peers)))
+
+
+async def _probe_member(endpoint: Endpoint, peer: PeerInfo, group_id: GroupId) -> bool:
+    try:
+        return await endpoint.call(peer, IS_CURRENT, group_id, PROBE_TIMEOUT)
+    except TopicringError:
+        return False
 
 
 class LivenessMonitor:
@@ -82,17 +96,11 @@ class LivenessMonitor:
     async def _probe_group(self, record: RangeRecord) -> bool:
         """A current member shows that a majority confirmed a leader within the last seconds."""
         linked = [each.peer for each in record.members if self._endpoint.is_connected(each.peer)]
-        if linked and await self._probe_peer(linked[0], record.group_id):
+        if linked and await _probe_member(self._endpoint, linked[0], record.group_id):
             return True
         # After a mass failure every member probes, so only leaders call through relays.
         is_own_group = record.group_id == self._replica.identity.group_id
         peers = linked[1:]
         if self._replica.log.is_leader or is_own_group or not linked:
             peers = [each.peer for each in record.members if each.is_voter]
-        return any(await asyncio.gather(*(self._probe_peer(p, record.group_id) for p in peers)))
-
-    async def _probe_peer(self, peer: PeerInfo, group_id: GroupId) -> bool:
-        try:
-            return await self._endpoint.call(peer, IS_CURRENT, group_id, PROBE_TIMEOUT)
-        except TopicringError:
-            return False
+        return await probe_members(self._endpoint, peers, record.group_id)

@@ -19,6 +19,19 @@ async def gather_results(*awaitables: Awaitable[T]) -> list[T]:
     return [future.result() for future in futures]
 
 
+async def run_concurrently(
+    function: Callable[[T], Awaitable[None]], items: Iterable[T], max_concurrency: int
+) -> None:
+    """Await `function` for each of `items`, with at most `max_concurrency` calls in progress."""
+    queue = iter(items)
+
+    async def drain_queue() -> None:
+        for item in queue:
+            await function(item)
+
+    await gather_results(*(drain_queue() for _ in range(max_concurrency)))
+
+
 async def cancel_tasks(tasks: Iterable[asyncio.Future[Any]]) -> None:
     """Cancel all `tasks` but the calling one, and wait until they have ended."""
     others = [task for task in tasks if task is not asyncio.current_task()]
