@@ -17,7 +17,12 @@ dials no partner for 6 s, and never dials a member that it reaches through a rel
 **The first query.** Readiness now waits for the landmarks, for at most 2 s after the map is complete. Taking the decision to predict from the last check failed:
 that check often precedes the first link, so readiness estimates the round trip itself. The nearest links open first, so unmeasured partners in other regions count as distant meanwhile.
 
-**Cost and limits.** About 8 more checks for each restart, and up to 2 s until a peer that predicts is ready. Ranges are fetched one after the other, so a ring with more
+**Concurrent fetches.** A restarted peer first fetched one range after the other. It now fetches 8 at a time, and still none while its event loop lags.
+With 20 simulated ranges in 20 regions and 3 seeds, it was ready after 2.2 to 2.6 s with 11 to 20 ranges' landmarks, and is now after 1.3 to 1.4 s with all.
+A restart of all 100 peers takes 5.0 to 5.9 s instead of 6.9 to 7.4 s, with as many handshakes. No limit at all was rejected, because after a power cut each peer
+could start 50 handshakes at once.
+
+**Cost and limits.** About 8 more checks for each restart, and up to 2 s until a peer that predicts is ready. A ring with more
 ranges than fit in those 2 s still has queries of two rounds in the first seconds.
 
 **Test.** `test_restart_prediction.py`. Its test of readiness failed under 5 of 6 seeds before the fix. An expected failure shows the limit.

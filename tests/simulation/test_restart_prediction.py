@@ -6,6 +6,7 @@ from unittest import mock
 import pytest
 
 from tests.simulation.script import define_script_test, run_script
+from tests.simulation.test_required_waits import mark_open_bug
 from topicring.coordinator.landmarks import LandmarkCache
 from topicring.model.read_policy import ReadPolicy
 
@@ -53,19 +54,36 @@ async def test_silent_range_does_not_keep_a_restarted_peer_unready(controller):
         assert node.is_ready
 
 
-@pytest.mark.xfail(strict=True, reason="readiness waits at most 2 s for sequential fetches")
+@pytest.mark.parametrize("seed", range(2))
+def test_restarted_peer_has_the_landmarks_of_8_distant_ranges_once_it_is_ready(seed):
+    fetch_landmarks = LandmarkCache._fetch_landmarks
+
+    async def fetch_late(*arguments):
+        await asyncio.sleep(0.4)
+        await fetch_landmarks(*arguments)
+
+    async def check_landmarks(controller):
+        with mock.patch.object(LandmarkCache, "_fetch_landmarks", fetch_late):
+            node = await restart_follower(controller)
+            await controller.exchange.wait_until(lambda: node.is_ready, 0.01)
+        assert len(node.peer.coordinator.landmarks._entries) == 8
+
+    run_script(check_landmarks, (5,) * 8, seed=seed, region_count=20, uniform_fraction=1.0)
+
+
+@mark_open_bug("readiness waits at most 2 s for the fetches")
 @define_test
 async def test_restarted_peer_has_all_landmarks_although_fetching_them_takes_seconds(controller):
     fetch_landmarks = LandmarkCache._fetch_landmarks
 
     async def fetch_late(*arguments):
-        await asyncio.sleep(2.0)  # As 100 other ranges would take.
+        await asyncio.sleep(2.0)  # As several hundred other ranges would take.
         await fetch_landmarks(*arguments)
 
     with mock.patch.object(LandmarkCache, "_fetch_landmarks", fetch_late):
         node = await restart_follower(controller)
         await controller.exchange.wait_until(lambda: node.is_ready, 0.01)
-    assert len(node.peer.coordinator.landmarks._entries) == 2
+    assert len(node.peer.coordinator.landmarks._entries) == 2, "open bug"
 
 
 @pytest.mark.parametrize("seed", [0, 1, 3])

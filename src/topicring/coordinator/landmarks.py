@@ -16,6 +16,7 @@ from topicring.replica.landmarks import MIN_AGE, CachedLandmarks
 from topicring.replica.messages import GET_LANDMARKS
 from topicring.routing.replicas import ReplicaSelector
 from topicring.runtime.environment import Runtime
+from topicring.runtime.tasks import run_concurrently
 from topicring.transport.endpoint import Endpoint
 
 # With a shorter round trip, the additional calls cost more than the round that they save.
@@ -26,6 +27,7 @@ RESTART_CHECK_DELAY = 0.02  # It doubles up to CHECK_DELAY, while the links open
 MAX_READINESS_DELAY = 2.0  # After a restart, from when the map is complete.
 RECHECK_INTERVAL = 60.0
 MAX_FETCHES_PER_CHECK = 50
+MAX_RESTART_FETCHES = 8  # In progress at once. Each may need a handshake.
 # A ring whose size changes by more between two checks is being founded or loaded. Partners and
 # landmarks would be outdated in seconds, so only a peer that has queries determines them.
 MAX_STABLE_GROWTH = 0.005
@@ -113,9 +115,9 @@ class LandmarkCache:
             return round_trip is not None
         self._entries = {key: entry for key, entry in self._entries.items() if key in records}
         outdated = list(filter(self._needs_fetch, records.values()))
-        for record in self._runtime.rng.sample(outdated, min(len(outdated), MAX_FETCHES_PER_CHECK)):
-            if not self._endpoint.overload.is_lagging():
-                await self._fetch_landmarks(record)
+        selected = self._runtime.rng.sample(outdated, min(len(outdated), MAX_FETCHES_PER_CHECK))
+        concurrency = MAX_RESTART_FETCHES if self._is_restoring else 1
+        await run_concurrently(self._fetch_landmarks, selected, concurrency)
         self._is_restoring &= len(self._entries) < len(records)
         return not outdated
 
@@ -150,6 +152,8 @@ class LandmarkCache:
         """
         endpoint, now = self._endpoint, self._runtime.get_time()
         if (cached := self._entries.get(record.group_id)) and cached.is_current(record, now):
+            return
+        if endpoint.overload.is_lagging():
             return
         peer = self._selector.choose_peer(record, ())
         if peer is None or endpoint.is_suspected(peer):
