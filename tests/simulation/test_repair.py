@@ -125,6 +125,25 @@ def test_repair_during_an_upgrade_leaves_no_peer_without_a_group(old_size, dead_
     run_script(kill_voter, (5, old_size), older_names=older_names, **TIMEOUT)
 
 
+@pytest.mark.parametrize("old_index", [0, 2])
+@pytest.mark.parametrize("is_leaving", [False, True])
+def test_merge_of_upgraded_groups_repairs_the_last_older_one(old_index, is_leaving):
+    async def remove_voter(controller):
+        group_id = controller.get_group_ids()[old_index]
+        voter = controller.get_voters(group_id)[1]
+        controller.is_balancer_enabled = True
+        if is_leaving:
+            await asyncio.wait_for(voter.leave(), 180.0)
+        else:
+            voter.decommission()
+        await asyncio.sleep(400.0)  # Enough for a second, needless merge.
+        assert voter not in controller.get_voters(group_id)
+        assert len(controller.get_group_ids()) == 2
+
+    older_names = [f"p{5 * old_index + index}" for index in range(5)]
+    run_script(remove_voter, (5, 5, 5), older_names=older_names, **TIMEOUT)
+
+
 @mark_open_bug("a merge would leave the older peers without a group that admits them")
 @define_script_test(5, 5, older_names=[f"p{index}" for index in range(5, 10)], **TIMEOUT)
 async def test_last_group_of_an_older_release_is_repaired_without_a_spare_peer(controller):

@@ -68,6 +68,7 @@ REPAIR_DELAY = 1.5
 DONATION_DELAY = 4.0
 WRITE_SPLIT_DELAY = 6.0  # The measured rate needs this long to reflect the previous split.
 REPAIR_MERGE_DELAY = 15.0  # Longer than the restart of a peer.
+RELEASE_MERGE_DELAY = 90.0  # Longer than a peer's upgrade. No record shows an announced stop.
 
 PLACEMENT_INTERVAL = 8.0
 # The wait after an alignment that changed nothing doubles between these.
@@ -122,6 +123,11 @@ class Merge:
 @dataclass(frozen=True)
 class Relocate(Merge):
     """A merge after which the group, with its members and links, claims a part of another range."""
+
+
+@dataclass(frozen=True)
+class ReleaseMembers(Merge):
+    """A merge of a healthy group, so that its members can repair a group that cannot merge."""
 
 
 @dataclass(frozen=True)
@@ -298,6 +304,7 @@ class Balancer:
         yield from _propose_repair_merge(
             view, index, donations, leaving_count, self.partner_failures
         )
+        yield from _propose_release_merge(view, index, donations)
         for (donor, recipient), count in moves.items():
             if donor == index and self._can_donate_to(view.records[recipient], now):
                 is_repair = view.live_counts[recipient] < VOTER_COUNT
@@ -375,6 +382,31 @@ def _propose_repair_merge(
     if view.live_counts[index] + donated_count < VOTER_COUNT and ranks:
         target = records[min(ranks, key=ranks.__getitem__)]
         yield Merge(target), MERGE_DELAY if leaving_count else REPAIR_MERGE_DELAY
+
+
+def _propose_release_merge(
+    view: RingView, index: int, donations: Counter[tuple[int, int]]
+) -> Proposals:
+    """Dissolve another group, if the one that lacks voters cannot merge during an upgrade."""
+    records, recipients = view.records, {recipient for _, recipient in donations}
+    if not any(
+        count < VOTER_COUNT
+        and not (each in recipients or view.is_leaderless[each])
+        and would_merge_exclude_peers(records[each], records)
+        for each, count in enumerate(view.live_counts)
+    ):
+        return
+    pairs = [
+        (source, target)
+        for source in range(len(records))
+        for target in view.get_neighbours(source)
+        if all(
+            view.live_counts[each] >= VOTER_COUNT and not view.is_leaderless[each]
+            for each in (source, target)
+        )
+    ]
+    if pairs and pairs[0][0] == index and view.is_idle(pairs[0][1]):
+        yield ReleaseMembers(records[pairs[0][1]]), RELEASE_MERGE_DELAY
 
 
 def _propose_merge(view: RingView, plan: RangePlan, index: int) -> tuple[Merge, float]:
