@@ -13,3 +13,6 @@ longest ago, and backs off.
 
 **Tried again** on real peers, with a paused neighbour, both neighbours paused, a target paused in mid-merge, and a crash instead of `leave`. Each merge completed
 within 30 s of having a live neighbour, and the listings were exact.
+
+A `leave` that never ended, in a scripted group of 6 with a killed voter, was no bug: the script had disabled the balancer, which supplies the second replacement.
+With the balancer it ended in all 16 simulated cases, and in 6 to 9 s on rings of 6, 11 and 12 real peers.

@@ -14,4 +14,7 @@ with a downlink of 20 KB/s failed at its timeout of 10 s, and took 1 s when anot
 Abandoning the call once the range's record shows the relay as impaired was tried, and changed nothing: its small appends stay timely, so its leader finds it healthy.
 The sender cannot tell the relay's slow downlink from its own slow uplink, on which a second copy would make both late.
 
+That was tried too. After 2.9 s without a reply from its relay, the sender dialed the leader and sent it a copy with the same request id. The expected failure then passed.
+But on a sender's uplink of 70 KB/s, 3 of 3 batches failed at their timeout, which took 6.5 s each without the copy. At 80 KB/s, 1 of 3 failed. The change was dropped.
+
 **Test.** `tests/simulation/test_relays.py`.

@@ -27,4 +27,9 @@ A second attempt pinned 4 of 12 real peers to one core and 8 to another, under w
 on both, the voters were the same in all 51 samples, and no write failed. Each is one run.
 
 **Open.** A voter that is late for 60 s is replaced if the leader's host has spare CPU, even if its own is only saturated. An expected failure in
-`test_health.py` shows it. It was not changed: the group would then rely on a late voter indefinitely, beside a timely learner.
+`test_health.py` shows it.
+
+**A failed attempt.** A member reported a lack of spare CPU as lag, and a late voter with that report never counted as failed. That test passed, and so did the other
+tests of health. But a voter that is neither healthy nor failed reserves a learner. In a simulated group of 6, another voter's `leave` had not ended after 300 s,
+and took 43 s without the change. In a group of 8, two late voters kept their votes beside 3 timely learners. After a third voter's crash, the two writes
+that followed the first took 0.3 and 0.5 s instead of 5 ms. The change was dropped: a host can stay saturated indefinitely.
