@@ -8,10 +8,10 @@ from unittest import mock
 
 import pytest
 
+from tests.open_bugs import mark_open_bug
 from tests.simulation.interface import Shaper
 from tests.simulation.runtime import SimulatedRuntime
 from tests.simulation.script import define_script_test, run_script
-from tests.simulation.test_required_waits import mark_open_bug
 from topicring.balancing.placement import SLOW_APPENDS_FAILED_AFTER
 from topicring.membership import health
 from topicring.model.impairment import Impairment

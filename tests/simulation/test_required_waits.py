@@ -3,17 +3,9 @@
 import asyncio
 from unittest import mock
 
-import pytest
-
-from tests.simulation.scheduler import SimulationError
+from tests.open_bugs import mark_open_bug
 from tests.simulation.script import define_script_test
 from topicring.replica.handoff import steps
-
-
-def mark_open_bug(reason):
-    return pytest.mark.xfail(
-        strict=True, raises=pytest.RaisesExc(SimulationError, match="open bug"), reason=reason
-    )
 
 
 async def adopt_keys(controller):
