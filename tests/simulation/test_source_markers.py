@@ -8,6 +8,9 @@ import pytest
 from tests.open_bugs import mark_open_bug
 from tests.simulation.script import define_script_test, run_script
 from tests.simulation.test_source_deletion import Portal
+from topicring.balancing.balancer import build_split_cut
+from topicring.balancing.cuts import find_edge
+from topicring.coordinator.source_deletion import SourceSelector
 from topicring.coordinator.writes import SupersededError
 from topicring.model.errors import NotFoundError
 from topicring.model.source_markers import compute_marker_key, compute_marker_prefix
@@ -141,3 +144,18 @@ def test_overdue_registration_during_an_outage_of_the_markers_range(is_deleted):
             node.start()
 
     run_script(script, (5, 5), request_rate=0.001)
+
+
+@mark_open_bug("the markers are most of the sampled writes")
+@define_script_test(5, 5, request_rate=0.001)
+async def test_split_by_writes_keeps_a_publishers_markers_together(controller):
+    portal, prefix = Portal(controller), compute_marker_prefix("lab")
+    for index in range(60):
+        selector, request_id = SourceSelector("lab", f"s{index}"), portal.generate_request_id()
+        deletion = portal.node.peer.coordinator.delete_source(selector, request_id, 6.0)
+        await portal.node.process.run(deletion)
+    for group_id in portal.group_ids:
+        [replica] = [n.replica for n in controller.get_voters(group_id) if n.replica.log.is_leader]
+        state, cut = replica.state, build_split_cut(2, "writes")
+        edge = find_edge(cut, state.interval, state.table, replica.written_key_sample)
+        assert not edge.start.startswith(prefix), "open bug"
