@@ -146,7 +146,6 @@ def test_overdue_registration_during_an_outage_of_the_markers_range(is_deleted):
     run_script(script, (5, 5), request_rate=0.001)
 
 
-@mark_open_bug("the markers are most of the sampled writes")
 @define_script_test(5, 5, request_rate=0.001)
 async def test_split_by_writes_keeps_a_publishers_markers_together(controller):
     portal, prefix = Portal(controller), compute_marker_prefix("lab")
@@ -158,4 +157,4 @@ async def test_split_by_writes_keeps_a_publishers_markers_together(controller):
         [replica] = [n.replica for n in controller.get_voters(group_id) if n.replica.log.is_leader]
         state, cut = replica.state, build_split_cut(2, "writes")
         edge = find_edge(cut, state.interval, state.table, replica.written_key_sample)
-        assert not edge.start.startswith(prefix), "open bug"
+        assert not edge.start.startswith(prefix)

@@ -116,9 +116,11 @@ async def commit_write(
             return DeadlinePassed(wall_time)  # The client may have sent a later write by now.
         result = await _propose_write(replica, request, write, is_overtaken, timeout)
         if isinstance(result, bytes):
-            replica.write_meter.event_count += 1
-            offset = runtime.rng.randrange(write.row_count) * KEY_BYTES
-            replica.written_key_sample.append(write.keys[offset : offset + KEY_BYTES])
+            # A publisher's markers are read from one range, so no split may spread their load.
+            if write.publisher != MARKER_PUBLISHER:
+                replica.write_meter.event_count += 1
+                offset = runtime.rng.randrange(write.row_count) * KEY_BYTES
+                replica.written_key_sample.append(write.keys[offset : offset + KEY_BYTES])
             return WriteReply(result, wall_time + runtime.get_time() - (deadline - timeout))
         if result is WriteRejection.EXPIRED and not await _correct_floor(
             context, replica, deadline
