@@ -14,8 +14,8 @@ from topicring.coordinator.source_deletion import SourceSelector
 from topicring.coordinator.writes import SupersededError
 from topicring.model.errors import NotFoundError
 from topicring.model.source_markers import compute_marker_key, compute_marker_prefix
-from topicring.replica import history
-from topicring.replica.messages import RowOutcome
+from topicring.replica import history, service
+from topicring.replica.messages import MarkerReply, RowOutcome
 
 
 def create_registration(portal, group_index=0, sources=("s",), publisher="lab"):
@@ -30,6 +30,13 @@ async def send_registration(portal, request):
     portal.controller.client.history.begin_attempt(request.writes)
     results = await portal.node.process.run(request.send(portal.node.peer.coordinator, 5.0))
     return list(map(type, results))
+
+
+async def delete_absent_sources(portal, source_count):
+    for index in range(source_count):
+        selector, request_id = SourceSelector("lab", f"s{index}"), portal.generate_request_id()
+        deletion = portal.node.peer.coordinator.delete_source(selector, request_id, 6.0)
+        await portal.node.process.run(deletion)
 
 
 @pytest.mark.parametrize("event", ["withdrawal", "update", "restart", "merge", "reverse merge"])
@@ -149,12 +156,21 @@ def test_overdue_registration_during_an_outage_of_the_markers_range(is_deleted):
 @define_script_test(5, 5, request_rate=0.001)
 async def test_split_by_writes_keeps_a_publishers_markers_together(controller):
     portal, prefix = Portal(controller), compute_marker_prefix("lab")
-    for index in range(60):
-        selector, request_id = SourceSelector("lab", f"s{index}"), portal.generate_request_id()
-        deletion = portal.node.peer.coordinator.delete_source(selector, request_id, 6.0)
-        await portal.node.process.run(deletion)
+    await delete_absent_sources(portal, 60)
     for group_id in portal.group_ids:
         [replica] = [n.replica for n in controller.get_voters(group_id) if n.replica.log.is_leader]
         state, cut = replica.state, build_split_cut(2, "writes")
         edge = find_edge(cut, state.interval, state.table, replica.written_key_sample)
         assert not edge.start.startswith(prefix)
+
+
+@mark_open_bug("the leader lists all later markers of the publisher")
+@define_script_test(5, request_rate=0.001)
+async def test_overdue_registration_reads_only_the_markers_of_its_sources(controller):
+    portal = Portal(controller)
+    request = create_registration(portal, sources=["s3", "other"])
+    await asyncio.sleep(20.0)
+    await delete_absent_sources(portal, 10)
+    with mock.patch.object(service, "MarkerReply", wraps=MarkerReply) as build_reply:
+        assert await send_registration(portal, request) == [SupersededError, RowOutcome]
+    assert build_reply.call_args.args == (compute_marker_key("lab", "s3"),), "open bug"
