@@ -123,11 +123,11 @@ async def test_marker_from_corrected_clocks_supersedes_nothing(controller):
 async def test_marker_is_evicted_with_its_record(controller):
     portal = Portal(controller)
     await portal.delete_source(portal.generate_request_id())
-    records, arguments = portal.node.replica.state.history, (compute_marker_prefix("lab"), 0, 2**48)
-    assert records.list_markers(*arguments) == [compute_marker_key("lab", "s")]
+    records, key = portal.node.replica.state.history, compute_marker_key("lab", "s")
+    assert records.has_marker(key, 0, 2**48)
     await asyncio.sleep(130.0)
     await portal.register_source(0)
-    assert not records.list_markers(*arguments)
+    assert not records.has_marker(key, 0, 2**48)
 
 
 @pytest.mark.parametrize(
@@ -164,7 +164,6 @@ async def test_split_by_writes_keeps_a_publishers_markers_together(controller):
         assert not edge.start.startswith(prefix)
 
 
-@mark_open_bug("the leader lists all later markers of the publisher")
 @define_script_test(5, request_rate=0.001)
 async def test_overdue_registration_reads_only_the_markers_of_its_sources(controller):
     portal = Portal(controller)
@@ -173,4 +172,4 @@ async def test_overdue_registration_reads_only_the_markers_of_its_sources(contro
     await delete_absent_sources(portal, 10)
     with mock.patch.object(service, "MarkerReply", wraps=MarkerReply) as build_reply:
         assert await send_registration(portal, request) == [SupersededError, RowOutcome]
-    assert build_reply.call_args.args == (compute_marker_key("lab", "s3"),), "open bug"
+    assert build_reply.call_args.args == (compute_marker_key("lab", "s3"),)

@@ -10,13 +10,12 @@ import itertools
 
 from topicring.coordinator.context import CoordinatorContext
 from topicring.coordinator.leader_locator import LeaderLocator
-from topicring.curve.interval import KEY_BYTES
+from topicring.curve.interval import CURVE_BYTES, KEY_BYTES
 from topicring.model.batch import DescriptorBatch
-from topicring.model.descriptor import read_publisher
 from topicring.model.errors import TopicringError
 from topicring.model.keys import split_keys
 from topicring.model.request_id import get_issue_time_ms
-from topicring.model.source_markers import compute_marker_prefix, compute_payload_marker_key
+from topicring.model.source_markers import compute_payload_marker_key
 from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.replica.messages import LIST_MARKERS, MarkerReply, MarkerRequest
 
@@ -33,18 +32,18 @@ async def find_withdrawn_keys(
     context: CoordinatorContext, batch: DescriptorBatch, request_id: bytes, timeout: float
 ) -> set[bytes]:
     deadline = context.runtime.get_time() + compute_marker_timeout(timeout)
-    offsets = batch.offsets.tolist()
-    publishers = sorted({read_publisher(batch.payloads, offset) for offset in offsets[:-1]})
+    spans = itertools.pairwise(batch.offsets.tolist())
+    row_keys = [compute_payload_marker_key(batch.payloads[start:stop]) for start, stop in spans]
+    digests: dict[bytes, list[bytes]] = {}
+    for key in dict.fromkeys(row_keys):
+        digests.setdefault(key[:CURVE_BYTES], []).append(key[CURVE_BYTES:])
     issue_time_ms = get_issue_time_ms(request_id)
-    requests = (MarkerRequest(compute_marker_prefix(name), issue_time_ms) for name in publishers)
+    requests = (
+        MarkerRequest(prefix, b"".join(digests[prefix]), issue_time_ms) for prefix in digests
+    )
     replies = await asyncio.gather(*(_list_markers(context, each, deadline) for each in requests))
-    if not (marker_keys := set(split_keys(b"".join(replies)))):
-        return set()
-    return {
-        batch.get_key(index)
-        for index, (start, stop) in enumerate(itertools.pairwise(offsets))
-        if compute_payload_marker_key(batch.payloads[start:stop]) in marker_keys
-    }
+    marker_keys = set(split_keys(b"".join(replies)))
+    return {batch.get_key(index) for index, key in enumerate(row_keys) if key in marker_keys}
 
 
 async def _list_markers(

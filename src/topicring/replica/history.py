@@ -12,6 +12,7 @@ A record belongs to the scope of its publisher, and matches only that publisher'
 the empty scope, from an administrator or from protocol version 4, matches everyone's.
 """
 
+import bisect
 import heapq
 import struct
 from collections.abc import Callable, Iterable, Iterator, Sequence
@@ -22,7 +23,7 @@ import numpy as np
 from numpy.typing import NDArray
 from xxhash import xxh3_64_intdigest
 
-from topicring.curve.interval import CURVE_BYTES, KEY_BYTES, Interval
+from topicring.curve.interval import KEY_BYTES, Interval
 from topicring.model.batch import DescriptorBatch
 from topicring.model.keys import KEY_STRING
 from topicring.model.request_id import ISSUE_TIME_BYTES, REQUEST_ID_BYTES, get_issue_time_ms
@@ -74,8 +75,8 @@ class RequestHistory:
         self._eviction_heap: list[bytes] = []
         self.row_count = 0
         self._usage: dict[bytes, tuple[int, int]] = {}
-        # The source markers in `records`: by key prefix, each one's request key and key.
-        self._markers: dict[bytes, set[tuple[bytes, bytes]]] = {}
+        # The source markers in `records`: by key, the ascending request keys that recorded it.
+        self._markers: dict[bytes, list[bytes]] = {}
 
     @property
     def newest_issue_time_ms(self) -> int:
@@ -127,15 +128,11 @@ class RequestHistory:
         """Return the number of records that `scope` has, and the number of their rows."""
         return self._usage.get(scope, (0, 0))
 
-    def list_markers(self, prefix: bytes, first_time_ms: int, last_time_ms: int) -> list[bytes]:
-        """Return the keys of the source markers that were issued in this inclusive span."""
-        return sorted(
-            {
-                key
-                for request_key, key in self._markers.get(prefix, ())
-                if first_time_ms <= get_issue_time_ms(request_key) <= last_time_ms
-            }
-        )
+    def has_marker(self, key: bytes, first_time_ms: int, last_time_ms: int) -> bool:
+        """Return whether `key` has a source marker that was issued in this inclusive span."""
+        request_keys = self._markers.get(key, ())
+        index = bisect.bisect_left(request_keys, first_time_ms, key=get_issue_time_ms)
+        return index < len(request_keys) and get_issue_time_ms(request_keys[index]) <= last_time_ms
 
     def count_record_rows(self, request_key: bytes) -> int:
         return len(self.records.get(request_key, b"")) // _ROW.itemsize
@@ -195,7 +192,10 @@ class RequestHistory:
         if self.on_record:
             self.on_record(request_key, record)
         for key in _find_marker_keys(record):
-            self._markers.setdefault(key[:CURVE_BYTES], set()).add((request_key, key))
+            request_keys = self._markers.setdefault(key, [])
+            index = bisect.bisect_left(request_keys, request_key)
+            if request_keys[index : index + 1] != [request_key]:
+                request_keys.insert(index, request_key)
         previous = self.records.get(request_key, b"")
         if previous:
             record = _merge_records(previous, record)
@@ -226,9 +226,9 @@ class RequestHistory:
             oldest = heapq.heappop(self._eviction_heap)
             self._add_usage(oldest[SCOPE_OFFSET:], -1, -self.count_record_rows(oldest))
             for key in _find_marker_keys(self.records.pop(oldest)):
-                (markers := self._markers[key[:CURVE_BYTES]]).remove((oldest, key))
-                if not markers:
-                    del self._markers[key[:CURVE_BYTES]]
+                self._markers[key].remove(oldest)
+                if not self._markers[key]:
+                    del self._markers[key]
             self.add_evicted_spans([(oldest_ms, oldest_ms)])
 
     def _exceeds_limits(self, request_limit: int, row_limit: int) -> bool:

@@ -122,9 +122,10 @@ class CountReply(msgspec.Struct, array_like=True, tag=1):
 
 
 class MarkerRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
-    """Ask the leader for one publisher's source markers that have a later issue time."""
+    """Ask the leader which of one publisher's sources have a marker with a later issue time."""
 
     prefix: bytes
+    digests: bytes  # Concatenated. Each completes `prefix` to the key of a marker.
     issue_time_ms: int
 
 

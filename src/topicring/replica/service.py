@@ -6,7 +6,7 @@ from collections.abc import Awaitable
 import msgspec
 import xxhash
 
-from topicring.curve.interval import KEY_BYTES, Interval, increment_key
+from topicring.curve.interval import DIGEST_BYTES, KEY_BYTES, Interval, increment_key
 from topicring.model.clocks import ClockReading
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import GroupId, MemberId, PeerInfo
@@ -205,7 +205,9 @@ class ReplicaService:
         if not replica.log.is_leader:
             return self.redirect_to_leader(replica.identity.group_id)
         span = request.issue_time_ms + 1, int(1000 * compute_max_issue_time(replica))
-        return MarkerReply(b"".join(replica.state.history.list_markers(request.prefix, *span)))
+        starts, history = range(0, len(request.digests), DIGEST_BYTES), replica.state.history
+        keys = (request.prefix + request.digests[start : start + DIGEST_BYTES] for start in starts)
+        return MarkerReply(b"".join(key for key in keys if history.has_marker(key, *span)))
 
     async def _handle_landmarks(self, group_id: GroupId, _: Sender) -> Landmarks:
         replica = self.get_replica(group_id)
