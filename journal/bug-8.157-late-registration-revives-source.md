@@ -18,3 +18,5 @@
 - **Cost.** A deletion by source makes one more replicated write, alongside its deletions. An overdue registration takes one more round trip. While the marker's range is silent, either waits up to 2 s.
   A client whose clock is behind by more than its timeout gets `request_expired` for a new descriptor of a source that another has just deleted.
 - **Tests.** `tests/simulation/test_source_markers.py`, with the remainder as an expected failure, and `test_held_registration_of_an_administrator_does_not_undo_a_deletion`.
+- **Attempt to break it.** On real peers, it held with clients' clocks from 100 s behind to 50 s ahead, beside peers of 0.4.0, through splits, and while the markers' range was full, paused or killed.
+  The attempt found [8.179](bug-8.179-write-split-divides-markers.md), [8.180](bug-8.180-late-registration-after-purge.md) and [8.181](bug-8.181-marker-listing-scans-all.md).

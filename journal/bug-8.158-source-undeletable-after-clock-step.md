@@ -7,3 +7,4 @@
   ignoring that time alone would also hide a correct, later registration from a late deletion. Such a write scans the records instead.
 - **Cost.** That scan. A key that is at most 60 s ahead still counts, as it may be from a client's fast clock. So the deletion is also refused in the minute before real time reaches the key.
 - **Test.** `test_record_from_the_future_neither_supersedes_nor_hides_a_write` in `tests/simulation/test_late_writes.py`.
+- **Attempt to break it.** On real peers, after a registration and a deletion during such a step, held deletions and registrations were ordered correctly.
