@@ -14,7 +14,7 @@ from tests.simulation.recovery_harness import (
 )
 from tests.simulation.test_recovery import harness  # noqa: F401
 from tests.simulation.test_retained_copies import lose_other_group
-from topicring.model.errors import UnavailableError
+from topicring.model.errors import TopicringError, UnavailableError
 from topicring.raft.driver.snapshots import SnapshotManager
 from topicring.raft.storage.disk import DiskFailedError
 from topicring.transport.endpoint import Endpoint
@@ -173,6 +173,23 @@ def test_recovery_is_refused_while_the_only_copy_is_on_a_hung_disk(harness, monk
         delay_quarantine_reads(monkeypatch, 3600)
         with pytest.raises(UnavailableError, match=f"cannot read their copies.*{survivor.name}"):
             await harness.recover_ranges(spare)
+
+
+@mark_open_bug("bug 8.182", match="did not match")
+def test_recovery_names_the_peer_and_directory_of_an_unreadable_copy(harness, monkeypatch):
+    async def fail_read(disk, name):
+        raise DiskFailedError("Input/output error")
+
+    @harness.run_test
+    async def run_steps():
+        survivor, spare = await lose_founder(harness, monkeypatch)
+        with monkeypatch.context() as patch:
+            patch.setattr(SimulatedDisk, "load_quarantined", fail_read)
+            expected_message = f"peer {survivor.name} cannot read quarantine-1.*Input/output error"
+            with pytest.raises(TopicringError, match=expected_message):
+                await harness.recover_ranges(spare)
+        [takeover] = await harness.recover_ranges(spare)
+        assert takeover.descriptor_count == 200
 
 
 def test_a_paused_peer_still_counts_as_unreachable(harness):
