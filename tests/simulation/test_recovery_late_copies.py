@@ -175,7 +175,6 @@ def test_recovery_is_refused_while_the_only_copy_is_on_a_hung_disk(harness, monk
             await harness.recover_ranges(spare)
 
 
-@mark_open_bug("bug 8.182", match="did not match")
 def test_recovery_names_the_peer_and_directory_of_an_unreadable_copy(harness, monkeypatch):
     async def fail_read(disk, name):
         raise DiskFailedError("Input/output error")

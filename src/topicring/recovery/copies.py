@@ -12,7 +12,7 @@ from topicring.model.request_id import get_issue_time
 from topicring.model.ring import PeerInfo
 from topicring.raft.core.forks import build_lineage
 from topicring.raft.core.log import EntryLog
-from topicring.raft.storage.disk import CorruptDataError, Identity, StoredReplica
+from topicring.raft.storage.disk import CorruptDataError, DiskFailedError, Identity, StoredReplica
 from topicring.recovery.messages import (
     FETCH_SEGMENT,
     Import,
@@ -74,7 +74,7 @@ class CopyReader:
         disk, ring_id = self._context.disk, self._context.endpoint.ring_id
         for name in await disk.list_quarantined():
             with contextlib.suppress(CorruptDataError):
-                stored = await disk.load_quarantined(name)
+                stored = await load_quarantined_copy(self._context, name)
                 has_data = stored.snapshot.point.index or stored.entries
                 if has_data and stored.identity.ring_id == ring_id:
                     yield stored
@@ -167,6 +167,17 @@ def summarize_state(state: RangeState) -> StateSummary:
         get_issue_time(last_request) if last_request else None,
         state.written_generation >= state.generation,
     )
+
+
+async def load_quarantined_copy(context: ReplicaContext, name: str) -> StoredReplica:
+    """A read error fails the survey of another peer, so its message names this one."""
+    try:
+        return await context.disk.load_quarantined(name)
+    except DiskFailedError as error:
+        raise DiskFailedError(
+            f"peer {context.endpoint.local.name} cannot read {name} in its data directory "
+            f"({error}); repair it, or move it elsewhere to give up that copy"
+        ) from error
 
 
 def describe_stored_copy(stored: StoredReplica, peer: PeerInfo) -> MemberReport:

@@ -11,7 +11,12 @@ from topicring.membership.quarantine_store import CopyOrigin
 from topicring.model.errors import TopicringError
 from topicring.model.ring import COPY_COUNT, PeerInfo, get_live_members
 from topicring.raft.storage.disk import CorruptDataError
-from topicring.recovery.copies import describe_stored_copy, list_commands, summarize_state
+from topicring.recovery.copies import (
+    describe_stored_copy,
+    list_commands,
+    load_quarantined_copy,
+    summarize_state,
+)
 from topicring.recovery.messages import SurveyReply
 from topicring.recovery.ranking import list_copies
 from topicring.recovery.redundancy import is_redundant
@@ -109,7 +114,7 @@ class QuarantineCleaner:
         """The state has no rows: a peer that lacks disk space may lack memory too."""
         context, manifest = self._context, self._context.manifest
         try:
-            stored = await context.disk.load_quarantined(name)
+            stored = await load_quarantined_copy(context, name)
             state = await context.runtime.run_in_worker(
                 lambda: predict_ownership(
                     RangeState.decode_header(manifest, stored.snapshot.segments),
