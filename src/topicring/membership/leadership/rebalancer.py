@@ -205,8 +205,16 @@ class Rebalancer:
     async def _check_target_room(
         self, own: RangeRecord, target: RangeRecord, edge: Interval, needs_all: bool = False
     ) -> None:
-        share = self._replica.state.table.count_rows(edge) / max(1, own.load.descriptor_count)
-        await self._check_room(target, _estimate_size(own.load, share), needs_all)
+        state = self._replica.state
+        share = state.table.count_rows(edge) / max(1, own.load.descriptor_count)
+        rows = _estimate_size(own.load, share)
+        # The deduplication records move too, even if the range has no rows.
+        record_share = 1.0 if edge == own.interval else min(share, 1.0)
+        encoded, in_memory = (round(record_share * each) for each in state.history.estimate_bytes())
+        size = StateSize(
+            rows.byte_count + encoded, rows.memory_bytes + in_memory, rows.snapshot_bytes + encoded
+        )
+        await self._check_room(target, size, needs_all)
 
     async def _check_room(self, record: RangeRecord, size: StateSize, needs_all: bool) -> None:
         group = self._driver.create_caller(_build_participant(record))
