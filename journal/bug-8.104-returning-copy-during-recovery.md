@@ -19,3 +19,4 @@
   `recover` lists each as unreachable, and gives up its copy once the operator confirms. Expected failures show the last two.
   A process that does not listen cannot be told from a lost one, so only an upgrade fixes the peer of 0.4.0. Keeping a peer running after any disk error was not tried.
 - **Tests.** `tests/simulation/test_recovery_late_copies.py`, `tests/faults/test_startup.py`.
+- **Retest.** On real processes, a peer of 0.4.0 that returned with its log stopped the command, and one that returned empty did not. `bootstrap` waited 30 s for a compiling peer, also beside peers of 0.4.0. That of 0.4.0 failed with "sent no valid hello", and succeeded when repeated.

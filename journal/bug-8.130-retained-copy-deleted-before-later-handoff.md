@@ -6,3 +6,4 @@
 - **Fix.** The copy is kept until all its keys have live owners, those of the member's own group included.
 - **Cost.** The copy also stays while the member's own group cannot commit.
 - **Test.** `test_a_copy_is_kept_for_a_handoff_that_arrives_after_it_is_saved`.
+- **Retest.** On real processes, a member missed two splits, and one target returned later. The copy stayed until `recover` had restored the other: 3,000 of 3,000 rows. The member dropped both ranges in one write, unlike in the bug.

@@ -6,3 +6,4 @@
 - **Fix.** The survey that is refused also ends the membership, so its repetition finds the quarantined copy. On real processes, that restored all 14,000 rows.
 - **Cost.** The first run fails. A member whose old keys are only in memory by then still refuses until it has space.
 - **Test.** `test_a_member_without_room_for_a_snapshot_does_not_block_a_recovery`.
+- **Retest.** On real processes with `--max-disk`, and `recover` run on that member itself, the second run restored all 14,000 rows. The survey of a preview ends the membership too.

@@ -6,3 +6,4 @@
 - **Fix.** Any peer that cannot read its copy stops a plan in which some keys have no copy, or only a quarantined one. So does one that returns in that state during the wait.
 - **Cost.** Such a recovery also waits for an unrelated peer with a failed disk, until that is repaired or stopped.
 - **Test.** `test_no_keys_restart_empty_while_a_member_of_a_live_group_has_a_failed_disk`.
+- **Retest.** On real processes, a full tmpfs without the reserve file stopped the command 3 times. With space added, it restored all 14,000 rows.

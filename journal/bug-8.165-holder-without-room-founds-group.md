@@ -6,3 +6,4 @@
 - **Fix.** A survey reply says whether no range fits the peer. An adjacent owner then imports its keys. On real processes, all 14,000 rows returned from a full tmpfs.
 - **Limit.** If no other peer owns any keys, the holder still has to found the group, and needs the space.
 - **Test.** That of 8.162.
+- **Retest.** With `--max-disk` instead of a full tmpfs, the adjacent owner imported the keys: 14,000 of 14,000 rows.

@@ -6,3 +6,4 @@
 - **Fix.** On a full disk, the peer keeps the last name. Of 3 such peers, one served and 2 waited, and `recover` refused until they had space.
 - **Cost.** Another local user who saw that name can bind it first, and the peer then exits as before.
 - **Test.** `test_server_restarts_on_a_full_disk`.
+- **Retest.** Without free inodes, a killed peer started and ran `recover`, but a stopped one exited: [8.184](bug-8.184-full-inodes-exit.md).

@@ -115,14 +115,7 @@ def test_recovery_stops_for_a_peer_that_is_still_starting(harness, monkeypatch):
         await check_late_return(harness, stale)
 
 
-@pytest.mark.parametrize(
-    "fault",
-    [
-        "slow disk",
-        "full disk",
-        pytest.param("no inodes", marks=mark_open_bug("bug 8.184", match="DID NOT RAISE")),
-    ],
-)
+@pytest.mark.parametrize("fault", ["slow disk", "full disk", "no inodes"])
 def test_recovery_is_refused_while_a_peer_cannot_finish_its_start(harness, monkeypatch, fault):
     async def fail_load(disk):
         if fault == "no inodes":

@@ -20,7 +20,7 @@ from topicring.model.ring import GroupId, PeerInfo, RangeRecord
 from topicring.model.status import PeerStatus, Role
 from topicring.raft.core.timing import Timing
 from topicring.raft.driver.router import LogRouter
-from topicring.raft.storage.disk import Disk, DiskFailedError, StoredReplica
+from topicring.raft.storage.disk import Disk, DiskFailedError, DiskFullError, StoredReplica
 from topicring.recovery.procedure import RecoveryProcedure
 from topicring.recovery.quarantine import QuarantineCleaner
 from topicring.recovery.service import RecoveryService
@@ -117,7 +117,7 @@ class Peer:
                 return await self.membership.load_stored_replica()
             except DiskFailedError as error:
                 space = await self._context.disk.measure_space()
-                if space.free_bytes > space.margin_bytes:
+                if space.free_bytes > space.margin_bytes and not isinstance(error, DiskFullError):
                     raise
                 logger.error("cannot start until the disk has free space; retrying: %s", error)
             await asyncio.sleep(DISK_RETRY_DELAY)

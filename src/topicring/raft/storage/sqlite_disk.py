@@ -27,6 +27,7 @@ from topicring.raft.storage.descriptors import retry_without_descriptors
 from topicring.raft.storage.disk import (
     CorruptDataError,
     DiskFailedError,
+    DiskFullError,
     DiskSpace,
     Identity,
     Snapshot,
@@ -49,6 +50,7 @@ _JobQueue = queue.SimpleQueue[Callable[[], None] | None]  # None ends its thread
 
 _RESERVE_BYTES = 128 << 10
 _MEMORY_RETRY_DELAY = 0.05
+_FULL_DISK_ERRNOS = errno.ENOSPC, errno.EDQUOT
 
 
 class DirectoryLockedError(TopicringError):
@@ -281,7 +283,7 @@ class SqliteDisk:
         try:
             self._write_value(name, value)
         except OSError as error:
-            if error.errno not in (errno.ENOSPC, errno.EDQUOT):
+            if error.errno not in _FULL_DISK_ERRNOS:
                 raise
             reserve_path.unlink(missing_ok=True)
             self._write_value(name, value)
@@ -338,7 +340,9 @@ class SqliteDisk:
                 time.sleep(_MEMORY_RETRY_DELAY)
 
     def _build_failure(self, error: Exception) -> DiskFailedError:
-        return DiskFailedError(f"disk operation failed in {self._directory}: {error}")
+        is_full = isinstance(error, OSError) and error.errno in _FULL_DISK_ERRNOS
+        error_type = DiskFullError if is_full else DiskFailedError
+        return error_type(f"disk operation failed in {self._directory}: {error}")
 
 
 class _SpoolFile:

@@ -1,4 +1,6 @@
 import asyncio
+import errno
+import os
 import random
 import threading
 from unittest import mock
@@ -15,7 +17,7 @@ from tests.unit.raft.storage.support import (
 )
 from topicring.raft.core.state import Entry, HardState
 from topicring.raft.storage import records
-from topicring.raft.storage.disk import DiskFailedError, Identity
+from topicring.raft.storage.disk import DiskFailedError, DiskFullError, Identity
 from topicring.raft.storage.records import UnsupportedFormatError
 from topicring.raft.storage.sqlite_disk import DirectoryLockedError, SqliteDisk
 
@@ -175,3 +177,14 @@ async def test_snapshot_is_saved_while_no_thread_can_start(tmp_path):
             await disk.save_snapshot(build_snapshot(5), keep_later_entries=True)
     assert await read_state(disk) == (hard_state, build_snapshot(5), entries[4:])
     await disk.close()
+
+
+@pytest.mark.parametrize("code", [errno.ENOSPC, errno.EDQUOT, errno.EIO])
+async def test_failed_load_reports_whether_the_disk_is_full(disk, monkeypatch, code):
+    def fail_sync(directory):
+        raise OSError(code, os.strerror(code))
+
+    monkeypatch.setattr("topicring.runtime.files.sync_directory", fail_sync)
+    with pytest.raises(DiskFailedError) as failure:
+        await disk.load()
+    assert isinstance(failure.value, DiskFullError) == (code != errno.EIO)
