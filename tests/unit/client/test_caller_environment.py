@@ -8,7 +8,9 @@ import ssl
 import threading
 import time
 from dataclasses import dataclass
+from datetime import date
 from decimal import Decimal
+from types import MappingProxyType
 
 import numpy as np
 import pandas as pd
@@ -128,6 +130,18 @@ def test_repeated_label_is_refused(client):
 def test_data_frame_of_one_descriptor_needs_unique_row_labels(client):
     with pytest.raises(topicring.InvalidRequestError, match="label 'r' more than once"):
         client.register([1, 2, 3], "a", pd.DataFrame({"x": [1, 2]}, index=["r", "r"]))
+
+
+@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="8.185")
+@pytest.mark.parametrize("mapping_type", [dict, MappingProxyType])
+@pytest.mark.parametrize(("key", "name"), [(b"x", "x"), (date(2020, 1, 1), "2020-01-01")])
+def test_keys_with_the_same_text_are_refused(client, mapping_type, key, name):
+    metadata = mapping_type({key: 1, name: 2})
+    for value in (metadata, {"nested": [metadata]}):
+        with pytest.raises(topicring.InvalidRequestError, match=f"key '{name}' occurs more than"):
+            client.register([1, 2, 3], "a", value)
+    descriptor_id = client.register([1, 2, 3], "a", mapping_type({key: 1, "y": 2}))
+    assert client.get(descriptor_id).metadata == {name: 1, "y": 2}
 
 
 async def test_no_batch_is_in_flight_while_slow_input_blocks_the_loop(server):
