@@ -181,10 +181,7 @@ def _convert_value(value: Any) -> Any:
     if type(value) in _JSON_SCALAR_TYPES:
         return value
     if isinstance(value, dict):
-        return {
-            key if isinstance(key, decimal.Decimal) else _convert_value(key): _convert_value(item)
-            for key, item in value.items()
-        }
+        return _convert_mapping(value)
     if isinstance(value, list | tuple):
         return list(map(_convert_value, value))
     if isinstance(value, _BYTES_TYPES):
@@ -193,10 +190,23 @@ def _convert_value(value: Any) -> Any:
         return msgspec.Raw(str(value)) if value.is_finite() else None
     if type(value) in _TIME_TYPES:
         return format_nanoseconds(value)
+    if isinstance(value, Mapping):
+        return _convert_mapping(value)
     kept_types = *_BYTES_TYPES, *_TIME_TYPES, decimal.Decimal
     return _convert_value(
         msgspec.to_builtins(value, builtin_types=kept_types, enc_hook=_convert_unknown)
     )
+
+
+def _convert_mapping(mapping: Mapping[Any, Any]) -> dict[Any, Any]:
+    """Distinct keys can become equal, such as b"x" and "x". The peer refuses 1 beside "1"."""
+    converted = {}
+    for key, item in mapping.items():
+        name = key if isinstance(key, decimal.Decimal) else _convert_value(key)
+        if name in converted:
+            raise ValueError(f"the key {reprlib.repr(name)} occurs more than once as text")
+        converted[name] = _convert_value(item)
+    return converted
 
 
 def _convert_unknown(value: Any) -> Any:

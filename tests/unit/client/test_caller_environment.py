@@ -132,7 +132,6 @@ def test_data_frame_of_one_descriptor_needs_unique_row_labels(client):
         client.register([1, 2, 3], "a", pd.DataFrame({"x": [1, 2]}, index=["r", "r"]))
 
 
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="8.185")
 @pytest.mark.parametrize("mapping_type", [dict, MappingProxyType])
 @pytest.mark.parametrize(("key", "name"), [(b"x", "x"), (date(2020, 1, 1), "2020-01-01")])
 def test_keys_with_the_same_text_are_refused(client, mapping_type, key, name):
