@@ -28,7 +28,6 @@ async def test_recovery_is_refused_while_a_peer_loads_its_kernels(start_exchange
         await run_command("recover", "--data-dir", survivor.data_dir, "--dry-run")
 
 
-@pytest.mark.xfail(strict=True, reason="8.104: the peer exits")
 @pytest.mark.parametrize("pattern", ["format.value", "owner-v1.value", "replica-*/snapshot-*"])
 async def test_recovery_is_refused_while_a_peer_cannot_read_its_disk(start_exchange, pattern):
     exchange = await start_exchange(3, has_load=False)

@@ -13,10 +13,12 @@ from typing import Any
 import psutil
 import uvloop
 
+from topicring.membership.lifecycle import DISK_RETRY_DELAY
 from topicring.model.errors import TopicringError
 from topicring.model.ring import PeerInfo
 from topicring.raft.driver.machine import MEMORY_MARGIN_BYTES
 from topicring.raft.storage import watermark
+from topicring.raft.storage.disk import DiskFailedError
 from topicring.raft.storage.sqlite_disk import SqliteDisk
 from topicring.runtime.diagnostics import format_bytes
 from topicring.runtime.environment import SystemRuntime
@@ -35,7 +37,7 @@ from topicring.server.revocations import RevocationEnforcer
 from topicring.server.settings import ProcessSettings
 from topicring.server.signals import STOP_SIGNALS, accept_reloads
 from topicring.server.stalls import log_stalls
-from topicring.server.startup import announce_startup_in_thread
+from topicring.server.startup import announce_startup_in_thread, may_hold_copy
 from topicring.server.streams import QueuedOutput, replace_standard_error
 from topicring.server.tls_contexts import HttpsContext, PeerContexts
 from topicring.transport.endpoint import Endpoint
@@ -94,7 +96,7 @@ class _PeerProcess:
         loop = asyncio.get_running_loop()
         loop.set_exception_handler(self._handle_exception)
         async with AsyncExitStack() as cleanup:
-            peer = await self._start_components(cleanup)
+            peer = await self._start_with_retries(cleanup)
             for number in STOP_SIGNALS:
                 loop.add_signal_handler(number, self._stop_requested.set)
             loop.add_signal_handler(signal.SIGHUP, self._reload_certificates)
@@ -127,20 +129,40 @@ class _PeerProcess:
         self._fatal_error = self._fatal_error or error
         self._stop_requested.set()
 
-    async def _start_components(self, cleanup: AsyncExitStack) -> Peer:
+    async def _start_with_retries(self, cleanup: AsyncExitStack) -> Peer:
+        """Stay reachable after a disk error: a recovery takes a peer that has exited for lost."""
+        runtime = SystemRuntime(self._settings.max_memory_bytes)
+        while True:
+            try:
+                async with AsyncExitStack() as attempt:
+                    peer = await self._start_components(attempt, runtime)
+                    await cleanup.enter_async_context(attempt.pop_all())
+                    return peer
+            except DiskFailedError as error:
+                if not may_hold_copy(self._settings.data_directory):
+                    raise
+                logger.error("cannot start; retrying in %.0f s: %s", DISK_RETRY_DELAY, error)
+            with announce_startup_in_thread(self.create_startup_endpoint):
+                await asyncio.sleep(DISK_RETRY_DELAY)
+
+    async def _start_components(self, cleanup: AsyncExitStack, runtime: SystemRuntime) -> Peer:
         settings = self._settings
         disk = self._open_disk()
         cleanup.push_async_callback(disk.close)
         await claim_data_directory(disk, settings.data_directory, self._credentials)
         contexts = self._peer_contexts
         network = self._create_network()
-        peer = self._create_peer(network, disk)
+        peer = self._create_peer(runtime, network, disk)
         peer.certificate_expiries = self._certificate_expiries
         peer.process_warnings["logging"] = self._standard_error.describe_losses
         verifier = contexts.credentials.create_token_verifier()
         renewals = RenewalService(contexts, verifier, network, peer.endpoint, peer.gossip)
         RevocationEnforcer(verifier, peer.endpoint, peer.gossip)
-        await _start_listener(peer.start, f"the peer on {settings.peer_listen_address}")
+        try:
+            await _start_listener(peer.start, f"the peer on {settings.peer_listen_address}")
+        except DiskFailedError:
+            await peer.stop()  # Frees the listen address for the next attempt.
+            raise
         cleanup.push_async_callback(peer.stop)
         tasks = TaskSet()
         cleanup.push_async_callback(tasks.close)
@@ -200,9 +222,8 @@ class _PeerProcess:
             settings.avoids_voting,
         )
 
-    def _create_peer(self, network: TlsNetwork, disk: SqliteDisk) -> Peer:
+    def _create_peer(self, runtime: SystemRuntime, network: TlsNetwork, disk: SqliteDisk) -> Peer:
         settings, manifest = self._settings, self._credentials.manifest
-        runtime = SystemRuntime(settings.max_memory_bytes)
         runtime.start_threads()
         peer = Peer(
             runtime,

@@ -1,9 +1,12 @@
-"""Answers startup probes while the process loads its kernels, before its event loop runs."""
+"""Answers startup probes while the process loads its kernels, or waits after a disk error."""
 
 import asyncio
 import contextlib
+import errno
+import os
 import threading
 from collections.abc import Callable, Iterator
+from pathlib import Path
 
 import uvloop
 
@@ -12,6 +15,15 @@ from topicring.server.memory import tune_allocator
 from topicring.transport.endpoint import Endpoint
 
 _STOP_CHECK_PERIOD = 0.02
+_COPY_PREFIXES = ("replica-", "quarantine-")
+
+
+def may_hold_copy(data_directory: Path) -> bool:
+    """Return False if `data_directory` is absent, or has no replica and no quarantined copy."""
+    try:
+        return any(path.name.startswith(_COPY_PREFIXES) for path in data_directory.iterdir())
+    except OSError as error:
+        return error.errno == errno.EIO or os.path.isdir(data_directory)  # noqa: PTH112
 
 
 @contextlib.contextmanager
