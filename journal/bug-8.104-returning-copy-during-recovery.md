@@ -15,8 +15,12 @@
 - **Rejected.** Refusing links with a reason: other peers would report a starting peer as misconfigured. Answering the existing probe: link checks would take it for healthy.
 - **Cost.** The command must be repeated even if the copy that returned is not needed. The last survey takes up to 13 s, and a host that drops packets adds 3 s to each survey and to the wait.
   Peers complete a handshake with a starting peer before it closes the connection. `bootstrap` of 0.4.0 fails instead of waiting for such a peer.
-- **Open.** A process cannot answer before Python has imported the package, and a peer of 0.4.0 never answers. A peer that exits for another disk error is a stopped peer.
-  `recover` lists each as unreachable, and gives up its copy once the operator confirms. Expected failures show the last two.
-  A process that does not listen cannot be told from a lost one, so only an upgrade fixes the peer of 0.4.0. Keeping a peer running after any disk error was not tried.
+- **Fourth fix.** A peer exited for any other disk error at its start. If its directory may hold a copy, it now closes the disk, answers startup probes for 20 s, and starts again.
+  Retrying only the load would miss errors in opening the directory, and would never accept a remounted volume. A directory without a copy, such as a mistyped `--data-dir`, still ends the process.
+  Cost: a supervisor sees no exit, and a peer with a dead disk blocks `recover` until it is stopped or revoked. Real processes now test this case, since the simulator has no process-level start.
+- **Open.** A peer of 0.4.0 does not listen until it has loaded its replica, and exits on a disk error. Nor does any process listen while Python imports the package, or while it opens the directory.
+  `recover` lists each as unreachable, and gives up its copy once the operator confirms. An expected failure shows the first.
+- **No fix exists for 0.4.0.** In run A the peer's disk is destroyed and its process is gone. In run B it runs 0.4.0, and its load outlasts the command.
+  In both, its host refuses every connection and it sends nothing, so the other peers receive the same messages. `recover` must proceed in A, so it proceeds in B. A longer wait only requires a longer load.
 - **Tests.** `tests/simulation/test_recovery_late_copies.py`, `tests/faults/test_startup.py`.
 - **Retest.** On real processes, a peer of 0.4.0 that returned with its log stopped the command, and one that returned empty did not. `bootstrap` waited 30 s for a compiling peer, also beside peers of 0.4.0. That of 0.4.0 failed with "sent no valid hello", and succeeded when repeated.

@@ -209,20 +209,14 @@ def test_a_paused_peer_still_counts_as_unreachable(harness):
 
 
 @mark_open_bug("it answers no startup probe", match="DID NOT RAISE")
-@pytest.mark.parametrize("fault", ["slow start of 0.4.0", "disk error"])
-def test_recovery_is_refused_while_a_starting_peer_cannot_announce_it(harness, monkeypatch, fault):
-    async def fail_load(disk):
-        raise DiskFailedError("disk I/O error")
-
+def test_recovery_is_refused_while_a_starting_peer_cannot_announce_it(harness, monkeypatch):
     @harness.run_test
     async def run_steps():
         (starting, *lost), neighbours = await harness.start_groups(2)
         starting.kill()
         harness.destroy_nodes(lost)
-        if fault == "disk error":  # The peer exits, and its supervisor restarts it.
-            monkeypatch.setattr(SimulatedDisk, "load", fail_load)
-        else:  # Release 0.4.0 listens only after it has loaded its replica.
-            monkeypatch.setattr(Endpoint, "announce_startup", lambda _: asyncio.sleep(3600))
+        # Release 0.4.0 listens only after it has loaded its replica.
+        monkeypatch.setattr(Endpoint, "announce_startup", lambda _: asyncio.sleep(3600))
         starting.start()
         with pytest.raises(UnavailableError, match=starting.name):
             await harness.recover_ranges(neighbours[0])
