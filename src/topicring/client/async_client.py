@@ -45,6 +45,7 @@ class AsyncClient:
         await self.close()
 
     async def close(self) -> None:
+        self._session.close_count += 1
         await self._transport.close()
 
     async def query(

@@ -116,6 +116,7 @@ class Session:
         # Has no state, so forked processes never share idempotency keys.
         self.rng = random.SystemRandom()
         self.has_reached_peer = False
+        self.close_count = 0  # A call does not retry after `close`, which would reopen the client.
         self.unknown_writes: dict[str, UnknownWrite] = {}  # By idempotency key.
         self._running_writes: dict[int, dict[str, RunningWrite]] = {}  # By process id.
         self.next_cleanup_time = -math.inf
@@ -174,6 +175,7 @@ class Call:
         idempotency_key: str | None = None,
     ) -> None:
         self._session = session
+        self._close_count = session.close_count
         self._is_write = is_write
         self._should_rotate = is_write and is_bulk
         self._urls = session.write_urls if is_write else session.urls
@@ -278,7 +280,7 @@ class Call:
             return False
         if delay:
             yield delay
-        return True
+        return session.close_count == self._close_count
 
     def _build_request(self, method: str, target: str, body: bytes | None) -> HttpRequest:
         def rebuild_request() -> HttpRequest:

@@ -2,6 +2,7 @@
 
 import asyncio
 import socket
+import threading
 
 import pytest
 
@@ -60,20 +61,19 @@ async def test_wait_ends_at_the_deadline_and_a_cancellation_frees_the_connection
             await client.register([1, 2, 3], "s", timeout=1)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="8.187")
 async def test_close_ends_the_calls_in_progress(server, monkeypatch):
-    run_call, has_arrived, may_reply = HttpServer._run_call, asyncio.Event(), asyncio.Event()
+    run_call, has_arrived, may_reply = HttpServer._run_call, threading.Event(), threading.Event()
 
     async def delay_call(*arguments):
         has_arrived.set()
-        await may_reply.wait()
+        await asyncio.to_thread(may_reply.wait, 60)
         return await run_call(*arguments)
 
     async with AsyncClient(server.url, server.token) as client:
         await client.get_status()
         monkeypatch.setattr(HttpServer, "_run_call", delay_call)
         tasks = [asyncio.create_task(client.register([1, 2, 3], source)) for source in "ab"]
-        await has_arrived.wait()
+        assert await asyncio.to_thread(has_arrived.wait, 60)
         await client.close()
         may_reply.set()
         sent, waiting = await asyncio.gather(*tasks, return_exceptions=True)
