@@ -9,3 +9,4 @@
 - **Cost.** Calls that wait for a silent peer move to the next URL once its first attempts time out: after 3 s instead of 1.5 s for a read.
 - **The blocking client** has no queue, and so not this bug. On a busy machine, 256 threads answered 10,000 of 10,000 queries, and 2,000 threads 6,956; the others timed out.
 - **Test.** `tests/unit/client/test_connection_queue.py`.
+- **Retest.** On 5 real peers, 5,000 concurrent writes all succeeded with the first peer paused or killed. Cancellations and short timeouts gave no wrong outcome and leaked no connection; `close` showed [8.187](bug-8.187-calls-outlive-close.md). A write that is cancelled while it waits still counts as unknown: `settle_writes` took 24 s for 5,000.

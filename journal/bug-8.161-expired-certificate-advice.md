@@ -5,3 +5,4 @@
 - **Cause.** Every error that mentioned a certificate got the advice for an untrusted root.
 - **Fix.** An expired peer certificate gets the advice to issue it again. Any other invalid date gets the advice to synchronize the clocks.
 - **Test.** `test_command_via_an_expired_peer_advises_new_credentials` in `tests/integration/test_refusals.py`.
+- **Retest.** `revoke` gave the right advice for an expired peer and for a clock 2 days behind.

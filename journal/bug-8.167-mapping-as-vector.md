@@ -5,3 +5,4 @@
 - **Cause.** Only `dict` was refused.
 - **Fix.** Every `Mapping` is refused.
 - **Test.** `tests/unit/client/test_bulk_arguments.py`.
+- **Retest.** `MappingProxyType` and `ChainMap` are refused too; a `Series` and a dict's values still work.

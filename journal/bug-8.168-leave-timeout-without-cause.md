@@ -7,3 +7,4 @@
   The command still waits, because a new peer or freed space lets it succeed.
 - **Limit.** A leader or a leaving peer of 0.4.0 gives no handoff error.
 - **Test.** `test_leaving_peer_learns_that_the_merge_lacks_room` in `tests/simulation/test_capacity.py`.
+- **Retest.** Beside 0.4.0 peers, peers of either release left, and either release's command timed out cleanly without a leader.

@@ -6,3 +6,4 @@
 - **Fix.** `gt` sends the bound in its own spelling, as `lte` and 0.4.0 do. A field has one condition, and no operator excludes a single element, so no filter is right for both cases.
 - **Cost.** As in 0.4.0, `gt` a pandas value includes an equal `Z` value, and `gt` a whole-second `datetime` misses the fractions of that second.
 - **Test.** `test_gt_matches_a_list_that_also_holds_the_bound`.
+- **Retest.** On real peers, `gt` matched such a list of `datetime` or pandas values.
