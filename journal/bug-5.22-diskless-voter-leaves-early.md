@@ -18,9 +18,12 @@ partition had healed. A peer that had joined earlier left in 1 s.
 Collecting reports for 30 s more was rejected: it would also stop a peer that joined just before a range failed. Skipping each range whose record is empty
 failed the test, because a cut-off group's record is outdated. Only an empty ring is skipped, so founding costs nothing.
 
-**Cost.** A new peer that joins while a range is down cannot leave until that range is back. A peer that joins a ring with data makes one call for each range.
+**Cost.** A new peer that joins while a range is down cannot leave until that range is back. A peer that joins a small ring with data makes one call for each range.
 20 peers that joined 100 simulated ones caused 695 and 698 handshakes, against 696 without probes.
 
-**Limit.** Only the reports apply if no record shows any descriptor, or if the peer restarts before its probes have ended. They take 4 s for each 4 groups that fail.
+**Limit.** Only the reports apply if there are over 8 groups to probe ([8.188](bug-8.188-probes-slow-mass-join.md)), if no record shows any descriptor, or if the peer restarts before its probes have ended. They take 4 s for each 4 groups that fail.
 
 **Test.** `test_diskless_voter_that_is_cut_off_from_its_group_does_not_leave`, and the tests after it. An expected failure shows the restart.
+
+**A second model tried** `leave` right after a join on 15 real peers: plainly, with a paused voter in each group, with another group's leader killed, and beside a range that died 2 s after the join.
+Each took 1 s. A peer that joined after the range had died was refused until it returned.

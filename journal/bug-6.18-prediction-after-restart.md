@@ -28,3 +28,5 @@ ranges than fit in those 2 s still has queries of two rounds in the first second
 **Test.** `test_restart_prediction.py`. Its test of readiness failed under 5 of 6 seeds before the fix. An expected failure shows the limit.
 
 Fetching before readiness caused [a regression](bug-8.102-landmarks-from-unreplayed-log.md), which is fixed.
+
+**A second model tried** a simulated restart of all 200 peers in 40 ranges and 20 regions, with one core for each 30 peers. With and without concurrent fetches, all were ready after 10 s, and made about 14,300 handshakes in 25 s.

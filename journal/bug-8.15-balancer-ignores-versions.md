@@ -21,3 +21,5 @@ Admitting old peers to an upgraded group would let its replicas diverge. Merging
 and under the older release's rules.
 
 **Test.** `tests/simulation/test_repair.py`, with an expected failure for 2 ranges.
+
+**A second model tried** 6 simulated ranges for 8 minutes. They merged once if the old group had lost 2 voters, and once if it refused every new member. No such merge was proposed if it had no leader, or if no peer was old.

@@ -138,3 +138,21 @@ async def test_new_peer_leaves_if_it_has_reached_the_group_that_is_cut_off(contr
         await asyncio.sleep(30.0)  # Until the group is reported.
         await asyncio.wait_for(node.leave(), 30.0)
         assert not node.is_running
+
+
+@define_script_test(*[5] * 11)
+async def test_new_peer_probes_no_group_of_a_large_ring(controller):
+    await asyncio.sleep(5.0)  # The leaders publish their row counts.
+    with mock.patch("topicring.membership.unknown_slots.probe_members") as probe_members:
+        node = controller.exchange.add_node()
+        await controller.exchange.wait_until(lambda: node.is_ready)
+        await asyncio.wait_for(node.leave(), 30.0)
+    assert not node.is_running
+    assert probe_members.call_count == 0
+
+
+@mark_open_bug("only the reports apply above MAX_PROBED_GROUPS")
+@define_script_test(5, 5)
+async def test_new_peer_of_a_large_ring_stays_before_the_partition_is_reported(controller):
+    with mock.patch("topicring.membership.unknown_slots.MAX_PROBED_GROUPS", 0):
+        assert await leave_after_joining_in_partition(controller, is_restarted=False), "open bug"

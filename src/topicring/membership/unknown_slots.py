@@ -2,7 +2,7 @@
 
 A group that is cut off cannot publish its new voters. So if a peer starts on an empty directory
 meanwhile, no record that it can reach shows whether that group needs it. Other leaders report such
-a group only after about 20 s, so the peer also probes the groups itself.
+a group only after about 20 s, so the peer also probes the groups of a small ring itself.
 """
 
 import contextlib
@@ -20,6 +20,8 @@ from topicring.transport.endpoint import Endpoint
 
 _VALUE_NAME = "unknown-slots-v1"  # The suffix is the format version.
 MAX_CONCURRENT_PROBES = 4  # Each may need a handshake, while the peer copies its range.
+# More handshakes for each new peer would delay admissions and cause elections when many join.
+MAX_PROBED_GROUPS = 8
 
 
 class UnknownSlots:
@@ -74,7 +76,8 @@ class UnknownSlots:
                     return
             group_terms.add((record.group_id, record.term))
 
-        if records and any(each.load.descriptor_count for each in self._range_map.get_records()):
+        has_data = any(each.load.descriptor_count for each in self._range_map.get_records())
+        if has_data and 0 < len(records) <= MAX_PROBED_GROUPS:
             await run_concurrently(probe_group, records, MAX_CONCURRENT_PROBES)
         return group_terms
 
