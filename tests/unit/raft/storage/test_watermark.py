@@ -1,4 +1,5 @@
 import os
+import random
 import shutil
 from contextlib import closing
 from pathlib import Path
@@ -8,6 +9,7 @@ import pytest
 from tests.open_bugs import mark_open_bug
 from tests.unit.raft.storage.support import open_disk
 from topicring.model.errors import InvalidRequestError
+from topicring.raft.driver.startup import load_replica
 from topicring.raft.storage import records, watermark
 from topicring.raft.storage.sqlite_disk import SqliteDisk
 from topicring.raft.storage.watermark import PeerRunningError, WatermarkFile
@@ -84,7 +86,25 @@ async def test_legacy_watermark_counts_only_if_it_is_the_newer_one(tmp_path, is_
     assert (legacy is not None) == is_newer
 
 
-@mark_open_bug("only modification times order the two watermarks")
+@pytest.mark.xfail(strict=True, reason="8.113")
+async def test_start_on_a_copy_deletes_the_legacy_watermark_of_the_original(tmp_path, monkeypatch):
+    monkeypatch.setattr(watermark, "DEFAULT_RUNTIME_DIRECTORY", tmp_path)
+    copy = shutil.copytree(SAMPLE / "data", tmp_path / "copy")
+    original_path, foreign_path, unreadable_path, copy_path = (
+        watermark.get_legacy_watermark_path(tmp_path / name)
+        for name in ("original", "foreign", "unreadable", "copy")
+    )
+    shutil.copy(SAMPLE / "watermark", original_path)
+    record = records.encode_record("watermark", b"of another peer")
+    foreign_path.write_bytes(len(record).to_bytes(2, "little") + record)
+    unreadable_path.symlink_to(unreadable_path)
+    disk = SqliteDisk(copy, tmp_path / "watermark", copy_path)
+    await load_replica(disk, random.Random(1))
+    await disk.close()
+    assert foreign_path.exists() and not original_path.exists()
+
+
+@mark_open_bug("a start of 0.4.0 on a copy leaves only modification times to order the two")
 async def test_older_legacy_watermark_is_ignored_after_a_backward_clock_step(tmp_path):
     sample = shutil.copytree(SAMPLE, tmp_path / "sample")
     disk = SqliteDisk(sample / "data", tmp_path / "watermark", sample / "watermark")
