@@ -257,8 +257,8 @@ class SimulatedDisk:
     def read_legacy_watermark(self):
         return self._drive.legacy_watermarks.get(self._drive.host.boot_count)
 
-    def delete_legacy_watermark(self):
-        if self._process.is_alive:
+    def delete_legacy_watermarks(self, is_own):
+        if self._process.is_alive and is_own(self.read_legacy_watermark()):
             self._drive.legacy_watermarks.clear()
 
     async def read_value(self, name):

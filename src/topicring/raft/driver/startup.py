@@ -27,15 +27,19 @@ async def load_replica(disk: Disk, rng: random.Random) -> StoredReplica | None:
         return None
     if stored is None:
         return None
-    legacy = watermark.decode_watermark(disk.read_legacy_watermark())
-    if legacy is not None and legacy.identity != stored.identity:
-        legacy = None  # It may be that of another peer.
+
+    def decode_own_watermark(payload: bytes | None) -> Watermark | None:
+        """A legacy watermark may be that of another peer."""
+        decoded = watermark.decode_watermark(payload)
+        return decoded if decoded and decoded.identity == stored.identity else None
+
+    legacy = decode_own_watermark(disk.read_legacy_watermark())
     # The disk returns a legacy watermark only if it is the newer of the two.
     found = legacy or watermark.decode_watermark(disk.read_watermark())
     mark = continue_watermark(stored, found, rng, is_legacy=found is legacy)
     watermark.write_watermark(disk, mark)
-    if legacy is not None:
-        disk.delete_legacy_watermark()
+    # This start also outdates the directory of which this one is a copy.
+    disk.delete_legacy_watermarks(lambda payload: decode_own_watermark(payload) is not None)
     return dataclasses.replace(stored, identity=mark.identity, lost_position=mark.lost_position)
 
 

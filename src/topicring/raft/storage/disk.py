@@ -1,7 +1,7 @@
 """The interface to one peer's durable state. SQLite implements it, and so does the simulator."""
 
 import asyncio
-from collections.abc import Iterable, Sequence
+from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass
 from typing import Protocol
 
@@ -144,7 +144,8 @@ class Disk(Protocol):
         It may be that of another peer, in a container that uses the same path.
         """
 
-    def delete_legacy_watermark(self) -> None: ...
+    def delete_legacy_watermarks(self, is_own: Callable[[bytes | None], bool]) -> None:
+        """Delete those that `is_own` accepts, whichever directory of this host they are for."""
 
     async def read_value(self, name: str) -> bytes | None:
         """Return a small value that outlives replicas; None if it is absent or corrupt."""

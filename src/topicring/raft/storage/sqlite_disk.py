@@ -41,7 +41,11 @@ from topicring.raft.storage.records import (
     encode_record,
 )
 from topicring.raft.storage.replica_store import ReplicaStore
-from topicring.raft.storage.watermark import WatermarkFile, read_legacy_watermark
+from topicring.raft.storage.watermark import (
+    WatermarkFile,
+    list_legacy_watermarks,
+    read_legacy_watermark,
+)
 from topicring.runtime import files
 
 T = TypeVar("T")
@@ -199,12 +203,15 @@ class SqliteDisk:
         except OSError as error:
             raise DiskFailedError(f"cannot read the watermark {path}: {error}") from error
 
-    def delete_legacy_watermark(self) -> None:
+    def delete_legacy_watermarks(self, is_own: Callable[[bytes | None], bool]) -> None:
+        if self._legacy_watermark_path is None:
+            return
         try:
-            if path := self._legacy_watermark_path:
-                path.unlink(missing_ok=True)
+            for path, payload in list_legacy_watermarks(self._legacy_watermark_path):
+                if is_own(payload):
+                    path.unlink(missing_ok=True)
         except OSError as error:
-            raise DiskFailedError(f"cannot delete the watermark {path}: {error}") from error
+            raise DiskFailedError(f"cannot delete a watermark of 0.3.0: {error}") from error
 
     async def read_value(self, name: str) -> bytes | None:
         return await self._submit_operation(lambda: self._read_value(name))

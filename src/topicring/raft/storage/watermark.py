@@ -8,6 +8,7 @@ import contextlib
 import fcntl
 import hashlib
 import os
+from collections.abc import Iterator
 from pathlib import Path
 from urllib.parse import quote
 
@@ -22,6 +23,7 @@ DEFAULT_RUNTIME_DIRECTORY = Path("/dev/shm")
 FILE_BYTES = 512
 
 _LEGACY_LABEL = "watermark"
+_LEGACY_DIGEST_BYTES = 12
 _LENGTH_BYTES = 2
 
 
@@ -36,8 +38,8 @@ def get_watermark_path(runtime_directory: Path, exchange_id: str, peer_name: str
 
 def get_legacy_watermark_path(data_directory: Path) -> Path:
     """Return the path that releases up to 0.3.0 used."""
-    digest = hashlib.blake2b(bytes(data_directory.resolve()), digest_size=12).hexdigest()
-    return DEFAULT_RUNTIME_DIRECTORY / f"topicring-{os.geteuid()}-{digest}.watermark"
+    digest = hashlib.blake2b(bytes(data_directory.resolve()), digest_size=_LEGACY_DIGEST_BYTES)
+    return DEFAULT_RUNTIME_DIRECTORY / f"topicring-{os.geteuid()}-{digest.hexdigest()}.watermark"
 
 
 def check_runtime_directory(directory: Path) -> None:
@@ -59,6 +61,14 @@ def read_legacy_watermark(path: Path) -> bytes | None:
         return _read_record(descriptor, _LEGACY_LABEL)
     finally:
         os.close(descriptor)
+
+
+def list_legacy_watermarks(own_path: Path) -> Iterator[tuple[Path, bytes | None]]:
+    """Yield `own_path` and the readable watermarks of other directories, with their payloads."""
+    pattern = f"topicring-{os.geteuid()}-{'[0-9a-f]' * 2 * _LEGACY_DIGEST_BYTES}.watermark"
+    for path in {own_path, *own_path.parent.glob(pattern)}:
+        with contextlib.suppress(OSError):  # Any user can create a file of such a name.
+            yield path, read_legacy_watermark(path)
 
 
 class WatermarkFile:

@@ -67,7 +67,7 @@ async def test_upgrade_finds_the_legacy_watermark_and_locks_out_the_old_release(
     disk = SqliteDisk(sample / "data", tmp_path / "watermark", sample / "watermark")
     assert disk.read_watermark() is None
     assert disk.read_legacy_watermark() in (sample / "watermark").read_bytes()
-    disk.delete_legacy_watermark()
+    disk.delete_legacy_watermarks(lambda _: True)
     assert disk.read_legacy_watermark() is None
     await disk.close()
     monkeypatch.setattr(records, "FORMAT_VERSION", 1)
@@ -86,7 +86,6 @@ async def test_legacy_watermark_counts_only_if_it_is_the_newer_one(tmp_path, is_
     assert (legacy is not None) == is_newer
 
 
-@pytest.mark.xfail(strict=True, reason="8.113")
 async def test_start_on_a_copy_deletes_the_legacy_watermark_of_the_original(tmp_path, monkeypatch):
     monkeypatch.setattr(watermark, "DEFAULT_RUNTIME_DIRECTORY", tmp_path)
     copy = shutil.copytree(SAMPLE / "data", tmp_path / "copy")
