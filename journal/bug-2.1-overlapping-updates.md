@@ -8,5 +8,11 @@
   If it cannot tell, as after a handoff of the key, it refuses the key. On 10 real peers, 100 of 100 rounds of 4 overlapping updates left exactly one descriptor.
 - **Not built.** A version in each row changes the stored format. Ordering updates by their keys trusts clocks. A lock for each source needs an expiry.
 - **Cost.** Both updates can get 207, and must repeat. So can a deletion that a handoff overtakes. Two new methods (100, 101) and a field in `ScanReply`; up to about 2 MB for each replica. An absent `except` now gives 404 even if the source is empty.
-- **Open.** While a peer of 0.4.0 lists, relays or leads, the bug remains: that release has no marks or conditions. Refusing updates meanwhile would stop them for a whole upgrade, and was not tried. An expected failure shows it.
+- **Open.** While a peer of 0.4.0 lists, relays or leads, the bug remains: that release has no marks or conditions. An expected failure shows it.
+  On 3 real peers of 0.4.0 and 2 upgraded ones, overlapping updates emptied 49 of 50 sources through the upgraded peers, and 50 of 50 through the others.
+- **Failed attempt.** An upgraded peer refused a deletion with `except` while any member ran 0.4.0. On the same ring it emptied no source, but 50 of 50 updates that overlapped nothing got 503, and left both versions.
+  That lasts until the last operator upgrades, and breaks programs that work with 0.4.0. Through peers of 0.4.0, 50 of 50 sources still ended empty. It was not kept.
+- **No fix exists where 0.4.0 coordinates.** In run A, two such peers each delete the key that the other's update keeps. In run B, the publisher deletes both keys on purpose, after a listing.
+  The leaders receive the same scans and unconditional deletions, which never name a kept key. They must apply both in B, so they do in A. If the leaders run 0.4.0 too, no new code takes part.
+- **Not built.** An upgraded peer could register its kept descriptor again if it is absent afterwards. That would also undo a deliberate withdrawal. No proof excludes another fix for an upgraded coordinator with a leader of 0.4.0.
 - **Tests.** `tests/simulation/test_overlapping_updates.py`.

@@ -4,6 +4,12 @@
 - **Symptom.** 5 peers of 0.3.0 were upgraded on copies of their directories, and took 50 writes. Restarted on the originals without a reboot, they served a listing without those writes. 0.4.0 stayed unavailable.
 - **Cause.** The watermark of 0.3.0 is named after the directory, so a start on the copy did not delete it, and it took precedence over the peer's own.
 - **Fix.** It is ignored if the peer's own watermark was modified later.
-- **Cost and limits.** The comparison uses modification times, which a backward step of the clock between the two writes can reverse. An expected failure shows that remainder; no fix was tried.
-- **Test.** `test_legacy_watermark_counts_only_if_it_is_the_newer_one`.
+- **Cost and limits.** The comparison uses modification times, which a backward step of the clock between the two writes can reverse.
+- **Second fix.** Each start deletes the watermarks of 0.3.0 that have its replica's identity, whichever directory they are named after. That needs no clock.
+  3 real peers were upgraded on copies, their watermarks were backdated by an hour, and they restarted on the originals. Before, they listed 100 of 120 rows. Now they stay unavailable, and list all 120 once one runs on its copy.
+  Cost: each start lists `/dev/shm`. A return to 0.3.0 on the originals finds no watermark, as after an upgrade in place.
+- **Open.** If only 0.4.0 ran on the copies, it left the old watermark, and modification times still decide. An expected failure shows it.
+- **Failed attempt.** Always preferring the peer's own watermark needs no clock, but restores [5.20](bug-5.20-upgrade-after-rollback.md): its test gets no leader.
+  In both runs the peer finds a directory that matches its watermark of 0.3.0, and an own watermark that is ahead. Their contents do not show whether 0.3.0 or 0.4.0 ran last.
+- **Tests.** `test_legacy_watermark_counts_only_if_it_is_the_newer_one`, `test_start_on_a_copy_deletes_the_legacy_watermark_of_the_original`.
 - **Tried again** by another model, on real peers: 3 peers of 0.3.0 were upgraded on copies and killed. They stayed unavailable through two starts on the originals, and listed every write once one ran on its copy.
