@@ -12,7 +12,7 @@
   On 3 real peers of 0.4.0 and 2 upgraded ones, overlapping updates emptied 49 of 50 sources through the upgraded peers, and 50 of 50 through the others.
 - **Failed attempt.** An upgraded peer refused a deletion with `except` while any member ran 0.4.0. On the same ring it emptied no source, but 50 of 50 updates that overlapped nothing got 503, and left both versions.
   That lasts until the last operator upgrades, and breaks programs that work with 0.4.0. Through peers of 0.4.0, 50 of 50 sources still ended empty. It was not kept.
-- **No fix exists where 0.4.0 coordinates.** In run A, two such peers each delete the key that the other's update keeps. In run B, the publisher deletes both keys on purpose, after a listing.
-  The leaders receive the same scans and unconditional deletions, which never name a kept key. They must apply both in B, so they do in A. If the leaders run 0.4.0 too, no new code takes part.
+- **No fix exists if the coordinators and the leaders all run 0.4.0.** An upgraded follower then sees only two deletions that a majority can commit without it.
+  An upgraded leader gets the same unconditional deletion from a coordinator of 0.4.0 as for a withdrawal. Inferring the update from its earlier guard was not tried.
 - **Not built.** An upgraded peer could register its kept descriptor again if it is absent afterwards. That would also undo a deliberate withdrawal. No proof excludes another fix for an upgraded coordinator with a leader of 0.4.0.
 - **Tests.** `tests/simulation/test_overlapping_updates.py`.
