@@ -17,6 +17,7 @@
 # It measures the .venv of the working directory, so run one copy in two checkouts alternately to
 # compare them. It needs jq. The defaults need 32 cores, 90 GiB of memory and 60 GB in TMPDIR.
 # A run takes 7 to 10 minutes. TIME_LIMIT is the timeout, in seconds, of all steps but the cleanup.
+# OUTPUT_DIRECTORY, if set, receives the reports and the peers' logs.
 set -u
 : "${PEERS:=1000}" "${DESCRIPTORS:=12500000}" "${PROFILE:=topics}" "${SAMPLE_SIZE:=0}"
 : "${TIME_LIMIT:=780}"
@@ -25,7 +26,13 @@ topicring=.venv/bin/topicring
 dir=$(mktemp -d -p "${TMPDIR:-/var/tmp}") || exit
 exit_code=0
 
+save_output() {
+  mkdir -p "$1" && cp "$dir"/*.json* "$1"
+  jq -r '.peers[].log_file' "$dir/ring/cluster.json" | xargs -r cp -t "$1"
+}
+
 delete_cluster() {
+  [[ -z ${OUTPUT_DIRECTORY:-} ]] || save_output "$OUTPUT_DIRECTORY"
   timeout -k 5 90 $topicring cluster down --data-dir "$dir/ring" --delete >/dev/null ||
     jq '.peers[].pid' "$dir/ring/cluster.json" | xargs -r kill -9 2>/dev/null
   rm -rf "$dir"
