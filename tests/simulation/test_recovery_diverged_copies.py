@@ -1,0 +1,101 @@
+"""Most voters resume from memory snapshots, and elect a leader that lacks acknowledged writes."""
+
+import asyncio
+
+import pytest
+
+from tests.open_bugs import mark_open_bug
+from tests.simulation.recovery_harness import RecoveryHarness, get_keys, sort_leader_last
+from tests.simulation.test_election_evidence import resume_nodes
+from topicring.membership.quarantine_store import CopyOrigin
+from topicring.model.errors import UnavailableError
+
+
+@pytest.fixture
+def harness(monkeypatch):
+    return RecoveryHarness(0, monkeypatch)
+
+
+async def roll_back_majority(harness, write_count=1):
+    """Return the 3 rolled-back voters, the 2 paused ones, and the keys that those store."""
+    # The restarted voters need the second group for their `FenceCheck`.
+    voters, _ = map(sort_leader_last, await harness.start_groups(2))
+    paused, resumed = voters[:2], voters[2:]
+    snapshots = {node: (node.drive.image, dict(node.drive.watermarks)) for node in resumed}
+    for _ in range(write_count):
+        await harness.register_rows(10)
+    await asyncio.sleep(2)
+    keys = get_keys(paused[0])
+    harness.exchange.monitor.observe_replica = lambda _: None  # It requires a single history.
+    for node in paused:
+        node.host.pause(stop_clock=False)
+    for node in resumed:
+        node.kill()
+    await asyncio.sleep(1)
+    for node, (image, watermarks) in snapshots.items():
+        node.drive.image = image
+        node.drive.watermarks.update(watermarks)
+        node.start()
+    await harness.wait_until(lambda: any(node.is_leader for node in resumed))
+    await asyncio.sleep(2)
+    assert set(get_keys(resumed[0])) < set(keys)
+    return resumed, paused, keys
+
+
+async def quarantine_diverged_copies(harness, resumed, paused):
+    """Leave one rolled-back voter as the only member of the group."""
+    survivor, *lost = sort_leader_last(resumed)
+    resume_nodes(paused)
+    stores = [node.peer.membership.quarantine for node in paused]
+    await harness.wait_until(
+        lambda: any(CopyOrigin.DIVERGED in store.origins.values() for store in stores), 0.001
+    )
+    harness.destroy_nodes(lost)
+    await asyncio.sleep(15)
+    return survivor
+
+
+@mark_open_bug("8.183")
+def test_recovery_prefers_a_diverged_copy_to_a_later_term_without_writes(harness):
+    @harness.run_test
+    async def run_steps():
+        resumed, paused, expected_keys = await roll_back_majority(harness)
+        survivor = await quarantine_diverged_copies(harness, resumed, paused)
+        await harness.recover_ranges(survivor)
+        await harness.wait_until(lambda: all(node.is_ready for node in (survivor, *paused)))
+        assert get_keys(harness.get_groups()[0][0]) == expected_keys, "open bug"
+
+
+@mark_open_bug("8.183")
+def test_recovery_prefers_members_whose_longer_logs_have_stopped_each_leader(harness):
+    @harness.run_test
+    async def run_steps():
+        resumed, paused, expected_keys = await roll_back_majority(harness, write_count=5)
+        resume_nodes(paused)
+        await harness.wait_until(lambda: all(node.drive.image.quarantined for node in resumed))
+        await harness.recover_ranges(paused[0])
+        await harness.wait_until(lambda: all(node.is_ready for node in paused))
+        assert get_keys(harness.get_groups()[0][0]) == expected_keys, "open bug"
+
+
+@mark_open_bug("8.183", match="DID NOT RAISE")
+@pytest.mark.parametrize("is_diverged_kept", [False, True])
+def test_operator_chooses_if_the_later_term_has_writes_too(harness, is_diverged_kept):
+    @harness.run_test
+    async def run_steps():
+        resumed, paused, diverged_keys = await roll_back_majority(harness)
+        assert await harness.client.send_write(harness.create_registration(10), node=resumed[0])
+        await asyncio.sleep(2)
+        later_keys = get_keys(resumed[0])
+        assert set(later_keys) - set(diverged_keys)
+        survivor = await quarantine_diverged_copies(harness, resumed, paused)
+        run, recovery = survivor.process.run, survivor.peer.recovery
+        with pytest.raises(UnavailableError, match="--keep") as refusal:
+            await run(recovery.preview_recovery())
+        holders = paused if is_diverged_kept else [survivor]
+        [name] = [node.name for node in holders if f"{node.name} (" in str(refusal.value)]
+        report = await run(recovery.preview_recovery([name]))
+        await run(recovery.recover_ranges(report.plan_id, [name]))
+        await harness.wait_until(lambda: all(node.is_ready for node in (survivor, *paused)))
+        expected_keys = diverged_keys if is_diverged_kept else later_keys
+        assert get_keys(harness.get_groups()[0][0]) == expected_keys
