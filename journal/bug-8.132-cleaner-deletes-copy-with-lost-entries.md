@@ -7,4 +7,4 @@
 - **Cost.** One more read of the replica, for its stored identity. On a small disk, the peer joins no group until its operator moves the copy.
 - **Tests.** `test_a_copy_is_kept_if_its_group_has_lost_its_committed_entries`, which injects the error, and `test_copy_with_committed_entries_that_a_later_term_lacks_is_kept`.
 - **On real processes,** 3 of 5 voters were set back with their watermarks. The 3 members with the 5 lost writes recorded their copies as diverged, and kept them with 3 MiB free.
-  Two new leaders quarantined their own logs as well, so the range needed `recover`. That chose the log with the later term, which lacked those writes: a survey reply does not say that a copy has diverged (open, as part of 1.16).
+  Two new leaders quarantined their own logs as well, so the range needed `recover`. That chose the log with the later term, which lacked those writes: see [8.183](bug-8.183-recover-ignores-diverged-copy.md).
