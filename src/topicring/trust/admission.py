@@ -9,7 +9,7 @@ from typing import Literal
 
 import msgspec
 
-from topicring.model.errors import InvalidRequestError
+from topicring.model.errors import InvalidRequestError, UnauthenticatedError
 from topicring.model.manifest import Manifest
 from topicring.runtime.files import create_directory, path_exists, write_private_file
 from topicring.trust import certificates
@@ -23,6 +23,7 @@ from topicring.trust.authority import (
 from topicring.trust.issuances import Issuance, Subject
 from topicring.trust.names import validate_admitted_name
 from topicring.trust.replacement import allow_intermediates
+from topicring.trust.revocation import verify_revocations
 from topicring.trust.roots import Root, RootHistory
 
 _KEY_FILE = "institution.key"
@@ -34,6 +35,8 @@ class Admission(msgspec.Struct, frozen=True):
     first_root: Root
     root_updates: tuple[str, ...]
     format_version: Literal[1] = 1
+    # A signed list of the entries in its namespace. A token issued without them counts as revoked.
+    revocations: str = ""
 
 
 def compute_fingerprint(public_key: str) -> str:
@@ -89,11 +92,13 @@ def admit_institution(
         pem = certificates.encode_chain(certificate)
         authority.record_issuance(Issuance(institution, expires_at, institution_digest=digest))
         authority.record_subject(Subject(institution, certificate=pem))
+        revocations = authority.read_revocations().restrict_to(institution)
     admission = Admission(
         authority.manifest,
         pem,
         authority.roots.updates[0].roots[0],
         authority.roots.signed_updates,
+        revocations=authority.sign_document(revocations, "revocation-list"),
     )
     return admission, compute_fingerprint(certificates.encode_public_key(key))
 
@@ -108,7 +113,8 @@ def accept_admission(directory: Path, content: bytes) -> Authority:
         roots = RootHistory.load(exchange_id, admission.first_root, admission.root_updates)
         if not certificates.is_issued_by(certificate, roots.newest_root.decode_certificate()):
             raise ValueError("its root did not sign its certificate")
-    except ValueError as error:
+        revocations = verify_revocations(admission.revocations.encode(), roots)
+    except (ValueError, UnauthenticatedError) as error:
         raise InvalidRequestError(f"the admission file is invalid: {error}") from error
     institution = certificates.read_institution(certificate)
     if certificate.public_key() != key.public_key():
@@ -135,7 +141,9 @@ def accept_admission(directory: Path, content: bytes) -> Authority:
             if len(current.roots.updates) > len(roots.updates):
                 raise InvalidRequestError(f"the admission is older than the one in {directory}")
         write_authority_file(directory, stored, overwrite=True, owner_path=directory / _KEY_FILE)
-    return Authority(directory, stored)
+    authority = Authority(directory, stored)
+    authority.merge_revocations(revocations)
+    return authority
 
 
 def _read_key(directory: Path) -> certificates.PrivateKey:

@@ -254,7 +254,7 @@ class Authority:
             *(
                 create_publisher_entry(publisher, issuer, version)
                 for publisher in publishers
-                for issuer in self._list_issuers(publisher, issuances)
+                for issuer in self._list_issuers(publisher)
             ),
             # Peers of release 0.4.0 enforce only these.
             *(each.token_id for each in issuances if each.token_id and each.name in publishers),
@@ -283,15 +283,12 @@ class Authority:
             )
             return merged
 
-    def _list_issuers(self, publisher: str, issuances: Iterable[Issuance]) -> list[str]:
+    def _list_issuers(self, publisher: str) -> list[str]:
         """Return those whose tokens for `publisher` this authority revokes."""
         if self.institution:
             return [self.institution]
-        records = [each for each in issuances if each.name == publisher and not each.is_peer]
-        # Without a record, another copy of the directory may have admitted this name.
-        if "@" in publisher or not records or any(each.institution_digest for each in records):
-            return ["", publisher.rpartition("@")[2]]
-        return [""]
+        # Another copy of the directory may have admitted an institution with this name.
+        return ["", publisher.rpartition("@")[2]]
 
     def _set_stored(self, stored: AuthorityFile) -> None:
         self.stored = stored

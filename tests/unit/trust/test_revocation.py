@@ -207,7 +207,6 @@ def test_retirement_has_the_format_that_older_commands_accept(authority):
     assert retirement["format_version"] == 1
 
 
-@mark_open_bug("the backup knows the name only as its own publisher", match="DID NOT RAISE")
 def test_backup_revokes_a_publisher_that_has_since_become_an_institution(authority, tmp_path):
     credentials = authority.issue_peer("oslo")
     verifier = credentials.create_token_verifier()
@@ -218,3 +217,12 @@ def test_backup_revokes_a_publisher_that_has_since_become_an_institution(authori
     verifier.revocations = credentials.verify_revocations(backup.read_signed_revocations())
     with pytest.raises(UnauthenticatedError, match="revoked"):
         verifier.verify_token(token, 0)
+
+
+def test_institution_can_take_the_name_of_a_revoked_publisher(authority, tmp_path):
+    verifier = authority.issue_peer("oslo").create_token_verifier()
+    authority.issue_token("lab")
+    verifier.revocations = authority.revoke(publishers=["lab"])
+    verifier.verify_token(
+        create_institution(authority, tmp_path / "lab", "lab").issue_token("lab"), 0
+    )
