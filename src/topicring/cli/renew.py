@@ -122,11 +122,11 @@ async def _finish_replacement(authority: Authority, addresses: Sequence[str], fo
                         "the keys are unchanged, because another command has started a "
                         "replacement since this one began. Repeat the command to finish that one"
                     )
-                replacement.retire_root(authority, report.version)
+                replacement.retire_root(authority)
             if report.version < PROTOCOL_VERSION_5:
                 click.echo(
-                    "The old keys can still sign revocations, because some peers have release "
-                    "0.4.0. Replace the root again once they are upgraded.",
+                    "Peers of release 0.4.0 accept revocations that the old keys sign until they "
+                    "are upgraded.",
                     err=True,
                 )
             await session.exchange_roots(session.peer)

@@ -6,7 +6,6 @@ from collections.abc import Iterable, Sequence
 import msgspec
 
 from topicring.model.errors import InvalidRequestError
-from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.trust import certificates
 from topicring.trust.authority import Authority
 from topicring.trust.revocation import RevocationList, group_publisher_entries
@@ -50,8 +49,7 @@ def introduce_root(authority: Authority) -> None:
         )
 
 
-def retire_root(authority: Authority, version: int = PROTOCOL_VERSION_5) -> None:
-    """`version` is the lowest protocol version of the ring's peers."""
+def retire_root(authority: Authority) -> None:
     # With this entry, a list of the new key displaces all that peers hold of the old one.
     authority.revoke(token_ids=[f"root:{authority.roots.current.roots[0].number}"])
     with authority.lock_directory():
@@ -64,8 +62,7 @@ def retire_root(authority: Authority, version: int = PROTOCOL_VERSION_5) -> None
             for issuance in authority.read_issuances()
             if issuance.institution_digest and issuance.name not in revoked
         )
-        included = revocations if version >= PROTOCOL_VERSION_5 else None
-        updates = _append_update(authority, [authority.roots.newest_root], digests, included)
+        updates = _append_update(authority, [authority.roots.newest_root], digests, revocations)
         authority.save_changes(root_updates=updates, previous_ca_key=None)
 
 

@@ -115,13 +115,17 @@ def test_publisher_is_revoked_from_a_copy_that_lacks_its_token(authority, tmp_pa
 
 
 @pytest.mark.parametrize(
-    "version", [5, pytest.param(4, marks=mark_open_bug("the retirement lists no revocations"))]
+    "has_list", [True, pytest.param(False, marks=mark_open_bug("0.4.0 signed the retirement"))]
 )
-def test_retired_key_revokes_nothing_new_and_its_revocations_stay(authority, tmp_path, version):
+def test_retired_key_revokes_nothing_new_and_its_revocations_stay(authority, tmp_path, has_list):
     authority.revoke(peer_names=["earlier"])
     stolen = Authority.load(shutil.copytree(authority.directory, tmp_path / "stolen"))
     replacement.introduce_root(authority)
-    replacement.retire_root(authority, version)
+    replacement.retire_root(authority)
+    if not has_list:
+        update = msgspec.structs.replace(authority.roots.current, revocations=None)
+        signed_update = authority.sign_document(update, "root-update")
+        authority.save_changes(root_updates=(*authority.roots.signed_updates[:-1], signed_update))
     stolen.revoke(peer_names=["later"])
     verifier, gossip = authority.issue_peer("oslo").create_token_verifier(), mock.Mock()
     RevocationEnforcer(verifier, mock.Mock(), gossip)
