@@ -1,6 +1,7 @@
 """An exchange directory founds no second ring while its first one may exist."""
 
 import contextlib
+import os
 import shutil
 import time
 
@@ -199,3 +200,17 @@ def test_new_cluster_does_not_replace_a_stopped_ring_whose_data_has_moved(tmp_pa
             LocalCluster(peers=3, exchange_dir=directory).close()
     finally:
         ClusterDirectory((tmp_path / "moved").rename(stopped)).delete_tree()
+
+
+def test_new_cluster_does_not_replace_a_ring_on_an_unmounted_file_system(tmp_path, monkeypatch):
+    directory, mount_point = tmp_path / "exchange", tmp_path / "disk"
+    assert CliRunner().invoke(main, ["init", "--exchange-dir", str(directory)]).exit_code == 0
+    with monkeypatch.context() as patch:
+        patch.setattr(os.path, "ismount", lambda path: str(path) == str(mount_point))
+        LocalCluster(3, mount_point / "stopped", exchange_dir=directory).close()
+    ClusterDirectory(mount_point / "stopped").delete_tree()
+    with pytest.raises(TopicringError, match=f"mounted at {mount_point}"):
+        LocalCluster(peers=3, exchange_dir=directory).close()
+    (directory / "ring.json").unlink()
+    for _ in range(2):  # The replaced ring's file system prevents no later one.
+        LocalCluster(peers=3, exchange_dir=directory).close()

@@ -3,8 +3,10 @@
 A deleted cluster is as silent as a stopped one, but only the latter still has its directories.
 """
 
+import os
 import socket
-from collections.abc import Iterable
+from collections.abc import Sequence
+from itertools import dropwhile
 from pathlib import Path
 from typing import Literal
 
@@ -25,10 +27,16 @@ class _LocalPeers(msgspec.Struct, frozen=True):
     hostname: str
     peers: list[tuple[str, str, str]]  # The name, the address and the data directory.
     format_version: Literal[1] = 1
+    mount_points: frozenset[str] = frozenset()  # Of the data directories and their parents.
 
 
-def record_local_peers(authority: Authority, peers: Iterable[ClusterPeer]) -> None:
-    line = _LocalPeers(socket.gethostname(), [(p.name, p.address, p.data_dir) for p in peers])
+def record_local_peers(authority: Authority, peers: Sequence[ClusterPeer]) -> None:
+    parents = {str(parent) for peer in peers for parent in Path(peer.data_dir).parents}
+    line = _LocalPeers(
+        socket.gethostname(),
+        [(peer.name, peer.address, peer.data_dir) for peer in peers],
+        mount_points=frozenset(filter(os.path.ismount, parents)),
+    )
     append_issuance(authority.directory / _FILE_NAME, line, authority.directory / AUTHORITY_FILE)
 
 
@@ -41,6 +49,14 @@ def check_ring_is_deleted(authority: Authority) -> None:
     names = {each.name for each in authority.read_issuances() if each.token_id is None}
     locations = {
         data_directory for *_, data_directory in peers if path_exists(Path(data_directory))
+    }
+    # The lines before the first with a recorded address are of replaced rings.
+    ring_lines = dropwhile(lambda line: all(p[1] not in ring.addresses for p in line.peers), lines)
+    locations |= {
+        f"the file system that was mounted at {path}"
+        for line in ring_lines
+        for path in line.mount_points
+        if not os.path.ismount(path)
     }
     locations |= set(ring.addresses) - {address for _, address, _ in peers}
     locations |= names - {name for name, _, _ in peers}
