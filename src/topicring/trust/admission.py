@@ -23,7 +23,7 @@ from topicring.trust.authority import (
 from topicring.trust.issuances import Issuance, Subject
 from topicring.trust.names import validate_admitted_name
 from topicring.trust.replacement import allow_intermediates
-from topicring.trust.revocation import verify_revocations
+from topicring.trust.revocation import group_publisher_entries, verify_revocations
 from topicring.trust.roots import Root, RootHistory
 
 _KEY_FILE = "institution.key"
@@ -34,8 +34,8 @@ class Admission(msgspec.Struct, frozen=True):
     certificate: str
     first_root: Root
     root_updates: tuple[str, ...]
-    format_version: Literal[1] = 1
-    # A signed list of the entries in its namespace. A token issued without them counts as revoked.
+    format_version: Literal[1, 2] = 1  # 2 with `revocations`, which release 0.4.0 would drop.
+    # Signed. Set if the name is that of a revoked publisher, whose new tokens need these entries.
     revocations: str = ""
 
 
@@ -98,8 +98,10 @@ def admit_institution(
         pem,
         authority.roots.updates[0].roots[0],
         authority.roots.signed_updates,
-        revocations=authority.sign_document(revocations, "revocation-list"),
     )
+    if not known_digests and (institution, institution) in group_publisher_entries(revocations):
+        signed_list = authority.sign_document(revocations, "revocation-list")
+        admission = msgspec.structs.replace(admission, format_version=2, revocations=signed_list)
     return admission, compute_fingerprint(certificates.encode_public_key(key))
 
 
