@@ -8,7 +8,14 @@
 
 **Fix.** The retirement, which the new key signs, contains all that was revoked until then, and peers refuse lists of the keys that it retires. A list of the new key also displaces the old ones from gossip.
 
-**Cost and limits.** Credentials files grow by that list. A retirement in a ring with a 0.4.0 peer has none, so its keys keep this power until the next replacement. An expected failure shows that remainder; no fix was tried.
+**Cost and limits.** Credentials files grow by that list. Peers of 0.4.0 ignore it until they are upgraded.
+
+**Second fix.** The list was omitted in a ring with a 0.4.0 peer, a precaution from when 0.4.0 refused its format. It is now always included. A root was retired on 3 real peers, 2 of them of 0.4.0.
+`renew` and `revoke` of 0.4.0 kept working. After the upgrade, earlier revocations held, and a peer ignored a new list of the old key.
+
+**Open.** A retirement that 0.4.0's command signed has no list, and an expected failure shows it. Take two runs: the old key signs a list before that retirement, or signs the same list after it.
+A peer that missed the list receives the same bytes in both, and must enforce them in the first. Only a further statement of the new key separates the runs, and the next replacement is one.
+Having `renew` sign it was rejected without a trial: two copies of the directory, each on a daily timer, could sign rival updates with one sequence number.
 
 **Test.** `tests/unit/trust/test_revocation.py`.
 

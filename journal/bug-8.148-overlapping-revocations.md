@@ -9,5 +9,7 @@
   could admit two keys for one name without `--new-key`. Both now decide under the lock.
 - **What stays open.** Commands from two directories, such as two institutions', share no lock. Neither can see the other's list before it is delivered, and a delivered list is final.
   A peer cannot refuse it either: lists reach different peers first, and `--force` must work without a majority. It would take a reservation that every affected group commits before the list is signed; that was not tried.
+- **Failed fix.** The command fetched the peer's revocations again after its probes, and repeated the check if they had changed. Two simultaneous commands on 5 real peers both succeeded in 1 of 6 runs, with it and without it.
+  Each command can finish its last read before the other delivers, so no number of reads closes the window. It was dropped.
 - **Tests.** `test_overlapping_revocations_keep_3_voters`, whose case with two directories is expected to fail, and the two after it.
 - **A second model tried** 8 overlapping commands, a killed lock holder and a read-only directory. All held. `accept-admission` could overwrite a root update that `renew` had just saved, and now takes the lock too.

@@ -26,6 +26,10 @@ The exchange directory now lists where local clusters keep their data. A new clu
 
 - **Rejected.** Dropping the option would refuse a new cluster after `cluster down --delete`. With the same `--base-port`, it would also take the new, empty peers for the stopped ones.
   A record that the deletion writes would miss a directory that its owner removes, such as a temporary one.
-- **Cost and limits.** After an `issue-peer`, an admission or a change of hostname, a new cluster needs `ring.json` deleted. A cluster that is moved or unmounted counts as deleted. An expected failure shows that remainder.
+- **Cost and limits.** After an `issue-peer`, an admission or a change of hostname, a new cluster needs `ring.json` deleted.
+- **Unmounted data** counted as deleted too. The list now has the mount points above each data directory, and a new cluster is refused while one of the recorded ring's is absent. With a real tmpfs, the refusal came,
+  and the ring restarted once it was mounted again. A cluster that is deleted and then unmounted needs `ring.json` deleted. `os.path.ismount` misses a bind mount within one file system.
+- **Open: moved data.** Take two runs: the owner removes a stopped cluster with `rm -r`, or moves it to another host with `rsync` and then the same `rm -r`. This host's files, watermarks and mounts are the same afterwards.
+  So a check that refuses the second run also refuses the first, which is plain use. An expected failure shows it.
 
 **Retested by another model.** A failed first start, `cluster add`, `--join`, a relative directory and a deletion behaved as documented. One certificate issued elsewhere, even for a deleted cluster of 0.4.0, makes every later new cluster need `ring.json` deleted; so does, once, a `--via` that is not the advertised address.

@@ -8,6 +8,10 @@
 
 **Fix.** The administrator also adds an entry for the institution that can issue this name. An institution still revokes only its own tokens.
 
-**Cost and limits.** The institution's new tokens for that publisher work only after its `renew` or `revoke --via`. A backup that has tokens for a plain name, and predates the admission of an institution of that name, covers only the administrator's. An expected failure shows that remainder; no fix was tried.
+**Cost and limits.** The institution's new tokens for that publisher work only after its `renew` or `revoke --via`.
+
+**Second fix.** A backup that had tokens for a plain name, and predated the admission of an institution of that name, covered only the administrator's. The institution's entry is now always added.
+That alone would refuse the tokens of an institution that later takes a revoked publisher's name, so its first admission carries the entries. Both cases held on 3 real peers.
+Only that admission has format 2, which 0.4.0 refuses; 0.4.0 could issue no valid token for the name anyway. After a repeated admission file, or one from a copy without the revocation, the institution needs `revoke --via` first, as the token's error says.
 
 **Test.** `tests/unit/trust/test_revocation.py`.
