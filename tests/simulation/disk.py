@@ -272,6 +272,13 @@ class SimulatedDisk:
 
         await self._submit_operation("write_value", store_value)
 
+    async def probe_space(self, byte_count):
+        def check_capacity():
+            if self._drive.image.count_bytes() + byte_count > self._drive.capacity_bytes:
+                raise DiskFailedError("database or disk is full")
+
+        await self._submit_operation("probe_space", check_capacity)
+
     async def close(self):
         if not self._is_closed:
             drained = self._submit_operation("close", lambda: None)
@@ -359,7 +366,7 @@ class SimulatedDisk:
         return result
 
     def _fail_write(self, operation, message):
-        if operation.name not in ("write_value", "save_quarantined"):
+        if operation.name not in ("write_value", "probe_space", "save_quarantined"):
             self._is_log_open = False
         raise DiskFailedError(message)
 

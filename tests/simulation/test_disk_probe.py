@@ -4,12 +4,10 @@ import asyncio
 
 import pytest
 
-from tests.open_bugs import mark_open_bug
 from tests.simulation.script import run_script
 from topicring.membership.lifecycle import DISK_PROBE_BYTES, DISK_RETRY_DELAY
 
 
-@mark_open_bug("8.186")
 @pytest.mark.parametrize("interruption", ["crash", "write failure"])
 def test_peer_rejoins_after_a_restart_that_follows_an_interrupted_probe(interruption):
     async def interrupt_probe(controller):
@@ -34,7 +32,7 @@ def test_peer_rejoins_after_a_restart_that_follows_an_interrupted_probe(interrup
         drive.image, drive.is_failing = image, False  # The crash loses the writes in flight.
         node.start()
         await asyncio.sleep(60)
-        assert drive.image.count_bytes() < DISK_PROBE_BYTES, "open bug"
+        assert drive.image.count_bytes() < DISK_PROBE_BYTES
         assert node.is_ready
 
     run_script(interrupt_probe, [6])

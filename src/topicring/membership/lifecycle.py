@@ -544,8 +544,7 @@ class MembershipLifecycle:
         await asyncio.sleep(DISK_RETRY_DELAY)
         disk = self._context.disk
         stored = await load_replica(disk, self._context.runtime.rng)
-        await disk.write_value("probe", bytes(DISK_PROBE_BYTES))
-        await disk.write_value("probe", b"")
+        await disk.probe_space(DISK_PROBE_BYTES)
         if stored:  # Only an open log detects a pause.
             self._may_have_missed_recovery = True
         await self._open_replica(stored)

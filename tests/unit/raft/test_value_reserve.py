@@ -26,7 +26,7 @@ async def test_values_are_stored_on_a_full_disk(tmp_path, monkeypatch, has_faile
         monkeypatch.setattr(files, "write_file", write_within_capacity)
         if has_failed_probe:
             with pytest.raises(DiskFailedError):
-                await disk.write_value("probe", bytes(2 << 20))
+                await disk.probe_space(2 << 20)
             capacity_bytes = measure_usage()  # Another process has taken any free space.
         for value in (b"a fence", b"a fence and a revocation"):
             await disk.write_value("example", value)

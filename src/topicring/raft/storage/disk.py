@@ -152,4 +152,7 @@ class Disk(Protocol):
 
     async def write_value(self, name: str, value: bytes) -> None: ...
 
+    async def probe_space(self, byte_count: int) -> None:
+        """Write and sync `byte_count` bytes. They occupy no space afterwards, even if it fails."""
+
     async def close(self) -> None: ...

@@ -53,6 +53,7 @@ T = TypeVar("T")
 _JobQueue = queue.SimpleQueue[Callable[[], None] | None]  # None ends its thread.
 
 _RESERVE_BYTES = 128 << 10
+_PROBE_NAME = "probe"  # 0.4.0 uses the same name, and may have left the file behind.
 _MEMORY_RETRY_DELAY = 0.05
 _FULL_DISK_ERRNOS = errno.ENOSPC, errno.EDQUOT
 
@@ -82,6 +83,7 @@ class SqliteDisk:
                 # Reading this record refuses a newer layout before anything in it is changed.
                 # Writing it makes older releases refuse this one.
                 self._format_version = int(self._read_value("format") or 0)
+                self._delete_probe_files()
                 self._watermark = WatermarkFile(watermark_path)
                 resources.callback(self._watermark.close)
                 self._raise_format_version(RECORD_VERSION)
@@ -219,6 +221,15 @@ class SqliteDisk:
     async def write_value(self, name: str, value: bytes) -> None:
         await self._submit_operation(lambda: self._write_value_with_reserve(name, value))
 
+    async def probe_space(self, byte_count: int) -> None:
+        def write_probe() -> None:
+            try:
+                self._write_value_with_reserve(_PROBE_NAME, bytes(byte_count))
+            finally:
+                self._delete_probe_files()
+
+        await self._submit_operation(write_probe)
+
     async def close(self) -> None:
         if self._is_closed:
             return
@@ -283,6 +294,12 @@ class SqliteDisk:
     def _write_value(self, name: str, value: bytes, version: int | None = None) -> None:
         record = encode_record(f"value {name}", value, version)
         retry_without_descriptors(lambda: files.write_file(self._get_value_path(name), [record]))
+
+    def _delete_probe_files(self) -> None:
+        probe_path = self._get_value_path(_PROBE_NAME)
+        for path in (probe_path, files.get_temporary_path(probe_path)):
+            if files.path_exists(path):  # On a read-only volume, `unlink` fails without a file too.
+                path.unlink()
 
     def _write_value_with_reserve(self, name: str, value: bytes) -> None:
         """A fence or a revocation must survive a restart even if it arrives on a full disk."""
