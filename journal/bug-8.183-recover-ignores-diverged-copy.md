@@ -1,14 +1,12 @@
-# 8.183: `recover` chose a later term that lacked acknowledged writes (open)
+# 8.183: `recover` chose a later term that lacked acknowledged writes
 
 - **Found by** a model testing the fix of 8.132.
 - **Symptom.** 3 of 5 voters were set back with their watermarks (1.16), and the range needed `recover`. It restored 12,000 of 12,005 descriptors, although 3 running peers had all of them in quarantine. Its plan did not say so.
 - **Cause.** The logs of one group were ordered by (term, index). A later term proves nothing once the group has lost committed entries.
-- **Attempt, not merged.** A survey reply says which quarantined copies have diverged. Such a log is chosen if the later one has no later command or issue time. If each may have writes that the other lacks, `recover` refuses, and needs `--keep`.
+- **Fix.** A survey reply says which quarantined copies have diverged. Such a log is chosen if the later one has no later command or issue time. If each may have writes that the other lacks, `recover` refuses, and needs `--keep`.
 - **Wrong guess.** That the recorded origin would suffice. In the simulator, the 2 members with 5 more writes recorded nothing: their replies made each new leader quarantine itself first.
   So a log has also diverged if the later one is shorter than its acknowledged index, or if its last command is acknowledged, and later in index and issue time than the other's.
-- **Its cost.** One flag in each report. A diverged copy is never deleted, so a much later `recover` of the same group needs `--keep` too. So does one whose later log has only an eviction or a snapshot since the logs parted.
-- **Its limits** (part of 1.16, from reading the code). Without a recorded origin, a later log that has outgrown the lost writes with its own looks like any leader's, and wins.
+- **Cost.** One flag in each report. A diverged copy is never deleted, so a much later `recover` of the same group needs `--keep` too. So does one whose later log has only an eviction or a snapshot since the logs parted.
+- **Limits** (part of 1.16, from reading the code). Without a recorded origin, a later log that has outgrown the lost writes with its own looks like any leader's, and wins.
   A resumed leader's write at a reused position of its own term is noticed only by its issue time. If only one peer has both copies, `--keep` chooses the later term.
-- **Result.** The recovery tests passed, and on real processes the same fault restored 1,005 of 1,005 descriptors. Merging required 60 new seeds, and 59 passed.
-  Seed 518337 fails identically without the change, and runs no recovery: a peer with a full disk never joins a group.
-- **Tests.** `tests/simulation/test_recovery_diverged_copies.py`, which is expected to fail.
+- **Tests.** `tests/simulation/test_recovery_diverged_copies.py` and `test_later_term_wins_unless_it_may_lack_committed_writes`. On real processes, the same fault then restored 1,005 of 1,005 descriptors.

@@ -4,7 +4,6 @@ import asyncio
 
 import pytest
 
-from tests.open_bugs import mark_open_bug
 from tests.simulation.recovery_harness import RecoveryHarness, get_keys, sort_leader_last
 from tests.simulation.test_election_evidence import resume_nodes
 from topicring.membership.quarantine_store import CopyOrigin
@@ -55,7 +54,6 @@ async def quarantine_diverged_copies(harness, resumed, paused):
     return survivor
 
 
-@mark_open_bug("8.183")
 def test_recovery_prefers_a_diverged_copy_to_a_later_term_without_writes(harness):
     @harness.run_test
     async def run_steps():
@@ -66,7 +64,6 @@ def test_recovery_prefers_a_diverged_copy_to_a_later_term_without_writes(harness
         assert get_keys(harness.get_groups()[0][0]) == expected_keys, "open bug"
 
 
-@mark_open_bug("8.183")
 def test_recovery_prefers_members_whose_longer_logs_have_stopped_each_leader(harness):
     @harness.run_test
     async def run_steps():
@@ -78,7 +75,6 @@ def test_recovery_prefers_members_whose_longer_logs_have_stopped_each_leader(har
         assert get_keys(harness.get_groups()[0][0]) == expected_keys, "open bug"
 
 
-@mark_open_bug("8.183", match="DID NOT RAISE")
 @pytest.mark.parametrize("is_diverged_kept", [False, True])
 def test_operator_chooses_if_the_later_term_has_writes_too(harness, is_diverged_kept):
     @harness.run_test

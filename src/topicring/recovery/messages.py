@@ -35,6 +35,7 @@ class MemberReport(msgspec.Struct, array_like=True):
     is_suspended: bool = False  # It has not passed its `FenceCheck`.
     published_index: int = 0  # Of the configuration in its newest range record of the group.
     has_rival_fork: bool = False  # It is closed until a recovery chooses between two histories.
+    is_diverged: bool = False  # It is quarantined as `CopyOrigin.DIVERGED`.
 
 
 class SurveyRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True):

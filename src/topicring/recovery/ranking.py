@@ -11,6 +11,7 @@ from typing import NamedTuple
 from topicring.curve.interval import Interval
 from topicring.membership.fence import CopyVersion, Fence, Restoration, find_origin, find_sides
 from topicring.raft.core import rules
+from topicring.raft.core.state import Position
 from topicring.recovery.messages import MemberReport
 from topicring.recovery.survey import Survey, SurveyedCopy, SurveyedGroup, is_stale_fork
 from topicring.replica.handoff.steps import SourcePhase, TargetPhase
@@ -73,7 +74,8 @@ def choose_copies(
         for part in split_interval(gap, intervals):
             candidates = [copy for copy in copies if copy.interval.covers(part)]
             choice = _choose_copy(part, candidates, survey, kept_names)
-            yield _choose_fork(choice, candidates, kept_logs)
+            choice = _choose_fork(choice, candidates, kept_logs)
+            yield _choose_diverged_copy(choice, candidates, kept_names)
 
 
 def list_fence_intervals(fences: Sequence[Fence]) -> Iterator[Interval]:
@@ -110,6 +112,64 @@ def _choose_fork(choice: Choice, copies: list[Copy], kept_logs: list[MemberRepor
     ]
     best = kept[0] if len(kept) == 1 else None
     return choice._replace(copy=best, is_verified=False, rivals=tuple(sides))
+
+
+def _choose_diverged_copy(
+    choice: Choice, copies: list[Copy], kept_names: Collection[str]
+) -> Choice:
+    """A later term does not outrank a log whose committed entries a leader has lacked."""
+    if choice.copy is None or choice.rivals:
+        return choice
+    chosen = choice.copy.holder.member
+    longest_by_term: dict[int, Copy] = {}
+    sides = [choice.copy]
+    for copy in copies:
+        report = copy.holder.member
+        if (
+            report.identity.group_id == chosen.identity.group_id
+            and report.last_position[0] < chosen.last_position[0]
+            and rules.find_fork_index(report.lineage, chosen.lineage) is None
+        ):
+            longest = longest_by_term.setdefault(report.last_position[0], copy)
+            if longest not in sides and _has_diverged(copy.holder, choice.copy.holder):
+                sides.append(longest)
+    if len(sides) == 1:
+        return choice
+    for best in sides:
+        if all(_has_all_writes(best.holder, side.holder) for side in sides):
+            return choice if best is choice.copy else choice._replace(copy=best, is_verified=False)
+    kept = [side for side in sides if side.holder.name in kept_names]
+    is_decided = len({side.holder.name for side in kept}) == 1
+    kept_copy = kept[0] if is_decided else None
+    return choice._replace(copy=kept_copy, is_verified=False, rivals=tuple(sides))
+
+
+def _has_diverged(own: SurveyedCopy, later: SurveyedCopy) -> bool:
+    """Whether `later`, the log of a later term, may lack entries that `own` knows as committed."""
+    lineage = own.member.lineage
+    committed_index = min(lineage.acknowledged_index, lineage.last_index)
+    if own.member.is_diverged or later.member.last_position[1] < committed_index:
+        return True
+    # A command position may be only that of a snapshot, so the issue times must differ too.
+    return _get_command_position(later)[1] < _get_command_position(own)[1] <= committed_index and (
+        later.state.last_write_time or 0
+    ) < (own.state.last_write_time or 0)
+
+
+def _get_command_position(holder: SurveyedCopy) -> Position:
+    return holder.member.lineage.command_position or holder.member.last_position
+
+
+def _has_all_writes(own: SurveyedCopy, other: SurveyedCopy) -> bool:
+    """Whether `own` has every committed write of `other`, a log of the same group."""
+    own_position, other_position = _get_command_position(own), _get_command_position(other)
+    # A command of a later term may follow the loss of any entry of `other`.
+    if own_position[0] > other.member.last_position[0]:
+        return False
+    # A resumed leader reuses the positions of its own term, so the issue times must agree too.
+    return other_position <= own_position and (
+        (other.state.last_write_time or 0) <= (own.state.last_write_time or 0)
+    )
 
 
 def _choose_copy(

@@ -2,9 +2,12 @@
 
 import asyncio
 
+from msgspec.structs import replace
+
 from topicring.curve.interval import KEY_SPACE
 from topicring.gossip.range_map import RangeMap
 from topicring.membership.lifecycle import MembershipLifecycle
+from topicring.membership.quarantine_store import CopyOrigin
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import PeerInfo
 from topicring.raft.storage.disk import Identity
@@ -55,8 +58,12 @@ class RecoveryService:
             self._promised_generation = request.generation
             self._copies.cancel_exports()
             self._copies.clear_reports()
-        quarantined = await self._copies.describe_quarantined_copies()
         membership, local = self._membership, self._context.endpoint.local
+        quarantine = membership.quarantine
+        quarantined = [
+            replace(each, is_diverged=quarantine.origins.get(each.identity) is CopyOrigin.DIVERGED)
+            for each in await self._copies.describe_quarantined_copies()
+        ]
         replica = self._copies.get_replica()
         tombstones = None if membership.is_copy_inaccessible else membership.tombstones.tombstones
         highest_generation = max(

@@ -171,8 +171,13 @@ def _rank_reports(
     def get_rank(report: MemberReport) -> tuple[object, ...]:
         name = report.peer.name
         is_member = replies[name].member is report
+        # `--keep` cannot tell two copies on one peer apart.
+        is_ambiguous = any(
+            each.is_diverged and each is not report and each in reports
+            for each in replies[name].quarantined
+        )
         # Of equal copies, the oldest release founds the group, which then admits all survivors.
-        preference = is_member, -report.peer.version, name
+        preference = not is_ambiguous, is_member, -report.peer.version, name
         return not is_stale_fork(report, reports), report.last_position, preference
 
     return sorted(reports, key=get_rank, reverse=True)
@@ -214,7 +219,8 @@ async def _inspect_copies(
 
     distinct: dict[object, MemberReport] = {}
     for report in ranked:
-        distinct.setdefault((report.last_position, report.lineage.recoveries), report)
+        key = report.last_position, report.lineage.recoveries, report.is_diverged
+        distinct.setdefault(key, report)
     return await gather_results(*map(inspect_copy, distinct.values()))
 
 

@@ -204,3 +204,32 @@ def test_longer_fork_does_not_include_the_writes_of_a_shorter_one():
     short = Restoration(LOW, CopyVersion(1, 9), 1, (1, 9), 0, Lineage((), 9, 9, (1, 9)))
     lineage = Lineage((Recovery(5, 77),), 90, 90, (2, 90))
     assert not Restoration(LOW, CopyVersion(1, 90), 1, (2, 90), 77, lineage).includes(short)
+
+
+def build_log_copy(name, position, command_position, write_time, committed_index=0, **changes):
+    lineage = Lineage((), position[1], committed_index, command_position)
+    state = build_state()
+    state.last_write_time = write_time
+    return SurveyedCopy(build_report(name, position=position, lineage=lineage, **changes), state)
+
+
+@pytest.mark.parametrize(
+    ("command_position", "write_time", "committed_index", "is_diverged", "expected_name"),
+    [
+        ((1, 8), 8.0, 9, False, "a"),  # The last write of b was not committed.
+        ((1, 8), 8.0, 10, False, "b"),
+        ((1, 8), 8.0, 0, True, "b"),
+        ((1, 10), 10.0, 10, True, "a"),  # The logs have the same writes.
+        ((2, 12), 12.0, 10, False, "a"),  # An ordinary lagging member.
+        ((2, 12), 12.0, 10, True, None),
+        ((1, 9), 12.0, 10, True, None),  # A resumed leader has reused a position of term 1.
+    ],
+)
+def test_later_term_wins_unless_it_may_lack_committed_writes(
+    command_position, write_time, committed_index, is_diverged, expected_name
+):
+    later = build_log_copy("a", (2, 12), command_position, write_time)
+    earlier = build_log_copy("b", (1, 10), (1, 10), 10.0, committed_index, is_diverged=is_diverged)
+    choice = choose_copy([later, earlier])
+    assert (choice.copy and choice.copy.holder.name) == expected_name
+    assert bool(choice.rivals) == (expected_name is None)
