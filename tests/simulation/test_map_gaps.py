@@ -1,13 +1,11 @@
 import asyncio
 
-import pytest
-
-from tests.simulation.recovery_harness import RecoveryHarness, sort_leader_last
+from tests.simulation.recovery_harness import RecoveryHarness
 from tests.simulation.script import define_script_test
 from tests.simulation.test_election_evidence import resume_nodes
+from tests.simulation.test_returning_majority import return_majority_during_recovery
 from tests.simulation.test_rival_forks import create_rival_forks
 from topicring.cli.status import summarize_ring
-from topicring.model.errors import UnavailableError
 from topicring.server.metrics import Metrics
 from topicring.server.views import describe_ring
 
@@ -57,17 +55,7 @@ def test_range_that_a_failed_recovery_has_fenced_counts_as_leaderless(monkeypatc
 
     @harness.run_test
     async def run_steps():
-        [nodes] = await harness.start_groups(1)
-        stale, *majority = sort_leader_last(nodes)
-        stale.kill()
-        await harness.register_rows(20)
-        harness.destroy_nodes(majority)
-        stale.start()
-        recovery = asyncio.ensure_future(harness.recover_ranges(stale))
-        await harness.wait_until(lambda: stale.peer and stale.peer.membership.fences.fences)
-        harness.restore_nodes(majority)
-        with pytest.raises(UnavailableError, match="has changed since the survey"):
-            await recovery
+        nodes, stale = await return_majority_during_recovery(harness, 0.0)
         await check_outage_is_reported(nodes)
         await harness.recover_ranges(stale)
 

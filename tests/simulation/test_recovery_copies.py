@@ -161,16 +161,21 @@ def count_copies(nodes):
     return sum(any(map(has_rows, (image.replica, *image.quarantined))) for image in images)
 
 
+async def reboot_survivors_without_space(harness):
+    [[lost, *survivors]] = await harness.start_groups(1)
+    await harness.register_rows(2000)
+    await harness.wait_until_settled()
+    limit_disks(survivors)
+    harness.destroy_nodes([lost])
+    for node in survivors:
+        node.reboot()
+    return survivors
+
+
 def test_survivors_without_space_delete_their_copies_but_always_leave_two(harness):
     @harness.run_test
     async def run_steps():
-        [[lost, *survivors]] = await harness.start_groups(1)
-        await harness.register_rows(2000)
-        await harness.wait_until_settled()
-        limit_disks(survivors)
-        harness.destroy_nodes([lost])
-        for node in survivors:
-            node.reboot()
+        survivors = await reboot_survivors_without_space(harness)
         await harness.recover_ranges(survivors[0])
 
         def have_all_rejoined():
@@ -190,13 +195,7 @@ def test_survivors_stay_in_their_new_group_while_they_free_space(harness, monkey
 
     @harness.run_test
     async def run_steps():
-        [[lost, *survivors]] = await harness.start_groups(1)
-        await harness.register_rows(2000)
-        await harness.wait_until_settled()
-        limit_disks(survivors)
-        harness.destroy_nodes([lost])
-        for node in survivors:
-            node.reboot()
+        survivors = await reboot_survivors_without_space(harness)
         monkeypatch.setattr(Joiner, "_choose_fitting_group", choose_any_group)
         await harness.recover_ranges(survivors[0])
         await harness.wait_until(lambda: all(node.replica for node in survivors), 0.002)

@@ -149,22 +149,28 @@ def test_a_pause_needs_the_absent_voter_if_that_may_have_recovered(harness, reas
         assert not any(node.is_ready for node in others)
 
 
+async def return_majority_during_recovery(harness, delay):
+    """Return the group's nodes, and the one whose recovery has failed."""
+    [nodes] = await harness.start_groups(1)
+    stale, *majority = sort_leader_last(nodes)
+    stale.kill()
+    await harness.register_rows(20)
+    harness.destroy_nodes(majority)
+    stale.start()
+    recovery = asyncio.ensure_future(harness.recover_ranges(stale))
+    await harness.wait_until(lambda: stale.peer and stale.peer.membership.fences.fences)
+    await asyncio.sleep(delay)
+    harness.restore_nodes(majority)
+    with pytest.raises(UnavailableError, match="has changed since the survey"):
+        await recovery
+    return nodes, stale
+
+
 @pytest.mark.parametrize("delay", [0.0, 10.0, 14.0])
 def test_a_majority_that_returns_during_a_recovery_keeps_its_writes(harness, delay):
     @harness.run_test
     async def run_steps():
-        [nodes] = await harness.start_groups(1)
-        stale, *majority = sort_leader_last(nodes)
-        stale.kill()
-        await harness.register_rows(20)
-        harness.destroy_nodes(majority)
-        stale.start()
-        recovery = asyncio.ensure_future(harness.recover_ranges(stale))
-        await harness.wait_until(lambda: stale.peer and stale.peer.membership.fences.fences)
-        await asyncio.sleep(delay)
-        harness.restore_nodes(majority)
-        with pytest.raises(UnavailableError, match="has changed since the survey"):
-            await recovery
+        _, stale = await return_majority_during_recovery(harness, delay)
         await harness.recover_ranges(stale)
         await harness.check_nothing_is_lost()
 
