@@ -1,5 +1,6 @@
 """A revocation, renewal or root replacement that succeeds has happened, and locks nobody out."""
 
+import asyncio
 import contextlib
 import itertools
 import shutil
@@ -130,6 +131,27 @@ def test_finish_retires_no_root_that_it_has_not_checked(monkeypatch):
         )
         assert "keys are unchanged" in run_command(directory, peer, *finish, expected_exit_code=1)
         assert Authority.load(directory).stored.previous_ca_key
+
+
+@pytest.mark.parametrize("method_name", ["exchange_roots", "exchange_revocations"])
+def test_finish_survives_the_connection_that_its_retirement_closes(monkeypatch, method_name):
+    method, closed_sessions = getattr(TrustSession, method_name), []
+
+    async def close_during_call(session, *arguments):
+        call = asyncio.ensure_future(method(session, *arguments))
+        if not (closed_sessions or session._authority.stored.previous_ca_key):
+            closed_sessions.append(session)
+            await asyncio.sleep(0)  # The request is sent.
+            session._endpoint.get_link(session.peer.name).close("the connection closed")
+        return await call
+
+    with LocalCluster(peers=3) as cluster:
+        directory, peer = cluster.exchange_dir, cluster.peers[0]
+        run_command(directory, peer, "replace-root")
+        Authority.load(directory).issue_token("local")
+        monkeypatch.setattr(TrustSession, method_name, close_during_call)
+        run_command(directory, peer, "replace-root", "--finish")
+        assert closed_sessions
 
 
 def test_overlapping_admissions_accept_one_key(monkeypatch, tmp_path):

@@ -1,6 +1,7 @@
 """What `revoke`, `renew` and `replace-root` do over the peer protocol."""
 
 import asyncio
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Mapping
 from contextlib import asynccontextmanager, suppress
 from dataclasses import dataclass, field
@@ -11,7 +12,6 @@ from topicring.cli.peer_connection import open_endpoint
 from topicring.curve.interval import KEY_SPACE
 from topicring.curve.interval_set import IntervalSet
 from topicring.gossip.messages import FETCH, FetchRequest
-from topicring.membership.messages import IS_CURRENT
 from topicring.model.errors import (
     InvalidRequestError,
     TopicringError,
@@ -20,7 +20,7 @@ from topicring.model.errors import (
 )
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord, RingId, get_live_members
 from topicring.model.versions import PROTOCOL_VERSION_5
-from topicring.replica.messages import COUNT_ROWS, CountReply, CountRequest
+from topicring.replica.messages import COUNT_ROWS, IS_CURRENT, CountReply, CountRequest
 from topicring.runtime.tasks import gather_results
 from topicring.server.renewals import (
     INSTALL_CERTIFICATE,
@@ -30,13 +30,14 @@ from topicring.server.renewals import (
 )
 from topicring.server.revocations import OFFER_REVOCATIONS
 from topicring.transport.endpoint import Endpoint
-from topicring.transport.method import CallError
+from topicring.transport.method import CallError, Method, NoReplyError, Reply, Request
 from topicring.trust.authority import Authority
 from topicring.trust.renewal import Renewer
 from topicring.trust.revocation import RevocationList, unite_lists, verify_revocations
 from topicring.trust.ring_file import RING_FILE, RingFile, read_ring_file, write_ring_file
 
 _CALL_TIMEOUT = 10.0
+_MIN_RETRY_TIMEOUT = 1.0
 _SESSION_TIMEOUT = 7200.0  # Each call has a timeout of its own.
 _PROBE_DELAYS = (0.0, 0.5, 1.5)  # A voter is briefly not current after a change of leader.
 _CONCURRENT_PEER_COUNT = 32
@@ -67,16 +68,28 @@ class TrustSession:
         self._endpoint = endpoint
         self._renewer = Renewer(authority)
 
+    async def _send_offer(
+        self, peer: PeerInfo, method: Method[Request, Reply], offer: Request
+    ) -> Reply:
+        """A retirement makes each peer close all its connections once. An offer is idempotent."""
+        deadline = time.monotonic() + _CALL_TIMEOUT
+        try:
+            return await self._endpoint.call(peer, method, offer, _CALL_TIMEOUT)
+        except NoReplyError:
+            if (timeout := deadline - time.monotonic()) < _MIN_RETRY_TIMEOUT:
+                raise
+            return await self._endpoint.call(peer, method, offer, timeout)
+
     async def exchange_roots(self, peer: PeerInfo) -> TrustState:
         offer = list(self._authority.roots.signed_updates)
-        state = await self._endpoint.call(peer, OFFER_ROOTS, offer, _CALL_TIMEOUT)
+        state = await self._send_offer(peer, OFFER_ROOTS, offer)
         self._renewer.adopt_state(state.root_updates, state.certificate)
         return state
 
     async def fetch_revocations(self, offer: Iterable[bytes] = ()) -> RevocationList:
         """Return all revocations that the peer enforces once it has `offer`."""
         roots, peer = self._authority.roots, self.peer
-        signed_lists = await self._endpoint.call(peer, OFFER_REVOCATIONS, [*offer], _CALL_TIMEOUT)
+        signed_lists = await self._send_offer(peer, OFFER_REVOCATIONS, [*offer])
         lists = [roots.last_retirement.revocations or RevocationList()]
         for signed_list in signed_lists:
             with suppress(UnauthenticatedError):  # The peer has it from before a retirement.

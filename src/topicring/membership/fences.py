@@ -19,10 +19,10 @@ from topicring.curve.interval import Interval
 from topicring.curve.interval_set import IntervalSet
 from topicring.gossip.gossip import Gossip
 from topicring.membership.fence import Fence, find_origin, find_sides
-from topicring.membership.messages import IS_CURRENT
 from topicring.model.errors import TopicringError, UnavailableError
 from topicring.model.ring import COPY_COUNT, GroupId, Member, PeerInfo, RangeRecord
 from topicring.replica.handoff.steps import Handoff
+from topicring.replica.messages import IS_CURRENT
 from topicring.replica.replica import Replica
 from topicring.runtime.tasks import Signal, TaskSet, gather_results
 from topicring.transport.endpoint import Endpoint

@@ -9,10 +9,10 @@ import asyncio
 from collections.abc import Iterable
 
 from topicring.gossip.range_map import RangeMap
-from topicring.membership.messages import IS_CURRENT
 from topicring.model.errors import TopicringError
 from topicring.model.ring import GroupId, GroupTerm, PeerInfo, RangeRecord
 from topicring.replica.context import ReplicaContext
+from topicring.replica.messages import IS_CURRENT
 from topicring.replica.replica import Replica
 from topicring.transport.endpoint import Endpoint
 

@@ -121,8 +121,6 @@ GET_FRESH_RECORD: Method[GroupId, RecordReply | Redirect] = Method(
 CLAIM_EDGE: Method[ClaimRequest, ClaimReply | Redirect] = Method(
     56, ClaimRequest, ClaimReply | Redirect, may_forward=True
 )
-# Whether the receiver is a member of the group, and caught up with a recently confirmed leader.
-IS_CURRENT: Method[GroupId, bool] = Method(68, GroupId, bool, may_forward=True)
 # Whether the receiver can open a new connection to the sender.
 DIAL_BACK: Method[None, bool] = Method(66, None, bool)
 # Asks a peer to check its links. Any other receiver passes the request on to that peer.

@@ -19,7 +19,7 @@ from topicring.membership.status import CALL_TIMEOUT
 from topicring.model.errors import ForbiddenError
 from topicring.model.ring import GroupId, Member, MemberId, PeerInfo
 from topicring.replica.context import ReplicaContext
-from topicring.replica.messages import Redirect
+from topicring.replica.messages import IS_CURRENT, Redirect
 from topicring.replica.service import ReplicaService
 from topicring.transport.method import Sender
 
@@ -40,7 +40,7 @@ class MembershipService:
         endpoint.register(messages.GET_FRESH_RECORD, self._handle_record)
         endpoint.register(messages.CLAIM_EDGE, self._handle_claim)
         endpoint.register(GET_CHECKED_FENCES, self._handle_fence_check)
-        endpoint.register(messages.IS_CURRENT, self._handle_liveness_probe)
+        endpoint.register(IS_CURRENT, self._handle_liveness_probe)
         endpoint.register(messages.DIAL_BACK, lambda _, sender: probe_peer(endpoint, sender.peer))
         endpoint.register(messages.CHECK_LINKS, self._handle_link_check)
         endpoint.register(messages.MEASURE_CPU, lambda *_: measure_cpu(context.runtime))

@@ -285,3 +285,8 @@ def build_write_call(
         return BULK_WRITE if is_bulk else WRITE, request
     conditional = ConditionalWriteRequest(**msgspec.structs.asdict(request), condition=condition)
     return CONDITIONAL_BULK_WRITE if is_bulk else CONDITIONAL_WRITE, conditional
+
+
+# Whether the receiver is a member of the group, and caught up with a recently confirmed leader.
+# Membership answers it, but `revoke` calls it too, and must not load that package's kernels.
+IS_CURRENT: Method[GroupId, bool] = Method(68, GroupId, bool, may_forward=True)

@@ -27,7 +27,7 @@ from topicring.model.errors import (
     UnavailableError,
     build_error,
 )
-from topicring.runtime.files import write_private_file
+from topicring.runtime.files import path_exists, write_private_file
 from topicring.runtime.tasks import TaskSet
 
 logger = logging.getLogger(__name__)
@@ -81,7 +81,7 @@ class ControlServer:
             write_private_file(path, secrets.token_hex(16).encode())
         except OSError as error:
             # Keep the last name on a full disk: a recovery takes a peer that has exited for lost.
-            if error.errno not in (errno.ENOSPC, errno.EDQUOT) or not path.exists():
+            if error.errno not in (errno.ENOSPC, errno.EDQUOT) or not path_exists(path):
                 raise
         listener = socket.socket(socket.AF_UNIX)
         listener.bind(_read_address(self._data_directory))

@@ -3,7 +3,6 @@
 import asyncio
 import contextlib
 import errno
-import os
 import threading
 from collections.abc import Callable, Iterator
 from pathlib import Path
@@ -11,6 +10,7 @@ from pathlib import Path
 import uvloop
 
 from topicring.model.errors import TopicringError
+from topicring.runtime.files import is_directory
 from topicring.server.memory import tune_allocator
 from topicring.transport.endpoint import Endpoint
 
@@ -22,8 +22,12 @@ def may_hold_copy(data_directory: Path) -> bool:
     """Return False if `data_directory` is absent, or has no replica and no quarantined copy."""
     try:
         return any(path.name.startswith(_COPY_PREFIXES) for path in data_directory.iterdir())
+    except OSError:
+        pass
+    try:
+        return is_directory(data_directory)  # It exists, but cannot be listed.
     except OSError as error:
-        return error.errno == errno.EIO or os.path.isdir(data_directory)  # noqa: PTH112
+        return error.errno == errno.EIO
 
 
 @contextlib.contextmanager

@@ -89,8 +89,10 @@ def test_revoke_selects_by_token_id_publisher_and_peer(authority):
     )
     assert "Not in force yet" in result.stdout
     revocations = authority.read_revocations()
-    [publisher_entry] = revocations.token_ids.symmetric_difference(token_ids[:4])
-    assert (publisher_entry[-3:], revocations.peer_names) == (":c:", {"oslo"})
+    # One entry for each issuer: the administrator, and an institution that may have this name.
+    entries = revocations.token_ids.symmetric_difference(token_ids[:4])
+    assert sorted(entry.split(":")[-2:] for entry in entries) == [["c", ""], ["c", "@c"]]
+    assert revocations.peer_names == {"oslo"}
 
 
 def test_reissued_peer_keeps_its_institution():

@@ -66,7 +66,10 @@ def read_legacy_watermark(path: Path) -> bytes | None:
 def list_legacy_watermarks(own_path: Path) -> Iterator[tuple[Path, bytes | None]]:
     """Yield `own_path` and the readable watermarks of other directories, with their payloads."""
     pattern = f"topicring-{os.geteuid()}-{'[0-9a-f]' * 2 * _LEGACY_DIGEST_BYTES}.watermark"
-    for path in {own_path, *own_path.parent.glob(pattern)}:
+    paths = (
+        files.list_paths(own_path.parent, pattern) if files.is_directory(own_path.parent) else []
+    )
+    for path in {own_path, *paths}:
         with contextlib.suppress(OSError):  # Any user can create a file of such a name.
             yield path, read_legacy_watermark(path)
 
