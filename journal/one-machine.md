@@ -253,3 +253,14 @@ We then ran 24 peers with churn on a busy machine, in turn with 0.4.0. Each run 
 Only the run with 0.4% had handovers, which were [a regression](bug-8.136-host-pauses-cause-handovers.md). Both versions miss queries when their host stalls,
 mostly as `overloaded`, and these noisy runs show no consistent difference. The fence check starts only after 15 s of pauses, or 5 s in an upgrade.
 Churn on 400 simulated peers took 240 CPU-seconds under a profiler, against 250 for 0.4.0. So the host's load may explain the large run's misses, but that is not shown.
+
+The handovers were a regression, [8.136](bug-8.136-host-pauses-cause-handovers.md). A second run, at commit b42565f, had the machine to itself, but not the host:
+
+| Stage | Cores that the host took | Queries missed | Query p99 |
+|---|---|---|---|
+| Peak, 15 s each | 4.3; 9.9; 9.1 | 0; 33%; 6.5% | 52 ms; 3.0 s; 3.0 s |
+| Churn, 20 minutes | 1.6 on average | 1.64% of 3.6 million | 3.0 s |
+
+None of 945 checked answers was wrong, and no write failed, though one stalled for 18 s. During churn, 1 leader handed over and no running peer was demoted.
+Of its 58,934 misses, 58,834 were `overloaded`. Release 0.4.0 also missed 22 to 70% on the default grid while its host took 3.7 to 9.7 cores, and on 24 peers with
+pauses or CPU hogs neither version missed consistently more. So we suspect bursts of steal, but have not shown it: the report has no time series, and 0.4.0 did not run alternately.
