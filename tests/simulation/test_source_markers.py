@@ -6,16 +6,26 @@ from unittest import mock
 import pytest
 
 from tests.open_bugs import mark_open_bug
+from tests.simulation.recovery_operator import recover_ranges
 from tests.simulation.script import define_script_test, run_script
+from tests.simulation.test_disk_reserve import fill_disks
 from tests.simulation.test_source_deletion import Portal
 from topicring.balancing.balancer import build_split_cut
 from topicring.balancing.cuts import find_edge
 from topicring.coordinator.source_deletion import SourceSelector
 from topicring.coordinator.writes import SupersededError
-from topicring.model.errors import NotFoundError
+from topicring.model.errors import NotFoundError, UnavailableError
 from topicring.model.source_markers import compute_marker_key, compute_marker_prefix
-from topicring.replica import history, service
+from topicring.replica import history, record_limits, service
 from topicring.replica.messages import MarkerReply, RowOutcome
+
+
+def create_remote_portal(controller):
+    """Return a portal outside the markers' range, its group's index, and that range's voters."""
+    portal = Portal(controller)
+    index = int(compute_marker_key("lab", "s") in controller.get_interval(portal.group_ids[0]))
+    portal.node = controller.get_voters(portal.group_ids[index])[0]
+    return portal, index, controller.get_voters(portal.group_ids[1 - index])
 
 
 def create_registration(portal, group_index=0, sources=("s",), publisher="lab"):
@@ -130,27 +140,148 @@ async def test_marker_is_evicted_with_its_record(controller):
     assert not records.has_marker(key, 0, 2**48)
 
 
-@pytest.mark.parametrize(
-    "is_deleted",
-    [False, pytest.param(True, marks=mark_open_bug("the marker cannot be read"))],
-)
-def test_overdue_registration_during_an_outage_of_the_markers_range(is_deleted):
+@mark_open_bug("8.157", "")
+@pytest.mark.parametrize("is_deleted", [False, True])
+def test_overdue_registration_waits_for_the_end_of_an_outage_of_the_markers_range(is_deleted):
     async def script(controller):
-        portal = Portal(controller)
-        index = int(compute_marker_key("lab", "s") in controller.get_interval(portal.group_ids[0]))
-        portal.node = controller.get_voters(portal.group_ids[index])[0]
-        request = create_registration(portal, index)
+        portal, row_index, marker_voters = create_remote_portal(controller)
+        request = create_registration(portal, row_index)
+        applied = create_registration(portal, row_index, ["applied"])
+        assert await send_registration(portal, applied) == [RowOutcome]
+        await asyncio.sleep(5.0)
+        update = controller.client.create_update(applied.writes[0].key)
         await asyncio.sleep(20.0)
         if is_deleted:
             await portal.delete_source(portal.generate_request_id())
-        for node in (lost_nodes := controller.get_voters(portal.group_ids[1 - index])[:3]):
+        for node in marker_voters[:3]:
             node.kill()
-        expected = SupersededError if is_deleted else RowOutcome
-        assert await send_registration(portal, request) == [expected], "open bug"
-        for node in lost_nodes:
+        assert await send_registration(portal, request) == [UnavailableError]
+        punctual = create_registration(portal, row_index, ["punctual"])
+        for independent in (punctual, applied, update):
+            assert await send_registration(portal, independent) == [RowOutcome]
+        for node in marker_voters[:3]:
             node.start()
+        await asyncio.sleep(20.0)
+        expected = SupersededError if is_deleted else RowOutcome
+        assert await send_registration(portal, request) == [expected]
 
     run_script(script, (5, 5), request_rate=0.001)
+
+
+@pytest.mark.parametrize("fault", ["kill", "partition"])
+def test_overdue_registration_is_applied_after_the_markers_leader_fails(fault):
+    async def script(controller):
+        portal, row_index, [leader, *_] = create_remote_portal(controller)
+        request = create_registration(portal, row_index)
+        await asyncio.sleep(20.0)
+        if fault == "kill":
+            leader.kill()
+        with controller.partition_nodes([leader], controller.exchange.nodes.values()):
+            assert await send_registration(portal, request) == [RowOutcome]
+        if fault == "kill":
+            leader.start()
+
+    run_script(script, (5, 5), request_rate=0.001)
+
+
+@mark_open_bug("8.157", "")
+@define_script_test(5, 5, request_rate=0.001)
+async def test_leader_without_a_majority_does_not_report_markers(controller):
+    portal, row_index, [leader, *followers] = create_remote_portal(controller)
+    await controller.open_link(portal.node, leader)
+    request = create_registration(portal, row_index)
+    await asyncio.sleep(20.0)
+    with controller.partition_nodes(followers[1:], controller.exchange.nodes.values()):
+        assert await send_registration(portal, request) == [UnavailableError]
+
+
+@mark_open_bug("8.157", "")
+@define_script_test(5, 5, request_rate=0.001)
+async def test_full_range_records_a_marker(controller):
+    portal, row_index, marker_voters = create_remote_portal(controller)
+    request = create_registration(portal, row_index)
+    await fill_disks(marker_voters)
+    assert await portal.delete_source(portal.generate_request_id()) == ({}, [])
+    assert await send_registration(portal, request) == [SupersededError]
+    for node in marker_voters:
+        node.drive.capacity_bytes *= 2
+    await asyncio.sleep(5.0)
+
+
+@mark_open_bug("8.157", "")
+@define_script_test(5, 5, request_rate=0.001)
+async def test_deletion_without_its_marker_is_partial(controller):
+    portal, row_index, marker_voters = create_remote_portal(controller)
+    old_key = await portal.register_source(row_index)
+    vector = controller.client.history.get_vector(old_key) + 1e-6
+    update = controller.client.create_registration("lab", [vector], ["s"])
+    kept_key = (await controller.send_write(update, portal.node)).writes[0].key
+    await fill_disks(marker_voters)
+    with mock.patch.object(record_limits, "_MARGIN_BYTES_PER_ID", 1 << 30):  # No allowance.
+        results, missing = await portal.delete_source(portal.generate_request_id(), kept_key)
+    assert results == {old_key: RowOutcome.APPLIED}
+    assert missing == [marker_voters[0].replica.state.interval]
+    for node in marker_voters:
+        node.drive.capacity_bytes *= 2
+    await asyncio.sleep(5.0)
+
+
+@mark_open_bug("8.157", "")
+@pytest.mark.parametrize("loss", ["eviction", "recovery"])
+def test_overdue_registration_that_precedes_lost_markers_is_refused(loss):
+    async def script(controller):
+        portal, row_index, marker_voters = create_remote_portal(controller)
+        request = create_registration(portal, row_index)
+        await asyncio.sleep(20.0)
+        if loss == "eviction":
+            await portal.delete_source(portal.generate_request_id())
+            await asyncio.sleep(130.0)
+            key = controller.get_key(marker_voters[0].replica.state.interval)
+            with mock.patch.object(history, "SOFT_REQUEST_LIMIT", 1):
+                await controller.update_key(key, portal.node)
+                await asyncio.sleep(1.0)
+        else:
+            for node in marker_voters[:3]:
+                node.decommission()
+            controller.exchange.monitor.retire_group(portal.group_ids[1 - row_index])
+            await recover_ranges(controller.exchange, portal.node)
+        await asyncio.sleep(5.0)
+        later = create_registration(portal, row_index)
+        await asyncio.sleep(20.0)
+        assert await send_registration(portal, request) == [SupersededError]
+        assert await send_registration(portal, later) == [RowOutcome]
+
+    run_script(script, (5, 5), request_rate=0.001)
+
+
+@mark_open_bug("8.180", "")
+@define_script_test(5, 5, request_rate=0.001)
+async def test_marker_of_all_sources_supersedes_only_its_publishers_earlier_rows(controller):
+    portal = Portal(controller)
+    request = create_registration(portal, sources=["s", "other"])
+    other_publisher = create_registration(portal, publisher="other")
+    await asyncio.sleep(20.0)
+    selector = SourceSelector("lab", "urn:topicring:all-sources")
+    deletion = portal.node.peer.coordinator.delete_source(selector, portal.generate_request_id(), 6)
+    await portal.node.process.run(deletion)
+    await asyncio.sleep(2.5)
+    later = create_registration(portal)
+    await asyncio.sleep(20.0)
+    assert await send_registration(portal, request) == [SupersededError] * 2
+    for unaffected in (other_publisher, later):
+        assert await send_registration(portal, unaffected) == [RowOutcome]
+
+
+@mark_open_bug("a leader of release 0.4.0 neither reports markers nor omits rows")
+def test_held_registration_on_peers_of_the_previous_release():
+    async def script(controller):
+        portal = Portal(controller)
+        request = create_registration(portal)
+        await asyncio.sleep(20.0)
+        await portal.delete_source(portal.generate_request_id())
+        assert await send_registration(portal, request) == [SupersededError], "open bug"
+
+    run_script(script, (5,), older_names=[f"p{index}" for index in range(5)], request_rate=0.001)
 
 
 @define_script_test(5, 5, request_rate=0.001)
