@@ -9,19 +9,12 @@ import urllib.request
 import pytest
 
 from tests.integration.test_cluster_commands import run_command
-from tests.open_bugs import mark_open_bug
 from topicring import Client, LocalCluster
 from topicring.model.request_id import format_request_id, generate_request_id
 from topicring.trust.authority import Authority
 
 
-@pytest.mark.parametrize(
-    "selector",
-    [
-        "--source=held",
-        pytest.param("--publisher=lab", marks=mark_open_bug("it deletes only the listed ids")),
-    ],
-)
+@pytest.mark.parametrize("selector", ["--source=held", "--publisher=lab"])
 def test_overdue_registration_does_not_undo_a_delete_command(selector):
     with LocalCluster(peers=3, dimensions=2) as cluster, Client(cluster.urls[0]) as client:
         url, token = cluster.urls[0], Authority.load(cluster.exchange_dir).issue_token("lab")
@@ -38,4 +31,4 @@ def test_overdue_registration_does_not_undo_a_delete_command(selector):
         except urllib.error.HTTPError as error:
             with error:
                 assert json.load(error)["error"]["code"] == "request_expired"
-        assert not list(client.list_descriptors(publisher="lab")), "open bug"
+        assert not list(client.list_descriptors(publisher="lab"))

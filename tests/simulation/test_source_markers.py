@@ -6,7 +6,7 @@ from unittest import mock
 import pytest
 
 from tests.open_bugs import mark_open_bug
-from tests.simulation.recovery_operator import recover_ranges
+from tests.simulation.recovery_harness import RecoveryHarness, get_keys, sort_leader_last
 from tests.simulation.script import define_script_test, run_script
 from tests.simulation.test_disk_reserve import fill_disks
 from tests.simulation.test_source_deletion import Portal
@@ -15,7 +15,7 @@ from topicring.balancing.cuts import find_edge
 from topicring.coordinator.source_deletion import SourceSelector
 from topicring.coordinator.writes import SupersededError
 from topicring.model.errors import NotFoundError, UnavailableError
-from topicring.model.source_markers import compute_marker_key, compute_marker_prefix
+from topicring.model.source_markers import ALL_SOURCES, compute_marker_key, compute_marker_prefix
 from topicring.replica import history, record_limits, service
 from topicring.replica.messages import MarkerReply, RowOutcome
 
@@ -140,7 +140,6 @@ async def test_marker_is_evicted_with_its_record(controller):
     assert not records.has_marker(key, 0, 2**48)
 
 
-@mark_open_bug("8.157", "")
 @pytest.mark.parametrize("is_deleted", [False, True])
 def test_overdue_registration_waits_for_the_end_of_an_outage_of_the_markers_range(is_deleted):
     async def script(controller):
@@ -184,7 +183,6 @@ def test_overdue_registration_is_applied_after_the_markers_leader_fails(fault):
     run_script(script, (5, 5), request_rate=0.001)
 
 
-@mark_open_bug("8.157", "")
 @define_script_test(5, 5, request_rate=0.001)
 async def test_leader_without_a_majority_does_not_report_markers(controller):
     portal, row_index, [leader, *followers] = create_remote_portal(controller)
@@ -195,7 +193,6 @@ async def test_leader_without_a_majority_does_not_report_markers(controller):
         assert await send_registration(portal, request) == [UnavailableError]
 
 
-@mark_open_bug("8.157", "")
 @define_script_test(5, 5, request_rate=0.001)
 async def test_full_range_records_a_marker(controller):
     portal, row_index, marker_voters = create_remote_portal(controller)
@@ -208,7 +205,6 @@ async def test_full_range_records_a_marker(controller):
     await asyncio.sleep(5.0)
 
 
-@mark_open_bug("8.157", "")
 @define_script_test(5, 5, request_rate=0.001)
 async def test_deletion_without_its_marker_is_partial(controller):
     portal, row_index, marker_voters = create_remote_portal(controller)
@@ -226,42 +222,54 @@ async def test_deletion_without_its_marker_is_partial(controller):
     await asyncio.sleep(5.0)
 
 
-@mark_open_bug("8.157", "")
-@pytest.mark.parametrize("loss", ["eviction", "recovery"])
-def test_overdue_registration_that_precedes_lost_markers_is_refused(loss):
-    async def script(controller):
-        portal, row_index, marker_voters = create_remote_portal(controller)
-        request = create_registration(portal, row_index)
-        await asyncio.sleep(20.0)
-        if loss == "eviction":
-            await portal.delete_source(portal.generate_request_id())
-            await asyncio.sleep(130.0)
-            key = controller.get_key(marker_voters[0].replica.state.interval)
-            with mock.patch.object(history, "SOFT_REQUEST_LIMIT", 1):
-                await controller.update_key(key, portal.node)
-                await asyncio.sleep(1.0)
-        else:
-            for node in marker_voters[:3]:
-                node.decommission()
-            controller.exchange.monitor.retire_group(portal.group_ids[1 - row_index])
-            await recover_ranges(controller.exchange, portal.node)
+@define_script_test(5, 5, request_rate=0.001)
+async def test_overdue_registration_that_precedes_evicted_markers_is_refused(controller):
+    portal, row_index, marker_voters = create_remote_portal(controller)
+    request = create_registration(portal, row_index)
+    await asyncio.sleep(20.0)
+    await portal.delete_source(portal.generate_request_id())
+    await asyncio.sleep(130.0)
+    with mock.patch.object(history, "SOFT_REQUEST_LIMIT", 1):
+        key = controller.get_key(marker_voters[0].replica.state.interval)
+        await controller.update_key(key, portal.node)
         await asyncio.sleep(5.0)
-        later = create_registration(portal, row_index)
-        await asyncio.sleep(20.0)
-        assert await send_registration(portal, request) == [SupersededError]
-        assert await send_registration(portal, later) == [RowOutcome]
-
-    run_script(script, (5, 5), request_rate=0.001)
+    later = create_registration(portal, row_index)
+    await asyncio.sleep(20.0)
+    assert await send_registration(portal, request) == [SupersededError]
+    assert await send_registration(portal, later) == [RowOutcome]
 
 
-@mark_open_bug("8.180", "")
+def test_overdue_registration_that_precedes_a_recovery_of_the_markers_range_is_refused(monkeypatch):
+    harness = RecoveryHarness(0, monkeypatch)
+
+    @harness.run_test
+    async def run_steps():
+        groups, marker_key = await harness.start_groups(2), compute_marker_key("alpha", "source")
+        groups.sort(key=lambda nodes: marker_key in nodes[0].replica.state.interval)
+        [node, *_], (stale, *lost) = groups[0], sort_leader_last(groups[1])
+        vector = harness.client.history.get_vector(get_keys(node)[10])
+        request = harness.client.create_registration("alpha", [vector + 1e-6], ["source"])
+        assert request.writes[0].key in node.replica.state.interval
+        await asyncio.sleep(5.0)
+        stale.kill()
+        assert await harness.client.send_source_deletion(
+            harness.client.create_source_deletion("alpha", "source"), node=node
+        )
+        harness.destroy_nodes(lost)
+        stale.start()
+        await harness.recover_ranges(node)
+        await asyncio.sleep(10.0)
+        [result] = await node.process.run(request.send(node.peer.coordinator, 5.0))
+        assert isinstance(result, SupersededError)
+
+
 @define_script_test(5, 5, request_rate=0.001)
 async def test_marker_of_all_sources_supersedes_only_its_publishers_earlier_rows(controller):
     portal = Portal(controller)
     request = create_registration(portal, sources=["s", "other"])
     other_publisher = create_registration(portal, publisher="other")
     await asyncio.sleep(20.0)
-    selector = SourceSelector("lab", "urn:topicring:all-sources")
+    selector = SourceSelector("lab", ALL_SOURCES)
     deletion = portal.node.peer.coordinator.delete_source(selector, portal.generate_request_id(), 6)
     await portal.node.process.run(deletion)
     await asyncio.sleep(2.5)

@@ -22,6 +22,7 @@ from topicring.model import api
 from topicring.model.descriptor import parse_id
 from topicring.model.errors import ForbiddenError, TopicringError
 from topicring.model.json_text import decode_object
+from topicring.model.source_markers import ALL_SOURCES
 
 _DELETION_CHUNK_SIZE = 50_000
 
@@ -193,4 +194,6 @@ def _purge_publisher(client: Client, publisher: str, is_confirmed: bool) -> int:
     deleted_count = 0
     while chunk := list(itertools.islice(ids, _DELETION_CHUNK_SIZE)):
         deleted_count += sum(client.delete_many(chunk))
+    # Stops late registrations of unlisted ids. Last, so that its failure prevents no deletion.
+    client.delete_source(ALL_SOURCES, publisher=publisher)
     return deleted_count

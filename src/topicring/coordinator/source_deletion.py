@@ -10,6 +10,7 @@ the one whose step 2 is the last to find its kept key. Any deletion that another
 listed before that step, so that key remains. Neither argument involves a clock.
 
 After a complete listing, step 3 also records a marker for the source: see `source_markers`.
+Without it the deletion is partial, because a late registration could undo it.
 """
 
 import asyncio
@@ -18,7 +19,6 @@ from dataclasses import dataclass
 
 from topicring.coordinator.context import CoordinatorContext
 from topicring.coordinator.scan import run_scan
-from topicring.coordinator.source_markers import compute_marker_timeout
 from topicring.coordinator.writes import AbandonmentCheck, RowResult, SupersededError, delete_keys
 from topicring.curve.interval import KEY_SPACE_END, KEY_SPACE_START, Interval, increment_key
 from topicring.curve.interval_set import IntervalSet
@@ -29,6 +29,7 @@ from topicring.model.errors import (
     NotFoundError,
     OutcomeUnknownError,
     OverloadedError,
+    RequestExpiredError,
     TopicringError,
     UnavailableError,
 )
@@ -74,7 +75,7 @@ async def delete_source(
     timeout: float,
     is_abandoned: AbandonmentCheck,
 ) -> tuple[dict[bytes, RowResult], list[Interval]]:
-    """Return each listed key's result, and the unlisted intervals. An error deletes nothing."""
+    """Return each listed key's result, and the intervals that failed. An error deletes nothing."""
     if timeout <= 0:
         raise UnavailableError("nothing was deleted: the timeout passed before the request started")
     deadline = context.runtime.get_time() + timeout
@@ -113,10 +114,10 @@ async def delete_source(
         )
     if keys and is_repeat:
         return dict.fromkeys(keys, InvalidRequestError(_REPEAT_MESSAGE)), missing
-    marker_keys = [] if missing else [compute_marker_key(selector.publisher, selector.source)]
-    marker_timeout = compute_marker_timeout(get_timeout())
+    marker_key = compute_marker_key(selector.publisher, selector.source)
+    marker_keys = [] if missing else [marker_key]
     marker = delete_keys(
-        context, marker_keys, MARKER_PUBLISHER, request_id, marker_timeout, is_abandoned
+        context, marker_keys, MARKER_PUBLISHER, request_id, get_timeout(), is_abandoned
     )
     deletion = delete_keys(
         context,
@@ -128,7 +129,11 @@ async def delete_source(
         read_positions=positions,
         is_ordered_by_issue_time=selector.is_ordered_by_issue_time,
     )
-    _, results = await asyncio.gather(marker, deletion)  # Only a late write needs the marker.
+    markers, results = await asyncio.gather(marker, deletion)
+    # A range in which `request_id` has expired reports every source as marked at that time.
+    if markers and not isinstance(markers[0], RowOutcome | RequestExpiredError):
+        route = context.range_map.find_route(marker_key)
+        missing = [route.interval if route else Interval(marker_key, increment_key(marker_key))]
     # Clients continue with a new key after this error.
     results = [
         InvalidRequestError(str(each)) if isinstance(each, SupersededError) else each

@@ -1,62 +1,78 @@
 """Finds the rows of an overdue registration whose source a later request has deleted.
 
 A deletion by source leaves no record under an id that it did not list, so it records a marker for
-the source. A marker that cannot be read counts as absent: otherwise one range's outage would stop
-the retries of writes to all others.
+the source. A row whose marker cannot be read may be withdrawn, so it must not add a descriptor.
 """
 
 import asyncio
 import itertools
+from collections import defaultdict
 
 from topicring.coordinator.context import CoordinatorContext
 from topicring.coordinator.leader_locator import LeaderLocator
-from topicring.curve.interval import CURVE_BYTES, KEY_BYTES
+from topicring.curve.interval import CURVE_BYTES
 from topicring.model.batch import DescriptorBatch
 from topicring.model.errors import TopicringError
 from topicring.model.keys import split_keys
 from topicring.model.request_id import get_issue_time_ms
-from topicring.model.source_markers import compute_payload_marker_key
+from topicring.model.source_markers import (
+    ALL_SOURCES,
+    compute_marker_key,
+    compute_marker_prefix,
+    decode_origin,
+)
 from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.replica.messages import LIST_MARKERS, MarkerReply, MarkerRequest
 
-# A request waits for its marker's range at most this long, and this fraction of its timeout.
-MAX_MARKER_TIMEOUT = 2.0
-MARKER_TIMEOUT_FRACTION = 0.25
-
-
-def compute_marker_timeout(timeout: float) -> float:
-    return min(MAX_MARKER_TIMEOUT, MARKER_TIMEOUT_FRACTION * timeout)
+# Of the registration's timeout. The rows that need no marker are still written afterwards.
+MARKER_TIMEOUT_FRACTION = 0.5
+MAX_ATTEMPT_TIMEOUT = 2.0
 
 
 async def find_withdrawn_keys(
     context: CoordinatorContext, batch: DescriptorBatch, request_id: bytes, timeout: float
-) -> set[bytes]:
-    deadline = context.runtime.get_time() + compute_marker_timeout(timeout)
-    spans = itertools.pairwise(batch.offsets.tolist())
-    row_keys = [compute_payload_marker_key(batch.payloads[start:stop]) for start, stop in spans]
-    digests: dict[bytes, list[bytes]] = {}
-    for key in dict.fromkeys(row_keys):
-        digests.setdefault(key[:CURVE_BYTES], []).append(key[CURVE_BYTES:])
-    issue_time_ms = get_issue_time_ms(request_id)
-    requests = (
-        MarkerRequest(prefix, b"".join(digests[prefix]), issue_time_ms) for prefix in digests
-    )
-    replies = await asyncio.gather(*(_list_markers(context, each, deadline) for each in requests))
-    marker_keys = set(split_keys(b"".join(replies)))
-    return {batch.get_key(index) for index, key in enumerate(row_keys) if key in marker_keys}
+) -> tuple[set[bytes], set[bytes]]:
+    """Return the keys whose source has a later marker, and those whose markers were not read."""
+    deadline = context.runtime.get_time() + MARKER_TIMEOUT_FRACTION * timeout
+    withdrawn_keys: set[bytes] = set()
+    unchecked_keys: set[bytes] = set()
+
+    async def check_publisher(publisher: str, marker_keys: dict[int, bytes]) -> None:
+        purge_key = compute_marker_key(publisher, ALL_SOURCES)
+        digests = (key[CURVE_BYTES:] for key in dict.fromkeys([purge_key, *marker_keys.values()]))
+        request = MarkerRequest(
+            compute_marker_prefix(publisher),
+            b"".join(digests),
+            get_issue_time_ms(request_id),
+            MAX_ATTEMPT_TIMEOUT,
+        )
+        if (key_data := await _list_markers(context, request, deadline)) is None:
+            unchecked_keys.update(map(batch.get_key, marker_keys))
+        elif marked_keys := set(split_keys(key_data)):
+            for index, key in marker_keys.items():
+                if key in marked_keys or purge_key in marked_keys:
+                    withdrawn_keys.add(batch.get_key(index))
+
+    keys_by_publisher: defaultdict[str, dict[int, bytes]] = defaultdict(dict)
+    for index, (start, stop) in enumerate(itertools.pairwise(batch.offsets.tolist())):
+        publisher, source = decode_origin(batch.payloads[start:stop])
+        keys_by_publisher[publisher][index] = compute_marker_key(publisher, source)
+    await asyncio.gather(*itertools.starmap(check_publisher, keys_by_publisher.items()))
+    return withdrawn_keys, unchecked_keys
 
 
 async def _list_markers(
     context: CoordinatorContext, request: MarkerRequest, deadline: float
-) -> bytes:
+) -> bytes | None:
+    """Return None if the range does not answer."""
     locator, backoff = LeaderLocator(context), 0.0
-    while (timeout := deadline - context.runtime.get_time()) > 0:
-        route = context.range_map.find_route(request.prefix.ljust(KEY_BYTES, b"\0"))
+    while (timeout := min(deadline - context.runtime.get_time(), MAX_ATTEMPT_TIMEOUT)) > 0:
+        route = context.range_map.find_route(request.interval.start)
         if route is None or locator.is_group_down(route.record):
             break
         if peer := locator.choose_peer(route.record):
             if peer.version < PROTOCOL_VERSION_5:
-                break
+                return b""  # A refusal would fail every overdue retry until the upgrade ends.
             try:
                 reply = await context.endpoint.call(peer, LIST_MARKERS, request, timeout)
             except TopicringError as error:
@@ -69,4 +85,4 @@ async def _list_markers(
         if peer is None or not locator.is_last_attempt_unsent():
             backoff = context.compute_backoff(backoff)
             await asyncio.sleep(min(backoff, deadline - context.runtime.get_time()))
-    return b""
+    return None

@@ -97,6 +97,10 @@ _SUPERSEDED_MESSAGE = (
     "a later request may have written this descriptor or deleted its source, so nothing was "
     "written. Send a new Idempotency-Key; if that fails too, check the clock that issues it"
 )
+_UNCHECKED_MESSAGE = (
+    "nothing was written: the Idempotency-Key is older than timeout_ms, and the range that records "
+    "the publisher's later deletions by source does not answer"
+)
 
 
 class SupersededError(RequestExpiredError):
@@ -116,8 +120,7 @@ async def register_rows(
         write = _RoutedWrite(
             context, [batch.key_data], lambda _: registration, timeout, is_abandoned, full_timeout
         )
-        await write.check_sources(batch, request_id)
-        await write.run([0, 1])
+        await write.run_registration(batch, request_id, [0, 1])
         return [write.results[batch.key_data]]
     order, ranks = sort_unique_keys(batch.keys)
     ascending = split_keys(batch.keys[order].tobytes())
@@ -127,8 +130,7 @@ async def register_rows(
         return Registration(request_id, batch.take(order[rows.start : rows.stop]).encode())
 
     write = _RoutedWrite(context, ascending, encode_rows, timeout, is_abandoned, full_timeout)
-    await write.check_sources(batch, request_id)
-    await write.run(batch.find_cuts(MAX_WRITE_BYTES, order))
+    await write.run_registration(batch, request_id, batch.find_cuts(MAX_WRITE_BYTES, order))
     return [write.results[ascending[rank]] for rank in ranks.tolist()]
 
 
@@ -205,12 +207,22 @@ class _RoutedWrite:
             _compute_bulk_batching_period(context, len(keys)) if len(keys) > 1 else 0.0
         )
 
-    async def check_sources(self, batch: DescriptorBatch, request_id: bytes) -> None:
+    async def run_registration(
+        self, batch: DescriptorBatch, request_id: bytes, cuts: Sequence[int]
+    ) -> None:
         timeout = self.deadline - self.context.runtime.get_time()
-        if self._is_overdue(request_id, timeout):
-            self.withdrawn_keys = await find_withdrawn_keys(
-                self.context, batch, request_id, timeout
-            )
+        if not self._is_overdue(request_id, timeout):
+            await self.run(cuts)
+            return
+        withdrawn_keys, unchecked_keys = await find_withdrawn_keys(
+            self.context, batch, request_id, timeout
+        )
+        self.withdrawn_keys = withdrawn_keys | unchecked_keys
+        await self.run(cuts)
+        error = UnavailableError(_UNCHECKED_MESSAGE)  # A retry with the same id may succeed.
+        for key in unchecked_keys:
+            if isinstance(self.results[key], SupersededError):
+                self.results[key] = error
 
     def _is_overdue(self, request_id: bytes, remaining_time: float) -> bool:
         wall_time = self.wall_deadline - remaining_time  # Ignores steps of the clock.

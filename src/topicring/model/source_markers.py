@@ -9,6 +9,9 @@ import msgspec
 
 from topicring.curve.interval import CURVE_BYTES, DIGEST_BYTES
 
+# The marker of this source stands for every source of its publisher.
+ALL_SOURCES = "urn:topicring:all-sources"
+
 
 class _Origin(msgspec.Struct, gc=False):
     publisher: str
@@ -27,6 +30,7 @@ def compute_marker_key(publisher: str, source: str) -> bytes:
     return compute_marker_prefix(publisher) + digest
 
 
-def compute_payload_marker_key(payload: bytes) -> bytes:
+def decode_origin(payload: bytes) -> tuple[str, str]:
+    """Return the publisher and the source."""
     origin = _ORIGIN_DECODER.decode(payload)
-    return compute_marker_key(origin.publisher, origin.source)
+    return origin.publisher, origin.source

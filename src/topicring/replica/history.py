@@ -90,6 +90,12 @@ class RequestHistory:
                 return True
         return request_key[:ISSUE_TIME_BYTES] <= self.floor
 
+    def may_lack_records(self, first_time_ms: int, last_time_ms: float) -> bool:
+        """Return whether a record that was issued in this inclusive span may be evicted or lost."""
+        return first_time_ms <= get_issue_time_ms(self.floor) or any(
+            first <= last_time_ms and first_time_ms <= last for first, last in self.evicted_spans
+        )
+
     def raise_floor(self, floor: bytes) -> None:
         if floor > self.floor:
             self.floor = self.recovery_floor = floor
@@ -128,7 +134,7 @@ class RequestHistory:
         """Return the number of records that `scope` has, and the number of their rows."""
         return self._usage.get(scope, (0, 0))
 
-    def has_marker(self, key: bytes, first_time_ms: int, last_time_ms: int) -> bool:
+    def has_marker(self, key: bytes, first_time_ms: int, last_time_ms: float) -> bool:
         """Return whether `key` has a source marker that was issued in this inclusive span."""
         request_keys = self._markers.get(key, ())
         index = bisect.bisect_left(request_keys, first_time_ms, key=get_issue_time_ms)

@@ -9,7 +9,7 @@ import math
 
 import msgspec
 
-from topicring.curve.interval import Interval
+from topicring.curve.interval import KEY_BYTES, Interval, increment_key
 from topicring.model.clocks import ClockReading
 from topicring.model.filters import Filter
 from topicring.model.query import Query
@@ -122,15 +122,27 @@ class CountReply(msgspec.Struct, array_like=True, tag=1):
 
 
 class MarkerRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
-    """Ask the leader which of one publisher's sources have a marker with a later issue time."""
+    """Ask which of one publisher's sources may have a marker with a later issue time."""
 
     prefix: bytes
     digests: bytes  # Concatenated. Each completes `prefix` to the key of a marker.
     issue_time_ms: int
+    timeout: float
+
+    @property
+    def interval(self) -> Interval:
+        key = self.prefix.ljust(KEY_BYTES, b"\0")
+        return Interval(key, increment_key(key))
+
+    @property
+    def is_quorum_read(self) -> bool:
+        """So the coordinator has no lease to verify."""
+        return True
 
 
 class MarkerReply(msgspec.Struct, array_like=True, tag=1):
     keys: bytes  # Concatenated.
+    lease: LeaseClaim | None = None
 
 
 class Landmarks(msgspec.Struct, array_like=True, gc=False):

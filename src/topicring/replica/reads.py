@@ -23,8 +23,10 @@ from topicring.raft.core import rules
 from topicring.replica.commands import DecodedCommand, Write
 from topicring.replica.handoff.steps import Release
 from topicring.replica.messages import (
+    MARKER_PUBLISHER,
     CountRequest,
     LeaseClaim,
+    MarkerRequest,
     RawHit,
     Redirect,
     ScanReply,
@@ -47,7 +49,7 @@ class Leased(Protocol):
     lease: LeaseClaim | None
 
 
-Request = TypeVar("Request", SearchRequest, SelectRequest, ScanRequest, CountRequest)
+Request = TypeVar("Request", SearchRequest, SelectRequest, ScanRequest, CountRequest, MarkerRequest)
 Reply = TypeVar("Reply", bound=Leased | Redirect)
 Pending = Collection[DecodedCommand]
 # Answers from the applied state, or returns None if a pending command could change the answer.
@@ -216,6 +218,15 @@ def may_change_count(pending: Pending, publisher: str | None) -> bool:
         elif command.rows.payloads.find(encode_payload_prefix(publisher)) >= 0:
             return True
     return False
+
+
+def may_add_marker(pending: Pending, keys: Collection[bytes]) -> bool:
+    return any(
+        isinstance(command, Write)
+        and command.publisher == MARKER_PUBLISHER
+        and command.keys in keys
+        for command in pending
+    )
 
 
 def scan_table(

@@ -1,12 +1,13 @@
 """Serves coordinators from whichever replica this peer holds now."""
 
 import functools
+import math
 from collections.abc import Awaitable
 
 import msgspec
 import xxhash
 
-from topicring.curve.interval import DIGEST_BYTES, KEY_BYTES, Interval, increment_key
+from topicring.curve.interval import DIGEST_BYTES, Interval
 from topicring.model.clocks import ClockReading
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import GroupId, MemberId, PeerInfo
@@ -46,6 +47,7 @@ from topicring.replica.publishers import PublisherCounter
 from topicring.replica.reads import (
     Pending,
     find_readable_interval,
+    may_add_marker,
     may_change_count,
     read_acknowledged,
     read_fresh,
@@ -198,16 +200,29 @@ class ReplicaService:
             return self._redirect_to_owners(request.interval)
         return CountReply({}, interval.end)
 
-    def _handle_markers(self, request: MarkerRequest, _: Sender) -> MarkerReply | Redirect:
-        replica, key = self.replica, request.prefix.ljust(KEY_BYTES, b"\0")
-        if replica is None or replica.state.interval is None or key not in replica.state.interval:
-            return self._redirect_to_owners(Interval(key, increment_key(key)))
-        if not replica.log.is_leader:
-            return self.redirect_to_leader(replica.identity.group_id)
-        span = request.issue_time_ms + 1, int(1000 * compute_max_issue_time(replica))
+    def _handle_markers(
+        self, request: MarkerRequest, _: Sender
+    ) -> MarkerReply | Redirect | Awaitable[MarkerReply | Redirect]:
+        if self.replica is None:
+            return self._redirect_to_owners(request.interval)
+        return read_fresh(self.replica, request, self._attempt_markers)
+
+    def _attempt_markers(
+        self, replica: Replica, request: MarkerRequest, pending: Pending
+    ) -> MarkerReply | Redirect | None:
+        readable = find_readable_interval(replica.state, pending)
+        if readable is None or not readable.covers(request.interval):
+            return self._redirect_to_owners(request.interval)
         starts, history = range(0, len(request.digests), DIGEST_BYTES), replica.state.history
-        keys = (request.prefix + request.digests[start : start + DIGEST_BYTES] for start in starts)
-        return MarkerReply(b"".join(key for key in keys if history.has_marker(key, *span)))
+        keys = [request.prefix + request.digests[start : start + DIGEST_BYTES] for start in starts]
+        if may_add_marker(pending, set(keys)):
+            return None
+        # Only a leader knows the voters' time, and so which markers are from corrected clocks.
+        max_time = compute_max_issue_time(replica) if replica.log.is_leader else math.inf
+        span = request.issue_time_ms + 1, 1000 * max_time
+        if not history.may_lack_records(*span):
+            keys = [key for key in keys if history.has_marker(key, *span)]
+        return MarkerReply(b"".join(keys))
 
     async def _handle_landmarks(self, group_id: GroupId, _: Sender) -> Landmarks:
         replica = self.get_replica(group_id)

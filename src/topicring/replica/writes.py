@@ -346,8 +346,6 @@ def _check_room(replica: Replica, write: Write) -> None:
             return
         if (spare_bytes := replica.space.find_exceeded_spare_bytes(write.scope)) is None:
             return
-    if write.publisher == MARKER_PUBLISHER:  # The allowance is for what a deletion needs.
-        raise InsufficientStorageError("the range is nearly full, and records no source markers")
     new_keys, pending = replica.state.find_new_keys(write), replica.machine.pending.values()
     matched_count = count_matched_keys(replica.state, pending, write, new_keys)
     key_count = len(new_keys) // KEY_BYTES - matched_count
