@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from tests.open_bugs import mark_open_bug
 from tests.simulation.recovery_harness import LEADER_LOSS_DELAY, get_keys, sort_leader_last
 from tests.simulation.test_recovery import harness  # noqa: F401
 from topicring.replica.history import SCOPE_OFFSET
@@ -32,6 +33,25 @@ def test_the_version_of_a_group_never_falls(harness, way):
         assert {n.replica.log.latest_configuration.version for n in others} == {PROTOCOL_VERSION}
         assert not old.is_ready
         await harness.register_rows(5)
+
+        old.kill()
+        old.version += 1
+        old.start()
+        await harness.check_nothing_is_lost()
+
+
+@mark_open_bug("8.196")
+@pytest.mark.parametrize("peer_count", [3, 5])
+def test_a_downgraded_peer_with_an_old_directory_learns_why_it_is_refused(harness, peer_count):
+    @harness.run_test
+    async def run_steps():
+        [nodes] = await harness.start_groups(1, peer_count)
+        old, *_ = sort_leader_last(nodes)
+        old.reboot()
+        old.version -= 1
+        old.start()
+        await asyncio.sleep(15)
+        assert "upgrade topicring" in (old.peer.membership.get_join_refusal() or ""), "open bug"
 
         old.kill()
         old.version += 1
