@@ -113,6 +113,7 @@ class Faults:
         host = self._random.choice([h for h in exchange.cluster.hosts if h != original.host])
         name = f"clone-{next(self._sequence)}"
         clone = exchange.cluster.define_peer(name, host, original.credentials_path)
+        clone.python = original.python  # An upgraded clone would make the original a downgrade.
         await exchange.copy_disk(original.name, clone.data_dir)
         await exchange.start_peers(name)
         if self._random.random() < 0.7:

@@ -4,7 +4,6 @@ import asyncio
 
 import pytest
 
-from tests.open_bugs import mark_open_bug
 from tests.simulation.recovery_harness import LEADER_LOSS_DELAY, get_keys, sort_leader_last
 from tests.simulation.test_recovery import harness  # noqa: F401
 from topicring.replica.history import SCOPE_OFFSET
@@ -40,7 +39,6 @@ def test_the_version_of_a_group_never_falls(harness, way):
         await harness.check_nothing_is_lost()
 
 
-@mark_open_bug("8.196")
 @pytest.mark.parametrize("peer_count", [3, 5])
 def test_a_downgraded_peer_with_an_old_directory_learns_why_it_is_refused(harness, peer_count):
     @harness.run_test
@@ -50,8 +48,9 @@ def test_a_downgraded_peer_with_an_old_directory_learns_why_it_is_refused(harnes
         old.reboot()
         old.version -= 1
         old.start()
-        await asyncio.sleep(15)
-        assert "upgrade topicring" in (old.peer.membership.get_join_refusal() or ""), "open bug"
+        async with asyncio.timeout(15):
+            await harness.exchange.wait_until(lambda: old.peer, poll_interval=0.01)
+            assert "upgrade topicring" in str(await old.peer.wait_for_fatal_error())
 
         old.kill()
         old.version += 1

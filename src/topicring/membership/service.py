@@ -86,8 +86,10 @@ class MembershipService:
             return self._replicas.redirect_to_leader(group_id)
         log = replica.log
         log.accept_lineage(request.lineage, sender.peer)  # Ends this log, if it has lost a fork.
-        if any(member.peer.name == sender.peer.name for member in log.configuration.members):
-            # The peer has a new id, and keeps its log.
+        is_listed = any(each.peer.name == sender.peer.name for each in log.configuration.members)
+        # A listed peer with a new id keeps its log. A downgraded one is reported as removed, so
+        # that it tries to join and reports the refusal.
+        if is_listed and log.configuration.admits_version(sender.peer):
             member = Member(request.member_id, sender.peer, is_voter=False)
             await leader.reconfigurator.admit_member(
                 messages.JoinRequest(group_id, member, verify_address=False)

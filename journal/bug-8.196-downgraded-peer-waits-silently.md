@@ -1,0 +1,19 @@
+# A downgraded peer waited without a message
+
+**Found by** the fault campaign with `--upgrade-from` and seed 1. After `clone_voter`, the last peer of 0.4.0 was not readmitted for 70 s.
+
+**Cause.** The campaign started the clone on the new release, although the original ran 0.4.0. The group admitted the clone, and so reached protocol version 5.
+The original then returned with an old directory and an old release. An operator who rolls a peer back to a copy of its directory does the same.
+
+A group rightly refuses that peer. But the leader raised the refusal in reply to a status request, whose errors a member ignores. The peer showed `recovering`, and no log
+gave a reason. In a ring of several ranges it was removed after a minute. In a ring of one range it still waited after 2 minutes.
+
+A first guess, that the balancer had donated the peer to an upgraded group, was wrong.
+
+**Fix.** The leader reports such a member id as removed. The peer then tries to join, and exits with "upgrade topicring". This needs no change in 0.4.0.
+
+The campaign's clone now runs the original's release, because a downgrade is not among the faults that it checks.
+
+**Cost.** The peer gives up its old copy like any removed member, so it downloads the range again after its upgrade. The copy is quarantined if the group cannot confirm 3 others.
+
+**Test.** `tests/simulation/test_older_release.py`.
