@@ -15,6 +15,33 @@ from topicring.server import process
 process.prepare_process = lambda _: (logging.warning("compiling"), time.sleep(3600))
 main()
 """
+# Each load of the replica raises `error` while `fault_path` exists.
+FAILED_LOAD_SCRIPT = """
+import errno, os, sqlite3
+from topicring.cli.main import main
+from topicring.raft.storage.replica_store import ReplicaStore
+load = ReplicaStore.load
+def load_or_fail(store):
+    if os.path.exists("{fault_path}"):
+        raise {error}
+    return load(store)
+ReplicaStore.load = load_or_fail
+main()
+"""
+
+
+async def check_start_is_retried(exchange, error_text, repair_disk, **options):
+    """Start the second of 3 peers with a faulty disk, while the third is down."""
+    survivor, starting, _ = exchange.cluster.peers
+    process = exchange.spawn_peer(starting.name, **options)
+    log_path = Path(starting.log_file)
+    await wait_until(lambda: error_text in log_path.read_text(), "the start fails")
+    with pytest.raises(RuntimeError, match=f"still starting: {starting.name}"):
+        await run_command("recover", "--data-dir", survivor.data_dir, "--dry-run")
+    repair_disk()
+    await wait_until(lambda: log_path.read_text().count('"listening"') == 2, "the retry succeeds")
+    assert process.poll() is None
+    await exchange.load_vectors([exchange.workload.create_vector()])  # Needs the peer's copy.
 
 
 async def test_recovery_is_refused_while_a_peer_loads_its_kernels(start_exchange):
@@ -31,19 +58,37 @@ async def test_recovery_is_refused_while_a_peer_loads_its_kernels(start_exchange
 @pytest.mark.parametrize("pattern", ["format.value", "owner-v1.value", "replica-*/snapshot-*"])
 async def test_recovery_is_refused_while_a_peer_cannot_read_its_disk(start_exchange, pattern):
     exchange = await start_exchange(3, has_load=False)
-    survivor, starting, lost = exchange.cluster.peers
+    _, starting, lost = exchange.cluster.peers
     await exchange.kill_peers(starting.name, lost.name)
     path = max(Path(starting.data_dir).glob(pattern))
     saved_path = path.rename(Path(starting.data_dir).parent / "saved")
     path.symlink_to(path)  # Opening it fails with ELOOP, also for root.
-    process = exchange.spawn_peer(starting.name)
-    log_path = Path(starting.log_file)
-    await wait_until(lambda: "symbolic links" in log_path.read_text(), "the start fails")
-    with pytest.raises(RuntimeError, match=f"still starting: {starting.name}"):
-        await run_command("recover", "--data-dir", survivor.data_dir, "--dry-run")
-    saved_path.replace(path)
-    await wait_until(lambda: log_path.read_text().count('"listening"') == 2, "the retry succeeds")
-    assert process.poll() is None
+    await check_start_is_retried(exchange, "symbolic links", lambda: saved_path.replace(path))
+
+
+@pytest.mark.parametrize(
+    "error",
+    ["sqlite3.OperationalError('disk is full')", "OSError(errno.ENOSPC, 'disk is full')"],
+    ids=["no bytes", "no inodes"],
+)
+async def test_recovery_is_refused_while_a_peer_waits_for_space(start_exchange, tmp_path, error):
+    exchange = await start_exchange(3, has_load=False)
+    await exchange.kill_peers(*exchange.running_names[1:])
+    fault_path = tmp_path / "fault"
+    fault_path.touch()
+    program = sys.executable, "-c", FAILED_LOAD_SCRIPT.format(fault_path=fault_path, error=error)
+    await check_start_is_retried(exchange, "disk is full", fault_path.unlink, program=program)
+
+
+@pytest.mark.xfail(strict=True, reason="8.190: the peer exits")
+async def test_recovery_is_refused_while_a_peer_cannot_store_its_socket_name(start_exchange):
+    exchange = await start_exchange(3, has_load=False)
+    _, starting, lost = exchange.cluster.peers
+    await exchange.kill_peers(starting.name, lost.name)
+    path = Path(starting.data_dir) / "control-socket"
+    path.unlink()
+    path.mkdir()  # Replacing it fails with EISDIR, also for root.
+    await check_start_is_retried(exchange, "Is a directory", path.rmdir)
 
 
 async def test_peer_without_a_copy_exits_on_a_disk_error(start_exchange):
