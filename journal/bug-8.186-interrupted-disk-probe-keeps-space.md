@@ -10,3 +10,4 @@
 - **Rejected.** Emptying the value at every start. That write needs space, and can fail on the very disk that needs the 2 MiB.
 - **Cost.** Two `stat` calls at the start. The rule for quarantined copies is unchanged.
 - **Tests.** `tests/simulation/test_disk_probe.py`, `tests/unit/raft/storage/test_probe.py`.
+- **Retest.** A real peer deleted both leftover files from a full tmpfs, and served. On a read-only one it waited, and deleted them once the volume was writable.

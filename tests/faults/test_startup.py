@@ -41,7 +41,12 @@ async def check_start_is_retried(exchange, error_text, repair_disk, **options):
     repair_disk()
     await wait_until(lambda: log_path.read_text().count('"listening"') == 2, "the retry succeeds")
     assert process.poll() is None
-    await exchange.load_vectors([exchange.workload.create_vector()])  # Needs the peer's copy.
+
+    async def has_leader():
+        status = await exchange.fetch_status(starting.name)
+        return status and status["leader_name"]
+
+    await wait_until(has_leader, "the peer's copy completes a majority")
 
 
 async def test_recovery_is_refused_while_a_peer_loads_its_kernels(start_exchange):
@@ -80,7 +85,6 @@ async def test_recovery_is_refused_while_a_peer_waits_for_space(start_exchange, 
     await check_start_is_retried(exchange, "disk is full", fault_path.unlink, program=program)
 
 
-@pytest.mark.xfail(strict=True, reason="8.190: the peer exits")
 async def test_recovery_is_refused_while_a_peer_cannot_store_its_socket_name(start_exchange):
     exchange = await start_exchange(3, has_load=False)
     _, starting, lost = exchange.cluster.peers

@@ -16,7 +16,7 @@ from tests.simulation.test_recovery import harness  # noqa: F401
 from tests.simulation.test_retained_copies import lose_other_group
 from topicring.model.errors import TopicringError, UnavailableError
 from topicring.raft.driver.snapshots import SnapshotManager
-from topicring.raft.storage.disk import DiskFailedError, DiskFullError
+from topicring.raft.storage.disk import DiskFailedError
 from topicring.transport.endpoint import Endpoint
 
 # ruff: noqa: F811
@@ -115,25 +115,14 @@ def test_recovery_stops_for_a_peer_that_is_still_starting(harness, monkeypatch):
         await check_late_return(harness, stale)
 
 
-@pytest.mark.parametrize("fault", ["slow disk", "full disk", "no inodes"])
-def test_recovery_is_refused_while_a_peer_cannot_finish_its_start(harness, monkeypatch, fault):
-    async def fail_load(disk):
-        if fault == "no inodes":
-            raise DiskFullError("No space left on device")
-        raise DiskFailedError("database or disk is full")
-
+def test_recovery_is_refused_while_a_peer_cannot_finish_its_start(harness, monkeypatch):
     @harness.run_test
     async def run_steps():
         (starting, *lost), neighbours = await harness.start_groups(2)
         starting.kill()
         harness.destroy_nodes(lost)
         with monkeypatch.context() as patch:
-            if fault == "slow disk":
-                delay_replica_loads(patch, 60)
-            else:
-                patch.setattr(SimulatedDisk, "load", fail_load)
-            if fault == "full disk":
-                patch.setattr(starting.drive, "capacity_bytes", starting.drive.image.count_bytes())
+            delay_replica_loads(patch, 60)
             starting.start()
             with pytest.raises(UnavailableError, match=f"still starting.*{starting.name}"):
                 await harness.recover_ranges(neighbours[0])

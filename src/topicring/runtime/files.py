@@ -5,6 +5,7 @@ depending on the Python version, so the source uses `list_paths` and `path_exist
 """
 
 import contextlib
+import errno
 import fnmatch
 import functools
 import os
@@ -23,6 +24,11 @@ _MAX_UNSYNCED_BYTES = 8 << 20
 
 def get_temporary_path(path: Path) -> Path:
     return path.with_name(path.name + TEMPORARY_SUFFIX)
+
+
+def is_out_of_space(error: OSError) -> bool:
+    """Return whether the file system or the quota has no blocks or no inodes left."""
+    return error.errno in (errno.ENOSPC, errno.EDQUOT)
 
 
 def find_status(path: Path) -> os.stat_result | None:

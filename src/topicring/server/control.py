@@ -6,7 +6,6 @@ kernel's record of the connecting user decides access: the peer's own user, or r
 """
 
 import asyncio
-import errno
 import logging
 import os
 import secrets
@@ -27,7 +26,8 @@ from topicring.model.errors import (
     UnavailableError,
     build_error,
 )
-from topicring.runtime.files import path_exists, write_private_file
+from topicring.raft.storage.disk import DiskFailedError
+from topicring.runtime.files import is_out_of_space, path_exists, write_private_file
 from topicring.runtime.tasks import TaskSet
 
 logger = logging.getLogger(__name__)
@@ -80,9 +80,9 @@ class ControlServer:
         try:
             write_private_file(path, secrets.token_hex(16).encode())
         except OSError as error:
-            # Keep the last name on a full disk: a recovery takes a peer that has exited for lost.
-            if error.errno not in (errno.ENOSPC, errno.EDQUOT) or not path_exists(path):
-                raise
+            # With the last name, a peer on a full disk still serves reads, deletes and `recover`.
+            if not (is_out_of_space(error) and path_exists(path)):
+                raise DiskFailedError(f"cannot write {path}: {error}") from error
         listener = socket.socket(socket.AF_UNIX)
         listener.bind(_read_address(self._data_directory))
         self._server = await asyncio.start_unix_server(self._accept_connection, sock=listener)

@@ -1,7 +1,5 @@
 """Assembles one peer from an injected runtime, network and disk."""
 
-import asyncio
-import logging
 import math
 from collections.abc import Callable, Sequence
 
@@ -9,7 +7,7 @@ import msgspec
 
 from topicring.coordinator.coordinator import Coordinator
 from topicring.gossip.gossip import Gossip
-from topicring.membership.lifecycle import DISK_RETRY_DELAY, MembershipLifecycle
+from topicring.membership.lifecycle import MembershipLifecycle
 from topicring.membership.liveness import find_leaderless_ids
 from topicring.membership.reservation import FounderReservation
 from topicring.membership.service import MembershipService
@@ -20,7 +18,7 @@ from topicring.model.ring import GroupId, PeerInfo, RangeRecord
 from topicring.model.status import PeerStatus, Role
 from topicring.raft.core.timing import Timing
 from topicring.raft.driver.router import LogRouter
-from topicring.raft.storage.disk import Disk, DiskFailedError, DiskFullError, StoredReplica
+from topicring.raft.storage.disk import Disk
 from topicring.recovery.procedure import RecoveryProcedure
 from topicring.recovery.quarantine import QuarantineCleaner
 from topicring.recovery.service import RecoveryService
@@ -36,8 +34,6 @@ from topicring.server.read_mode import find_quorum_read_cause, report_read_probl
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.hello import describe_revocation
 from topicring.transport.network import Network, Traffic
-
-logger = logging.getLogger(__name__)
 
 
 class Peer:
@@ -98,7 +94,7 @@ class Peer:
         """Load the disk and listen. Joining continues in the background."""
         await self.endpoint.announce_startup()  # Otherwise a recovery would give up its copy.
         # The stored replica fixes the ring id before any seed can offer another.
-        stored = await self._load_replica()
+        stored = await self.membership.load_stored_replica()
         await self.gossip.start()
         await self.membership.start(stored)
         await self.endpoint.start()
@@ -109,18 +105,6 @@ class Peer:
         self._tasks.spawn(
             settle_conflicts(self.runtime, self.gossip.range_map, self.membership, self.recovery)
         )
-
-    async def _load_replica(self) -> StoredReplica | None:
-        """Wait for space on a full disk: a recovery takes a peer that has exited for lost."""
-        while True:
-            try:
-                return await self.membership.load_stored_replica()
-            except DiskFailedError as error:
-                space = await self._context.disk.measure_space()
-                if space.free_bytes > space.margin_bytes and not isinstance(error, DiskFullError):
-                    raise
-                logger.error("cannot start until the disk has free space; retrying: %s", error)
-            await asyncio.sleep(DISK_RETRY_DELAY)
 
     async def stop(self) -> None:
         """Stop for a restart: the peer keeps its membership and its data."""

@@ -10,18 +10,18 @@ from pathlib import Path
 import uvloop
 
 from topicring.model.errors import TopicringError
-from topicring.runtime.files import is_directory
+from topicring.raft.storage.replica_store import COPY_PREFIXES
+from topicring.runtime.files import is_directory, list_numbered_paths
 from topicring.server.memory import tune_allocator
 from topicring.transport.endpoint import Endpoint
 
 _STOP_CHECK_PERIOD = 0.02
-_COPY_PREFIXES = ("replica-", "quarantine-")
 
 
 def may_hold_copy(data_directory: Path) -> bool:
     """Return False if `data_directory` is absent, or has no replica and no quarantined copy."""
     try:
-        return any(path.name.startswith(_COPY_PREFIXES) for path in data_directory.iterdir())
+        return any(list_numbered_paths(data_directory, prefix) for prefix in COPY_PREFIXES)
     except OSError:
         pass
     try:

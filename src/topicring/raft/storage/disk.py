@@ -20,10 +20,6 @@ class DiskFailedError(TopicringError):
     """A write or an fsync failed. What the disk holds is unknown until the next `load`."""
 
 
-class DiskFullError(DiskFailedError):
-    """ENOSPC or EDQUOT. Without inodes or quota, the disk may still report free bytes."""
-
-
 class Identity(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
     """The membership that a stored replica belongs to."""
 

@@ -36,6 +36,9 @@ from topicring.runtime import files
 
 T = TypeVar("T")
 
+_REPLICA_PREFIX = "replica"
+_QUARANTINE_PREFIX = "quarantine"
+COPY_PREFIXES = _REPLICA_PREFIX, _QUARANTINE_PREFIX  # Of the directories `<prefix>-<number>`.
 LOG_NAME = "log.sqlite"
 _WAL_NAME = f"{LOG_NAME}-wal"
 _READ_BYTES = 1 << 20
@@ -89,13 +92,13 @@ class ReplicaStore:
     ) -> None:
         self.close()
         self._delete_obsolete_replicas()
-        directory = self._find_next_path("replica")
+        directory = self._find_next_path(_REPLICA_PREFIX)
         self._write_directory(directory, StoredReplica(identity, hard_state, snapshot, entries))
         self._delete_obsolete_replicas()
         self._open_replica(directory, lambda _, log: log.load_entries())
 
     def save_quarantined(self, stored: StoredReplica) -> None:
-        self._write_directory(self._find_next_path("quarantine"), stored)
+        self._write_directory(self._find_next_path(_QUARANTINE_PREFIX), stored)
 
     def _write_directory(self, directory: Path, stored: StoredReplica) -> None:
         identity, hard_state = stored.identity, stored.hard_state
@@ -215,12 +218,12 @@ class ReplicaStore:
     def quarantine(self) -> None:
         self.close()
         if directory := self._delete_obsolete_replicas():
-            target = self._find_next_path("quarantine")
+            target = self._find_next_path(_QUARANTINE_PREFIX)
             retry_without_descriptors(lambda: files.rename_path(directory, target))
 
     def list_quarantined(self) -> list[str]:
         paths = retry_without_descriptors(
-            lambda: files.list_numbered_paths(self._data_directory, "quarantine")
+            lambda: files.list_numbered_paths(self._data_directory, _QUARANTINE_PREFIX)
         )
         return [path.name for path in paths]
 
@@ -320,11 +323,11 @@ class ReplicaStore:
         """Return the directory of the current replica."""
 
         def delete_directories() -> Path | None:
-            for prefix in ("replica", "quarantine"):
+            for prefix in COPY_PREFIXES:
                 pattern = f"{prefix}-*{files.TEMPORARY_SUFFIX}"
                 for path in files.list_paths(self._data_directory, pattern):
                     shutil.rmtree(path)
-            directories = files.list_numbered_paths(self._data_directory, "replica")
+            directories = files.list_numbered_paths(self._data_directory, _REPLICA_PREFIX)
             for path in directories[:-1]:
                 files.delete_directory(path)
             return directories[-1] if directories else None
@@ -348,7 +351,7 @@ def _read_replica(directory: Path, log: LogFile) -> StoredReplica:
 
 def _is_out_of_space(error: Exception) -> bool:
     if isinstance(error, OSError):
-        return error.errno in (errno.ENOSPC, errno.EDQUOT)
+        return files.is_out_of_space(error)
     # SQLite reports an exceeded quota, or a lack of space in a sync, as an I/O error.
     codes = sqlite3.SQLITE_FULL, sqlite3.SQLITE_IOERR_WRITE, sqlite3.SQLITE_IOERR_FSYNC
     return getattr(error, "sqlite_errorcode", 0) in codes

@@ -1,7 +1,6 @@
 """The real disk: a locked data directory, whose blocking operations run on two threads."""
 
 import asyncio
-import errno
 import fcntl
 import os
 import queue
@@ -27,7 +26,6 @@ from topicring.raft.storage.descriptors import retry_without_descriptors
 from topicring.raft.storage.disk import (
     CorruptDataError,
     DiskFailedError,
-    DiskFullError,
     DiskSpace,
     Identity,
     Snapshot,
@@ -55,7 +53,6 @@ _JobQueue = queue.SimpleQueue[Callable[[], None] | None]  # None ends its thread
 _RESERVE_BYTES = 128 << 10
 _PROBE_NAME = "probe"  # 0.4.0 uses the same name, and may have left the file behind.
 _MEMORY_RETRY_DELAY = 0.05
-_FULL_DISK_ERRNOS = errno.ENOSPC, errno.EDQUOT
 
 
 class DirectoryLockedError(TopicringError):
@@ -307,7 +304,7 @@ class SqliteDisk:
         try:
             self._write_value(name, value)
         except OSError as error:
-            if error.errno not in _FULL_DISK_ERRNOS:
+            if not files.is_out_of_space(error):
                 raise
             reserve_path.unlink(missing_ok=True)
             self._write_value(name, value)
@@ -364,9 +361,7 @@ class SqliteDisk:
                 time.sleep(_MEMORY_RETRY_DELAY)
 
     def _build_failure(self, error: Exception) -> DiskFailedError:
-        is_full = isinstance(error, OSError) and error.errno in _FULL_DISK_ERRNOS
-        error_type = DiskFullError if is_full else DiskFailedError
-        return error_type(f"disk operation failed in {self._directory}: {error}")
+        return DiskFailedError(f"disk operation failed in {self._directory}: {error}")
 
 
 class _SpoolFile:

@@ -17,7 +17,7 @@ from tests.unit.raft.storage.support import (
 )
 from topicring.raft.core.state import Entry, HardState
 from topicring.raft.storage import records
-from topicring.raft.storage.disk import DiskFailedError, DiskFullError, Identity
+from topicring.raft.storage.disk import DiskFailedError, Identity
 from topicring.raft.storage.records import UnsupportedFormatError
 from topicring.raft.storage.sqlite_disk import DirectoryLockedError, SqliteDisk
 
@@ -180,11 +180,10 @@ async def test_snapshot_is_saved_while_no_thread_can_start(tmp_path):
 
 
 @pytest.mark.parametrize("code", [errno.ENOSPC, errno.EDQUOT, errno.EIO])
-async def test_failed_load_reports_whether_the_disk_is_full(disk, monkeypatch, code):
+async def test_failed_load_reports_the_cause(disk, monkeypatch, code):
     def fail_sync(directory):
         raise OSError(code, os.strerror(code))
 
     monkeypatch.setattr("topicring.runtime.files.sync_directory", fail_sync)
-    with pytest.raises(DiskFailedError) as failure:
+    with pytest.raises(DiskFailedError, match=os.strerror(code)):
         await disk.load()
-    assert isinstance(failure.value, DiskFullError) == (code != errno.EIO)
