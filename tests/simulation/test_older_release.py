@@ -49,8 +49,10 @@ def test_a_downgraded_peer_with_an_old_directory_learns_why_it_is_refused(harnes
         old.version -= 1
         old.start()
         async with asyncio.timeout(15):
-            await harness.exchange.wait_until(lambda: old.peer, poll_interval=0.01)
-            assert "upgrade topicring" in str(await old.peer.wait_for_fatal_error())
+            await harness.exchange.wait_until(
+                lambda: old.peer and old.peer.membership.get_join_refusal(), poll_interval=0.01
+            )
+        assert "upgrade topicring" in old.peer.membership.get_join_refusal()
 
         old.kill()
         old.version += 1
