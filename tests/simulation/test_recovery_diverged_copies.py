@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from tests.open_bugs import mark_open_bug
 from tests.simulation.recovery_harness import RecoveryHarness, get_keys, sort_leader_last
 from tests.simulation.test_election_evidence import resume_nodes
 from topicring.membership.quarantine_store import CopyOrigin
@@ -54,6 +55,42 @@ async def quarantine_diverged_copies(harness, resumed, paused):
     return survivor
 
 
+async def register_later_rows(harness, node, write_count):
+    """Return the keys of `node` afterwards."""
+    for _ in range(write_count):
+        assert await harness.client.send_write(harness.create_registration(10), node=node)
+    await asyncio.sleep(2)
+    return get_keys(node)
+
+
+async def restart_nodes(nodes):
+    for node in nodes:
+        node.kill()
+    await asyncio.sleep(1)
+    for node in nodes:
+        node.start()
+
+
+async def leave_one_copy_of_each_history(harness, resumed, paused):
+    """Return the 2 survivors. They elect no leader, so neither learns of the other's log."""
+    later, *lost = sort_leader_last(resumed)
+    harness.destroy_nodes([*lost, paused[1]])
+    resume_nodes(paused[:1])
+    await asyncio.sleep(15)
+    assert not paused[0].peer.membership.quarantine.origins
+    return later, paused[0]
+
+
+async def recover_after_refusal(node, holders):
+    """Require a refusal, and then keep the one of `holders` that it lists."""
+    run, recovery = node.process.run, node.peer.recovery
+    with pytest.raises(UnavailableError, match="--keep") as refusal:
+        await run(recovery.preview_recovery())
+    [name] = [holder.name for holder in holders if f"{holder.name} (" in str(refusal.value)]
+    report = await run(recovery.preview_recovery([name]))
+    await run(recovery.recover_ranges(report.plan_id, [name]))
+
+
 def test_recovery_prefers_a_diverged_copy_to_a_later_term_without_writes(harness):
     @harness.run_test
     async def run_steps():
@@ -80,18 +117,55 @@ def test_operator_chooses_if_the_later_term_has_writes_too(harness, is_diverged_
     @harness.run_test
     async def run_steps():
         resumed, paused, diverged_keys = await roll_back_majority(harness)
-        assert await harness.client.send_write(harness.create_registration(10), node=resumed[0])
-        await asyncio.sleep(2)
-        later_keys = get_keys(resumed[0])
+        later_keys = await register_later_rows(harness, resumed[0], write_count=1)
         assert set(later_keys) - set(diverged_keys)
         survivor = await quarantine_diverged_copies(harness, resumed, paused)
-        run, recovery = survivor.process.run, survivor.peer.recovery
-        with pytest.raises(UnavailableError, match="--keep") as refusal:
-            await run(recovery.preview_recovery())
-        holders = paused if is_diverged_kept else [survivor]
-        [name] = [node.name for node in holders if f"{node.name} (" in str(refusal.value)]
-        report = await run(recovery.preview_recovery([name]))
-        await run(recovery.recover_ranges(report.plan_id, [name]))
+        await recover_after_refusal(survivor, paused if is_diverged_kept else [survivor])
         await harness.wait_until(lambda: all(node.is_ready for node in (survivor, *paused)))
         expected_keys = diverged_keys if is_diverged_kept else later_keys
         assert get_keys(harness.get_groups()[0][0]) == expected_keys
+
+
+@mark_open_bug("1.16", match="DID NOT RAISE")
+@pytest.mark.parametrize("is_restarted", [False, True])
+@pytest.mark.parametrize("is_earlier_kept", [False, True])
+def test_operator_chooses_if_a_longer_log_lacks_acknowledged_requests(
+    harness, is_earlier_kept, is_restarted
+):
+    @harness.run_test
+    async def run_steps():
+        resumed, paused, earlier_keys = await roll_back_majority(harness, write_count=2)
+        later_keys = await register_later_rows(harness, resumed[0], write_count=5)
+        later, earlier = await leave_one_copy_of_each_history(harness, resumed, paused)
+        if is_restarted:
+            await restart_nodes([later, earlier])
+            await asyncio.sleep(15)
+        await recover_after_refusal(later, [earlier if is_earlier_kept else later])
+        await harness.wait_until(lambda: later.is_ready and earlier.is_ready)
+        expected_keys = earlier_keys if is_earlier_kept else later_keys
+        assert get_keys(harness.get_groups()[0][0]) == expected_keys
+
+
+@mark_open_bug("1.16")
+def test_restarted_member_keeps_acknowledged_entries_that_its_leader_lacks(harness):
+    @harness.run_test
+    async def run_steps():
+        resumed, paused, _ = await roll_back_majority(harness, write_count=2)
+        await register_later_rows(harness, resumed[0], write_count=5)
+        resume_nodes(paused)
+        await restart_nodes(paused)
+        await asyncio.sleep(15)
+        origins = [list(node.peer.membership.quarantine.origins.values()) for node in paused]
+        assert origins == [[CopyOrigin.DIVERGED]] * 2, "open bug"
+
+
+@mark_open_bug("1.16: no copy knows that the write was acknowledged", match="DID NOT RAISE")
+def test_recovery_is_refused_if_a_restart_has_erased_the_acknowledged_index(harness):
+    @harness.run_test
+    async def run_steps():
+        resumed, paused, _ = await roll_back_majority(harness)
+        await register_later_rows(harness, resumed[0], write_count=5)
+        later, earlier = await leave_one_copy_of_each_history(harness, resumed, paused)
+        await restart_nodes([earlier])
+        await asyncio.sleep(15)
+        await recover_after_refusal(later, [earlier])
