@@ -9,6 +9,7 @@ from tests.simulation.recovery_harness import RecoveryHarness, get_keys, sort_le
 from tests.simulation.test_election_evidence import resume_nodes
 from topicring.membership.quarantine_store import CopyOrigin
 from topicring.model.errors import UnavailableError
+from topicring.replica import history
 
 
 @pytest.fixture
@@ -126,7 +127,6 @@ def test_operator_chooses_if_the_later_term_has_writes_too(harness, is_diverged_
         assert get_keys(harness.get_groups()[0][0]) == expected_keys
 
 
-@mark_open_bug("1.16", match="DID NOT RAISE")
 @pytest.mark.parametrize("is_restarted", [False, True])
 @pytest.mark.parametrize("is_earlier_kept", [False, True])
 def test_operator_chooses_if_a_longer_log_lacks_acknowledged_requests(
@@ -146,7 +146,6 @@ def test_operator_chooses_if_a_longer_log_lacks_acknowledged_requests(
         assert get_keys(harness.get_groups()[0][0]) == expected_keys
 
 
-@mark_open_bug("1.16")
 def test_restarted_member_keeps_acknowledged_entries_that_its_leader_lacks(harness):
     @harness.run_test
     async def run_steps():
@@ -156,16 +155,42 @@ def test_restarted_member_keeps_acknowledged_entries_that_its_leader_lacks(harne
         await restart_nodes(paused)
         await asyncio.sleep(15)
         origins = [list(node.peer.membership.quarantine.origins.values()) for node in paused]
-        assert origins == [[CopyOrigin.DIVERGED]] * 2, "open bug"
+        assert origins == [[CopyOrigin.DIVERGED]] * 2
 
 
-@mark_open_bug("1.16: no copy knows that the write was acknowledged", match="DID NOT RAISE")
-def test_recovery_is_refused_if_a_restart_has_erased_the_acknowledged_index(harness):
+async def evict_request_records(harness, node, monkeypatch):
+    """Evict the records of all earlier writes, and return the keys of `node` afterwards."""
+    monkeypatch.setattr(history, "SOFT_REQUEST_LIMIT", 2)
+    earlier_records = set(node.replica.state.history.records)
+    await asyncio.sleep(history.RETENTION_MS / 1000 + 10)
+    keys = await register_later_rows(harness, node, write_count=5)
+    assert earlier_records.isdisjoint(node.replica.state.history.records)
+    return keys
+
+
+@pytest.mark.parametrize("are_records_evicted", [False, True])
+def test_lagging_copy_needs_no_choice(harness, monkeypatch, are_records_evicted):
+    @harness.run_test
+    async def run_steps():
+        voters, _ = map(sort_leader_last, await harness.start_groups(2))
+        for node in voters[:2]:
+            node.host.pause(stop_clock=False)
+        expected_keys = await register_later_rows(harness, voters[-1], write_count=5)
+        if are_records_evicted:
+            expected_keys = await evict_request_records(harness, voters[-1], monkeypatch)
+        later, earlier = await leave_one_copy_of_each_history(harness, voters[2:], voters[:2])
+        assert get_keys(earlier) != expected_keys
+        await harness.recover_ranges(earlier)
+        await harness.wait_until(lambda: later.is_ready and earlier.is_ready)
+        assert get_keys(harness.get_groups()[0][0]) == expected_keys
+
+
+@mark_open_bug("1.16: the earlier log looks like a lagging one", match="DID NOT RAISE")
+def test_operator_chooses_if_the_longer_log_has_evicted_its_records(harness, monkeypatch):
     @harness.run_test
     async def run_steps():
         resumed, paused, _ = await roll_back_majority(harness)
-        await register_later_rows(harness, resumed[0], write_count=5)
+        await register_later_rows(harness, resumed[0], write_count=1)
+        await evict_request_records(harness, resumed[0], monkeypatch)
         later, earlier = await leave_one_copy_of_each_history(harness, resumed, paused)
-        await restart_nodes([earlier])
-        await asyncio.sleep(15)
         await recover_after_refusal(later, [earlier])

@@ -1,7 +1,10 @@
 """Reads the copies that a peer offers to a recovery, and sends parts of them to other peers."""
 
 import contextlib
+import itertools
 from collections.abc import AsyncGenerator, Iterable, Iterator
+
+from msgspec.structs import replace
 
 from topicring.curve.interval import KEY_SPACE, Interval
 from topicring.membership.lifecycle import MembershipLifecycle
@@ -17,6 +20,7 @@ from topicring.recovery.messages import (
     FETCH_SEGMENT,
     Import,
     MemberReport,
+    RequestSearch,
     SegmentRequest,
     StateSummary,
 )
@@ -29,6 +33,8 @@ from topicring.transport.method import Sender
 
 # Covers replaying a log and writing a snapshot.
 COPY_TIMEOUT = 120.0
+# A log that lacks any committed write lacks the last one too, unless a client has repeated that.
+SAMPLED_REQUEST_COUNT = 64
 
 
 class CopyReader:
@@ -87,28 +93,52 @@ class CopyReader:
 
     async def load_state(self, identity: Identity | None) -> RangeState:
         """Return a copy of the state with all entries applied: any may be acknowledged."""
+        state, _ = await self._replay_log(identity)
+        return state
+
+    async def inspect_copy(self, identity: Identity) -> StateSummary:
+        state, committed_requests = await self._replay_log(identity)
+        return replace(summarize_state(state), committed_requests=committed_requests)
+
+    async def find_missing_requests(self, search: RequestSearch) -> list[bool]:
+        """A history keeps each request that it has applied, until its issue time has expired."""
+        history = (await self.load_state(search.identity)).history
+        return [
+            any(
+                history.count_record_rows(key) < row_count and not history.is_expired(key)
+                for key, row_count in sample.items()
+            )
+            for sample in search.samples
+        ]
+
+    async def _replay_log(self, identity: Identity | None) -> tuple[RangeState, dict[bytes, int]]:
+        """Return the state after all entries, and its `StateSummary.committed_requests`."""
         manifest, replica = self._context.manifest, self.get_replica()
         segments: Iterable[bytes]
         commands: Iterable[tuple[int, DecodedCommand]]
         if identity is None:
-            return RangeState(manifest)
+            return RangeState(manifest), {}
         if replica and replica.identity == identity:
             segments, commands = (
                 replica.state.capture_snapshot(),
                 [*replica.machine.pending.items()],
             )
+            acknowledged_index = replica.log.acknowledged_index
         elif stored := await self._find_copy(identity):
             segments, commands = stored.snapshot.segments, list_commands(stored, manifest)
+            acknowledged_index = stored.hard_state.acknowledged_index
         else:
             self.clear_reports()
             name = self._context.endpoint.local.name
             raise UnavailableError(f"peer {name} has changed its group since the survey")
 
-        def build_state() -> RangeState:
-            state = RangeState.decode_snapshot(manifest, segments)
+        def build_state() -> tuple[RangeState, dict[bytes, int]]:
+            state, sample = RangeState.decode_snapshot(manifest, segments), None
             for index, command in commands:
+                if sample is None and index > acknowledged_index:
+                    sample = _sample_requests(state)
                 apply_command(state, command, index)
-            return state
+            return state, _sample_requests(state) if sample is None else sample
 
         return await self._context.runtime.run_in_worker(build_state)
 
@@ -154,6 +184,11 @@ def list_commands(
     for entry in stored.entries:
         if entry.command:
             yield entry.index, decode_command(entry.command, manifest.dimensions)
+
+
+def _sample_requests(state: RangeState) -> dict[bytes, int]:
+    keys = itertools.islice(reversed(state.history.records), SAMPLED_REQUEST_COUNT)
+    return {key: state.history.count_record_rows(key) for key in keys}
 
 
 def summarize_state(state: RangeState) -> StateSummary:

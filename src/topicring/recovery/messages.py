@@ -20,6 +20,8 @@ class StateSummary(msgspec.Struct, array_like=True):
     row_count: int
     last_write_time: float | None  # The highest issue time of a recorded request.
     is_written: bool = True  # As in `CopyVersion`.
+    # The row counts of the last requests that an inspected log knows as committed, by request key.
+    committed_requests: dict[bytes, int] = {}
 
 
 class MemberReport(msgspec.Struct, array_like=True):
@@ -90,12 +92,20 @@ class SegmentRequest(msgspec.Struct, frozen=True, array_like=True, forbid_unknow
     index: int
 
 
+class RequestSearch(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
+    identity: Identity
+    samples: list[dict[bytes, int]]  # The `committed_requests` of other logs of its group.
+
+
 SURVEY_PEER: Method[SurveyRequest, SurveyReply] = Method(61, SurveyRequest, SurveyReply)
 # Returns the state that results from applying the member's whole log.
 INSPECT_COPY: Method[Identity, StateSummary] = Method(62, Identity, StateSummary)
 TAKE_OVER: Method[TakeoverRequest, bool] = Method(63, TakeoverRequest, bool)
-# These two need protocol version 5. The second returns a snapshot's segments, and then None.
+# The rest need protocol version 5.
 TAKE_OVER_IMPORTS: Method[ImportRequest, bool] = Method(80, ImportRequest, bool)
+# Returns a snapshot's segments, and then None.
 FETCH_SEGMENT: Method[SegmentRequest, bytes | None] = Method(
     81, SegmentRequest, bytes | None, is_bulk=True
 )
+# Returns for each sample whether the member's whole log lacks one of its requests.
+FIND_MISSING_REQUESTS: Method[RequestSearch, list[bool]] = Method(83, RequestSearch, list[bool])

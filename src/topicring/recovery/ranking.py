@@ -117,7 +117,7 @@ def _choose_fork(choice: Choice, copies: list[Copy], kept_logs: list[MemberRepor
 def _choose_diverged_copy(
     choice: Choice, copies: list[Copy], kept_names: Collection[str]
 ) -> Choice:
-    """A later term does not outrank a log whose committed entries a leader has lacked."""
+    """A later position does not outrank a log whose committed entries a leader has lacked."""
     if choice.copy is None or choice.rivals:
         return choice
     chosen = choice.copy.holder.member
@@ -125,13 +125,15 @@ def _choose_diverged_copy(
     sides = [choice.copy]
     for copy in copies:
         report = copy.holder.member
+        has_lost_writes = _has_lost_writes(copy.holder, choice.copy.holder)
         if (
             report.identity.group_id == chosen.identity.group_id
-            and report.last_position[0] < chosen.last_position[0]
+            and (report.last_position[0] < chosen.last_position[0] or has_lost_writes)
             and rules.find_fork_index(report.lineage, chosen.lineage) is None
         ):
             longest = longest_by_term.setdefault(report.last_position[0], copy)
-            if longest not in sides and _has_diverged(copy.holder, choice.copy.holder):
+            is_diverged = has_lost_writes or _has_diverged(copy.holder, choice.copy.holder)
+            if is_diverged and longest not in sides:
                 sides.append(longest)
     if len(sides) == 1:
         return choice
@@ -142,6 +144,11 @@ def _choose_diverged_copy(
     is_decided = len({side.holder.name for side in kept}) == 1
     kept_copy = kept[0] if is_decided else None
     return choice._replace(copy=kept_copy, is_verified=False, rivals=tuple(sides))
+
+
+def _has_lost_writes(own: SurveyedCopy, other: SurveyedCopy) -> bool:
+    """Whether `own` has committed writes that the best log lacks, while `other` has none."""
+    return own.has_lost_writes and not other.has_lost_writes
 
 
 def _has_diverged(own: SurveyedCopy, later: SurveyedCopy) -> bool:
@@ -164,7 +171,7 @@ def _has_all_writes(own: SurveyedCopy, other: SurveyedCopy) -> bool:
     """Whether `own` has every committed write of `other`, a log of the same group."""
     own_position, other_position = _get_command_position(own), _get_command_position(other)
     # A command of a later term may follow the loss of any entry of `other`.
-    if own_position[0] > other.member.last_position[0]:
+    if own_position[0] > other.member.last_position[0] or _has_lost_writes(other, own):
         return False
     # A resumed leader reuses the positions of its own term, so the issue times must agree too.
     return other_position <= own_position and (

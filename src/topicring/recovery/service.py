@@ -42,6 +42,7 @@ class RecoveryService:
         self._takeover_lock = asyncio.Lock()
         context.endpoint.register(messages.SURVEY_PEER, self._handle_survey)
         context.endpoint.register(messages.INSPECT_COPY, self._handle_inspection)
+        context.endpoint.register(messages.FIND_MISSING_REQUESTS, self._handle_request_search)
         context.endpoint.register(messages.TAKE_OVER, self._handle_takeover)
         context.endpoint.register(messages.TAKE_OVER_IMPORTS, self._handle_takeover)
 
@@ -86,7 +87,10 @@ class RecoveryService:
         )
 
     async def _handle_inspection(self, identity: Identity, _: Sender) -> StateSummary:
-        return summarize_state(await self._copies.load_state(identity))
+        return await self._copies.inspect_copy(identity)
+
+    async def _handle_request_search(self, search: messages.RequestSearch, _: Sender) -> list[bool]:
+        return await self._copies.find_missing_requests(search)
 
     async def _handle_takeover(self, request: messages.TakeoverRequest, _: Sender) -> bool:
         async with self._takeover_lock:

@@ -17,9 +17,11 @@ from topicring.raft.core import rules
 from topicring.raft.core.state import Tombstone, WatermarkEvidence
 from topicring.recovery.copies import COPY_TIMEOUT
 from topicring.recovery.messages import (
+    FIND_MISSING_REQUESTS,
     INSPECT_COPY,
     SURVEY_PEER,
     MemberReport,
+    RequestSearch,
     StateSummary,
     SurveyReply,
     SurveyRequest,
@@ -55,6 +57,7 @@ class SurveyedCopy:
     state: StateSummary
     is_quarantined: bool = False
     is_complete: bool = False  # It has every entry that its group has committed.
+    has_lost_writes: bool = False  # The best log of its group lacks some of its committed writes.
 
     @property
     def group_id(self) -> GroupId:
@@ -219,9 +222,34 @@ async def _inspect_copies(
 
     distinct: dict[object, MemberReport] = {}
     for report in ranked:
+        # Of two equal logs, only one may know that a write which the best log lacks has committed.
+        is_best = report.last_position == ranked[0].last_position
+        acknowledged_index = 0 if is_best else report.lineage.acknowledged_index
         key = report.last_position, report.lineage.recoveries, report.is_diverged
-        distinct.setdefault(key, report)
-    return await gather_results(*map(inspect_copy, distinct.values()))
+        distinct.setdefault((*key, acknowledged_index), report)
+    copies = await gather_results(*map(inspect_copy, distinct.values()))
+    return await _mark_lost_writes(endpoint, copies)
+
+
+async def _mark_lost_writes(endpoint: Endpoint, copies: list[SurveyedCopy]) -> list[SurveyedCopy]:
+    """After a memory snapshot, a log can outgrow another without having its committed writes."""
+    if not copies or (best := copies[0].member).peer.version < PROTOCOL_VERSION_5:
+        return copies
+    samples = [
+        copy.state.committed_requests
+        if copy.member.last_position != best.last_position
+        and rules.find_fork_index(copy.member.lineage, best.lineage) is None
+        else {}
+        for copy in copies
+    ]
+    if not any(samples):
+        return copies
+    search = RequestSearch(best.identity, samples)
+    results = await endpoint.call(best.peer, FIND_MISSING_REQUESTS, search, COPY_TIMEOUT)
+    return [
+        dataclasses.replace(copy, has_lost_writes=result)
+        for copy, result in zip(copies, results, strict=True)
+    ]
 
 
 def is_stale_fork(report: MemberReport, others: list[MemberReport]) -> bool:

@@ -233,3 +233,21 @@ def test_later_term_wins_unless_it_may_lack_committed_writes(
     choice = choose_copy([later, earlier])
     assert (choice.copy and choice.copy.holder.name) == expected_name
     assert bool(choice.rivals) == (expected_name is None)
+
+
+@pytest.mark.parametrize(
+    ("position", "command_position", "write_time", "expected_name"),
+    [
+        ((2, 20), (2, 20), 20.0, None),
+        ((1, 20), (1, 20), 20.0, None),  # A resumed leader has continued its term.
+        ((1, 20), (1, 8), 8.0, "b"),
+    ],
+)
+def test_longer_log_does_not_win_over_lost_writes(
+    position, command_position, write_time, expected_name
+):
+    later = build_log_copy("a", position, command_position, write_time)
+    earlier = build_log_copy("b", (1, 10), (1, 10), 10.0, 10)
+    choice = choose_copy([later, dataclasses.replace(earlier, has_lost_writes=True)])
+    assert (choice.copy and choice.copy.holder.name) == expected_name
+    assert bool(choice.rivals) == (expected_name is None)

@@ -223,8 +223,10 @@ class Follower:
     def _check_committed_entries(self, append: Append) -> None:
         """A voter that resumed from a memory snapshot may have elected a leader without them."""
         log, positions = self._local.log, [(entry.term, entry.index) for entry in append.entries]
+        # A restart lowers `commit_index`, but not `acknowledged_index`.
+        committed_index = max(log.commit_index, min(self._local.acknowledged_index, log.last_index))
         for term, index in [(append.previous_term, append.previous_index), *positions]:
-            if log.base_index <= index <= log.commit_index and log.get_term(index) != term:
+            if log.base_index <= index <= committed_index and log.get_term(index) != term:
                 raise StateRollbackError((log.get_term(index), index))
 
     def _append_entries(self, entries: tuple[Entry, ...]) -> None:
