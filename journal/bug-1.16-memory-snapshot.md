@@ -15,5 +15,18 @@
   Refusing only after a wall clock has jumped does not help: the rollback may be shorter than the clocks' tolerated offset. A hypervisor's generation id would tell, but is outside the process's snapshot only on some platforms, and was not tried.
   The same holds if voter 2 is only slow, and for a read under a lease that is younger than 3.5 s.
 - **Fixed later.** That slow voter 2 can tell afterwards, but took its committed entries for the new leader's, and so diverged for good. It now compares their terms, quarantines the copy with the lost write, and joins as new.
-- **Cost.** One integer in each append.
+- **Fixed last.** Two more paths discarded the slow voter's log without a word. A model testing `recover` reproduced both in the simulator.
+  - If it had met no new leader, `recover` chose the longer log, which [8.183](bug-8.183-recover-ignores-diverged-copy.md) could not tell from an ordinary leader's.
+    Each inspected log now names its last 64 committed requests. The best log must have their deduplication records, or have evicted them. Otherwise `recover` needs `--keep`.
+    On real processes it refused, and `--keep` then restored 3 of 3 earlier writes.
+  - If it had restarted, its commit index was too low for the comparison, and it truncated the entries. Its stored acknowledged index now counts too.
+- **Rejected.** Comparing terms at the committed index: a log forgets them as it is trimmed, and a resumed leader continues its own term.
+- **Open in `recover`.** These two runs leave the same two copies, once the longer log has a snapshot and has evicted its records of that time:
+  1. A voter stops after write W. The others elect a leader, delete W's row, and take many more writes.
+  2. The voter stops after W. The others resume from snapshots before W, elect a leader, and take as many writes.
+
+  `recover` must choose the longer log in the first, so it does in the second. Likewise, a voter that stored W, but not its acknowledgement, looks like one whose W never committed.
+  From reading the code, and not attempted: logs that end at the same term and index are taken for equal, and a copy is compared only within its group.
+- **Cost.** One integer in each append. If the survivors' logs differ, each survey replays the best one twice.
 - **Tests.** `tests/unit/raft/core/test_memory_snapshots.py`, whose last test is expected to fail, and `test_member_behind_its_own_reports_joins_under_a_new_id`.
+  For `recover`: `tests/simulation/test_recovery_diverged_copies.py`, whose last test is expected to fail, and `test_recovery_random_logs.py`.

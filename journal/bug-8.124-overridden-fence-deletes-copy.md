@@ -7,3 +7,4 @@
 - **Cost.** None.
 - **Test.** `test_copy_survives_a_fence_that_is_lifted_while_the_replica_closes`.
 - **Retest.** On real processes, a paused majority resumed 0 to 1 s after the fence, 3 times, and no row was lost. That is unlikely to have hit the window of this bug.
+  Without the fix, the test fails for 1, 2 and 3 iterations, so the simulator does reach the window. No real run has.

@@ -7,3 +7,4 @@
 - **Rejected.** Skipping the copy, as for a corrupt one: it may be intact, and the last one.
 - **Cost.** None. Until the directory is repaired or moved, `recover` still refuses, and that peer deletes none of its redundant copies.
 - **Test.** `test_recovery_names_the_peer_and_directory_of_an_unreadable_copy`.
+- **Retest.** On real processes, an unreadable snapshot and an unreadable log in a quarantine directory each gave the new error. After the repair, the next run used the copy, without a restart.

@@ -7,6 +7,7 @@
 - **Wrong guess.** That the recorded origin would suffice. In the simulator, the 2 members with 5 more writes recorded nothing: their replies made each new leader quarantine itself first.
   So a log has also diverged if the later one is shorter than its acknowledged index, or if its last command is acknowledged, and later in index and issue time than the other's.
 - **Cost.** One flag in each report. A diverged copy is never deleted, so a much later `recover` of the same group needs `--keep` too. So does one whose later log has only an eviction or a snapshot since the logs parted.
-- **Limits** (part of 1.16, from reading the code). Without a recorded origin, a later log that has outgrown the lost writes with its own looks like any leader's, and wins.
-  A resumed leader's write at a reused position of its own term is noticed only by its issue time. If only one peer has both copies, `--keep` chooses the later term.
+- **Limits** (part of 1.16, from reading the code). Without a recorded origin, a later log that had outgrown the lost writes with its own looked like any leader's, and won.
+  [A comparison of request records](bug-1.16-memory-snapshot.md) now finds most such logs. If only one peer has both copies, `--keep` chooses the later term.
 - **Tests.** `tests/simulation/test_recovery_diverged_copies.py` and `test_later_term_wins_unless_it_may_lack_committed_writes`. On real processes, the same fault then restored 1,005 of 1,005 descriptors.
+- **Retest.** On real processes, `--keep` restored either side. No ordinary `recover` asked for it: 3 runs under load with paused and restarted survivors, and 60 seeds of `test_recovery_random_logs.py`.
