@@ -1,5 +1,6 @@
 """The clients with callers that reuse buffers, use worker processes or have slow DNS."""
 
+import enum
 import itertools
 import json
 import pickle
@@ -12,15 +13,18 @@ from datetime import date
 from decimal import Decimal
 from types import MappingProxyType
 
+import attrs
+import msgspec
 import numpy as np
 import pandas as pd
 import pytest
+from multidict import MultiDict
 
 import topicring
 from tests.unit.client.test_clients import client, client_type
 from topicring import AsyncClient, Client
 from topicring.client import queries
-from topicring.client.encoding import copy_filter, encode_body
+from topicring.client.encoding import copy_as_json, copy_filter, encode_body
 
 __all__ = ["client", "client_type"]
 
@@ -141,6 +145,48 @@ def test_keys_with_the_same_text_are_refused(client, mapping_type, key, name):
             client.register([1, 2, 3], "a", value)
     descriptor_id = client.register([1, 2, 3], "a", mapping_type({key: 1, "y": 2}))
     assert client.get(descriptor_id).metadata == {name: 1, "y": 2}
+
+
+@pytest.mark.xfail(strict=True, reason="bug 8.191")
+@pytest.mark.parametrize(
+    "create_container",
+    [
+        Record,
+        lambda value: Record([Record(MappingProxyType(value))]),
+        msgspec.defstruct("Struct", ["value"], array_like=True),
+        attrs.make_class("Attributes", ["value"]),
+        lambda value: {attrs.make_class("Hashable", ["value"], eq=False)(value)},
+        lambda value: enum.Enum("Choice", {"member": value}).member,
+        lambda value: np.array([value]),
+        lambda value: pd.Series([value]),
+    ],
+)
+def test_keys_that_collide_in_a_container_are_refused(create_container):
+    day = date(2020, 1, 1)
+    for mapping in (
+        {day: 1, "2020-01-01": 2},
+        {pd.Timestamp(day): 1, "2020-01-01T00:00:00": 2},
+        {enum.Enum("Number", {"one": 1}).one: 1, 1.0: 2},
+        MultiDict([("x", 1), ("x", 2)]),
+    ):
+        with pytest.raises(topicring.InvalidRequestError, match="occurs more than once"):
+            copy_as_json({"field": create_container(mapping)})
+    converted = create_container({day: '":', b"x": [b'":'], 1: np.float32(0.5)})
+    expected = create_container({"2020-01-01": '":', "x": ['":'], "1": 0.5})
+    assert copy_as_json(converted) == copy_as_json(expected)
+
+
+@pytest.mark.xfail(strict=True, reason="bug 8.191")
+@pytest.mark.parametrize(
+    "conditions",
+    [
+        MultiDict([("metadata.x", 1), ("metadata.x", 2)]),
+        {"metadata.x": MultiDict([("not_in", [1]), ("not_in", [2])])},
+    ],
+)
+def test_filter_with_a_repeated_key_is_refused(conditions):
+    with pytest.raises(topicring.InvalidRequestError, match="occurs more than once"):
+        copy_filter(conditions)
 
 
 async def test_no_batch_is_in_flight_while_slow_input_blocks_the_loop(server):
