@@ -87,7 +87,9 @@ def copy_as_json(value: object) -> Any:
 def copy_filter(conditions: object) -> Any:
     """Like `copy_as_json`, but a value also matches its other stored form, if it has one."""
     if isinstance(conditions, Mapping):
-        conditions = {name: _add_stored_forms(value) for name, value in conditions.items()}
+        conditions = _build_dict(
+            (name, _add_stored_forms(value)) for name, value in conditions.items()
+        )
     return copy_as_json(conditions)
 
 
@@ -113,7 +115,7 @@ def _add_stored_forms(condition: Any) -> Any:
     if not isinstance(condition, Mapping):
         forms = _list_stored_forms(condition)
         return {"in": forms} if len(forms) > 1 else condition
-    operands = dict(condition)
+    operands = _build_dict(condition.items())
     for name, operand in condition.items():
         if name in _BOUND_SELECTORS:
             operands[name] = _select_bound(name, operand)
@@ -193,26 +195,42 @@ def _convert_value(value: Any) -> Any:
     if isinstance(value, Mapping):
         return _convert_mapping(value)
     kept_types = *_BYTES_TYPES, *_TIME_TYPES, decimal.Decimal
-    return _convert_value(
-        msgspec.to_builtins(value, builtin_types=kept_types, enc_hook=_convert_unknown)
-    )
+    plain_value = msgspec.to_builtins(value, builtin_types=kept_types, enc_hook=_convert_unknown)
+    # `to_builtins` merges keys that become equal, at any depth. The encoder writes each of them.
+    if isinstance(plain_value, dict | list | tuple) and (
+        0 < _count_keys(plain_value) < _count_keys(value)
+    ):
+        raise ValueError(f"a key in {reprlib.repr(value)} occurs more than once as text")
+    return _convert_value(plain_value)
+
+
+def _count_keys(value: Any) -> int:
+    """The count includes `":` in strings, which no conversion changes."""
+    return msgspec.json.encode(value, enc_hook=_convert_unknown).count(b'":')
 
 
 def _convert_mapping(mapping: Mapping[Any, Any]) -> dict[Any, Any]:
     """Distinct keys can become equal, such as b"x" and "x". The peer refuses 1 beside "1"."""
-    converted = {}
-    for key, item in mapping.items():
-        name = key if isinstance(key, decimal.Decimal) else _convert_value(key)
-        if name in converted:
-            raise ValueError(f"the key {reprlib.repr(name)} occurs more than once as text")
-        converted[name] = _convert_value(item)
-    return converted
+    return _build_dict(
+        (key if isinstance(key, decimal.Decimal) else _convert_value(key), _convert_value(item))
+        for key, item in mapping.items()
+    )
+
+
+def _build_dict(pairs: Iterable[tuple[Any, Any]]) -> dict[Any, Any]:
+    """Unlike `dict`, refuse a repeated key, which a multi-valued mapping can have too."""
+    result = {}
+    for key, item in pairs:
+        if key in result:
+            raise InvalidRequestError(f"the key {reprlib.repr(key)} occurs more than once as text")
+        result[key] = item
+    return result
 
 
 def _convert_unknown(value: Any) -> Any:
     """The encoder calls this at any depth, also in a dataclass, and converts the result further."""
     if isinstance(value, Mapping):
-        return dict(value)
+        return _build_dict(value.items())
     if type(value).__name__ in ("NAType", "NaTType"):  # The missing values of pandas.
         return None
     if isinstance(value, datetime.datetime):  # The encoder refuses subclasses, such as Timestamp.

@@ -147,7 +147,6 @@ def test_keys_with_the_same_text_are_refused(client, mapping_type, key, name):
     assert client.get(descriptor_id).metadata == {name: 1, "y": 2}
 
 
-@pytest.mark.xfail(strict=True, reason="bug 8.191")
 @pytest.mark.parametrize(
     "create_container",
     [
@@ -176,7 +175,6 @@ def test_keys_that_collide_in_a_container_are_refused(create_container):
     assert copy_as_json(converted) == copy_as_json(expected)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 8.191")
 @pytest.mark.parametrize(
     "conditions",
     [

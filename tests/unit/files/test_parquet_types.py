@@ -140,7 +140,6 @@ def test_fastparquet_timestamp_column_with_nat(unit, nat_count, is_int96):
     assert [row[2] for row in rows] == [{}, {"time": "1970-01-01T00:00:00"}]
 
 
-@pytest.mark.xfail(strict=True, reason="bug 8.191")
 def test_struct_with_a_repeated_field_name_is_refused():
     with pytest.raises(InvalidFileError, match=r"column 'field' .* duplicate"):
         read_field(pa.StructArray.from_arrays([[1, 2], [3, 4]], ["x", "x"]))

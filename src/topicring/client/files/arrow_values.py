@@ -47,8 +47,10 @@ def _check_extension(name: str) -> None:
 
 
 def _check_struct(data_type: Any) -> None:
-    """pyarrow reads a VARIANT as the struct that stores it."""
     members = {field.name: field.type for field in data_type}
+    if len(members) < data_type.num_fields:
+        raise ValueError("a struct has duplicate field names")
+    # pyarrow reads a VARIANT as the struct that stores it.
     if members.get("metadata") == pa.binary() and members.keys() & {"value", "typed_value"}:
         raise ValueError("Parquet's VARIANT is not supported; convert the column to strings")
 
