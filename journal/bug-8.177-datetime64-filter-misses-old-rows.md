@@ -7,3 +7,4 @@
 - **Cost.** Such a value can count twice in a list's limit. A filter written as text still matches only one form.
 - **Test.** `test_datetime64_filter_matches_the_form_of_release_0_4`.
 - **Retest.** On real peers, 512 filters in 7 units matched both stored forms, and lists, correctly.
+- **Second retest.** So did 168 filters around the year 1970, with sets and arrays as lists.

@@ -93,6 +93,11 @@ def copy_filter(conditions: object) -> Any:
     return copy_as_json(conditions)
 
 
+def downgrade_filter(encoded_filter: Any) -> Any:
+    """Give each timestamp bound as text, for a peer of 0.4.0. A caller's own `utc` object stays."""
+    return msgspec.Raw(re.sub(rb'\{"utc": ("[^"\\]*")\}', rb"\1", bytes(encoded_filter)))
+
+
 def format_nanoseconds(
     value: datetime.datetime | datetime.time, nanoseconds: int = 0, utc_suffix: str = "Z"
 ) -> str:
@@ -140,8 +145,12 @@ def _select_bound(name: str, operand: Any) -> Any:
     if isinstance(operand, decimal.Decimal):
         return operand
     if forms := _list_utc_forms(operand):
-        # A second's fractions sort between its two forms, so `gt` and `lte` cannot suit both.
-        return operand if name in ("gt", "lte") else min(forms)
+        # A second's fractions sort between its two forms, so only this text suits every form.
+        if name in ("gte", "lt") and "." not in forms[0]:
+            return min(forms)
+        # The spelling matters only to `downgrade_filter`, which finds this bound by its space.
+        text = _convert_value(operand) if name in ("gt", "lte") else min(forms)
+        return msgspec.Raw(f'{{"utc": "{text}"}}')
     return _BOUND_SELECTORS[name](_list_stored_forms(operand))
 
 

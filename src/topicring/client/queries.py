@@ -13,10 +13,16 @@ import msgspec
 from msgspec.structs import replace
 
 from topicring.client.effects import Procedure
-from topicring.client.encoding import Vector, convert_vector, copy_filter, encode_body
+from topicring.client.encoding import (
+    Vector,
+    convert_vector,
+    copy_filter,
+    downgrade_filter,
+    encode_body,
+)
 from topicring.client.errors import PartialResultError, PartialResultWarning
 from topicring.client.retry import Call, Session, is_retryable
-from topicring.model import api
+from topicring.model import api, error_texts
 from topicring.model.errors import InvalidRequestError, TooLargeError, TopicringError, build_error
 
 Filter = Mapping[str, Any]
@@ -76,12 +82,25 @@ def query_nearest(
     timeout: float | None,
 ) -> Procedure[api.QueryResponse]:
     request.vector, request.like = None if vector is None else convert_vector(vector), like
-    body = encode_body(request)
-    call = Call(session, timeout)
-    answer = yield from call.send_request("POST", "/v1/query", body, api.QueryResponse)
+    call, answer = Call(session, timeout), None
+    while answer is None:
+        body = encode_body(request)
+        try:
+            answer = yield from call.send_request("POST", "/v1/query", body, api.QueryResponse)
+        except InvalidRequestError as error:
+            if not _downgrade_request(request, str(error)):
+                raise
     if answer.partial:  # It may be this peer that is partitioned, rather than the ranges.
         call.avoid_peer()
     return answer
+
+
+def _downgrade_request(request: api.QueryRequest, refusal: str) -> bool:
+    """Return whether `request` was changed for the peer of 0.4.0 that refused it."""
+    previous_filter = request.filter
+    if error_texts.UNKNOWN_UTC_BOUND in refusal:
+        request.filter = downgrade_filter(previous_filter)
+    return request.filter != previous_filter
 
 
 def query_many(
@@ -140,6 +159,8 @@ def _send_batch(
                 )
                 continue
             detail = item.error or api.ErrorDetail(TopicringError.code, "the answer is empty")
+            if _downgrade_request(requests[row], detail.message):
+                continue
             failure = build_error(detail.code, f"row {row}: {detail.message}")
             if not is_retryable(failure):
                 raise failure

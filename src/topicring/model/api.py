@@ -35,11 +35,18 @@ MAX_TIMEOUT = 300.0
 
 Conditions = dict[str, Any]
 _VALUE_SCHEMA = {"type": ["string", "number", "boolean"]}
+_UTC_SCHEMA = {
+    "type": "object",
+    "properties": {"utc": {"type": "string"}},
+    "required": ["utc"],
+    "additionalProperties": False,
+}
+_BOUND_SCHEMA = {"anyOf": [{"type": ["string", "number"]}, _UTC_SCHEMA]}
 _OPERATORS_SCHEMA = {
     "type": "object",
     "properties": {
         **{name: {"type": "array", "items": _VALUE_SCHEMA} for name in ("in", "not_in")},
-        **{name: {"type": ["string", "number"]} for name in ("gt", "gte", "lt", "lte")},
+        **dict.fromkeys(("gt", "gte", "lt", "lte"), _BOUND_SCHEMA),
         "prefix": {"type": "string"},
     },
     "minProperties": 1,

@@ -5,6 +5,9 @@ the decimal exponent and digits of a number. So 2 equals 2.0, no integer is roun
 operator is a set of key intervals. `index.values` derives the same keys from stored payloads.
 """
 
+import bisect
+import itertools
+import re
 import reprlib
 from decimal import Decimal
 from typing import Any
@@ -24,6 +27,7 @@ _OPERATORS = ("in", "not_in", "gt", "gte", "lt", "lte", "prefix")
 _NUMBER_KEYS = bytes([NEGATIVE_TAG]), bytes([STRING_TAG])
 _STRING_KEYS = bytes([STRING_TAG]), bytes([STRING_TAG + 1])
 _ALL_KEYS = bytes([FALSE_TAG]), bytes([STRING_TAG + 1])
+_UTC_PATTERN = re.compile(r"(.{0,16}\d\d:\d\d:\d\d)(?:\.(\d{1,9}))?(?:Z|\+00:00)", re.ASCII)
 
 # A member of the payload, and a member of that or b"". Each is JSON text up to the colon.
 Field = tuple[bytes, bytes]
@@ -90,12 +94,15 @@ def _compile_condition(name: str, condition: Any) -> list[Clause]:
             f"got {reprlib.repr(list(condition))}"
         )
     clauses, (start, end), listed_keys = [], _ALL_KEYS, None
+    utc_bounds = []
     for operator, operand in condition.items():
         if operator == "not_in":
             keys = _encode_list(operand, f"{path}.not_in")
             clauses.append(Clause(field, _list_boundaries(keys), True))
         elif operator == "in":
             listed_keys = _encode_list(operand, f"{path}.in")
+        elif operator != "prefix" and isinstance(operand, dict) and "utc" in operand:
+            utc_bounds.append(_find_utc_intervals(operator, operand, f"{path}.{operator}"))
         else:
             low, high = _find_interval(operator, operand, f"{path}.{operator}")
             start, end = max(start, low), min(end, high)
@@ -104,7 +111,40 @@ def _compile_condition(name: str, condition: Any) -> list[Clause]:
         clauses.append(Clause(field, _list_boundaries(keys), False))
     elif len(condition) > len(clauses):
         clauses.append(Clause(field, (start, end) if start < end else (), False))
+    for bound in utc_bounds:
+        clauses[-1] = Clause(field, _intersect_intervals(clauses[-1].boundaries, bound), False)
     return clauses
+
+
+def _intersect_intervals(left: tuple[bytes, ...], right: tuple[bytes, ...]) -> tuple[bytes, ...]:
+    """Each argument and the result are the boundaries of a `Clause`."""
+    boundaries: list[bytes] = []
+    for key in sorted({*left, *right}):
+        if bisect.bisect(left, key) & bisect.bisect(right, key) & 1 != len(boundaries) & 1:
+            boundaries.append(key)
+    return tuple(boundaries)
+
+
+def _find_utc_intervals(operator: str, operand: dict[str, Any], path: str) -> tuple[bytes, ...]:
+    """Compare in time order, although a `Z` sorts after the digits of a later fraction.
+
+    A time sorts correctly against the bound's 9 decimals, unless its own are a prefix of them.
+    """
+    text = operand["utc"]
+    if not (match := len(operand) == 1 and isinstance(text, str) and _UTC_PATTERN.fullmatch(text)):
+        raise InvalidRequestError(
+            f"{path} must be a UTC time with at most 9 decimals, such as "
+            f'{{"utc": "2024-03-01T12:00:00Z"}}, got {_format_value(operand)}'
+        )
+    second, digits = match[1], (match[2] or "").ljust(9, "0")
+    threshold = _encode_key(f"{second}.{digits}", path)
+    boundaries = {threshold, _STRING_KEYS[operator in ("gt", "gte")]}
+    for length, suffix in itertools.product(range(10), ("+00:00", "Z")):
+        key = _encode_key(f"{second}.{digits[:length]}".rstrip(".") + suffix, path)
+        is_lower = operator in ("gt", "lte") or bool(digits[length:].strip("0"))
+        if is_lower != (key < threshold):  # Move this one key to the other side.
+            boundaries ^= {key, key + b"\0"}
+    return tuple(sorted(boundaries))
 
 
 def _parse_field(name: str) -> Field:

@@ -4,6 +4,7 @@ Decode it with `parse_float=Decimal`. A float stands for its shortest digits, as
 """
 
 import operator
+import re
 from collections.abc import Callable, Mapping
 from decimal import Decimal
 from typing import Any
@@ -38,7 +39,16 @@ def matches_filter(conditions: Mapping[str, Any], descriptor: Mapping[str, Any])
 def _apply_operator(name: str, element: Any, operand: Any) -> bool:
     if name == "in":
         return any(_compare_values(operator.eq, element, each) for each in operand)
+    if isinstance(operand, dict):
+        element, operand = _normalize_utc_time(element), _normalize_utc_time(operand["utc"])
     return _compare_values(_COMPARISONS[name], element, operand)
+
+
+def _normalize_utc_time(value: Any) -> Any:
+    """With 9 decimals and no suffix, UTC times sort as text."""
+    pattern = r"(.*\d\d:\d\d:\d\d)(?:\.(\d{1,9}))?(?:Z|\+00:00)"
+    match = isinstance(value, str) and re.fullmatch(pattern, value)
+    return f"{match[1]}.{match[2] or '':0<9}" if match else value
 
 
 def _compare_values(compare: Callable[[Any, Any], bool], *values: Any) -> bool:
