@@ -1,0 +1,55 @@
+"""`recover` restores a range from a quarantined copy that has an unfinished handoff."""
+
+import asyncio
+
+import pytest
+
+from tests.open_bugs import mark_open_bug
+from tests.simulation.recovery_harness import sort_leader_last
+from tests.simulation.test_recovery import harness  # noqa: F401
+from topicring.replica.handoff.steps import SourcePhase, TargetPhase
+
+# ruff: noqa: F811
+
+
+async def start_handoff(harness, source, target, phase, on_phase):
+    """Call `on_phase` as the source or the target reaches `phase`."""
+    monitor, has_reached = harness.exchange.monitor, []
+
+    def check_phase(group_id):
+        state = monitor.groups[group_id].state
+        progress = state.outgoing or state.incoming
+        if not has_reached and progress and progress.phase is phase:
+            has_reached.append(True)
+            harness.scheduler.call_later(0, on_phase)
+
+    monitor.handoff_listeners.append(check_phase)
+    harness.request_handoff(source, target)
+    await harness.wait_until(lambda: has_reached)
+
+
+@mark_open_bug("8.195", match="begun another handoff")
+@pytest.mark.parametrize("phase", [*SourcePhase, *TargetPhase], ids=lambda phase: phase.name)
+def test_second_recovery_ends_the_handoff_of_a_quarantined_copy(harness, phase):
+    @harness.run_test
+    async def run_steps():
+        source, target = await harness.start_groups(2)
+        nodes, others = (source, target) if isinstance(phase, SourcePhase) else (target, source)
+        *lost, returning, founder = sort_leader_last(nodes)
+
+        def lose_majority():
+            returning.process.pause()
+            harness.destroy_nodes(lost)
+
+        await start_handoff(harness, source, target, phase, lose_majority)
+        await asyncio.sleep(30)
+        await harness.recover_ranges(others[0])
+        await asyncio.sleep(2)  # Gossip spreads the new owner, so the old copy is given up.
+        harness.destroy_nodes([founder])
+        returning.process.resume()
+        await harness.wait_until(lambda: returning.drive.image.quarantined)
+        takeovers = await harness.recover_ranges(others[0])
+        assert not any(takeover.empty_ranges for takeover in takeovers)
+        harness.add_nodes(4)
+        harness.is_balancing = True
+        await harness.check_nothing_is_lost()
