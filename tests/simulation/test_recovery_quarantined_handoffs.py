@@ -4,7 +4,6 @@ import asyncio
 
 import pytest
 
-from tests.open_bugs import mark_open_bug
 from tests.simulation.recovery_harness import sort_leader_last
 from tests.simulation.test_recovery import harness  # noqa: F401
 from topicring.replica.handoff.steps import SourcePhase, TargetPhase
@@ -28,7 +27,6 @@ async def start_handoff(harness, source, target, phase, on_phase):
     await harness.wait_until(lambda: has_reached)
 
 
-@mark_open_bug("8.195", match="begun another handoff")
 @pytest.mark.parametrize("phase", [*SourcePhase, *TargetPhase], ids=lambda phase: phase.name)
 def test_second_recovery_ends_the_handoff_of_a_quarantined_copy(harness, phase):
     @harness.run_test

@@ -125,6 +125,10 @@ class RecoveryService:
     ) -> None:
         identity = request.copy_identity if isinstance(request, ImportRequest) else request.identity
         state = await self._copies.load_state(identity)
+        if identity != request.identity and state.handoff:
+            # A quarantined copy takes no part in its handoff, even if both groups are live.
+            takeover = replace(request.takeover, dead_ids=(state.handoff.source.group_id,))
+            request = replace(request, takeover=takeover)
 
         async def commit_command(command: Takeover | TargetStep) -> None:
             self._check_result(apply_command(state, command, 0))
