@@ -180,9 +180,9 @@ async def register_versions(portal, group_indices, distance=1e-3):
 @pytest.mark.parametrize(
     ("group_indices", "distance", "is_concurrent"),
     [
-        pytest.param((0, 0), 1e-3, False, marks=mark_open_bug("2.1")),
-        pytest.param((0, 0), 1e-3, True, marks=mark_open_bug("2.1")),
-        pytest.param((0, 0), 0.0, False, marks=mark_open_bug("2.1")),
+        ((0, 0), 1e-3, False),
+        ((0, 0), 1e-3, True),
+        ((0, 0), 0.0, False),
         pytest.param((0, 1), 0.0, False, marks=mark_open_bug("the guard is in another range")),
     ],
 )

@@ -38,6 +38,7 @@ from topicring.replica.lost_writes import may_undo_later_write
 from topicring.replica.messages import (
     GUARD_PREFIX,
     MARKER_PUBLISHER,
+    NO_PUBLISHER,
     DeadlinePassed,
     Deletion,
     Redirect,
@@ -51,6 +52,7 @@ from topicring.replica.messages import (
     downgrade_write,
     get_condition,
 )
+from topicring.replica.outdated_updates import is_outdated_update
 from topicring.replica.pacing import compute_bulk_cost, compute_lag_batching_period
 from topicring.replica.record_limits import compute_early_margin, count_matched_keys, exceeds_share
 from topicring.replica.replica import Replica
@@ -129,7 +131,8 @@ async def commit_write(
                 f"Idempotency-Key {request_id.hex()} is older than the range's "
                 "deduplication records; check the clock that issued it, and use a new key"
             )
-        # Otherwise the floor was corrected, or an entry just ahead of the write changed a check.
+        # Otherwise the floor was corrected, the write was cancelled, or an entry just ahead of it
+        # changed a check.
     return None
 
 
@@ -181,6 +184,11 @@ async def _propose_write(
 ) -> object:
     """Append the rows that meet the request's condition, with no suspension after the check."""
     message, condition = request.write, get_condition(request)
+    if is_outdated_update(replica.state, replica.machine.pending.values(), write):
+        # Release 0.4.0 knows no SUPERSEDED. Once cancelled, every copy of the write gets CONFLICT.
+        cancellation = Deletion(message.request_id, write.keys, NO_PUBLISHER)
+        result = await replica.propose(_build_command(replica, cancellation), timeout)
+        return None if isinstance(result, bytes) else result
     if condition is not None:
         is_omitted = _check_condition(replica, write, condition, is_overtaken)
     if condition is None or not is_omitted.any():
