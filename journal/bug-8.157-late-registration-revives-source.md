@@ -25,5 +25,7 @@
   An overdue registration takes two more round trips, and adds no descriptor while the markers' range lacks a majority. With a key that is over 2 minutes old, it gets `request_expired` if that range is busy.
   A client whose clock is behind by more than its timeout sends only overdue registrations. It also gets `request_expired` for a new descriptor of a source that another has just deleted.
 - **Tests.** `tests/simulation/test_source_markers.py`, with the remainder as an expected failure, and `test_held_registration_of_an_administrator_does_not_undo_a_deletion`.
-- **Attempt to break it.** On real peers, it held with clients' clocks from 100 s behind to 50 s ahead, beside peers of 0.4.0, through splits, and while the markers' range was full, paused or killed.
+- **On real peers,** the second fix refused the late copy while the markers' leader was paused or killed, while their majority was paused, and after 300 deletions in a full range.
+  Other overdue registrations got `unavailable` only during that outage and, with `timeout_ms=1000`, at the start of the leader's pause.
+- **Attempt to break the first fix.** On real peers, it held with clients' clocks from 100 s behind to 50 s ahead, beside peers of 0.4.0, through splits, and while the markers' range was full, paused or killed.
   The attempt found [8.179](bug-8.179-write-split-divides-markers.md), [8.180](bug-8.180-late-registration-after-purge.md) and [8.181](bug-8.181-marker-listing-scans-all.md).

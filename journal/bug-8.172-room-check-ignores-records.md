@@ -8,3 +8,5 @@
 - **Limits.** For part of a range, the share is an estimate; each stage is still checked as a write is. The check that the source's own voters could copy the merged range
   omits the target's records, which are not published.
 - **Test.** `tests/simulation/test_record_room.py`.
+- **Attempt to break it.** On 10 real peers, a range with 600,000 rows of records lost 2 voters beside a group with 64 MiB disks. The merge was refused for lack of room, and ran 100 s after the last batch.
+  No peer used its reserve, and the target refused no registration.

@@ -7,3 +7,4 @@
 - **Not shown.** The cause was found by reading, and reproduced on the listener alone. The original log is lost, so it is not certain that its peer was stopping.
 - **Cost.** None.
 - **Test.** `test_close_leaves_opening_connections_to_their_protocol`.
+- **Attempt to break it.** A real peer got SIGTERM or SIGINT 12 times, while 100 clients opened a plain HTTP connection for each write, and dropped a fifth of them. It exited with 0 within 1 s each time, and logged no error.

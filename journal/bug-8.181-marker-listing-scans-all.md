@@ -7,3 +7,4 @@
   The keys that are 100 s old still got only 11 a second: over 16,384 later rows need the scan of [2.5](bug-2.5-write-after-deadline.md). Markers bring their range to that count sooner.
 - **Cost.** The entry peer hashes the source of each overdue row, and sends 16 bytes for it. Batches of 10,000 rows took 0.46 to 1.0 s when overdue, and 0.41 to 0.52 s otherwise.
 - **Test.** `test_overdue_registration_reads_only_the_markers_of_its_sources` in `tests/simulation/test_source_markers.py`.
+- **Attempt to break it.** On 5 real peers of a busy machine, with the markers as a quorum read, keys 8 s old got 375 a second before 20,000 deletions and 321 after. Keys 100 s old still got 11, and each of 100 withdrawn sources was refused.
