@@ -8,7 +8,12 @@ import time
 import pytest
 from click.testing import CliRunner
 
-from tests.integration.test_cluster_commands import is_ready, wait_until
+from tests.integration.test_cluster_commands import (
+    fetch_status,
+    fetch_unready_reason,
+    is_ready,
+    wait_until,
+)
 from tests.integration.test_trust_changes import run_command
 from tests.open_bugs import mark_open_bug
 from topicring import Client, LocalCluster
@@ -28,18 +33,51 @@ def run_bootstrap(directory, peers, *options, expected_exit_code=0):
     return result.output
 
 
-def restart_empty(cluster, peers):
-    """Afterwards, each has `--join` only to the first of `peers`."""
+def set_seeds(peer, *seeds):
+    if "--join" in peer.command:
+        del peer.command[peer.command.index("--join") :]
+    for seed in seeds:
+        peer.command += ["--join", seed.address]
+
+
+def kill_peers(cluster, peers):
     for peer in peers:
         cluster.kill_peer(peer.name)
+
+
+def start_peers(cluster, peers):
+    for peer in peers:
+        cluster.start_peer(peer.name)
+
+
+def restart_empty(cluster, peers):
+    """Afterwards, each has `--join` only to the first of `peers`."""
+    kill_peers(cluster, peers)
     for peer in peers:
         shutil.rmtree(peer.data_dir)
         peer.find_watermark_path().unlink(missing_ok=True)
-        if "--join" in peer.command:
-            del peer.command[peer.command.index("--join") :]
-        if peer is not peers[0]:
-            peer.command += ["--join", peers[0].address]
+        set_seeds(peer, *([] if peer is peers[0] else peers[:1]))
         cluster.start_peer(peer.name)
+
+
+def replace_ring(cluster, founders):
+    restart_empty(cluster, founders)
+    run_bootstrap(cluster.exchange_dir, founders, "--replace-ring")
+    wait_until(lambda: all(map(is_ready, founders)))
+
+
+@pytest.fixture
+def directory(tmp_path):
+    """A new exchange directory."""
+    path = tmp_path / "exchange"
+    assert CliRunner().invoke(main, ["init", "--exchange-dir", str(path)]).exit_code == 0
+    return path
+
+
+@pytest.fixture
+def backup(tmp_path, directory):
+    """A copy of `directory` that predates its ring."""
+    return shutil.copytree(directory, tmp_path / "backup")
 
 
 def knows_ring(peer):
@@ -70,9 +108,7 @@ def test_commands_refuse_a_peer_of_the_replaced_ring(tmp_path, is_copy):
         directory, (*founders, returned) = cluster.exchange_dir, cluster.peers
         copy = shutil.copytree(directory, tmp_path / "copy")
         cluster.kill_peer(returned.name)
-        restart_empty(cluster, founders)
-        run_bootstrap(directory, founders, "--replace-ring")
-        wait_until(lambda: all(map(is_ready, founders)))
+        replace_ring(cluster, founders)
         run_command(directory, founders[0], "revoke")  # Rewrites the record.
         cluster.start_peer(returned.name)
         wait_until(lambda: knows_ring(returned))
@@ -87,28 +123,61 @@ def test_commands_refuse_a_peer_of_the_replaced_ring(tmp_path, is_copy):
 
 
 @mark_open_bug("the returned peer knows no newer ring")
+def test_emptied_voters_do_not_elect_a_peer_of_the_replaced_ring():
+    with LocalCluster(peers=6) as cluster:
+        old_peers, founders = cluster.peers[:3], cluster.peers[3:]
+        returned, *emptied = old_peers
+        kill_peers(cluster, founders)
+        replace_ring(cluster, old_peers)
+        kill_peers(cluster, old_peers)
+        replace_ring(cluster, founders)
+        set_seeds(returned, founders[0])
+        cluster.start_peer(returned.name)
+        wait_until(lambda: is_refused(returned))
+        for peer in emptied:
+            shutil.rmtree(peer.data_dir)  # Its watermark stays, and vouches for `returned`.
+            set_seeds(peer, returned)
+        start_peers(cluster, emptied)
+        wait_until(lambda: is_ready(returned) or all(map(is_refused, emptied)))
+        assert "has been replaced" in fetch_unready_reason(returned), "open bug"
+        for peer in emptied:
+            cluster.stop_peer(peer.name)
+            set_seeds(peer, returned, founders[0])
+        start_peers(cluster, emptied)
+        wait_until(lambda: all(map(is_ready, emptied)))
+        assert set(map(get_ring_id, emptied)) == {get_ring_id(founders[0])}
+
+
+@mark_open_bug("the returned peer knows no newer ring")
 def test_empty_peer_that_reached_the_replaced_ring_can_join_the_new_one():
     with LocalCluster(peers=5) as cluster:
         *founders, returned, late = cluster.peers
-        for peer in (returned, late):
-            cluster.kill_peer(peer.name)
-        restart_empty(cluster, founders)
-        run_bootstrap(cluster.exchange_dir, founders, "--replace-ring")
-        wait_until(lambda: all(map(is_ready, founders)))
+        kill_peers(cluster, (returned, late))
+        replace_ring(cluster, founders)
+        kill_peers(cluster, founders)  # Otherwise `returned` refuses `late`.
         cluster.start_peer(returned.name)
         wait_until(lambda: knows_ring(returned))
         shutil.rmtree(late.data_dir)
         late.find_watermark_path().unlink(missing_ok=True)
-        late.command[late.command.index("--join") :] = ["--join", returned.address]
+        set_seeds(late, returned)
         cluster.start_peer(late.name)
         wait_until(lambda: knows_ring(late))
         time.sleep(2 * JOINING_ROUND_INTERVAL)  # A gossip round stores the ring id.
         for peer in (returned, late):
             cluster.stop_peer(peer.name)
-        late.command[-1] = founders[0].address
+        set_seeds(late, founders[0])
+        start_peers(cluster, (*founders, late))
+        wait_until(lambda: is_refused(late))
+        assert "restart" in fetch_unready_reason(late), "open bug"
+        cluster.stop_peer(late.name)
         cluster.start_peer(late.name)
-        wait_until(lambda: get_ring_id(late))
-        assert get_ring_id(late) == get_ring_id(founders[0]), "open bug"
+        wait_until(lambda: is_ready(late))
+        assert get_ring_id(late) == get_ring_id(founders[0])
+
+
+def is_refused(peer):
+    with contextlib.suppress(TopicringError):
+        return bool(fetch_status(peer).refused_links)
 
 
 def get_ring_id(peer):
@@ -123,10 +192,7 @@ def test_ring_whose_peers_are_all_empty_is_founded_again():
         wait_until(lambda: all(map(is_ready, cluster.peers)))
 
 
-def test_running_ring_is_not_replaced_from_any_copy_that_has_reached_it(tmp_path):
-    directory = tmp_path / "exchange"
-    assert CliRunner().invoke(main, ["init", "--exchange-dir", str(directory)]).exit_code == 0
-    backup = shutil.copytree(directory, tmp_path / "backup")
+def test_running_ring_is_not_replaced_from_any_copy_that_has_reached_it(directory, backup):
     with LocalCluster(peers=3, exchange_dir=directory) as cluster:
         run_command(backup, cluster.peers[0], "revoke")
         for each in (directory, backup):
@@ -135,9 +201,10 @@ def test_running_ring_is_not_replaced_from_any_copy_that_has_reached_it(tmp_path
 
 
 @pytest.mark.parametrize("is_joined", [False, True])
-def test_new_cluster_replaces_a_stopped_ring_only_once_its_data_is_deleted(tmp_path, is_joined):
-    directory, stopped = tmp_path / "exchange", ClusterDirectory(tmp_path / "stopped")
-    assert CliRunner().invoke(main, ["init", "--exchange-dir", str(directory)]).exit_code == 0
+def test_new_cluster_replaces_a_stopped_ring_only_once_its_data_is_deleted(
+    tmp_path, directory, is_joined
+):
+    stopped = ClusterDirectory(tmp_path / "stopped")
     with LocalCluster(3, None if is_joined else stopped.path, exchange_dir=directory) as first:
         if is_joined:
             seeds = [first.peers[0].address]
@@ -150,10 +217,7 @@ def test_new_cluster_replaces_a_stopped_ring_only_once_its_data_is_deleted(tmp_p
     LocalCluster(peers=3, exchange_dir=directory).close()
 
 
-def test_new_cluster_does_not_replace_a_ring_that_another_copy_started(tmp_path):
-    directory = tmp_path / "exchange"
-    assert CliRunner().invoke(main, ["init", "--exchange-dir", str(directory)]).exit_code == 0
-    backup = shutil.copytree(directory, tmp_path / "backup")
+def test_new_cluster_does_not_replace_a_ring_that_another_copy_started(directory, backup):
     with LocalCluster(peers=3, exchange_dir=directory) as cluster:
         run_command(backup, cluster.peers[0], "revoke")
     with pytest.raises(TopicringError, match=cluster.peers[0].address):
@@ -181,18 +245,14 @@ def test_failed_command_is_repeated_only_with_all_its_founders(monkeypatch):
 
 
 @mark_open_bug("it equals a first bootstrap", match="DID NOT RAISE")
-def test_copy_that_never_reached_the_ring_founds_no_other(tmp_path):
-    directory = tmp_path / "exchange"
-    assert CliRunner().invoke(main, ["init", "--exchange-dir", str(directory)]).exit_code == 0
-    backup = shutil.copytree(directory, tmp_path / "backup")
+def test_copy_that_never_reached_the_ring_founds_no_other(directory, backup):
     with LocalCluster(peers=3, exchange_dir=directory), pytest.raises(TopicringError):
         LocalCluster(peers=3, exchange_dir=backup, name_prefix="second").close()
 
 
 @mark_open_bug("a moved data directory looks deleted", match="DID NOT RAISE")
-def test_new_cluster_does_not_replace_a_stopped_ring_whose_data_has_moved(tmp_path):
-    directory, stopped = tmp_path / "exchange", tmp_path / "stopped"
-    assert CliRunner().invoke(main, ["init", "--exchange-dir", str(directory)]).exit_code == 0
+def test_new_cluster_does_not_replace_a_stopped_ring_whose_data_has_moved(tmp_path, directory):
+    stopped = tmp_path / "stopped"
     LocalCluster(3, stopped, exchange_dir=directory).close()
     stopped.rename(tmp_path / "moved")
     try:
@@ -202,9 +262,10 @@ def test_new_cluster_does_not_replace_a_stopped_ring_whose_data_has_moved(tmp_pa
         ClusterDirectory((tmp_path / "moved").rename(stopped)).delete_tree()
 
 
-def test_new_cluster_does_not_replace_a_ring_on_an_unmounted_file_system(tmp_path, monkeypatch):
-    directory, mount_point = tmp_path / "exchange", tmp_path / "disk"
-    assert CliRunner().invoke(main, ["init", "--exchange-dir", str(directory)]).exit_code == 0
+def test_new_cluster_does_not_replace_a_ring_on_an_unmounted_file_system(
+    tmp_path, directory, monkeypatch
+):
+    mount_point = tmp_path / "disk"
     with monkeypatch.context() as patch:
         patch.setattr(os.path, "ismount", lambda path: str(path) == str(mount_point))
         LocalCluster(3, mount_point / "stopped", exchange_dir=directory).close()
