@@ -22,6 +22,7 @@ from topicring.trust.ring_file import RingFile, read_ring_file, write_ring_file
 
 _CONNECT_TIMEOUT = 10.0
 _RETRY_DELAY = 0.5
+_MAX_ANNOUNCED_RING_IDS = 64  # They are part of every hello.
 
 
 @click.command("bootstrap")
@@ -66,9 +67,10 @@ async def _found_ring(
     from topicring.membership.founding import found_ring  # Loads numba; `--help` should not.
 
     earlier_ring = read_ring_file(authority)
+    earlier_ids = (*earlier_ring.replaced_ids, earlier_ring.ring_id) if earlier_ring else ()
+    replaced_ids = [int(each, 16) for each in earlier_ids[-_MAX_ANNOUNCED_RING_IDS:]]
 
     def record_ring(ring_id: RingId, is_confirmed: bool) -> None:
-        earlier_ids = (*earlier_ring.replaced_ids, earlier_ring.ring_id) if earlier_ring else ()
         ring = RingFile(f"{ring_id:016x}", tuple(addresses), is_confirmed, earlier_ids)
         write_ring_file(authority, ring)
 
@@ -89,7 +91,9 @@ async def _found_ring(
                 await session.exchange_revocations()
         if earlier_ring:
             await check_ring_is_gone(authority, endpoint, earlier_ring, addresses, is_declared_lost)
-        ring_id = await found_ring(SystemRuntime(), endpoint, addresses, record_attempt)
+        ring_id = await found_ring(
+            SystemRuntime(), endpoint, addresses, record_attempt, replaced_ids
+        )
     record_ring(ring_id, is_confirmed=True)
     return ring_id
 

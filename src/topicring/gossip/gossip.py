@@ -77,7 +77,9 @@ class Gossip:
         return self._partners.members
 
     async def start(self) -> None:
-        await self._store.load_state()
+        await self._store.load_state(self._endpoint.ring_id)
+        self._endpoint.add_replaced_ring_ids(self._store.replaced_ring_ids)
+        self._endpoint.on_replacement = self._handle_replacement
         if self._store.is_revoked:
             self._endpoint.mark_revoked()
         if self._endpoint.ring_id is None and self._store.ring_id is not None:
@@ -152,6 +154,11 @@ class Gossip:
     async def flush_state(self) -> None:
         """Return once the shared sets are on disk. Raises `UnavailableError`."""
         await self._store.flush_state()
+
+    def _handle_replacement(self) -> None:
+        self._store.set_replaced_ring_ids(self._endpoint.replaced_ring_ids)
+        if problem := self._endpoint.find_replacement_problem():
+            logger.error("%s", problem)
 
     def _restart_rounds(self) -> None:
         self._round_interval = MIN_ROUND_INTERVAL

@@ -30,6 +30,7 @@ class _SavedState(msgspec.Struct):
     items: list[SharedItem] = []
     values: list[tuple[str, int, bytes]] = []  # Format 1: (set name, version, its only item).
     is_revoked: bool = False  # A revoked peer has no link on which it could receive the list.
+    replaced_ring_ids: tuple[RingId, ...] = ()
 
 
 class GossipStore:
@@ -39,6 +40,7 @@ class GossipStore:
         self.ring_id: RingId | None = None
         self.contacts: list[PeerInfo] = []
         self.is_revoked = False
+        self.replaced_ring_ids: tuple[RingId, ...] = ()
         self.set_hashes: dict[str, int] = {}
         self._disk = disk
         self._sets: dict[str, list[bytes]] = {}  # Each is sorted.
@@ -48,13 +50,25 @@ class GossipStore:
         self._write_error: DiskFailedError | None = None
         self._changed = Signal()
 
-    async def load_state(self) -> None:
+    async def load_state(self, replica_ring_id: RingId | None = None) -> None:
+        """A peer without a replica forgets a replaced ring, as if its directory were empty.
+
+        One with a replica forgets the replacement instead, so that its data can still be exported
+        where no peer of the new ring is reachable.
+        """
+        states = []
         for name in (_V1_STATE_NAME, STATE_NAME):
             if data := await self._disk.read_value(name):
                 try:
-                    self._restore_state(msgspec.msgpack.decode(data, type=_SavedState))
+                    states.append(msgspec.msgpack.decode(data, type=_SavedState))
                 except msgspec.DecodeError as error:
                     logger.warning("ignoring the stored value %s: %s", name, error)
+        ring_ids = {ring_id for state in states for ring_id in state.replaced_ring_ids}
+        self.replaced_ring_ids = tuple(sorted(ring_ids - {replica_ring_id}))
+        for state in states:
+            self.is_revoked |= state.is_revoked
+            if state.ring_id not in self.replaced_ring_ids:
+                self._restore_state(state)
         self._written_revision = self._revision
 
     async def save_changes(self) -> None:
@@ -67,7 +81,13 @@ class GossipStore:
             else:
                 await self._changed.wait_until(is_dirty)
             revision, items = self._revision, self.get_differing_items({})
-            state = _SavedState(self.ring_id, self.contacts, items, is_revoked=self.is_revoked)
+            state = _SavedState(
+                self.ring_id,
+                self.contacts,
+                items,
+                is_revoked=self.is_revoked,
+                replaced_ring_ids=self.replaced_ring_ids,
+            )
             try:
                 await self._disk.write_value(STATE_NAME, msgspec.msgpack.encode(state))
                 self._write_error = None
@@ -87,6 +107,10 @@ class GossipStore:
 
     def set_contacts(self, ring_id: RingId, contacts: list[PeerInfo]) -> None:
         self.ring_id, self.contacts = ring_id, contacts
+        self._mark_dirty()
+
+    def set_replaced_ring_ids(self, ring_ids: tuple[RingId, ...]) -> None:
+        self.replaced_ring_ids = ring_ids
         self._mark_dirty()
 
     def mark_revoked(self) -> None:
@@ -127,7 +151,6 @@ class GossipStore:
 
     def _restore_state(self, state: _SavedState) -> None:
         self.ring_id, self.contacts = state.ring_id, state.contacts
-        self.is_revoked |= state.is_revoked
         items = state.items + [SharedItem(name, value) for name, _, value in state.values]
         self.merge_items(items)
         for name in dict.fromkeys(item.set_name for item in items):

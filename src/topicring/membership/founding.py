@@ -49,11 +49,13 @@ async def found_ring(
     endpoint: Endpoint,
     addresses: Sequence[str],
     record_attempt: Callable[[RingId], None] = lambda _: None,
+    replaced_ring_ids: Sequence[RingId] = (),
 ) -> RingId:
     """Found a new ring on the peers at `addresses`, none of which may belong to a ring.
 
     Waits for slow peers indefinitely, so the caller needs a timeout. `record_attempt` is called
-    before any peer learns the ring id, and may raise.
+    before any peer learns the ring id, and may raise. Only then do the peers learn
+    `replaced_ring_ids`: a refused command must not stop a ring.
     """
 
     def identify_peer(address: str) -> Awaitable[Hello]:
@@ -123,6 +125,9 @@ async def found_ring(
     await reserve_all_peers(0.0)  # Every reservation now outlasts every offer.
     ring_id, group_id = generate_id(runtime.rng), generate_id(runtime.rng)
     record_attempt(ring_id)
+    if replaced_ring_ids:
+        endpoint.add_replaced_ring_ids(replaced_ring_ids)
+        await gather_results(*map(identify_peer, addresses))  # Each hello carries them.
     request = FoundRequest(ring_id, group_id, assign_slots(members), None)
     await _retry_after_timeouts(runtime, lambda: create_group(endpoint, request))
     return ring_id

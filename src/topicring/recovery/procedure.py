@@ -226,6 +226,8 @@ class RecoveryProcedure:
             # The survey may be the first to learn of it, and any other error is a consequence.
             if endpoint.is_revoked:
                 raise ForbiddenError(describe_revocation(endpoint.local.name))
+            if problem := endpoint.find_replacement_problem():
+                raise ForbiddenError(problem)
         if endpoint.local.name not in survey.replies:
             raise UnavailableError(f"peer {endpoint.local.name} did not answer its own survey")
         reported = [fence for reply in survey.replies.values() for fence in reply.fences]

@@ -1,7 +1,7 @@
 """A peer's interface to the other peers: typed calls, one-way messages and link health."""
 
 import asyncio
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Iterable
 from typing import Any, TypeVar
 
 from topicring.model.errors import TopicringError
@@ -36,6 +36,8 @@ class Endpoint:
         self.has_diverted = self._pool.has_diverted
         self.on_revocation: Callable[[], None] = lambda: None  # Of this peer.
         self._pool.negotiator.on_revocation = self._handle_revocation
+        self.on_replacement: Callable[[], None] = lambda: None  # `replaced_ring_ids` has grown.
+        self._pool.negotiator.on_replacement = self._handle_replacement
         self._forwarder = Forwarder(self._pool)
         self._remotes = self._pool.remotes
         self._encode_body = self._pool.dispatcher.encode_body
@@ -141,6 +143,18 @@ class Endpoint:
             link.send_control(RING, ring_id)
             self._pool.check_ring_id(link)
 
+    @property
+    def replaced_ring_ids(self) -> tuple[RingId, ...]:
+        return self._pool.negotiator.replaced_ring_ids
+
+    def add_replaced_ring_ids(self, ring_ids: Iterable[RingId]) -> None:
+        """Name them in every later hello. Their peers, this one included, get no link."""
+        self._pool.negotiator.add_replaced_ring_ids(ring_ids)
+
+    def find_replacement_problem(self) -> str | None:
+        """Return why this peer has no link, if its own ring has been replaced."""
+        return self._pool.negotiator.find_ring_conflict(self.local.name, None)
+
     def set_revocations(self, is_peer_revoked: Callable[[str, str], bool]) -> None:
         """`is_peer_revoked` takes a peer's name and institution."""
         self._pool.negotiator.is_peer_revoked = is_peer_revoked
@@ -234,6 +248,11 @@ class Endpoint:
             return 0
         channel = remote.channels[False]
         return len(channel.queue) if channel.link is None else channel.link.pending_count
+
+    def _handle_replacement(self) -> None:
+        for link in self._pool.get_links():
+            self._pool.check_ring_id(link)
+        self.on_replacement()
 
     def _handle_revocation(self) -> None:
         self._close_revoked_links()

@@ -65,12 +65,20 @@ class Hello(msgspec.Struct, frozen=True):
     is_receiver_revoked: bool = False
     lease_duration: float = LEASE_DURATION
     max_lease_duration: float = MAX_LEASE_DURATION
+    replaced_ring_ids: tuple[RingId, ...] = ()  # The rings that `bootstrap` has replaced.
 
 
 def describe_revocation(name: str) -> str:
     return (
         f"peer {name} is revoked, permanently; to take part again, it needs credentials with a "
         "new name and an empty data directory"
+    )
+
+
+def describe_replacement(name: str, ring_id: RingId) -> str:
+    return (
+        f"{name} belongs to ring {ring_id:016x}, which has been replaced by `bootstrap`; restart "
+        "that peer, on an empty data directory if it has a copy of a range"
     )
 
 
@@ -103,6 +111,8 @@ class Negotiator:
         self.on_duplicate: Callable[[DuplicateNameError], None] = lambda _: None
         self.incarnation = generate_id(runtime.rng)
         self.ring_id: RingId | None = None
+        self.replaced_ring_ids: tuple[RingId, ...] = ()  # Sorted, and only grows.
+        self.on_replacement: Callable[[], None] = lambda: None
         self.is_peer_revoked: Callable[[str, str], bool] = lambda name, institution: False
         self.is_revoked = False  # Of this process. Revocation is permanent.
         self.on_revocation: Callable[[], None] = lambda: None
@@ -149,6 +159,11 @@ class Negotiator:
             logger.error("%s", describe_revocation(self._local.name))
             self.on_revocation()
 
+    def add_replaced_ring_ids(self, ring_ids: Iterable[RingId]) -> None:
+        if added := set(ring_ids).difference(self.replaced_ring_ids):
+            self.replaced_ring_ids = tuple(sorted(added.union(self.replaced_ring_ids)))
+            self.on_replacement()
+
     async def _exchange_hellos(
         self, address: str, name: str | None, purpose: Purpose, timeout: float
     ) -> Hello:
@@ -189,10 +204,24 @@ class Negotiator:
             refusal,
             duplicate=duplicate,
             padding=bytes(PROBE_PADDING_BYTES if purpose == "probe" else 0),
+            replaced_ring_ids=self.replaced_ring_ids,
         )
 
-    def is_other_ring(self, ring_id: RingId | None) -> bool:
-        return ring_id is not None and self.ring_id is not None and ring_id != self.ring_id
+    def find_ring_conflict(self, name: str, ring_id: RingId | None) -> str | None:
+        """Return why there may be no link to the peer `name`, which has `ring_id`."""
+        # Peers of a replaced ring must not form a majority among themselves.
+        for each_name, each_id in ((self._local.name, self.ring_id), (name, ring_id)):
+            if each_id is not None and each_id in self.replaced_ring_ids:
+                return describe_replacement(each_name, each_id)
+        if ring_id is not None and self.ring_id is not None and ring_id != self.ring_id:
+            return f"{name} has ring id {ring_id:016x}, not {self.ring_id:016x}"
+        return None
+
+    def _accept_ring_ids(self, hello: Hello) -> str | None:
+        """Return the conflict between the rings of both sides, given what either one knows."""
+        if self._local.address:  # A command must not carry one ring's list to another.
+            self.add_replaced_ring_ids(hello.replaced_ring_ids)
+        return self.find_ring_conflict(hello.peer.name, hello.ring_id)
 
     def decode_hello(self, body: Body) -> Hello:
         try:
@@ -224,8 +253,8 @@ class Negotiator:
             raise RevokedPeerError(f"{name} is revoked")
         elif hello.manifest_digest != self._digest:
             problem = f"has manifest {hello.manifest_digest.hex()}, not {self._digest.hex()}"
-        elif self.is_other_ring(hello.ring_id):
-            problem = f"has ring id {hello.ring_id:016x}, not {self.ring_id:016x}"
+        elif conflict := self._accept_ring_ids(hello):
+            raise IncompatiblePeerError(conflict)
         elif hello.is_receiver_revoked or self.is_revoked:
             # Revoked peers must not form a majority among themselves.
             self.mark_revoked()

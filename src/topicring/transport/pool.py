@@ -174,8 +174,8 @@ class LinkPool:
         return self.tasks.spawn(self._dial_peer(peer, remote, is_bulk))
 
     def check_ring_id(self, link: Link) -> None:
-        if self.negotiator.is_other_ring(link.ring_id):
-            link.fail(f"it has ring id {link.ring_id:016x}, not {self.negotiator.ring_id:016x}")
+        if conflict := self.negotiator.find_ring_conflict(link.peer.name, link.ring_id):
+            link.fail(conflict)
 
     def withdraw_link(self, link: Link) -> None:
         self.remotes[link.peer.name].channels[link.is_bulk].withdraw_link(link)
