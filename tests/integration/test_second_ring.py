@@ -97,32 +97,39 @@ def test_stopped_peer_of_the_ring_prevents_another_unless_it_is_declared_lost():
 
 
 @pytest.mark.parametrize(
-    "is_copy",
+    ("is_copy", "has_reached_new_ring"),
     [
-        False,
-        pytest.param(True, marks=mark_open_bug("it has no record", match="peer-003 enforces it")),
+        (False, False),
+        (True, True),
+        pytest.param(
+            True, False, marks=mark_open_bug("neither has a record", match="peer-003 enforces it")
+        ),
     ],
 )
-def test_commands_refuse_a_peer_of_the_replaced_ring(tmp_path, is_copy):
+def test_commands_refuse_a_peer_of_the_replaced_ring(tmp_path, is_copy, has_reached_new_ring):
     with LocalCluster(peers=4) as cluster:
         directory, (*founders, returned) = cluster.exchange_dir, cluster.peers
         copy = shutil.copytree(directory, tmp_path / "copy")
         cluster.kill_peer(returned.name)
         replace_ring(cluster, founders)
         run_command(directory, founders[0], "revoke")  # Rewrites the record.
+        if not has_reached_new_ring:
+            kill_peers(cluster, founders)
         cluster.start_peer(returned.name)
-        wait_until(lambda: knows_ring(returned))
+        wait_until(lambda: (is_refused if has_reached_new_ring else knows_ring)(returned))
         directory = copy if is_copy else directory
         record = read_ring_file(Authority.load(directory))
         for command in ("revoke", "renew", "replace-root"):
             assert "replaced" in run_command(directory, returned, command, expected_exit_code=1)
         assert read_ring_file(Authority.load(directory)) == record
+        if not has_reached_new_ring:
+            start_peers(cluster, founders)
+            wait_until(lambda: all(map(is_ready, founders)))
         assert "of 3 peers" in run_command(
             directory, founders[0], "renew", "--via", returned.address
         )
 
 
-@mark_open_bug("the returned peer knows no newer ring")
 def test_emptied_voters_do_not_elect_a_peer_of_the_replaced_ring():
     with LocalCluster(peers=6) as cluster:
         old_peers, founders = cluster.peers[:3], cluster.peers[3:]
@@ -139,7 +146,7 @@ def test_emptied_voters_do_not_elect_a_peer_of_the_replaced_ring():
             set_seeds(peer, returned)
         start_peers(cluster, emptied)
         wait_until(lambda: is_ready(returned) or all(map(is_refused, emptied)))
-        assert "has been replaced" in fetch_unready_reason(returned), "open bug"
+        assert "has been replaced" in fetch_unready_reason(returned)
         for peer in emptied:
             cluster.stop_peer(peer.name)
             set_seeds(peer, returned, founders[0])
@@ -148,7 +155,6 @@ def test_emptied_voters_do_not_elect_a_peer_of_the_replaced_ring():
         assert set(map(get_ring_id, emptied)) == {get_ring_id(founders[0])}
 
 
-@mark_open_bug("the returned peer knows no newer ring")
 def test_empty_peer_that_reached_the_replaced_ring_can_join_the_new_one():
     with LocalCluster(peers=5) as cluster:
         *founders, returned, late = cluster.peers
@@ -168,7 +174,7 @@ def test_empty_peer_that_reached_the_replaced_ring_can_join_the_new_one():
         set_seeds(late, founders[0])
         start_peers(cluster, (*founders, late))
         wait_until(lambda: is_refused(late))
-        assert "restart" in fetch_unready_reason(late), "open bug"
+        assert "restart" in fetch_unready_reason(late)
         cluster.stop_peer(late.name)
         cluster.start_peer(late.name)
         wait_until(lambda: is_ready(late))

@@ -5,12 +5,10 @@ from unittest import mock
 
 import pytest
 
-from tests.open_bugs import mark_open_bug
 from tests.simulation.recovery_harness import RecoveryHarness
 from topicring.recovery.messages import SURVEY_PEER, SurveyRequest
 
 
-@mark_open_bug("only a complete map stores the ring id")
 @pytest.mark.parametrize("source", ["gossip", "exchange", "survey"])
 def test_empty_peer_stores_the_ring_id_with_its_first_fence(monkeypatch, source):
     harness = RecoveryHarness(820000, monkeypatch)
@@ -50,4 +48,4 @@ def test_empty_peer_stores_the_ring_id_with_its_first_fence(monkeypatch, source)
         empty.start()
         await harness.wait_until(lambda: empty.peer)
         assert empty.peer.membership.fences.fences == fences.fences
-        assert empty.peer.endpoint.ring_id == endpoint.ring_id, "open bug"
+        assert empty.peer.endpoint.ring_id == endpoint.ring_id

@@ -129,6 +129,11 @@ class Gossip:
         if added := self._store.replace_set(name, values):
             self._protocol.announce_items(added)
 
+    def store_ring_id(self) -> None:
+        """Save the ring id with the next write, even if the map is still incomplete."""
+        if (ring_id := self._endpoint.ring_id) is not None:
+            self._store.set_contacts(ring_id, self._store.contacts)
+
     def watch_set(self, name: str, merge: SetMerger) -> None:
         """Call `merge` with the items that `start` loads, and with unknown received ones."""
         self._store.watch_set(name, merge)

@@ -73,8 +73,7 @@ class CopylessElector:
         endpoint, group_id, message = self._context.endpoint, envelope.group_id, envelope.message
         if not self._lacks_copy(group_id):
             return
-        if endpoint.ring_id is None and (link := endpoint.get_link(sender.name)) and link.ring_id:
-            endpoint.set_ring_id(link.ring_id)  # A founder has no --join address to learn it from.
+        endpoint.adopt_ring_id(sender)  # A founder has no --join address to learn it from.
         if endpoint.ring_id is None:
             return
         runtime = self._context.runtime

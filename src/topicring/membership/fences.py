@@ -161,9 +161,16 @@ class FenceSet:
         self._gossip.range_map.exclude_records(
             lambda record: self.covers(record.group_id, record.generation, record.interval)
         )
+        self._gossip.store_ring_id()  # In any other ring, they would fence every group.
         self._gossip.share_set(SET_NAME, self._encode_items())
         self._changed.notify()
         self._on_change()
+
+    def receive_fences(self, fences: Sequence[Fence], sender: PeerInfo) -> None:
+        """Like `add_fences`, for a request: it can reach a peer that has no ring id yet."""
+        if fences:
+            self._endpoint.adopt_ring_id(sender)
+        self.add_fences(fences)
 
     async def exchange_fences(self, peer: PeerInfo, timeout: float) -> bool:
         """Return whether `peer` answered."""
@@ -243,8 +250,8 @@ class FenceSet:
             if fence.covers(group_id, generation, interval):
                 yield fence
 
-    async def _handle_exchange(self, fences: list[Fence], _: Sender) -> list[Fence]:
-        self.add_fences(fences)
+    async def _handle_exchange(self, fences: list[Fence], sender: Sender) -> list[Fence]:
+        self.receive_fences(fences, sender.peer)
         if len(fences) == len(self.fences):  # Otherwise the caller must not wait for this disk.
             with contextlib.suppress(UnavailableError):
                 await self.flush_fences()

@@ -204,7 +204,8 @@ class Peer:
         replica = self.membership.replica
         conditions = {
             "disk_failed": self.membership.disk_error,
-            "invalid_credentials": self._find_exclusion_reason(),
+            "invalid_credentials": self._find_credential_problem(),
+            "replaced_ring": self.endpoint.find_replacement_problem(),
             "clock_error": replica and replica.log.clock_error,
         }
         return [cause for cause, condition in conditions.items() if condition]
@@ -221,6 +222,9 @@ class Peer:
 
     def _find_exclusion_reason(self) -> str | None:
         """Return why all other peers refuse this one, or None."""
+        return self._find_credential_problem() or self.endpoint.find_replacement_problem()
+
+    def _find_credential_problem(self) -> str | None:
         if self.endpoint.is_revoked:
             return describe_revocation(self.endpoint.local.name)
         if self.runtime.get_wall_time() >= self.certificate_expiries.get("peer", math.inf):

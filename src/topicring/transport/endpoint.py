@@ -143,6 +143,11 @@ class Endpoint:
             link.send_control(RING, ring_id)
             self._pool.check_ring_id(link)
 
+    def adopt_ring_id(self, peer: PeerInfo) -> None:
+        """Take the ring id of the linked `peer`, unless this peer has one."""
+        if self.ring_id is None and (link := self.get_link(peer.name)) and link.ring_id:
+            self.set_ring_id(link.ring_id)
+
     @property
     def replaced_ring_ids(self) -> tuple[RingId, ...]:
         return self._pool.negotiator.replaced_ring_ids
