@@ -46,8 +46,8 @@ class RecoveryService:
         context.endpoint.register(messages.TAKE_OVER, self._handle_takeover)
         context.endpoint.register(messages.TAKE_OVER_IMPORTS, self._handle_takeover)
 
-    async def _handle_survey(self, request: messages.SurveyRequest, _: Sender) -> SurveyReply:
-        self._fences.add_fences(request.fences)
+    async def _handle_survey(self, request: messages.SurveyRequest, sender: Sender) -> SurveyReply:
+        self._fences.receive_fences(request.fences, sender.peer)
         if self._takeover_lock.locked():
             raise UnavailableError(
                 f"peer {self._name} takes part in another recovery, and is still storing its "
