@@ -130,7 +130,11 @@ def test_commands_refuse_a_peer_of_the_replaced_ring(tmp_path, is_copy, has_reac
         )
 
 
-def test_emptied_voters_do_not_elect_a_peer_of_the_replaced_ring():
+@pytest.mark.parametrize(
+    "has_reached_new_ring",
+    [True, pytest.param(False, marks=mark_open_bug("it equals an outage of its own ring"))],
+)
+def test_emptied_voters_do_not_elect_a_peer_of_the_replaced_ring(has_reached_new_ring):
     with LocalCluster(peers=6) as cluster:
         old_peers, founders = cluster.peers[:3], cluster.peers[3:]
         returned, *emptied = old_peers
@@ -138,14 +142,15 @@ def test_emptied_voters_do_not_elect_a_peer_of_the_replaced_ring():
         replace_ring(cluster, old_peers)
         kill_peers(cluster, old_peers)
         replace_ring(cluster, founders)
-        set_seeds(returned, founders[0])
+        set_seeds(returned, *(founders[:1] if has_reached_new_ring else ()))
         cluster.start_peer(returned.name)
-        wait_until(lambda: is_refused(returned))
+        wait_until(lambda: (is_refused if has_reached_new_ring else knows_ring)(returned))
         for peer in emptied:
             shutil.rmtree(peer.data_dir)  # Its watermark stays, and vouches for `returned`.
             set_seeds(peer, returned)
         start_peers(cluster, emptied)
         wait_until(lambda: is_ready(returned) or all(map(is_refused, emptied)))
+        assert not is_ready(returned), "open bug"
         assert "has been replaced" in fetch_unready_reason(returned)
         for peer in emptied:
             cluster.stop_peer(peer.name)

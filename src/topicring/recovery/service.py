@@ -92,11 +92,11 @@ class RecoveryService:
     async def _handle_request_search(self, search: messages.RequestSearch, _: Sender) -> list[bool]:
         return await self._copies.find_missing_requests(search)
 
-    async def _handle_takeover(self, request: messages.TakeoverRequest, _: Sender) -> bool:
+    async def _handle_takeover(self, request: messages.TakeoverRequest, sender: Sender) -> bool:
         async with self._takeover_lock:
             if request.fence.generation != self._promised_generation:
                 raise self._build_conflict_error()
-            self._fences.add_fences([request.fence])
+            self._fences.receive_fences([request.fence], sender.peer)
             await self._fences.flush_fences()
             replica = self._get_surveyed_replica(request.identity)
             if replica and not self._fences.find_covering(replica):

@@ -1,6 +1,6 @@
 """`ring.json`: the ring that the administrator's directory has last founded or reached."""
 
-from typing import Literal
+from typing import Annotated, Literal
 
 import msgspec
 
@@ -10,12 +10,14 @@ from topicring.trust.authority import AUTHORITY_FILE, Authority
 
 RING_FILE = "ring.json"
 
+_HexId = Annotated[str, msgspec.Meta(pattern="^[0-9a-f]{16}$")]
+
 
 class RingFile(msgspec.Struct, frozen=True):
-    ring_id: str
+    ring_id: _HexId
     addresses: tuple[str, ...]  # Of its founders, or of some later members.
     is_confirmed: bool = True  # False from before any founder stores the ring until all have.
-    replaced_ids: tuple[str, ...] = ()  # The earlier rings that `bootstrap` has replaced.
+    replaced_ids: tuple[_HexId, ...] = ()  # The earlier rings that `bootstrap` has replaced.
     format_version: Literal[1] = 1
 
 
