@@ -175,6 +175,16 @@ def test_keys_that_collide_in_a_container_are_refused(create_container):
     assert copy_as_json(converted) == copy_as_json(expected)
 
 
+@pytest.mark.xfail(strict=True, reason="bug 8.191")
+@pytest.mark.parametrize("key", [1, 1.5, Decimal("1.50"), np.int64(1)])
+def test_number_key_beside_its_text_is_refused(key):
+    """A peer of 0.4.0 would keep the last value."""
+    for value in ({key: 1, str(key): 2}, Record({key: 1, str(key): 2})):
+        with pytest.raises(topicring.InvalidRequestError, match="occurs more than once"):
+            copy_as_json(value)
+    assert json.loads(bytes(copy_as_json({key: 1}))) == {str(key): 1}
+
+
 @pytest.mark.parametrize(
     "conditions",
     [

@@ -157,6 +157,33 @@ def test_escaped_delimiter_is_text(delimiter):
     assert texts == ("a\\", r"b|\|c".replace("|", delimiter))
 
 
+@pytest.mark.xfail(strict=True, reason="bug 8.193")
+@pytest.mark.parametrize(
+    ("delimiter", "first_note", "cell", "title"),
+    [
+        (",", r"\N", '"Two\\\nlines"', "Two\nlines"),
+        (",", r"\N", '"Two\\\r\nlines"', "Two\r\nlines"),
+        ("\t", r"\N", "One line\\\n", "One line"),
+        ("\t", "", "One line\\\n", "One line"),
+        ("\t", r"\N", "A\\\n\\\n\\\tB\\\\", "A\n\n\tB\\"),
+    ],
+)
+def test_escaped_line_break_of_mysql_requires_option(delimiter, first_note, cell, title):
+    rows = [["source", "v0", "v1", "note", "title"], ["a", "1", "2", first_note, r"$\\alpha$"]]
+    rows += [["b", "1", "2", "", cell], ["c", "1", "2", cell, "Last"]]
+    content = "".join(delimiter.join(row) + "\n" for row in rows[:3])
+    with pytest.raises(InvalidFileError, match="--backslashes"):
+        read_rows(content)
+    metadata = read_metadata(content + delimiter.join(rows[3]) + "\n", has_backslash_escapes=True)
+    assert [fields["title"] for fields in metadata] == [r"$\alpha$", title, "Last"]
+
+
+@pytest.mark.parametrize("rows", ["a\t1\t2\tC:\\", "a\t1\t2\tC:\\\nb\t1\t2\tx\n"])
+def test_final_backslash_neither_hides_nor_joins_rows(rows):
+    with pytest.raises(InvalidFileError):
+        read_rows("source\tv0\tv1\ttitle\n" + rows, has_backslash_escapes=True)
+
+
 def test_quotation_marks_in_text_dump_require_option():
     content = 'source\ttitle\tnote\tv0\tv1\ns\t"Sea ice"\t\\N\t1\t2\n'
     with pytest.raises(InvalidFileError, match=r"row 2, column 'title'.*--backslashes"):
