@@ -126,6 +126,8 @@ def _add_stored_forms(condition: Any) -> Any:
             operands[name] = _select_bound(name, operand)
         elif isinstance(operand, list | tuple | set | frozenset) or _is_timestamp_array(operand):
             operands[name] = [form for item in operand for form in _list_stored_forms(item)]
+            if hasattr(operand, "dropna") and str(operand.dtype).startswith("datetime64"):
+                operands[name] += operand.dropna().astype(str).tolist()  # As `to_csv` and 0.4.0.
         elif _find_narrow_float_type(operand) and operand.ndim == 1:
             forms = [*_read_shortest_decimals(operand), *operand.tolist()]
             operands[name] = list(dict.fromkeys(forms))
@@ -219,11 +221,15 @@ def _count_keys(value: Any) -> int:
 
 
 def _convert_mapping(mapping: Mapping[Any, Any]) -> dict[Any, Any]:
-    """Distinct keys can become equal, such as b"x" and "x". The peer refuses 1 beside "1"."""
-    return _build_dict(
-        (key if isinstance(key, decimal.Decimal) else _convert_value(key), _convert_value(item))
-        for key, item in mapping.items()
-    )
+    """Distinct keys can become equal, such as b"x" and "x", or 1 and "1"."""
+    return _build_dict((_convert_key(key), _convert_value(item)) for key, item in mapping.items())
+
+
+def _convert_key(key: Any) -> Any:
+    name = key if isinstance(key, decimal.Decimal) else _convert_value(key)
+    if type(name) is not str:
+        (name,) = msgspec.json.decode(msgspec.json.encode({name: None}))
+    return name
 
 
 def _build_dict(pairs: Iterable[tuple[Any, Any]]) -> dict[Any, Any]:

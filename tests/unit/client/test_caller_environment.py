@@ -165,7 +165,7 @@ def test_keys_that_collide_in_a_container_are_refused(create_container):
     for mapping in (
         {day: 1, "2020-01-01": 2},
         {pd.Timestamp(day): 1, "2020-01-01T00:00:00": 2},
-        {enum.Enum("Number", {"one": 1}).one: 1, 1.0: 2},
+        {enum.Enum("Name", {"member": "x"}).member: 1, "x": 2},
         MultiDict([("x", 1), ("x", 2)]),
     ):
         with pytest.raises(topicring.InvalidRequestError, match="occurs more than once"):
@@ -175,7 +175,6 @@ def test_keys_that_collide_in_a_container_are_refused(create_container):
     assert copy_as_json(converted) == copy_as_json(expected)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 8.191")
 @pytest.mark.parametrize("key", [1, 1.5, Decimal("1.50"), np.int64(1)])
 def test_number_key_beside_its_text_is_refused(key):
     """A peer of 0.4.0 would keep the last value."""

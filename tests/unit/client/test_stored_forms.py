@@ -135,7 +135,6 @@ def test_datetime64_filter_matches_the_form_of_release_0_4(unit):
                 assert is_match({name: operand}, stored) == compare(value, operand)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 8.194")
 @pytest.mark.parametrize("create_array", [pd.Series, pd.DatetimeIndex, pd.array])
 @pytest.mark.parametrize("text", ["2020-01-01", "2020-01-01 05:00:00", "2020-01-01 00:00:00+00:00"])
 def test_pandas_times_match_their_csv_text_as_in_release_0_4(create_array, text):

@@ -157,7 +157,6 @@ def test_escaped_delimiter_is_text(delimiter):
     assert texts == ("a\\", r"b|\|c".replace("|", delimiter))
 
 
-@pytest.mark.xfail(strict=True, reason="bug 8.193")
 @pytest.mark.parametrize(
     ("delimiter", "first_note", "cell", "title"),
     [

@@ -10,7 +10,7 @@ from collections.abc import Iterator, Sequence
 from typing import Literal, NamedTuple
 
 from topicring.client.files.columns import Layout, Record, normalize_name
-from topicring.client.files.dialect import Dialect
+from topicring.client.files.dialect import DUMP_HINT, Dialect
 from topicring.client.files.formats import InvalidFileError
 from topicring.client.files.numbers import is_truncated_number, split_list
 from topicring.client.files.records import MAX_LINE_LENGTH, TextRecordReader
@@ -111,7 +111,7 @@ class DelimitedReader(TextRecordReader):
         line_count = 0
         try:
             for row_number, cells in enumerate(
-                map(dialect.join_escaped_cells, rows), header.row_number + 1
+                dialect.join_escaped_cells(rows), header.row_number + 1
             ):
                 span, line_count = rows.line_num - line_count, rows.line_num
                 row_text = "".join(itertools.islice(raw_lines, span))
@@ -121,7 +121,9 @@ class DelimitedReader(TextRecordReader):
                     reason = _describe_merge(header.line_count + line_count, span)
                     yield row_number, None, f"{reason}; {self._quoting_remedy}"
                 elif len(cells) != column_count:
-                    yield row_number, None, _describe_cell_count(cells, header.names)
+                    reason = _describe_cell_count(cells, header.names)
+                    hint = f"; {DUMP_HINT}" if dialect.may_continue_row(cells) else ""
+                    yield row_number, None, reason + hint
                 elif layout.source and cells[0].startswith("# "):
                     yield row_number, None, _describe_comment(cells[0])
                 else:

@@ -7,7 +7,7 @@ an option, a cell with two meanings is refused.
 import itertools
 import re
 import reprlib
-from collections.abc import Sequence
+from collections.abc import Iterable, Iterator, Sequence
 
 from topicring.client.files.columns import Layout
 from topicring.client.files.completeness import is_exported_line
@@ -30,7 +30,7 @@ NULL_CELLS = frozenset(("NULL", "\\N", "NaN", "<NA>"))
 # The first characters of these, of NA, of spreadsheet errors and of an escape.
 _MARKER_INITIALS = "N\\<#E'"
 _ESCAPE_HINT = "remove it, or start the cell with an apostrophe to keep it"
-_DUMP_HINT = (
+DUMP_HINT = (
     "pass --backslashes escape for a text dump by PostgreSQL or MySQL, or else --backslashes text"
 )
 _AMBIGUOUS_APOSTROPHE = (
@@ -38,7 +38,7 @@ _AMBIGUOUS_APOSTROPHE = (
     "for an export by 0.4.0, or --apostrophes text for one by 0.3.0"
 )
 # What PostgreSQL's COPY and MySQL write after a backslash.
-_BACKSLASH_ESCAPES = dict(zip("\\bfnrtv0", "\\\b\f\n\r\t\v\0", strict=True))
+_BACKSLASH_ESCAPES = dict(zip("\\bfnrtv0\n\r", "\\\b\f\n\r\t\v\0\n\r", strict=True))
 _BACKSLASH_PATTERN = re.compile(r"\\(.?)", re.DOTALL)
 _DUMP_DELIMITERS = "\t|"
 
@@ -72,16 +72,35 @@ class Dialect:
         self._has_release_0_3_cell = False
         self._release_0_4_escape: str | None = None  # The first that 0.3.0 did not write.
 
-    def join_escaped_cells(self, cells: list[str]) -> list[str]:
-        """Undo each split at a delimiter that a backslash escapes."""
+    def join_escaped_cells(self, rows: Iterable[list[str]]) -> Iterator[list[str]]:
+        """Undo each split at a delimiter or a line break that a backslash escapes."""
         if not self._is_text_dump:
-            return cells
-        groups: list[list[str]] = [[]]
-        for cell in cells:
-            groups[-1].append(cell)
-            if (len(cell) - len(cell.rstrip("\\"))) % 2 == 0:
-                groups.append([])
-        return [self._delimiter.join(group) for group in groups if group]
+            yield from rows
+            return
+        cells: list[str] = []
+        parts: list[str] = []  # Of the unfinished cell.
+        for row in rows:
+            for number, part in enumerate(row or [""], 1):
+                parts.append(part)
+                if _ends_in_escape(part):
+                    parts.append(self._delimiter if number < len(row) else "\n")
+                else:
+                    cells.append("".join(parts))
+                    parts = []
+            if not parts:
+                yield cells
+                cells = []
+        if parts:
+            yield [*cells, "".join(parts[:-1])]
+
+    def may_continue_row(self, cells: Sequence[str]) -> bool:
+        """Return whether `--backslashes escape` would join a cell with the following text."""
+        is_undecided = self._options.has_backslash_escapes is None
+        return (
+            is_undecided
+            and self._delimiter in _DUMP_DELIMITERS
+            and any(map(_ends_in_escape, cells))
+        )
 
     def set_row(self, row_number: int, cells: Sequence[str], row_text: str) -> None:
         self._row_number, self._cells, self._row_text = row_number, cells, row_text
@@ -142,7 +161,7 @@ class Dialect:
             return
         for is_quoted, location in self._possible_escapes.items():
             if self._has_dump_null or (not is_quoted and self._delimiter in _DUMP_DELIMITERS):
-                raise InvalidFileError(f"{location}; {_DUMP_HINT}")
+                raise InvalidFileError(f"{location}; {DUMP_HINT}")
         if self._has_required_quoting and not self._has_dump_null:
             return
         has_rule = any(column.has_enough_examples() for column in self._optional_quoting.values())
@@ -156,7 +175,7 @@ class Dialect:
                 raise InvalidFileError(
                     f"row {example[0]}, column {self._layout.names[index]!r}: "
                     f"{reprlib.repr(example[1])} is in quotation marks that may be text; "
-                    f"{_DUMP_HINT}, which removes them"
+                    f"{DUMP_HINT}, which removes them"
                 )
 
     def _record_backslashes(self) -> None:
@@ -167,6 +186,8 @@ class Dialect:
             if cell == "\\N" and not is_quoted:
                 self._has_dump_null = True
             elif "\\" in cell:
+                if index == len(self._cells) - 1 and not is_quoted:
+                    cell += "\n"  # MySQL escapes a line break with a backslash before it.
                 if not _BACKSLASH_ESCAPES.keys() >= set(_BACKSLASH_PATTERN.findall(cell)):
                     self._has_literal_backslash = True
                 elif index in published_indices and is_quoted not in self._possible_escapes:
@@ -249,6 +270,10 @@ class Dialect:
 
     def _build_error(self, index: int, reason: str) -> CellError:
         return CellError(self._layout.names[index], f"{reprlib.repr(self._cells[index])} {reason}")
+
+
+def _ends_in_escape(text: str) -> bool:
+    return (len(text) - len(text.rstrip("\\"))) % 2 == 1
 
 
 def _is_plain_text(cell: str) -> bool:

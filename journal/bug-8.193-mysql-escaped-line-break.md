@@ -1,0 +1,9 @@
+# 8.193: a line break in a MySQL dump disabled the check for escapes
+
+- **Found by** a model testing the fix of 3.9 with MariaDB's `INTO OUTFILE`.
+- **Symptom.** `sync` succeeded, and doubled the backslash in another row's title. A TSV dump with a line break inside a cell could not be imported at all.
+- **Cause.** MySQL writes a backslash before the line break itself. The reader took that for a backslash that no dump writes, and so for proof that all others were text.
+- **Fix.** It is an escape, also at the end of a row's last cell, and `--backslashes escape` joins the lines. If each line has a vector, the row is refused.
+- **Cost.** A TSV file whose last column ends in a backslash, and whose other backslashes are all valid escapes, can need `--backslashes text`.
+- **Limit.** MySQL's `\"` in a quoted CSV cell is not decoded.
+- **Test.** `test_escaped_line_break_of_mysql_requires_option`.
