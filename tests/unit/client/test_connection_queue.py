@@ -80,3 +80,17 @@ async def test_close_ends_the_calls_in_progress(server, monkeypatch):
         assert isinstance(sent, topicring.OutcomeUnknownError)
         assert isinstance(waiting, topicring.UnavailableError)
         assert [each async for each in client.list_descriptors(source="b")] == []
+
+
+@pytest.mark.xfail(strict=True, reason="bug 8.197")
+async def test_close_ends_calls_that_have_sent_no_request_yet(server):
+    async with AsyncClient(server.url, server.token) as client:
+        calls = [client.register([1, 2, 3], source) for source in "ab"]
+        calls.append(client.register_many([[1, 2, 3]] * 2, ["c", "d"], batch_size=1))
+        tasks = list(map(asyncio.create_task, calls))
+        await asyncio.sleep(0)
+        await client.close()
+        _, single_error, bulk_error = await asyncio.gather(*tasks, return_exceptions=True)
+        assert isinstance(single_error, topicring.UnavailableError)
+        assert list(bulk_error.refused) == [0, 1]
+        assert {each.source async for each in client.list_descriptors()} <= {"a"}

@@ -189,6 +189,34 @@ def test_late_close_notify_does_not_truncate_the_response(
         assert uvloop.run(serve_client()).endswith(body)
 
 
+@pytest.mark.xfail(strict=True, reason="bug 8.198")
+def test_late_line_break_does_not_truncate_the_last_response():
+    body = bytes(30_000)
+
+    async def read_late():
+        loop, response_sent = asyncio.get_running_loop(), asyncio.Event()
+
+        def send_response(connection, request):
+            connection.send_response(request, Response(body))
+            loop.call_later(0.05, response_sent.set)
+
+        manager = connections.ConnectionManager(send_response)
+        await loop.connect_accepted_socket(manager, listening.accept()[0])
+        client.sendall(b"GET / HTTP/1.1\r\nConnection: close\r\n\r\n")
+        await response_sent.wait()
+        client.sendall(b"\r\n")
+        with client.makefile("rb") as stream:
+            received = await asyncio.to_thread(stream.read)
+        await manager.shutdown(60)
+        return received
+
+    with socket.create_server(("127.0.0.1", 0)) as listening, socket.socket() as client:
+        client.settimeout(60)
+        client.setsockopt(socket.SOL_SOCKET, socket.SO_RCVBUF, 4096)
+        client.connect(listening.getsockname())
+        assert uvloop.run(read_late()).endswith(body)
+
+
 @pytest.mark.parametrize("is_reading", [False, True])
 def test_eof_during_flush_disconnects_only_a_stalled_reader(is_reading):
     body = bytes(60_000)
