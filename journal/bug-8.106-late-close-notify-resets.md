@@ -8,6 +8,6 @@
 - **Failed fix.** The first closed after 15 s in any case, so a later close_notify of a slow reader still caused a reset.
 - **Cost.** Such a connection holds its descriptor for one more round trip, or for 15 s if the client never closes. A client that stops reading holds it as long as an idle one may.
 - **Test.** `test_late_close_notify_does_not_truncate_the_response` in `tests/unit/http/test_valid_requests.py`.
-- **Retested.** Over TLS 1.2 and 1.3, a close_notify after 5 to 140 s truncated none of 9 slowly read responses of up to 2.7 MB. Without TLS, stray bytes 5 s after a complete `Connection: close` request still reset the connection; HTTP allows no further request there.
+- **Retested.** Over TLS 1.2 and 1.3, a close_notify after 5 to 140 s truncated none of 9 slowly read responses of up to 2.7 MB. For plain HTTP, see [8.198](bug-8.198-stray-bytes-reset.md).
 
 **Retested by another model.** 900 closing HTTPS connections that never read took at most 154 of a peer's 512 descriptors, since they count towards its connection limit. Other calls succeeded, and all were closed within 140 s.

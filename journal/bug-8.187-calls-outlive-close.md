@@ -6,3 +6,4 @@
 - **Fix.** A call does not retry after a `close` during it. A write that had a connection raises `OutcomeUnknownError`, and one that waited raises `UnavailableError`.
 - **Limit.** A task that starts its call after `close`, or a listing's next page, opens the client again, like any later call.
 - **Test.** `test_close_ends_the_calls_in_progress`.
+- **Retest.** Closing 0 to 50 ms into five kinds of call on real peers found [8.197](bug-8.197-close-misses-starting-calls.md).

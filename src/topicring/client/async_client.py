@@ -226,12 +226,15 @@ class AsyncClient:
         """Return the answering peer's state; with `memory`, also its `pss_bytes`."""
         return await self._run_procedure(procedures.get_status(self._session, memory, timeout))
 
-    async def _run_procedure(self, procedure: Procedure[T]) -> T:
+    async def _run_procedure(self, procedure: Procedure[T], is_batch: bool = False) -> T:
         reply: Reply | None = None
+        close_count = self._session.close_count
         try:
             # A write whose task was just cancelled must record its unknown outcome first.
             for _ in range(_CANCELLATION_ITERATIONS if self._session.running_writes else 0):
                 await asyncio.sleep(0)
+            if not is_batch:  # A `BulkWrite` checks this itself, to report each row.
+                self._session.check_open(close_count)
             while True:
                 try:
                     effect = procedure.send(reply)
@@ -252,7 +255,7 @@ class AsyncClient:
         try:
             for procedure in write.plan_batches():
                 is_input_slow |= time.monotonic() - read_start_time > _SLOW_INPUT_DURATION
-                running.add(asyncio.create_task(self._run_procedure(procedure)))
+                running.add(asyncio.create_task(self._run_procedure(procedure, is_batch=True)))
                 while len(running) >= (1 if is_input_slow else concurrency):
                     finished, running = await asyncio.wait(
                         running, return_when=asyncio.FIRST_COMPLETED

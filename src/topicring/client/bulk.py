@@ -132,6 +132,7 @@ class BulkWrite:
             )
         session.check_write_access()
         self._session = session
+        self._close_count = session.close_count
         self._path = path
         self._columns = columns
         self._row_count = _count_rows(columns)
@@ -224,6 +225,7 @@ class BulkWrite:
         is_too_large, is_deletion = False, isinstance(batch.items[0], str)
         write = RunningWrite(batch.get_items(indices))
         try:
+            self._session.check_open(self._close_count)
             is_settled = yield from self._settle_rows(call, write.items)
         except TopicringError as error:
             batch.record_error(error)

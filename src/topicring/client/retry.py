@@ -140,6 +140,11 @@ class Session:
         """Of the token, in descriptors a second. 0 means no limit."""
         return claims.write_rate if (claims := decode_claims(self._token)) else 0
 
+    def check_open(self, close_count: int) -> None:
+        """Raise if the client was closed since it had `close_count`."""
+        if self.close_count != close_count:
+            raise UnavailableError("the client was closed before the request was sent")
+
     def check_write_access(self) -> None:
         if not self._token:
             raise UnauthenticatedError("a write needs a publisher token, and none was given")

@@ -82,7 +82,6 @@ async def test_close_ends_the_calls_in_progress(server, monkeypatch):
         assert [each async for each in client.list_descriptors(source="b")] == []
 
 
-@pytest.mark.xfail(strict=True, reason="bug 8.197")
 async def test_close_ends_calls_that_have_sent_no_request_yet(server):
     async with AsyncClient(server.url, server.token) as client:
         calls = [client.register([1, 2, 3], source) for source in "ab"]

@@ -189,7 +189,6 @@ def test_late_close_notify_does_not_truncate_the_response(
         assert uvloop.run(serve_client()).endswith(body)
 
 
-@pytest.mark.xfail(strict=True, reason="bug 8.198")
 def test_late_line_break_does_not_truncate_the_last_response():
     body = bytes(30_000)
 

@@ -260,6 +260,8 @@ class Connection(asyncio.Protocol):
                 self._loop.call_soon(self._advance_requests)
         elif isinstance(self.transport, TlsTransport):
             self._start_lingering()  # Unlike a FIN, the client's close_notify is input.
+        elif count_unacknowledged_bytes(self.transport):
+            self._start_lingering()  # Some clients send a line break after their request.
         elif request.is_complete and not self._is_reading_paused:
             self.close_after_response()
         else:
