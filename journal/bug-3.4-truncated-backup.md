@@ -21,3 +21,5 @@ its whole export after the other 30 are deleted. A restore starts from an empty 
 Guessing from the last id fails too, because clustered ids end anywhere in the key space. Refusing that file would refuse
 every text backup by 0.4.0.
 The test first used the header of the current export, so its file was a whole export of this release. It now has that of 0.4.0.
+
+**Why no refusal.** It would stop the restore that the manual of 0.4.0 describes, and its user could only override it, having no more evidence than the reader.

@@ -20,3 +20,7 @@ That refusal was built: it also stopped a real 0.4.0 backup with the titles `#Me
 An expected failure shows both.
 
 **Test.** `tests/unit/files/test_dialects.py`
+
+**Why no refusal.** Here the user knows the release, so a refusal could be answered. But for `'#MeToo` it stops every 0.4.0 backup with a title such as `#MeToo`, whose restore is documented.
+For `'#MeToo' tweets` it would stop no correct restore of a 0.4.0 backup, and would be the safer rule. It would again refuse the 0.3.0 backup of this bug's report, to protect a title with an unbalanced
+apostrophe directly after a leading hashtag. The result names each such row instead.

@@ -18,3 +18,5 @@ with one or two needlessly quoted values needs `--backslashes text`.
 still loses the marks. It has the bytes of an ordinary quoted file, so refusing it would refuse those.
 PostgreSQL's `COPY` of three such titles equals, byte for byte, the output of `sqlite3` for the same titles without the marks. The refusal was built,
 and stopped that ordinary file. An expected failure in the test file shows the remainder.
+
+**Why no refusal.** Release 0.4.0 reads quoted TSV without an option, so scheduled `sync` runs of such files would stop. The dump must have no null and no backslash, and every like title in quotation marks.

@@ -46,3 +46,25 @@ the next row arrives just before each count. So any rule that fails the second f
 A source that moves at random hides from 12 listings with a probability of at most 6 in a million.
 
 A second model ran 34 exports beside registrations, short-lived descriptors and repeated `sync` runs. None failed or lacked a source.
+
+**A proof from the peers, built and not released.** In a prototype, each replica retained its last 8 MiB of deleted rows by log index. A reader took every range's position, listed,
+and fetched the rows deleted since. That union has every descriptor that existed when the listing began. A handoff, or a replica without those entries, voids the proof.
+
+| Concurrent writes | Peers, rows at the end | Listings with a proof | Deleted rows added to each |
+|---|---|---|---|
+| Single registrations | 10, 104,000 | 29 of 29 | 0 |
+| Continuous updates of 4 sources | 10, 104,000 | 17 of 17. Without the deleted rows, 5 lacked a source; with them, none. | 72-100 |
+| Short-lived descriptors | 10, 104,000 | 13 of 13 | 81-105 |
+| An import of up to 1,000 rows a second | 10, 141,000 | 39 of 40 | 0 |
+| The same, while 12 peers join | 22, 225,000 | 45 of 56 | 0 |
+| Two such imports, and listings of 15 s | 20, 2,036,000 | 11 of 19 | 0 |
+
+So a fix exists in principle, and with repetitions this one would have served these rings. It was rejected for these reasons:
+
+- An export needs no token, so anyone could read withdrawn descriptors. A forged position returned one 3 s after its deletion was acknowledged.
+- Returning only digests of the deleted sources avoids that, but must fail an export that lacks a source with a deletion during every listing. A probe that registers and deletes
+  one source 3 times a second had a deletion during 36 of 36 listings, and was in 1. So about 7 of 10 exports would fail, and any publisher could stop all backups.
+- One handoff anywhere voids the proof. With 4 ranges, an import cost 8 of 19 listings theirs, so we expect a ring of 200 ranges to get none. That was not measured.
+- A peer of 0.4.0 gives no proof, so a busy exchange would have no backup during its upgrade.
+
+A complete fix needs deleted rows in the replicated state, moved by handoffs, and positions that a reader cannot forge.
