@@ -126,11 +126,12 @@ class CheckedClient:
             request.add_key(history, key, origin)
         self._source_deletions.append(request)
         refusals = (*_REFUSALS, errors.NotFoundError)
+        request_id = add_request_scope(request.id, request.selector.publisher)
         reply = await self._call_coordinator(
             label,
             tick,
             node,
-            lambda target: target.delete_source(request.selector, request.id, timeout),
+            lambda target: target.delete_source(request.selector, request_id, timeout),
             body_bytes=_BODY_BYTES_PER_ROW,
             refusals=refusals,
         )
