@@ -1,11 +1,15 @@
 """A peer that has not finished its start is not lost."""
 
+import contextlib
+import os
+import socket
 import sys
 from pathlib import Path
 
 import pytest
 
 from tests.faults.exchange import run_command, wait_until
+from tests.open_bugs import mark_open_bug
 
 # As at the first start of a release, which compiles the kernels.
 SLOW_START_SCRIPT = """
@@ -30,12 +34,19 @@ main()
 """
 
 
+def is_listening(address):
+    host, port = address.rsplit(":", 1)
+    with socket.socket() as client:
+        return client.connect_ex((host, int(port))) == 0
+
+
 async def check_start_is_retried(exchange, error_text, repair_disk, **options):
     """Start the second of 3 peers with a faulty disk, while the third is down."""
     survivor, starting, _ = exchange.cluster.peers
     process = exchange.spawn_peer(starting.name, **options)
     log_path = Path(starting.log_file)
     await wait_until(lambda: error_text in log_path.read_text(), "the start fails")
+    await wait_until(lambda: is_listening(starting.address), "the peer listens")
     with pytest.raises(RuntimeError, match=f"still starting: {starting.name}"):
         await run_command("recover", "--data-dir", survivor.data_dir, "--dry-run")
     repair_disk()
@@ -93,6 +104,38 @@ async def test_recovery_is_refused_while_a_peer_cannot_store_its_socket_name(sta
     path.unlink()
     path.mkdir()  # Replacing it fails with EISDIR, also for root.
     await check_start_is_retried(exchange, "Is a directory", path.rmdir)
+
+
+@mark_open_bug("8.104", match="the peer listens")
+async def test_recovery_is_refused_while_a_peer_cannot_read_its_renewal(start_exchange):
+    exchange = await start_exchange(3, has_load=False)
+    _, starting, lost = exchange.cluster.peers
+    await exchange.kill_peers(starting.name, lost.name)
+    path = Path(starting.data_dir) / "renewal.json"
+    path.symlink_to(path)
+    await check_start_is_retried(exchange, "symbolic links", path.unlink)
+
+
+@pytest.mark.parametrize("name", ["renewal.json", "format.value", "owner-v1.value"])
+@mark_open_bug("8.104", match="the peer listens")
+async def test_recovery_is_refused_while_a_read_of_the_directory_hangs(start_exchange, name):
+    exchange = await start_exchange(3, has_load=False)
+    survivor, starting, lost = exchange.cluster.peers
+    await exchange.kill_peers(starting.name, lost.name)
+    path = Path(starting.data_dir) / name
+    path.unlink(missing_ok=True)
+    os.mkfifo(path)
+    exchange.spawn_peer(starting.name)
+
+    def open_pipe():
+        with contextlib.suppress(OSError):  # It has no reader yet.
+            return os.fdopen(os.open(path, os.O_WRONLY | os.O_NONBLOCK), "wb")
+
+    with await wait_until(open_pipe, "the peer reads the pipe"):
+        await wait_until(lambda: is_listening(starting.address), "the peer listens")
+        with pytest.raises(RuntimeError, match=f"still starting: {starting.name}"):
+            await run_command("recover", "--data-dir", survivor.data_dir, "--dry-run")
+        await exchange.kill_peers(starting.name)
 
 
 async def test_peer_without_a_copy_exits_on_a_disk_error(start_exchange):
