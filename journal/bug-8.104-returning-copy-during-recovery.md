@@ -18,8 +18,11 @@
 - **Fourth fix.** A peer exited for any other disk error at its start. If its directory may hold a copy, it now closes the disk, answers startup probes for 20 s, and starts again.
   Retrying only the load would miss errors in opening the directory, and would never accept a remounted volume. A directory without a copy, such as a mistyped `--data-dir`, still ends the process.
   Cost: a supervisor sees no exit, and a peer with a dead disk blocks `recover` until it is stopped or revoked. Real processes now test this case, since the simulator has no process-level start.
-- **Open.** A peer of 0.4.0 does not listen until it has loaded its replica, and exits on a disk error. Nor does any process listen while Python imports the package, or while it opens the directory.
-  `recover` lists each as unreachable, and gives up its copy once the operator confirms. An expected failure shows the first.
+- **Fifth fix.** No listener ran while the peer opened its directory, which a hung disk prolongs without limit. The thread now listens until the directory is open.
+  The first read, of `renewal.json`, precedes even that, since it may hold the certificate, and an error in it still ended the process. It is now retried too, and after 1 s the peer listens with the certificate of its credentials file.
+  A second thread for the opening was dropped: `bootstrap` tolerates only one change of listener. Named pipes in place of three files test the hangs.
+- **Open.** A peer of 0.4.0 does not listen until it has loaded its replica, and exits on a disk error. `recover` lists it as unreachable, and gives up its copy once the operator confirms. An expected failure shows that.
+  A process that is still importing the package has no credentials to answer with, like one that starts a moment later. Not tried: a peer whose only valid certificate is in the unreadable `renewal.json`.
 - **No fix exists for 0.4.0.** In run A the peer's disk is destroyed and its process is gone. In run B it runs 0.4.0, and its load outlasts the command.
   In both, its host refuses every connection and it sends nothing, so the other peers receive the same messages. `recover` must proceed in A, so it proceeds in B. A longer wait only requires a longer load.
 - **Tests.** `tests/simulation/test_recovery_late_copies.py`, `tests/faults/test_startup.py`.

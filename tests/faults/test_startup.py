@@ -9,7 +9,6 @@ from pathlib import Path
 import pytest
 
 from tests.faults.exchange import run_command, wait_until
-from tests.open_bugs import mark_open_bug
 
 # As at the first start of a release, which compiles the kernels.
 SLOW_START_SCRIPT = """
@@ -106,7 +105,6 @@ async def test_recovery_is_refused_while_a_peer_cannot_store_its_socket_name(sta
     await check_start_is_retried(exchange, "Is a directory", path.rmdir)
 
 
-@mark_open_bug("8.104", match="the peer listens")
 async def test_recovery_is_refused_while_a_peer_cannot_read_its_renewal(start_exchange):
     exchange = await start_exchange(3, has_load=False)
     _, starting, lost = exchange.cluster.peers
@@ -117,7 +115,6 @@ async def test_recovery_is_refused_while_a_peer_cannot_read_its_renewal(start_ex
 
 
 @pytest.mark.parametrize("name", ["renewal.json", "format.value", "owner-v1.value"])
-@mark_open_bug("8.104", match="the peer listens")
 async def test_recovery_is_refused_while_a_read_of_the_directory_hangs(start_exchange, name):
     exchange = await start_exchange(3, has_load=False)
     survivor, starting, lost = exchange.cluster.peers

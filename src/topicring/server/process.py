@@ -6,8 +6,9 @@ import os
 import signal
 import sys
 import threading
+import time
 from collections.abc import Awaitable, Callable
-from contextlib import AsyncExitStack, suppress
+from contextlib import AsyncExitStack, ExitStack, suppress
 from typing import Any
 
 import psutil
@@ -49,6 +50,8 @@ logger = logging.getLogger(__name__)
 
 STOP_TIMEOUT = 20.0
 
+# The certificate of the credentials file may be outdated, so an ordinary start never presents it.
+_ISSUED_CERTIFICATE_DELAY = 1.0
 _BOOT_ID_PREFIX_LENGTH = 8  # Every range record repeats it for each member.
 
 
@@ -60,10 +63,10 @@ def run_peer_process(settings: ProcessSettings) -> None:
     watermark.check_runtime_directory(settings.runtime_directory)
     process = _PeerProcess(settings, credentials, standard_error)
     logger.info("loading the kernels; the first start compiles them, for up to a minute")
-    with announce_startup_in_thread(process.create_startup_endpoint):
+    with process.announce_startup():
         prepare_process(credentials.manifest)
-    _check_memory_limit(settings.max_memory_bytes)
-    uvloop.run(process.serve_until_stopped())
+        _check_memory_limit(settings.max_memory_bytes)
+        uvloop.run(process.serve_until_stopped())
 
 
 class _PeerProcess:
@@ -77,9 +80,8 @@ class _PeerProcess:
         self._first_parent_pid = os.getppid()
         self._leave_clients: list[psutil.Process] = []  # Those that this process's exit would kill.
         self._fatal_error: TopicringError | None = None
-        self._peer_contexts = contexts = PeerContexts(
-            credentials, settings.credentials_path, settings.data_directory
-        )
+        self._announcement = ExitStack()
+        self._peer_contexts = contexts = self._load_peer_contexts()
         contexts.change_callbacks.append(self._record_expiries)
         self._https_context = (
             HttpsContext(settings.http_certificate_path, settings.http_key_path)
@@ -91,6 +93,36 @@ class _PeerProcess:
             self._tls_contexts["https"] = self._https_context
         self._certificate_expiries: dict[str, int] = {}
         self._record_expiries()
+
+    def _load_peer_contexts(self) -> PeerContexts:
+        """This is the first read of the data directory, which may fail or hang."""
+        settings, issued = self._settings, self._credentials
+
+        def create_endpoint() -> Endpoint:
+            contexts = issued.create_server_context(), issued.create_client_context()
+            return self._create_endpoint(TlsNetwork(settings.peer_listen_address, *contexts))
+
+        with announce_startup_in_thread(create_endpoint, _ISSUED_CERTIFICATE_DELAY):
+            while True:
+                try:
+                    return PeerContexts(issued, settings.credentials_path, settings.data_directory)
+                except DiskFailedError as error:
+                    self._check_retry(error)
+                time.sleep(DISK_RETRY_DELAY)
+
+    def _check_retry(self, error: DiskFailedError) -> None:
+        """Raise `error` if no copy is at stake."""
+        if not may_hold_copy(self._settings.data_directory):
+            raise error
+        logger.error("cannot start; retrying in %.0f s: %s", DISK_RETRY_DELAY, error)
+
+    def announce_startup(self) -> ExitStack:
+        """Answer startup probes until the data directory is open, or the result is closed."""
+        self._announcement.close()
+        self._announcement.enter_context(
+            announce_startup_in_thread(lambda: self._create_endpoint(self._create_network()))
+        )
+        return self._announcement
 
     async def serve_until_stopped(self) -> None:
         loop = asyncio.get_running_loop()
@@ -139,17 +171,16 @@ class _PeerProcess:
                     await cleanup.enter_async_context(attempt.pop_all())
                     return peer
             except DiskFailedError as error:
-                if not may_hold_copy(self._settings.data_directory):
-                    raise
-                logger.error("cannot start; retrying in %.0f s: %s", DISK_RETRY_DELAY, error)
-            with announce_startup_in_thread(self.create_startup_endpoint):
-                await asyncio.sleep(DISK_RETRY_DELAY)
+                self.announce_startup()
+                self._check_retry(error)
+            await asyncio.sleep(DISK_RETRY_DELAY)
 
     async def _start_components(self, cleanup: AsyncExitStack, runtime: SystemRuntime) -> Peer:
         settings = self._settings
         disk = self._open_disk()
         cleanup.push_async_callback(disk.close)
         await claim_data_directory(disk, settings.data_directory, self._credentials)
+        self._announcement.close()  # The peer's own listener continues it.
         contexts = self._peer_contexts
         network = self._create_network()
         peer = self._create_peer(runtime, network, disk)
@@ -201,8 +232,8 @@ class _PeerProcess:
         legacy_path = watermark.get_legacy_watermark_path(settings.data_directory)
         return SqliteDisk(settings.data_directory, path, legacy_path, settings.max_disk_bytes)
 
-    def create_startup_endpoint(self) -> Endpoint:
-        network, manifest = self._create_network(), self._credentials.manifest
+    def _create_endpoint(self, network: TlsNetwork) -> Endpoint:
+        manifest = self._credentials.manifest
         return Endpoint(SystemRuntime(), network, self._build_peer_info(), manifest)
 
     def _create_network(self) -> TlsNetwork:

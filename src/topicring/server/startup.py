@@ -1,4 +1,4 @@
-"""Answers startup probes while the process loads its kernels, or waits after a disk error."""
+"""Answers startup probes while the process loads its kernels, or waits for its disk."""
 
 import asyncio
 import contextlib
@@ -31,11 +31,15 @@ def may_hold_copy(data_directory: Path) -> bool:
 
 
 @contextlib.contextmanager
-def announce_startup_in_thread(create_endpoint: Callable[[], Endpoint]) -> Iterator[None]:
-    """The listen address is free again afterwards."""
+def announce_startup_in_thread(
+    create_endpoint: Callable[[], Endpoint], delay: float = 0.0
+) -> Iterator[None]:
+    """Listen from `delay` seconds on. The listen address is free again afterwards."""
     is_finished = threading.Event()
 
     async def answer_probes() -> None:
+        if is_finished.wait(delay):
+            return
         endpoint = create_endpoint()
         with contextlib.suppress(OSError, TopicringError):  # The peer's own listener reports it.
             await endpoint.announce_startup()

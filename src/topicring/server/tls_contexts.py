@@ -18,6 +18,7 @@ from cryptography import x509
 from cryptography.x509.oid import ExtendedKeyUsageOID
 
 from topicring.model.errors import InvalidRequestError, UnavailableError
+from topicring.raft.storage.disk import DiskFailedError
 from topicring.runtime.files import write_private_file
 from topicring.trust.authority import SECONDS_PER_DAY
 from topicring.trust.credentials import Credentials
@@ -128,7 +129,8 @@ class PeerContexts(_ExpiringContext):
         except FileNotFoundError:
             return credentials
         except (OSError, ValueError) as error:
-            raise InvalidRequestError(
+            error_type = DiskFailedError if isinstance(error, OSError) else InvalidRequestError
+            raise error_type(
                 f"cannot read {self._renewal_path}: {error}. Delete it, and the peer uses only "
                 "its credentials file"
             ) from error
