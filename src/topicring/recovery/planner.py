@@ -1,17 +1,18 @@
 """Decides which copy takes over each key that no live group owns. Pure."""
 
-from collections.abc import Collection, Sequence
+from collections.abc import Collection, Iterator, Sequence
 
 import msgspec
 
 from topicring.curve.interval import KEY_SPACE, Interval
 from topicring.curve.interval_set import IntervalSet
 from topicring.gossip.range_map import Route
+from topicring.membership.fence import CopyVersion, Restoration
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import GroupId, PeerInfo
 from topicring.raft.storage.disk import Identity
 from topicring.recovery.messages import Import
-from topicring.recovery.ranking import Choice, choose_copies, list_copies
+from topicring.recovery.ranking import Choice, Copy, choose_copies, list_copies
 from topicring.recovery.survey import Survey, SurveyedCopy, SurveyedGroup
 from topicring.replica.handoff.steps import SourcePhase
 
@@ -47,6 +48,8 @@ class Plan(msgspec.Struct):
     assignments: list[Assignment]
     dead_ids: list[GroupId]
     choices: list[Choice]
+    # The keys that live groups keep from their handoffs with dead ones.
+    kept_edges: list[Restoration] = []
 
     @property
     def undecided_choices(self) -> list[Choice]:
@@ -98,7 +101,20 @@ def plan_recovery(
         for name, owner in owners.items()
         if owner.list_new_intervals() or name in blocked_names
     ]
-    return Plan(sorted(assignments, key=lambda owner: owner.interval), sorted(dead_ids), choices)
+    assignments.sort(key=lambda owner: owner.interval)
+    return Plan(assignments, sorted(dead_ids), choices, list(_list_kept_edges(blocked)))
+
+
+def _list_kept_edges(blocked: list[SurveyedCopy]) -> Iterator[Restoration]:
+    """Between Adopt and Release both groups own these keys, so a rival recovery may keep them too.
+
+    Neither group has written to them since Freeze, so both copies get the same version.
+    """
+    for leader in blocked:
+        owned, progress = leader.state.interval, leader.state.outgoing or leader.state.incoming
+        if progress and owned and owned.covers(edge := progress.handoff.interval):
+            version = CopyVersion(progress.handoff.generation, 0)
+            yield Copy(version, edge, leader).describe_source(edge)
 
 
 def _find_dead_ids(

@@ -390,6 +390,7 @@ def _compute_plan_id(plan: Plan) -> str:
 
 def _build_fence(survey: Survey, plan: Plan, generation: int) -> Fence:
     intervals = [part for each in plan.assignments for part in each.list_new_intervals()]
+    intervals += (edge.interval for edge in plan.kept_edges)
     live_ids = [group.id for group in survey.groups if group.is_live]
     survivors = [
         reply.peer
@@ -408,7 +409,7 @@ def _build_fence(survey: Survey, plan: Plan, generation: int) -> Fence:
         peers,
         parent_generation,
         tuple(fence.generation for fence in survey.fences),
-        tuple(map(_build_restoration, plan.choices)),
+        (*map(_build_restoration, plan.choices), *plan.kept_edges),
         tuple(assignment.peer.name for assignment in plan.assignments),
         any(choice.is_contested for choice in plan.choices),
     )
