@@ -26,6 +26,7 @@ class FakeRing:
         self.takeover_names, self.failing_names = [], set()
         context, gossip = mock.MagicMock(), mock.MagicMock(refresh_routes=mock.AsyncMock())
         context.endpoint.configure_mock(local=PEERS["a"], is_revoked=False, call=self._call_peer)
+        context.endpoint.find_replacement_problem.return_value = None
         context.endpoint.is_connected = lambda peer: peer.name in self.later_replies
         context.endpoint.probe_startup = mock.AsyncMock(return_value=False)
         context.timing.max_lease_duration = 0.0
