@@ -78,14 +78,11 @@ def test_dump_that_quotes_only_text_columns_is_whole(run_command):
     assert "imported: 1" in run_command("import", content=content).stdout
 
 
-@pytest.mark.xfail(strict=True, reason="bug 8.200")
 def test_empty_part_of_export_is_imported_on_request(run_command):
-    arguments = "import", "--format", "jsonl"
-    assert "--partial-export" in run_command(*arguments, content="").stderr
-    assert "imported: 0" in run_command(*arguments, "--partial-export", content="").stdout
+    assert "--partial-export" in run_command("import", content="").stderr
+    assert "imported: 0" in run_command("import", "--partial-export", content="").stdout
 
 
-@pytest.mark.xfail(strict=True, reason="bug 8.200")
 @pytest.mark.parametrize("cells", ['"Sea ice, Arctic",s', '"Ice,snow","a,b"', '"Ozone",s'])
 def test_export_saved_with_quoted_title_after_id_is_whole(run_command, cells):
     content = f"id,title,source,v0,v1,v2\n{'0' * 96},{cells},1,2,3\n"

@@ -13,7 +13,11 @@ from topicring.curve.interval import KEY_BYTES
 
 _ID = f"[0-9a-f]{{{2 * KEY_BYTES}}}"
 _HEADER = r'id[,\t]"?publisher"?[,\t]source[,\t]title[,\t]metadata[,\t]v0'
-_CONTINUED_PATTERN = re.compile(rf'id[,\t]"publisher"|{_ID}[,\t]"|{{"id":"{_ID}".*\d\] }}\s*\Z')
+# Other programs quote a cell for its delimiter, space or quotation mark, which no publisher has.
+_CONTINUED_ROW = rf'{_ID}[,\t]"[\w.@-]+"[,\t]"'
+_CONTINUED_PATTERN = re.compile(
+    rf'id[,\t]"publisher"|{_CONTINUED_ROW}|{{"id":"{_ID}".*\d\] }}\s*\Z'
+)
 _EXPORTED_LINE_PATTERN = re.compile(rf'{_HEADER}|"?{_ID}"?[,\t]"[^"]+"[,\t]"')
 _UNMARKED_HEADER_PATTERN = re.compile(r'id[,\t]publisher|"id"[,\t]"publisher"')
 _QUOTED_ID_PATTERN = re.compile(rf'^"({_ID})"'.encode(), re.MULTILINE)

@@ -52,8 +52,11 @@ def import_file(
             for batch in reader.read_batches(on_progress):
                 rows.append_rows(batch)
                 comparison.prefetch_descriptors()
-            if reader.records.is_blank:
-                raise InvalidFileError("the file is empty, as a failed export or copy leaves it")
+            if reader.records.may_be_failed_export:
+                raise InvalidFileError(
+                    "the file is empty, as a failed export or copy leaves it. If no row was "
+                    "selected, pass --partial-export"
+                )
             removals.ambiguous_na_fields = reader.ambiguous_na_fields
             removals.struct_fields = reader.records.struct_fields
             replaced, added = comparison.find_required_writes(

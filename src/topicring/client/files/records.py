@@ -27,7 +27,7 @@ class RecordReader(ABC):
     """Splits a file into rows of cells, without interpreting the cells."""
 
     dialect: Dialect | None = None  # If every cell is a string. Set by `read_records`.
-    is_blank = False  # Not even a header. Valid once every record has been read.
+    may_be_failed_export = False  # Not even a header. Valid once every record has been read.
     conventional_decimal_separator = "."
     title_row_count = 0
     struct_fields: frozenset[str] = frozenset()  # The metadata fields that hold Parquet structs.
@@ -116,7 +116,7 @@ class TextRecordReader(RecordReader):
                 "end of the export's last row. If rows were removed or reordered on purpose, "
                 "pass --partial-export"
             )
-        self.is_blank = not last_text_line
+        self.may_be_failed_export = not (last_text_line or self._options.is_partial_export)
         if last_line.endswith("\0"):
             raise InvalidFileError("the file ends in zero bytes, so it was not written completely")
         self._has_final_line_break = last_line.endswith(("\n", "\r"))
