@@ -17,6 +17,7 @@
 - **Second fix.** A coordinator of 0.4.0 first records a guard at the curve position of its kept key, with the deletion's request id. An upgraded leader that has this record cancels the deletion
   if the source would have no descriptor left at that position. With 2 coordinators of 0.4.0 and one range on real peers, overlapping updates emptied 64 of 100 sources under a leader of 0.4.0, and none of 100 under an upgraded one.
   Neither did one coordinator of each release, or 4 overlapping updates. All 800 consecutive updates got 200. The loser of an overlap gets 207 or 404.
+  The rule first hid a missing condition from the simulator's workload, whose deletions by source had no scope, like those of 0.4.0. They now have one.
 - **No complete fix exists if the two versions are in different ranges.** Let a be in a group of 0.4.0, and b in a group whose leader is upgraded only just before the last message.
   In one run, A keeps a and B keeps b, both check their keys, B deletes a, and A's deletion of b arrives. In the other, only B runs, and a client then deletes b by id, with A's request id.
   The leader has the same log and the same message in both, and can read the same rows. It must refuse in the first and delete in the second.
