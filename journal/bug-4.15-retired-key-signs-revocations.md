@@ -20,3 +20,5 @@ Having `renew` sign it was rejected without a trial: two copies of the directory
 **Test.** `tests/unit/trust/test_revocation.py`.
 
 **Retested.** After each of two replacements, a backup with the old key could not deliver a revocation, and earlier ones held after a restart of all peers and on a new one.
+
+Another model stopped a peer during `--finish`. After its restart it enforced an institution's and the administrator's earlier revocations, and accepted the other tokens.

@@ -13,3 +13,4 @@
   In both runs the peer finds a directory that matches its watermark of 0.3.0, and an own watermark that is ahead. Their contents do not show whether 0.3.0 or 0.4.0 ran last.
 - **Tests.** `test_legacy_watermark_counts_only_if_it_is_the_newer_one`, `test_start_on_a_copy_deletes_the_legacy_watermark_of_the_original`.
 - **Tried again** by another model, on real peers: 3 peers of 0.3.0 were upgraded on copies and killed. They stayed unavailable through two starts on the originals, and listed every write once one ran on its copy.
+  A third model upgraded them one at a time, with a directory, a FIFO, a dangling link and damaged files under watermark names. Each start deleted only its own watermark, and the result was the same.

@@ -8,3 +8,4 @@
 - **Limit.** An emptied voter that has caught up again counts before it is promoted. It has a copy by then.
 - **Not changed.** Revoking a dead voter of a range that already has under 3 running ones still needs `--force`. Its disk may have the last copy of an acknowledged write, and a revocation is permanent.
 - **Test.** `test_revocation_counts_no_voter_that_has_just_lost_its_disk`.
+- **Tried again** by another model, on 5 real peers. With 2 voters paused, or emptied and still starting, the command refused. It succeeded once both had all 60,000 rows again.

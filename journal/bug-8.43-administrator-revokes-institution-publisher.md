@@ -15,3 +15,5 @@ That alone would refuse the tokens of an institution that later takes a revoked 
 Only that admission has format 2, which 0.4.0 refuses; 0.4.0 could issue no valid token for the name anyway. After a repeated admission file, or one from a copy without the revocation, the institution needs `revoke --via` first, as the token's error says.
 
 **Test.** `tests/unit/trust/test_revocation.py`.
+
+**Tried again** by another model, on 5 real peers. An institution took a revoked publisher's name, and its tokens worked. After a root replacement, a copy of the administrator's directory revoked that name alone, and new tokens worked after the institution's `renew`.

@@ -101,13 +101,7 @@ def overlap_commands(monkeypatch, method_name, directory, peer, *commands, call_
     monkeypatch.setattr(TrustSession, method_name, call_and_run_commands)
 
 
-@pytest.mark.parametrize(
-    "uses_copy",
-    [
-        False,
-        pytest.param(True, marks=mark_open_bug("two directories share no lock", match="peers: 3,")),
-    ],
-)
+@pytest.mark.parametrize("uses_copy", [False, True])
 def test_overlapping_revocations_keep_3_voters(monkeypatch, tmp_path, uses_copy):
     with LocalCluster(peers=5) as cluster:
         directory, (first, *others) = cluster.exchange_dir, cluster.peers
@@ -118,6 +112,32 @@ def test_overlapping_revocations_keep_3_voters(monkeypatch, tmp_path, uses_copy)
         output = run_command(directory, first, "revoke", options[2], expected_exit_code=1)
         assert "nothing is revoked" in output
         assert others[2].name not in Authority.load(directory).read_revocations().peer_names
+
+
+@pytest.mark.parametrize(
+    "is_upgraded",
+    [True, pytest.param(False, marks=mark_open_bug("0.4.0 reserves nothing", match="peers: 2,"))],
+)
+def test_revocation_counts_no_voter_that_an_undelivered_one_has_reserved(
+    monkeypatch, tmp_path, is_upgraded
+):
+    if not is_upgraded:  # The command then takes every peer for one of release 0.4.0.
+        monkeypatch.setattr("topicring.cli.trust_session.PROTOCOL_VERSION_5", 6)
+
+    async def fail_delivery(*_):
+        raise TopicringError("interrupted")
+
+    with LocalCluster(peers=5) as cluster:
+        directory, (first, *others) = cluster.exchange_dir, cluster.peers
+        options = [f"--peer={peer.name}" for peer in others]
+        copy = shutil.copytree(directory, tmp_path / "copy")
+        with monkeypatch.context() as patch:
+            patch.setattr(TrustSession, "exchange_revocations", fail_delivery)
+            output = run_command(copy, first, "revoke", options[0], expected_exit_code=1)
+        assert "saved but not delivered" in output
+        output = run_command(directory, first, "revoke", *options[1:3], expected_exit_code=1)
+        assert f"has begun to revoke {others[0].name};" in output
+        run_command(directory, first, "revoke", options[3])  # The refused command reserves nothing.
 
 
 def test_finish_retires_no_root_that_it_has_not_checked(monkeypatch):

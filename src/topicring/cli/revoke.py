@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import random
 from collections.abc import Iterable, Sequence
 from pathlib import Path
 
@@ -13,8 +14,9 @@ from topicring.cli.operator_options import ADDRESS, add_exchange_directory_optio
 from topicring.cli.trust_session import TrustSession, open_session
 from topicring.model.descriptor import validate_publisher
 from topicring.model.errors import InvalidRequestError, TopicringError, UnavailableError
-from topicring.model.ring import COPY_COUNT
+from topicring.model.ring import COPY_COUNT, generate_id
 from topicring.model.versions import PROTOCOL_VERSION_5
+from topicring.server.revocations import RESERVATION_LIFETIME, Reservation
 from topicring.trust.authority import Authority
 from topicring.trust.names import qualify_name, validate_name
 from topicring.trust.revocation import RevocationList, unite_lists
@@ -92,11 +94,12 @@ def revoke_access(
         institutions, (each.institution for each in authority.read_subjects())
     )
     added = RevocationList(peer_names=frozenset(peer_names), institutions=spellings)
+    command_id = generate_id(random.SystemRandom())
     # The check runs without the lock, so that a slow one delays no other revocation.
     while True:
         checked = authority.read_revocations()
         if address and (institutions or peer_names):
-            added = asyncio.run(_inspect_ring(authority, address, added, force))
+            added = asyncio.run(_inspect_ring(authority, address, added, force, command_id))
         with authority.lock_directory():
             saved = replace(authority.read_revocations(), token_ids=frozenset())
             if checked.includes(saved):  # Otherwise another command has revoked peers meanwhile.
@@ -152,7 +155,7 @@ def _add_spellings(institutions: Iterable[str], known_names: Iterable[str]) -> f
 
 
 async def _inspect_ring(
-    authority: Authority, address: str, added: RevocationList, force: bool
+    authority: Authority, address: str, added: RevocationList, force: bool, command_id: int
 ) -> RevocationList:
     """Return `added` with the spellings that members use. Unless `force`, raise if it is unsafe."""
     with contextlib.suppress(*([UnavailableError] if force else [])):
@@ -169,7 +172,7 @@ async def _inspect_ring(
                 names.update(each.name for each in issuances if each.institution_digest)
                 names.update(each.institution for each in authority.read_subjects())
                 _check_issued("--institution", sorted(added.institutions), names)
-                await _check_ranges(authority, session, added)
+                await _check_ranges(authority, session, added, command_id)
     return added
 
 
@@ -191,7 +194,9 @@ def _check_map(session: TrustSession, added: RevocationList) -> None:
         )
 
 
-async def _check_ranges(authority: Authority, session: TrustSession, added: RevocationList) -> None:
+async def _check_ranges(
+    authority: Authority, session: TrustSession, added: RevocationList, command_id: int
+) -> None:
     earlier = await session.fetch_revocations()
     revoked = unite_lists([added, earlier, authority.read_revocations()])
     survivors_by_group = {}
@@ -210,16 +215,31 @@ async def _check_ranges(authority: Authority, session: TrustSession, added: Revo
             ]
     group_ids = {peer: key for key, peers in survivors_by_group.items() for peer in peers}
     running_names = await session.find_running_names(group_ids)
+    running_peers = [peer for peer in group_ids if peer.name in running_names]
+    # Two commands that each count 3 of 5 voters share one, which tells the later of the earlier.
+    replies = await session.reserve_revocations(running_peers, Reservation(command_id, added))
+    reserved = unite_lists(replies.values())
+    contested_names = {
+        peer.name for peer in running_peers if reserved.covers_peer(peer.name, peer.institution)
+    }
+    counted_names = replies.keys() - contested_names
     running_counts = (
-        sum(peer.name in running_names and group_ids[peer] == group_id for peer in peers)
+        sum(peer.name in counted_names and group_ids[peer] == group_id for peer in peers)
         for group_id, peers in survivors_by_group.items()
     )
     if stopped_count := sum(count < COPY_COUNT for count in running_counts):
+        await session.reserve_revocations(running_peers, Reservation(command_id, RevocationList()))
+        advice = (
+            f"Another command has begun to revoke {', '.join(sorted(contested_names))}; if it "
+            f"failed, try again in {RESERVATION_LIFETIME:g} s"
+            if contested_names
+            else "Add peers at other institutions first, or pass --force"
+        )
         names = " and ".join(sorted(added.institutions | added.peer_names))
         raise InvalidRequestError(
             f"nothing is revoked: without {names}, {stopped_count} of {len(session.records)} "
             f"ranges would have under {COPY_COUNT} running voters, and could lose "
-            "acknowledged writes. Add peers at other institutions first, or pass --force"
+            f"acknowledged writes. {advice}"
         )
 
 

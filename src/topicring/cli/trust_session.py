@@ -28,7 +28,7 @@ from topicring.server.renewals import (
     OFFER_ROOTS,
     TrustState,
 )
-from topicring.server.revocations import OFFER_REVOCATIONS
+from topicring.server.revocations import OFFER_REVOCATIONS, RESERVE_REVOCATIONS, Reservation
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.method import CallError, Method, NoReplyError, Reply, Request
 from topicring.trust.authority import Authority
@@ -150,6 +150,23 @@ class TrustSession:
 
         await _visit_peers(group_ids, probe_peer)
         return names
+
+    async def reserve_revocations(
+        self, peers: Iterable[PeerInfo], reservation: Reservation
+    ) -> dict[str, RevocationList]:
+        """Return all reservations at each of `peers` that answers. Release 0.4.0 keeps none."""
+        replies = {}
+
+        async def visit_peer(peer: PeerInfo) -> None:
+            with suppress(TopicringError):
+                replies[peer.name] = (
+                    await self._send_offer(peer, RESERVE_REVOCATIONS, reservation)
+                    if peer.version >= PROTOCOL_VERSION_5
+                    else RevocationList()
+                )
+
+        await _visit_peers(peers, visit_peer)
+        return replies
 
     async def fetch_publishers(self) -> set[str]:
         """Return those that have descriptors. Raises unless every range answers."""

@@ -1,12 +1,20 @@
 """Receives, enforces and spreads signed revocation lists."""
 
 import logging
+import time
+
+import msgspec
 
 from topicring.gossip.gossip import Gossip
 from topicring.model.errors import UnauthenticatedError
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.method import Method, Sender
-from topicring.trust.revocation import RevocationSet, unite_lists, verify_revocations
+from topicring.trust.revocation import (
+    RevocationList,
+    RevocationSet,
+    unite_lists,
+    verify_revocations,
+)
 from topicring.trust.tokens import TokenVerifier
 
 logger = logging.getLogger(__name__)
@@ -15,6 +23,17 @@ logger = logging.getLogger(__name__)
 OFFER_REVOCATIONS: Method[list[bytes], list[bytes]] = Method(70, list[bytes], list[bytes])
 
 SET_NAME = "revocations"
+# Long enough for a command to deliver its list, and for gossip to spread it.
+RESERVATION_LIFETIME = 60.0
+
+
+class Reservation(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    command_id: int
+    revocations: RevocationList  # What the command is about to revoke. Empty once it is refused.
+
+
+# The reply is the union of the current reservations, this one included. Needs protocol version 5.
+RESERVE_REVOCATIONS: Method[Reservation, RevocationList] = Method(73, Reservation, RevocationList)
 
 
 class RevocationEnforcer:
@@ -25,9 +44,19 @@ class RevocationEnforcer:
         self._endpoint = endpoint
         self._gossip = gossip
         self._set = RevocationSet()
+        self._reservations: dict[int, tuple[float, RevocationList]] = {}  # With their expiry.
         gossip.watch_set(SET_NAME, self._merge_lists)
+        endpoint.register(RESERVE_REVOCATIONS, self._handle_reservation)
         endpoint.register(OFFER_REVOCATIONS, self._handle_offer)
         self._merge_lists([])
+
+    def _handle_reservation(self, request: Reservation, _: Sender) -> RevocationList:
+        now = time.monotonic()
+        self._reservations = {
+            key: entry for key, entry in self._reservations.items() if now < entry[0]
+        }
+        self._reservations[request.command_id] = now + RESERVATION_LIFETIME, request.revocations
+        return unite_lists(revocations for _, revocations in self._reservations.values())
 
     async def _handle_offer(self, signed_lists: list[bytes], sender: Sender) -> list[bytes]:
         enforced_lists = self._merge_lists(signed_lists)
