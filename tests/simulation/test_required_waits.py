@@ -1,10 +1,13 @@
 """Outages that remain, because ending them could give a wrong answer or lose a needed vote."""
 
 import asyncio
+import itertools
 from unittest import mock
 
 from tests.open_bugs import mark_open_bug
-from tests.simulation.script import define_script_test
+from tests.simulation.run import run_scenario
+from tests.simulation.scenario import build_plain_scenario
+from tests.simulation.script import Controller, define_script_test
 from topicring.replica.handoff import steps
 
 
@@ -104,7 +107,8 @@ async def start_new_peer(controller, node, leader):
 
 async def leave_after_joining_in_partition(controller, is_restarted):
     """Return whether the `leave` was refused."""
-    voters, others = map(controller.get_voters, controller.get_group_ids())
+    voters, *groups = map(controller.get_voters, controller.get_group_ids())
+    others = list(itertools.chain(*groups))
     await asyncio.sleep(5.0)  # The leaders publish their row counts.
     node = controller.exchange.create_node()
     with controller.partition_nodes(voters, [*others, node]):
@@ -152,7 +156,19 @@ async def test_new_peer_probes_no_group_of_a_large_ring(controller):
 
 
 @mark_open_bug("only the reports apply above MAX_PROBED_GROUPS")
-@define_script_test(5, 5)
+@define_script_test(*[5] * 11)
 async def test_new_peer_of_a_large_ring_stays_before_the_partition_is_reported(controller):
-    with mock.patch("topicring.membership.unknown_slots.MAX_PROBED_GROUPS", 0):
-        assert await leave_after_joining_in_partition(controller, is_restarted=False), "open bug"
+    assert await leave_after_joining_in_partition(controller, is_restarted=False), "open bug"
+
+
+@mark_open_bug("an empty ring is not probed")
+def test_new_peer_of_an_empty_ring_stays_before_the_partition_is_reported():
+    async def run_phases(exchange):
+        controller = Controller(exchange)
+        with controller.install_hooks():
+            await exchange.restore_ring((5, 5))
+            assert await leave_after_joining_in_partition(controller, is_restarted=False), (
+                "open bug"
+            )
+
+    run_scenario(build_plain_scenario(peer_count=10), None, run_phases)
