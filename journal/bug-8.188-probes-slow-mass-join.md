@@ -5,7 +5,9 @@
 - **Cause.** Each new peer opened a link to every group at once, although the dialer postpones those links while the ring regroups. The first measurement had only 20 joiners and no cost of CPU.
 - **Fix.** A peer probes only if there are at most 8 groups to probe. In a larger ring, only the reports apply, as before that fix.
 - **Cost.** The first 20 s of 5.22 are open again in larger rings.
-- **Tests.** `test_new_peer_probes_no_group_of_a_large_ring`, and the expected failure after it.
+- **Replaced** by the final rule of [5.22](bug-5.22-diskless-voter-leaves-early.md), which closes those 20 s. A peer probes over links that it has anyway, and tries one unlinked group every 10 s.
+- **Retest.** 200 simulated peers joined 150 on 12 saturated hosts, with 2 seeds. The second table compares the two rules over the 40 s of regrouping.
+- **Test.** `test_new_peer_probes_one_unlinked_group_in_each_pass`.
 
 | Variant | Handshakes | Probes | Remarks |
 |---|---|---|---|
@@ -16,3 +18,8 @@
 | The same, one at a time | 6,447 | 12,186 | 8 peers were unready after 10 s. |
 | Delayed by 0.5 s for each range | 3,407; 3,556 | 122; 131 | When the probes came, 6 and 13 peers were unready again, and the sum reached 64 and 76. |
 | At most 8 groups (chosen) | 3,407 | 122 | Ready after 8.5 s. The sum stayed at 57. |
+
+| Variant | Handshakes after 10 s | After 40 s | Probes after 40 s | Sum of terms above the first | Unready after 40 s |
+|---|---|---|---|---|---|
+| At most 8 groups | 2,004; 2,040 | 5,294; 5,148 | 0; 0 | 81; 84 | 9; 12 |
+| Linked groups, and one other | 2,060; 2,035 | 5,845; 5,743 | 5,526; 5,217 | 76; 74 | 11; 10 |

@@ -8,6 +8,8 @@ from tests.open_bugs import mark_open_bug
 from tests.simulation.run import run_scenario
 from tests.simulation.scenario import build_plain_scenario
 from tests.simulation.script import Controller, define_script_test
+from topicring.membership.liveness import probe_members
+from topicring.membership.unknown_slots import BACKGROUND_PROBE_INTERVAL
 from topicring.replica.handoff import steps
 
 
@@ -125,10 +127,9 @@ async def test_new_peer_stays_while_its_first_probes_are_in_progress(controller)
     assert await leave_after_joining_in_partition(controller, is_restarted=False)
 
 
-@mark_open_bug("a restart ends the first probes")
 @define_script_test(5, 5)
 async def test_new_peer_stays_although_it_restarts_during_its_first_probes(controller):
-    assert await leave_after_joining_in_partition(controller, is_restarted=True), "open bug"
+    assert await leave_after_joining_in_partition(controller, is_restarted=True)
 
 
 @define_script_test(5, 5)
@@ -145,30 +146,46 @@ async def test_new_peer_leaves_if_it_has_reached_the_group_that_is_cut_off(contr
 
 
 @define_script_test(*[5] * 11)
-async def test_new_peer_probes_no_group_of_a_large_ring(controller):
-    await asyncio.sleep(5.0)  # The leaders publish their row counts.
-    with mock.patch("topicring.membership.unknown_slots.probe_members") as probe_members:
+async def test_new_peer_probes_one_unlinked_group_in_each_pass(controller):
+    unlinked_ids = []
+
+    def record_probe(endpoint, peers, group_id):
+        if not all(map(endpoint.is_connected, peers)):
+            unlinked_ids.append(group_id)
+        return probe_members(endpoint, peers, group_id)
+
+    with mock.patch("topicring.membership.unknown_slots.probe_members", record_probe):
         node = controller.exchange.add_node()
         await controller.exchange.wait_until(lambda: node.is_ready)
-        await asyncio.wait_for(node.leave(), 30.0)
+        await asyncio.sleep(BACKGROUND_PROBE_INTERVAL / 2)
+    assert len(unlinked_ids) == 1
+    await asyncio.wait_for(node.leave(), 30.0)
     assert not node.is_running
-    assert probe_members.call_count == 0
 
 
-@mark_open_bug("only the reports apply above MAX_PROBED_GROUPS")
+@define_script_test(*[5] * 11)
+async def test_range_that_fails_after_the_background_probes_does_not_block_a_leave(controller):
+    voters, *groups = map(controller.get_voters, controller.get_group_ids())
+    node = controller.exchange.create_node()
+    await start_new_peer(controller, node, groups[4][0])
+    await asyncio.sleep(3 * BACKGROUND_PROBE_INTERVAL)
+    with controller.partition_nodes(voters, [*itertools.chain(*groups), node]):
+        node.kill()
+        await start_new_peer(controller, node, groups[4][0])
+        await asyncio.wait_for(node.leave(), 30.0)
+        assert not node.is_running
+
+
 @define_script_test(*[5] * 11)
 async def test_new_peer_of_a_large_ring_stays_before_the_partition_is_reported(controller):
-    assert await leave_after_joining_in_partition(controller, is_restarted=False), "open bug"
+    assert await leave_after_joining_in_partition(controller, is_restarted=False)
 
 
-@mark_open_bug("an empty ring is not probed")
 def test_new_peer_of_an_empty_ring_stays_before_the_partition_is_reported():
     async def run_phases(exchange):
         controller = Controller(exchange)
         with controller.install_hooks():
             await exchange.restore_ring((5, 5))
-            assert await leave_after_joining_in_partition(controller, is_restarted=False), (
-                "open bug"
-            )
+            assert await leave_after_joining_in_partition(controller, is_restarted=False)
 
     run_scenario(build_plain_scenario(peer_count=10), None, run_phases)

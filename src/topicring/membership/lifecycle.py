@@ -50,6 +50,7 @@ DUPLICATE_REPORT_DURATION = 30.0
 RECOVERY_CHECK_PERIOD = 0.5
 RIVAL_ANNOUNCEMENT_PERIOD = 2.0
 RING_CONTACT_TIMEOUT = 5.0
+LEAVE_PROBE_TIMEOUT = 10.0  # Longer than an election.
 # A disk that cannot take this much more would fail again at the next write.
 DISK_PROBE_BYTES = 2 << 20
 
@@ -149,6 +150,11 @@ class MembershipLifecycle:
         await self._open_replica(stored)
         self._tasks.spawn(self._run_lifecycle())
         self._tasks.spawn(self.fences.call_missing_peers(self._context.runtime.rng))
+        self._tasks.spawn(self._probe_unknown_slots())
+
+    async def _probe_unknown_slots(self) -> None:
+        await self._changed.wait_until(lambda: self.current)
+        await self._unknown_slots.probe_in_background(self._context.runtime.rng)
 
     async def close(self) -> None:
         if self.current and self.current.leader:
@@ -159,9 +165,8 @@ class MembershipLifecycle:
     async def leave(self) -> None:
         """Return once no group gives this peer a slot, and its replica is deleted."""
         runtime, endpoint = self._context.runtime, self._context.endpoint
-        if not self.disk_error:
-            await self._unknown_slots.check_reachability()
         contact_deadline = runtime.get_time() + RING_CONTACT_TIMEOUT
+        probe_deadline = runtime.get_time() + LEAVE_PROBE_TIMEOUT
         self._leave_count += 1
         self._changed.notify()
         try:
@@ -173,8 +178,10 @@ class MembershipLifecycle:
                     )
                 if self.disk_error:
                     raise UnavailableError("the disk failed: stop the peer, and it is replaced")
-                self._unknown_slots.check_reports()
-                if self.current and not await self.current.request_removal():
+                if obstacle := await self._unknown_slots.find_leave_obstacle():
+                    if runtime.get_time() > probe_deadline:
+                        raise UnavailableError(obstacle)
+                elif self.current and not await self.current.request_removal():
                     raise UnavailableError(
                         f"the exchange would have fewer than {COPY_COUNT} healthy peers"
                     )
@@ -267,6 +274,7 @@ class MembershipLifecycle:
         return (
             self._is_leaving
             and self._is_unassigned()
+            and self._unknown_slots.is_confirmed
             and (bool(self._released_group_ids) or self._fits_no_range())
             and not self._elector.list_campaigning_groups()
             and self._find_slot_group_id() is None
@@ -504,6 +512,7 @@ class MembershipLifecycle:
     ) -> None:
         self._offered_id = None  # Otherwise a late `create_group` would end this membership.
         self._elector.withdraw_id(identity.group_id)
+        await self._unknown_slots.record_membership()
         await self.tombstones.record_membership(identity.group_id, admission)
         await self._open_replica(await create_learner(self._context.disk, identity, configuration))
 
@@ -558,7 +567,7 @@ class MembershipLifecycle:
         self._elector.withdraw_id(group_id)
         self._released_group_ids.discard(group_id)
         await self.tombstones.record_membership(group_id)
-        await self._unknown_slots.record_membership(self._tasks)
+        await self._unknown_slots.record_membership()
         min_position = self.tombstones.get_tombstone(group_id).min_position
         stored = dataclasses.replace(stored, min_position=min_position)
         self._context.endpoint.set_ring_id(stored.identity.ring_id)
