@@ -22,8 +22,13 @@ With 20 simulated ranges in 20 regions and 3 seeds, it was ready after 2.2 to 2.
 A restart of all 100 peers takes 5.0 to 5.9 s instead of 6.9 to 7.4 s, with as many handshakes. No limit at all was rejected, because after a power cut each peer
 could start 50 handshakes at once.
 
-**Cost and limits.** About 8 more checks for each restart, and up to 2 s until a peer that predicts is ready. A ring with more
-ranges than fit in those 2 s still has queries of two rounds in the first seconds.
+**Large rings.** A fixed 2 s did not fit a ring with many ranges. The 2 s now count from the last landmarks that arrived. With 40 simulated ranges in 20 regions and 2 fetches at a time, which stands for 160 ranges,
+a peer was ready after 2.3 to 2.5 s with 20 to 24 ranges' landmarks, and is now after 3.4 to 3.5 s with all. With 8 at a time it takes 1.5 to 1.9 s, as before. A restart of all 200 peers took 6.5 s before, and 6.0 s after.
+
+**Cost.** About 8 more checks for each restart, and some seconds until a peer that predicts is ready. The wait ends by the 8th check, which comes over 2 s after the 7th. Each fetches 50 ranges, so at most about 350 are covered.
+
+**What remains.** If no missing range answers for 2 s, the peer is ready without them. A dead range and one that answers later send the same messages until then, and a dead one must not keep every restarted peer unready.
+So every timeout leaves this case. A range that is in a handoff is not fetched either. A query whose home range is missing takes one more round, and its answer is right.
 
 **Test.** `test_restart_prediction.py`. Its test of readiness failed under 5 of 6 seeds before the fix. An expected failure shows the limit.
 

@@ -71,7 +71,6 @@ def test_restarted_peer_has_the_landmarks_of_8_distant_ranges_once_it_is_ready(s
     run_script(check_landmarks, (5,) * 8, seed=seed, region_count=20, uniform_fraction=1.0)
 
 
-@mark_open_bug("readiness waits at most 2 s for all fetches")
 def test_restarted_peer_stays_unready_while_more_landmarks_arrive():
     fetch_landmarks = LandmarkCache._fetch_landmarks
 
@@ -86,18 +85,18 @@ def test_restarted_peer_stays_unready_while_more_landmarks_arrive():
         ):
             node = await restart_follower(controller)
             await controller.exchange.wait_until(lambda: node.is_ready, 0.01)
-        assert len(node.peer.coordinator.landmarks._entries) == 6, "open bug"
+        assert len(node.peer.coordinator.landmarks._entries) == 6
 
     run_script(check_landmarks, (5,) * 6, region_count=20, uniform_fraction=1.0)
 
 
-@mark_open_bug("readiness waits at most 2 s for the fetches")
+@mark_open_bug("a range that is silent for 2 s may be dead")
 @define_test
 async def test_restarted_peer_has_all_landmarks_although_fetching_them_takes_seconds(controller):
     fetch_landmarks = LandmarkCache._fetch_landmarks
 
     async def fetch_late(*arguments):
-        await asyncio.sleep(2.0)  # As several hundred other ranges would take.
+        await asyncio.sleep(2.0)
         await fetch_landmarks(*arguments)
 
     with mock.patch.object(LandmarkCache, "_fetch_landmarks", fetch_late):

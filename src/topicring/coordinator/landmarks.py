@@ -24,7 +24,7 @@ MIN_ROUND_TRIP = 0.008
 ASSUMED_REMOTE_ROUND_TRIP = 0.02
 CHECK_DELAY = 5.0
 RESTART_CHECK_DELAY = 0.02  # It doubles up to CHECK_DELAY, while the links open.
-MAX_READINESS_DELAY = 2.0  # After a restart, from when the map is complete.
+MAX_READINESS_DELAY = 2.0  # After a restart, from the complete map or the last new entry.
 RECHECK_INTERVAL = 60.0
 MAX_FETCHES_PER_CHECK = 50
 MAX_RESTART_FETCHES = 8  # In progress at once. Each may need a handshake.
@@ -162,3 +162,6 @@ class LandmarkCache:
             with contextlib.suppress(TopicringError):
                 reply = await endpoint.call(peer, GET_LANDMARKS, record.group_id, FETCH_TIMEOUT)
                 self._entries[record.group_id] = CachedLandmarks(reply, now)
+                reply_time = self._runtime.get_time()
+                if not cached and reply_time < self._readiness_deadline:
+                    self._readiness_deadline = reply_time + MAX_READINESS_DELAY
