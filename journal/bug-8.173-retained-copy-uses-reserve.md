@@ -7,3 +7,4 @@
 - **Failed attempt.** With that room required too, the test ended in the same state: a quarantined copy, and a member within its reserve.
 - **Why it is open.** The disk cannot hold both. The copy may be the last one of its keys, and a member that leaves instead takes a voter from the range.
 - **Test.** `tests/simulation/test_retention_reserve.py`, expected to fail.
+- **Read again** for a smaller fix. Saving only the dropped keys would halve the copy here, but not after a larger handoff, and recovery takes each copy for a whole log. It was not tried.
