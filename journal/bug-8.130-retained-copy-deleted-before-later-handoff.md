@@ -7,3 +7,4 @@
 - **Cost.** The copy also stays while the member's own group cannot commit.
 - **Test.** `test_a_copy_is_kept_for_a_handoff_that_arrives_after_it_is_saved`.
 - **Retest.** On real processes, a member missed two splits, and one target returned later. The copy stayed until `recover` had restored the other: 3,000 of 3,000 rows. The member dropped both ranges in one write, unlike in the bug.
+  In a second run, its log showed that the copy was saved for the first split alone. It then lost more keys to a second split, whose owner was destroyed. The copy outlasted the first target's return by 50 s, and `recover` restored 3,000 of 3,000 rows.

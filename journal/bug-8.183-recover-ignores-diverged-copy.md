@@ -10,4 +10,4 @@
 - **Limits** (part of 1.16, from reading the code). Without a recorded origin, a later log that had outgrown the lost writes with its own looked like any leader's, and won.
   [A comparison of request records](bug-1.16-memory-snapshot.md) now finds most such logs. If only one peer has both copies, `--keep` chooses the later term.
 - **Tests.** `tests/simulation/test_recovery_diverged_copies.py` and `test_later_term_wins_unless_it_may_lack_committed_writes`. On real processes, the same fault then restored 1,005 of 1,005 descriptors.
-- **Retest.** On real processes, `--keep` restored either side. No ordinary `recover` asked for it: 3 runs under load with paused and restarted survivors, and 60 seeds of `test_recovery_random_logs.py`.
+- **Retest.** On real processes, `--keep` restored either side. No ordinary `recover` asked for it: 3 runs under load whose survivors had different logs, and 60 seeds of `test_recovery_random_logs.py`.

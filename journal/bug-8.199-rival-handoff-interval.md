@@ -8,3 +8,4 @@
 - **Rejected.** Finding the contest only in the ranking, from the copies' generations: an owner stops only for a fence that overlaps its keys.
 - **Cost.** From reading the code: if the source keeps the keys, a quarantined copy of the dead target ranks above that version, and is never deleted.
 - **Test.** `tests/simulation/test_rival_handoff_keys.py`. Without the fix, 4 of its 8 cases lost a write.
+  On real processes, the same partition now ends in a request for `--keep`.
