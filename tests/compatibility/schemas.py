@@ -25,6 +25,7 @@ _OPAQUE_WIRE_TYPES = ["transport.hello:Hello", "replica.commands:Command", "repl
 _DATA_DIRECTORY_TYPES = [
     "gossip.store:_SavedState",
     "membership.fences:Fence",
+    "membership.quarantine_store:CopyOrigin",
     "raft.core.state:Entry",
     "raft.core.state:Tombstone",
     "raft.driver.download:_UnfinishedInstalls",
@@ -36,6 +37,7 @@ _DATA_DIRECTORY_TYPES = [
 ]
 # Files and signed documents that have a `format_version` of their own.
 _VERSIONED_TYPES = [
+    "cluster.local_peers:_LocalPeers",
     "cluster.state:ClusterState",
     "server.tls_contexts:_Renewal",
     "trust.admission:Admission",
@@ -44,6 +46,7 @@ _VERSIONED_TYPES = [
     "trust.issuances:Issuance",
     "trust.issuances:Subject",
     "trust.revocation:RevocationList",
+    "trust.ring_file:RingFile",
     "trust.roots:RootUpdate",
 ]
 

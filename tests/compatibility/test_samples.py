@@ -11,6 +11,7 @@ import pytest
 from tests.batches import assemble_batch, get_payload
 from tests.compatibility import write_sample
 from topicring.curve.interval import KEY_SPACE, KEY_SPACE_START
+from topicring.membership.quarantine_store import CopyOrigin
 from topicring.model.batch import build_batch
 from topicring.model.keys import decode_keys
 from topicring.raft.core.timing import Timing
@@ -129,3 +130,13 @@ async def test_recoveries_and_tombstones_survive(sample):
         assert lineage.acknowledged_index == lineage.recoveries[0].index - 1
         tombstone = peer.membership.tombstones.get_tombstone(write_sample.OTHER_GROUP_ID)
         assert (tombstone.is_final, tombstone.winner) == (True, write_sample.WINNER)
+
+
+@pytest.mark.parametrize(
+    "sample", [path for path in SAMPLES if path.name >= "version-3"], indirect=True
+)
+async def test_retained_copies_and_replaced_rings_survive(sample):
+    async with start_peer(sample) as (peer, _):
+        origins = peer.membership.quarantine.origins
+        assert origins == {write_sample.RETAINED_IDENTITY: CopyOrigin.RETAINED}
+        assert peer.endpoint.replaced_ring_ids == (write_sample.REPLACED_RING_ID,)

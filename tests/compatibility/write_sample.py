@@ -4,6 +4,7 @@ Add a sample whenever a stored format changes. Never rewrite one that has been r
 """
 
 import asyncio
+import dataclasses
 import sys
 from pathlib import Path
 
@@ -14,6 +15,7 @@ from topicring.curve.interval import KEY_SPACE, KEY_SPACE_END, Interval
 from topicring.gossip.store import GossipStore
 from topicring.membership import fences
 from topicring.membership.fences import Fence
+from topicring.membership.quarantine_store import CopyOrigin, QuarantineStore
 from topicring.model.batch import build_batch
 from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
@@ -67,6 +69,8 @@ ABSENT_MEMBER = Member(
 REQUEST_FLOOR = (100).to_bytes(6)
 EVICTED_SPAN = (200, 300)
 RECOVERY_ID = 8
+REPLACED_RING_ID = 11
+RETAINED_IDENTITY = Identity(IDENTITY.ring_id, OTHER_GROUP_ID, 12)
 WINNER = Lineage((Recovery(2, 6),), 10, 9)
 FIRST_ISSUE_TIME_MS = 1_700_000_000_000
 
@@ -184,6 +188,8 @@ async def write_replica(disk):
     await disk.create(IDENTITY, HardState(1), snapshot)
     entries = [entry for entry in builder.entries if entry.index > snapshot.point.index]
     await disk.append(HardState(1, MEMBER.id, acknowledged_index=index - 1), entries)
+    retained_copy = dataclasses.replace(await disk.load(), identity=RETAINED_IDENTITY)
+    await QuarantineStore(disk).save_retained_copy(retained_copy)
     await TombstoneStore(disk).record_removal(OTHER_GROUP_ID, winner=WINNER)
     return builder
 
@@ -196,6 +202,7 @@ async def write_gossip_state(disk, signing_key):
     fence = Fence(9, (KEY_SPACE,), (DEAD_GROUP_ID,), (IDENTITY.group_id,), (CONTACT,))
     store = GossipStore(disk)
     store.set_contacts(IDENTITY.ring_id, [CONTACT])
+    store.set_replaced_ring_ids((REPLACED_RING_ID,))
     store.replace_set("revocations", [signed_list])
     store.replace_set(fences.SET_NAME, [msgspec.msgpack.encode([fence])])
     saving = asyncio.create_task(store.save_changes())
@@ -220,6 +227,7 @@ async def write_sample(output_directory):
     )
     await claim_data_directory(disk, output_directory / "data", credentials)
     await disk.close()
+    (output_directory / "data" / "reserve").unlink()  # It has no content.
     credentials.save(output_directory / "credentials.json")
     expected = {"descriptors": builder.descriptors, "registrations": builder.registrations}
     (output_directory / "expected.json").write_bytes(msgspec.json.encode(expected) + b"\n")
