@@ -15,7 +15,7 @@ from topicring.curve.interval import KEY_SPACE, KEY_SPACE_END, Interval
 from topicring.gossip.store import GossipStore
 from topicring.membership import fences
 from topicring.membership.fences import Fence
-from topicring.membership.quarantine_store import CopyOrigin, QuarantineStore
+from topicring.membership.quarantine_store import QuarantineStore
 from topicring.model.batch import build_batch
 from topicring.model.keys import sort_unique_keys
 from topicring.model.manifest import Manifest
