@@ -4,6 +4,7 @@ import asyncio
 
 import pytest
 
+from tests.open_bugs import mark_open_bug
 from tests.simulation.recovery_harness import LEADER_LOSS_DELAY, get_keys, sort_leader_last
 from tests.simulation.test_recovery import harness  # noqa: F401
 from topicring.replica.history import SCOPE_OFFSET
@@ -53,6 +54,32 @@ def test_a_downgraded_peer_with_an_old_directory_learns_why_it_is_refused(harnes
                 lambda: old.peer and old.peer.membership.get_join_refusal(), poll_interval=0.01
             )
         assert "upgrade topicring" in old.peer.membership.get_join_refusal()
+
+        old.kill()
+        old.version += 1
+        old.start()
+        await harness.check_nothing_is_lost()
+
+
+@mark_open_bug("8.204")
+@pytest.mark.parametrize("peer_count", [3, 5, 7])
+def test_a_downgraded_peer_that_keeps_its_member_id_learns_why_it_is_refused(harness, peer_count):
+    @harness.run_test
+    async def run_steps():
+        [nodes] = await harness.start_groups(1, peer_count)
+        old, *_ = sort_leader_last(nodes)
+        member_id = old.replica.identity.member_id
+        await old.stop()
+        old.version -= 1
+        old.start()
+        await harness.exchange.wait_until(lambda: old.replica, poll_interval=0.01)
+        assert old.replica.identity.member_id == member_id
+        refusal = ""
+        for _ in range(1000):
+            if refusal := old.peer.membership.get_join_refusal() or "":
+                break
+            await asyncio.sleep(0.01)
+        assert "upgrade topicring" in refusal, "open bug"
 
         old.kill()
         old.version += 1
