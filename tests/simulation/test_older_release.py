@@ -4,7 +4,6 @@ import asyncio
 
 import pytest
 
-from tests.open_bugs import mark_open_bug
 from tests.simulation.recovery_harness import LEADER_LOSS_DELAY, get_keys, sort_leader_last
 from tests.simulation.test_recovery import harness  # noqa: F401
 from topicring.replica.history import SCOPE_OFFSET
@@ -54,6 +53,7 @@ def test_a_downgraded_peer_with_an_old_directory_learns_why_it_is_refused(harnes
                 lambda: old.peer and old.peer.membership.get_join_refusal(), poll_interval=0.01
             )
         assert "upgrade topicring" in old.peer.membership.get_join_refusal()
+        assert old.drive.image.quarantined
 
         old.kill()
         old.version += 1
@@ -61,7 +61,6 @@ def test_a_downgraded_peer_with_an_old_directory_learns_why_it_is_refused(harnes
         await harness.check_nothing_is_lost()
 
 
-@mark_open_bug("8.204")
 @pytest.mark.parametrize("peer_count", [3, 5, 7])
 def test_a_downgraded_peer_that_keeps_its_member_id_learns_why_it_is_refused(harness, peer_count):
     @harness.run_test
@@ -79,7 +78,8 @@ def test_a_downgraded_peer_that_keeps_its_member_id_learns_why_it_is_refused(har
             if refusal := old.peer.membership.get_join_refusal() or "":
                 break
             await asyncio.sleep(0.01)
-        assert "upgrade topicring" in refusal, "open bug"
+        assert "upgrade topicring" in refusal
+        assert old.drive.image.quarantined
 
         old.kill()
         old.version += 1

@@ -86,10 +86,14 @@ class MembershipService:
             return self._replicas.redirect_to_leader(group_id)
         log = replica.log
         log.accept_lineage(request.lineage, sender.peer)  # Ends this log, if it has lost a fork.
-        is_listed = any(each.peer.name == sender.peer.name for each in log.configuration.members)
-        # A listed peer with a new id keeps its log. A downgraded one is reported as removed, so
-        # that it tries to join and reports the refusal.
-        if is_listed and log.configuration.admits_version(sender.peer):
+        if any(member.peer.name == sender.peer.name for member in log.configuration.members):
+            if not log.configuration.admits_version(sender.peer):
+                # A downgraded peer exits only once a join is refused. With this status, it
+                # quarantines its copy and tries to join.
+                await log.confirm_read()
+                status = MemberStatus.REMOVED_WITH_FEW_COPIES
+                return MemberStatusReply(status, log.build_lineage(), log.configuration_position)
+            # The peer has a new id, and keeps its log.
             member = Member(request.member_id, sender.peer, is_voter=False)
             await leader.reconfigurator.admit_member(
                 messages.JoinRequest(group_id, member, verify_address=False)

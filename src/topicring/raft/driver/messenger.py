@@ -29,6 +29,7 @@ class Messenger:
         self._moved_peers: dict[MemberId, PeerInfo] = {}
         self._unlisted_peers: dict[MemberId, PeerInfo] = {}
         self._accepted_peers: dict[MemberId, PeerInfo] = {}  # Each is the object of one link.
+        self._downgraded_ids: set[MemberId] = set()  # Listed, but refused for their version.
         self.refresh_members()
 
     def refresh_members(self) -> None:
@@ -42,6 +43,7 @@ class Messenger:
         }
         self._moved_peers = {key: peer for key, peer in self._moved_peers.items() if key in peers}
         self._accepted_peers.clear()
+        self._downgraded_ids.intersection_update(peers)
 
     def get_peer(self, member_id: MemberId) -> PeerInfo | None:
         """Return the peer as last seen on the wire, or else as configured."""
@@ -57,9 +59,11 @@ class Messenger:
         """Record where `member_id` runs. Return False if `peer` has a wrong name or version."""
         if self._accepted_peers.get(member_id) is peer:
             return True
-        if not self._admits_version(member_id, peer):
-            return False
         listed = self._listed_peers.get(member_id)
+        if not self._admits_version(member_id, peer):
+            if listed is not None:
+                self._downgraded_ids.add(member_id)
+            return False
         if listed is None:
             self._unlisted_peers[member_id] = peer
             if len(self._unlisted_peers) > _MAX_UNLISTED_SENDERS:
@@ -93,11 +97,19 @@ class Messenger:
             for each in self._log.get_active_configurations()
         )
 
+    def _is_still_downgraded(self, member_id: MemberId, name: str) -> bool:
+        link = self.endpoint.get_link(name)
+        return link is not None and not self._admits_version(member_id, link.peer)
+
     def send_messages(self, messages: Iterable[OutgoingMessage]) -> None:
         identity, own_name = self.identity, self.endpoint.local.name
         for receiver_id, message, is_bulk in messages:
             peer = self._accepted_peers.get(receiver_id) or self.get_peer(receiver_id)
             if peer is not None and peer.name != own_name:  # Or else an earlier id of this peer.
+                if receiver_id in self._downgraded_ids and self._is_still_downgraded(
+                    receiver_id, peer.name
+                ):
+                    continue  # It asks for its status only while it hears no leader.
                 stamp = self._forks.build_stamp(receiver_id, message)
                 envelope = Envelope(
                     identity.group_id, receiver_id, identity.member_id, message, stamp
