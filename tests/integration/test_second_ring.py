@@ -4,6 +4,7 @@ import contextlib
 import os
 import shutil
 import time
+from pathlib import Path
 
 import pytest
 from click.testing import CliRunner
@@ -184,6 +185,30 @@ def test_empty_peer_that_reached_the_replaced_ring_can_join_the_new_one():
         cluster.start_peer(late.name)
         wait_until(lambda: is_ready(late))
         assert get_ring_id(late) == get_ring_id(founders[0])
+
+
+@mark_open_bug("the emptied peer keeps the replacement")
+def test_ring_that_was_replaced_by_mistake_serves_again_after_a_restart():
+    with LocalCluster(peers=7) as cluster:
+        *old_peers, emptied = cluster.peers[:4]
+        founders = cluster.peers[4:]
+        kill_peers(cluster, (emptied, *founders))
+        replace_ring(cluster, old_peers)
+        kill_peers(cluster, old_peers)
+        replace_ring(cluster, founders)
+        set_seeds(old_peers[0], founders[0])
+        start_peers(cluster, old_peers)
+        shutil.rmtree(emptied.data_dir)
+        emptied.find_watermark_path().unlink(missing_ok=True)
+        set_seeds(emptied, old_peers[0])
+        wait_until(lambda: "has been replaced" in fetch_unready_reason(old_peers[0]))
+        cluster.start_peer(emptied.name)
+        wait_until(lambda: is_refused(emptied) and any(Path(emptied.data_dir).glob("gossip*")))
+        kill_peers(cluster, (*founders, *old_peers, emptied))
+        start_peers(cluster, (*old_peers, emptied))
+        wait_until(lambda: is_ready(emptied) or "replaced" in str(fetch_status(emptied)))
+        assert is_ready(emptied), "open bug"
+        wait_until(lambda: all(map(is_ready, old_peers)))
 
 
 def is_refused(peer):
