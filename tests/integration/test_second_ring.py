@@ -187,7 +187,6 @@ def test_empty_peer_that_reached_the_replaced_ring_can_join_the_new_one():
         assert get_ring_id(late) == get_ring_id(founders[0])
 
 
-@mark_open_bug("the emptied peer keeps the replacement")
 def test_ring_that_was_replaced_by_mistake_serves_again_after_a_restart():
     with LocalCluster(peers=7) as cluster:
         *old_peers, emptied = cluster.peers[:4]
@@ -207,7 +206,7 @@ def test_ring_that_was_replaced_by_mistake_serves_again_after_a_restart():
         kill_peers(cluster, (*founders, *old_peers, emptied))
         start_peers(cluster, (*old_peers, emptied))
         wait_until(lambda: is_ready(emptied) or "replaced" in str(fetch_status(emptied)))
-        assert is_ready(emptied), "open bug"
+        assert is_ready(emptied)
         wait_until(lambda: all(map(is_ready, old_peers)))
 
 

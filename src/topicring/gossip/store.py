@@ -53,8 +53,8 @@ class GossipStore:
     async def load_state(self, replica_ring_id: RingId | None = None) -> None:
         """A peer without a replica forgets a replaced ring, as if its directory were empty.
 
-        One with a replica forgets the replacement instead, so that its data can still be exported
-        where no peer of the new ring is reachable.
+        Only peers of another ring remember the replacement. So a replaced ring serves again once
+        all its peers restart where no peer of the new ring is reachable.
         """
         states = []
         for name in (_V1_STATE_NAME, STATE_NAME):
@@ -64,11 +64,13 @@ class GossipStore:
                 except msgspec.DecodeError as error:
                     logger.warning("ignoring the stored value %s: %s", name, error)
         ring_ids = {ring_id for state in states for ring_id in state.replaced_ring_ids}
-        self.replaced_ring_ids = tuple(sorted(ring_ids - {replica_ring_id}))
+        ring_ids -= {replica_ring_id}
         for state in states:
             self.is_revoked |= state.is_revoked
-            if state.ring_id not in self.replaced_ring_ids:
+            if state.ring_id not in ring_ids:
                 self._restore_state(state)
+        if replica_ring_id is not None or self.ring_id is not None:
+            self.replaced_ring_ids = tuple(sorted(ring_ids))
         self._written_revision = self._revision
 
     async def save_changes(self) -> None:

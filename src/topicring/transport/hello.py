@@ -78,7 +78,8 @@ def describe_revocation(name: str) -> str:
 def describe_replacement(name: str, ring_id: RingId) -> str:
     return (
         f"{name} belongs to ring {ring_id:016x}, which has been replaced by `bootstrap`; restart "
-        "that peer, on an empty data directory if it has a copy of a range"
+        "that peer, on an empty data directory if it has a copy of a range. If that ring's data is "
+        "still needed, empty nothing: stop all peers of both rings, and start only that ring's"
     )
 
 
