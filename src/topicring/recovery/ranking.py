@@ -189,7 +189,8 @@ def _choose_copy(
     effective = [
         fence
         for fence in survey.fences
-        if not fence.is_settlement or fence.generation <= newest.version.generation
+        if not (fence.is_settlement and fence.overlaps(part))
+        or fence.generation <= newest.version.generation
     ]
     contest, published = _Contest(part, copies, effective), _Contest(part, copies, survey.fences)
     is_verified = contest.is_verified(survey.replies) and published.is_verified(survey.replies)
@@ -206,16 +207,44 @@ def _choose_copy(
     for copy in [each for other in changed for each in contest.list_missed_copies(other)]:
         if copy not in changed:
             changed.append(copy)
-    members = [r.member for name, r in survey.replies.items() if name in kept_names and r.member]
-    kept_ids = {member.identity.group_id for member in members}
-    kept_groups = [group for group in survey.groups if group.id in kept_ids]
-    # The closest match decides, so that an operator can keep different sides of different ranges.
-    kept = (
-        [copy for copy in changed if copy.holder.group_id in kept_ids]
-        or [copy for copy in changed if any(contest.is_same_side(copy, g) for g in kept_groups)]
-        or [copy for copy in changed if copy.holder.name in kept_names]
-    )
+    # A group that descends from such a settlement is on no side.
+    groups = [
+        group
+        for group in survey.groups
+        if find_origin(survey.fences, group.state.generation) in (None, *effective)
+    ]
+    kept = _find_kept_copies(changed, contest, survey, groups, kept_names)
     return Choice(part, kept[0] if len(kept) == 1 else None, True, False, tuple(changed))
+
+
+def _find_kept_copies(
+    rivals: list[Copy],
+    contest: "_Contest",
+    survey: Survey,
+    groups: list[SurveyedGroup],
+    kept_names: Collection[str],
+) -> list[Copy]:
+    """The closest match decides, so an operator can keep different sides of different ranges."""
+    holder_names = [copy.holder.name for copy in rivals]
+    # A peer that is listed once stands for that copy, whatever its present group is.
+    listed = {
+        copy.holder.name: copy
+        for copy in rivals
+        if copy.holder.name in kept_names and holder_names.count(copy.holder.name) == 1
+    }
+    kept_ids = {
+        member.identity.group_id
+        for name, reply in survey.replies.items()
+        if name in kept_names
+        and (member := reply.member)
+        and (name not in listed or listed[name].holder.group_id == member.identity.group_id)
+    }
+    kept_groups = [group for group in groups if group.id in kept_ids]
+    return (
+        [copy for copy in rivals if copy.holder.group_id in kept_ids]
+        or list(listed.values())
+        or [copy for copy in rivals if any(contest.is_same_side(copy, g) for g in kept_groups)]
+    )
 
 
 class _Contest:

@@ -5,7 +5,6 @@ from types import SimpleNamespace
 
 import pytest
 
-from tests.open_bugs import mark_open_bug
 from tests.unit.recovery.support import (
     HIGH,
     LOW,
@@ -254,7 +253,6 @@ def test_longer_log_does_not_win_over_lost_writes(
     assert bool(choice.rivals) == (expected_name is None)
 
 
-@mark_open_bug("8.201", match="assert")
 def test_settlement_of_other_keys_is_still_a_rival():
     settlement = Fence(200, (LOW,), (), (1,), (), 0, (), is_settlement=True)
     choice = choose_copy(
@@ -265,7 +263,6 @@ def test_settlement_of_other_keys_is_still_a_rival():
     assert len(choice.rivals) == 2
 
 
-@mark_open_bug("8.202", match="assert")
 @pytest.mark.parametrize(("kept_name", "expected_name"), [("b", "b"), ("c", None)])
 def test_group_from_a_settlement_is_on_neither_side(kept_name, expected_name):
     fences = [build_fence(300, (100, 200), is_settlement=True), build_fence(200), build_fence(100)]
@@ -276,7 +273,6 @@ def test_group_from_a_settlement_is_on_neither_side(kept_name, expected_name):
     assert (choice.copy and choice.copy.holder.name) == expected_name
 
 
-@mark_open_bug("8.202", match="assert")
 def test_listed_peer_selects_its_listed_copy_and_not_its_present_group():
     holders = [build_complete_copy("a", 2, 200), build_complete_copy("b", 3, 100)]
     group = SurveyedGroup(build_report("b", 2), holders[0].state)
