@@ -4,6 +4,6 @@
 - **Symptom.** After a settlement, a range was lost, and members of a live group held both rivals' quarantined copies. `--keep` with either listed peer planned the copy of the higher generation.
 - **Cause.** The side of a peer's present group took precedence over the copy that it was listed for. And a group that descended from the settlement was taken for part of the higher rival.
 - **Fix.** A peer that is listed once for a range stands for that copy. Such a group is on no side, so its other members choose nothing.
-- **Limit.** If one peer is listed for two ranges, keeping it for one and its rival for the other can be refused. It was seen only in the simulator.
+- **Open.** `--keep` names no range. So if one peer is listed for two ranges, keeping it for one and its rival for the other is refused: the same two names could mean either copy. An expected failure shows it.
 - **Cost.** None.
 - **Tests.** `test_group_from_a_settlement_is_on_neither_side`, `test_listed_peer_selects_its_listed_copy_and_not_its_present_group`.

@@ -5,6 +5,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from tests.open_bugs import mark_open_bug
 from tests.unit.recovery.support import (
     HIGH,
     LOW,
@@ -278,3 +279,17 @@ def test_listed_peer_selects_its_listed_copy_and_not_its_present_group():
     group = SurveyedGroup(build_report("b", 2), holders[0].state)
     choice = choose_copy(holders, [build_fence(200), build_fence(100)], ["b"], [group])
     assert choice.copy.holder is holders[1]
+
+
+@mark_open_bug("8.202: --keep names no range")
+def test_peer_that_is_listed_for_two_ranges_can_be_kept_for_one():
+    intervals = {"a": KEY_SPACE, "b": LOW, "c": HIGH}
+    holders = [
+        build_copy(build_report(name, ord(name)), interval, 200 if name == "a" else 100)
+        for name, interval in intervals.items()
+    ]
+    replies = build_replies(*(each.member for each in holders))
+    survey = Survey(replies, [], [], [build_fence(200), build_fence(100)])
+    low, _, high = choose_copies([KEY_SPACE], list(list_copies(holders)), survey, ["a", "c"])
+    assert low.copy.holder.name == "a"
+    assert high.copy and high.copy.holder.name == "c", "open bug"

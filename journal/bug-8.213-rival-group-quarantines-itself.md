@@ -1,0 +1,7 @@
+# 8.213: rivals can wait for an operator although only one side has writes (open)
+
+- **Found by** a model testing the fix of 8.199, in the simulator only. It loses no data.
+- **Symptom.** When a partition ended, the only member of one side's new group quarantined its copy. The other peers then stayed fenced until `recover`, which needed no `--keep`.
+- **Cause** (from the log and the code). That member saw other owners of its keys before it learned of their fence, and took its group for one that old disks had formed again. An automatic settlement uses only the copies of fenced or live groups.
+- **Not attempted.** The member could exchange fences with those owners first.
+- **Test.** `test_rivals_settle_without_an_operator_if_one_side_has_writes`, which is expected to fail. It dissolves the group directly, since the race is rare.
