@@ -1,0 +1,67 @@
+"""A peer of the previous release that fits no range is in no range record."""
+
+import asyncio
+
+import pytest
+
+from tests.open_bugs import mark_open_bug
+from tests.simulation.test_recovery import harness  # noqa: F401
+from topicring.server.views import describe_ring
+from topicring.transport.frames import PROTOCOL_VERSION
+
+# ruff: noqa: F811
+
+
+async def add_groupless_peer(harness, version):
+    node = harness.exchange.create_node()
+    node.version = version
+    node.start()
+    await harness.wait_until(lambda: node.peer, poll_interval=0.001)
+    node.peer.runtime.available_memory = 0
+    await asyncio.sleep(120)  # Idle links close meanwhile.
+    assert "no range fits" in node.peer.membership.get_capacity_warning()
+    return node
+
+
+@mark_open_bug("8.212")
+@pytest.mark.parametrize("group_count", [1, 3])
+def test_linked_peers_name_an_older_peer_without_a_group(harness, group_count):
+    @harness.run_test
+    async def run_steps():
+        members = [node for group in await harness.start_groups(group_count) for node in group]
+        old = await add_groupless_peer(harness, PROTOCOL_VERSION - 1)
+        linked = [node for node in members if node.peer.endpoint.get_link(old.name)]
+        assert linked
+        for ring in (describe_ring(node.peer) for node in linked):
+            assert ring.outdated_peers == [old.name], "open bug"
+            assert ring.protocol_versions == {
+                str(old.version): 1,
+                str(PROTOCOL_VERSION): len(members),
+            }
+
+        await old.stop()
+        await asyncio.sleep(1)
+        assert not any(describe_ring(node.peer).outdated_peers for node in members)
+
+
+@pytest.mark.parametrize("version", [PROTOCOL_VERSION, PROTOCOL_VERSION + 1])
+def test_an_upgraded_peer_without_a_group_changes_no_count(harness, version):
+    @harness.run_test
+    async def run_steps():
+        [members] = await harness.start_groups(1)
+        await add_groupless_peer(harness, version)
+        for ring in (describe_ring(node.peer) for node in members):
+            assert ring.protocol_versions == {str(PROTOCOL_VERSION): len(members)}
+            assert not ring.outdated_peers
+
+
+@mark_open_bug("8.212: only peers with a link to it know its version")
+def test_every_peer_names_an_older_peer_without_a_group(harness):
+    @harness.run_test
+    async def run_steps():
+        members = [node for group in await harness.start_groups(3) for node in group]
+        old = await add_groupless_peer(harness, PROTOCOL_VERSION - 1)
+        names = [
+            node.name for node in members if old.name in describe_ring(node.peer).outdated_peers
+        ]
+        assert names == [node.name for node in members], "open bug"
