@@ -23,7 +23,6 @@ async def add_groupless_peer(harness, version):
     return node
 
 
-@mark_open_bug("8.212")
 @pytest.mark.parametrize("group_count", [1, 3])
 def test_linked_peers_name_an_older_peer_without_a_group(harness, group_count):
     @harness.run_test
@@ -33,7 +32,7 @@ def test_linked_peers_name_an_older_peer_without_a_group(harness, group_count):
         linked = [node for node in members if node.peer.endpoint.get_link(old.name)]
         assert linked
         for ring in (describe_ring(node.peer) for node in linked):
-            assert ring.outdated_peers == [old.name], "open bug"
+            assert ring.outdated_peers == [old.name]
             assert ring.protocol_versions == {
                 str(old.version): 1,
                 str(PROTOCOL_VERSION): len(members),

@@ -29,8 +29,12 @@ def describe_ring(peer: Peer) -> api.Ring:
     peers = [member.peer for record in records for member in record.members]
     domain_counts = {kind: len({getattr(each, kind) for each in peers}) for kind in DOMAIN_KINDS}
     versions = {each.name: each.version for each in peers}
+    newest_version = max(versions.values(), default=0)
+    # No record lists a peer without a group, nor the lower version of a downgraded member.
+    for linked_peer in peer.endpoint.get_connected_peers():
+        if linked_peer.version < versions.get(linked_peer.name, newest_version):
+            versions[linked_peer.name] = linked_peer.version
     version_counts = Counter(versions.values())
-    newest_version = max(version_counts, default=0)
     return api.Ring(
         ranges,
         range_map.is_complete,
