@@ -4,7 +4,6 @@ import asyncio
 
 import pytest
 
-from tests.open_bugs import mark_open_bug
 from tests.simulation.recovery_harness import LEADER_LOSS_DELAY, get_keys, sort_leader_last
 from tests.simulation.test_recovery import harness  # noqa: F401
 from topicring.replica.history import SCOPE_OFFSET
@@ -88,7 +87,6 @@ def test_a_downgraded_peer_that_keeps_its_member_id_learns_why_it_is_refused(har
         await harness.check_nothing_is_lost()
 
 
-@mark_open_bug("8.204")
 @pytest.mark.parametrize("group_count", [1, 3])
 def test_an_upgraded_ring_refuses_the_writes_of_a_downgraded_peer(harness, group_count):
     @harness.run_test
@@ -103,7 +101,7 @@ def test_an_upgraded_ring_refuses_the_writes_of_a_downgraded_peer(harness, group
         results = await asyncio.gather(
             *(harness.client.send_write(request, timeout=1.0, node=old) for request in requests)
         )
-        assert not any(results), "open bug"
+        assert not any(results)
 
         old.kill()
         old.version += 1

@@ -11,6 +11,7 @@ from topicring.curve.interval import DIGEST_BYTES, Interval
 from topicring.model.clocks import ClockReading
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import GroupId, MemberId, PeerInfo
+from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.replica.context import ReplicaContext
 from topicring.replica.landmarks import LandmarkBuilder
 from topicring.replica.messages import (
@@ -85,6 +86,7 @@ class ReplicaService:
         context.endpoint.register(READ_CLOCK, lambda *_: self.read_clock())
         for method in (WRITE, BULK_WRITE, CONDITIONAL_WRITE, CONDITIONAL_BULK_WRITE):
             context.endpoint.register(method, self._handle_write)
+            context.endpoint.set_relay_check(method, self._check_writer_version)
         context.endpoint.register(GET_LANDMARKS, self._handle_landmarks)
         context.endpoint.register(COUNT_ROWS, self._handle_count)
         context.endpoint.register(LIST_MARKERS, self._handle_markers)
@@ -243,7 +245,20 @@ class ReplicaService:
         if replica := self.get_replica(group_id):
             replica.space.record_spare_bytes(member_id, byte_count)
 
-    def _handle_write(self, request: WriteRequest, _: Sender) -> Awaitable[WriteResult]:
+    def _check_writer_version(self, sender: Sender) -> None:
+        """Release 0.4 coordinates writes even if no group admits it, without the newer rules."""
+        peer, range_map = sender.peer, self._range_map
+        if peer.version >= PROTOCOL_VERSION_5 or not range_map.is_complete:
+            return
+        version = min(record.protocol_version for record in range_map.get_records())
+        if version > peer.version:
+            raise UnavailableError(
+                f"all groups have protocol version {version}, and {peer.name} has "
+                f"{peer.version}: upgrade topicring"
+            )
+
+    def _handle_write(self, request: WriteRequest, sender: Sender) -> Awaitable[WriteResult]:
+        self._check_writer_version(sender)
         replica = self.replica
         if request.may_relay and replica and not replica.log.is_leader and replica.log.leader:
             return relay_write(self._context.endpoint, replica, replica.log.leader, request)

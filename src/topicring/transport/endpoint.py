@@ -185,6 +185,12 @@ class Endpoint:
     def set_router(self, find_relay: Router) -> None:
         self._pool.find_relay = find_relay
 
+    def set_relay_check(
+        self, method: Method[Request, Reply], check_sender: Callable[[Sender], None]
+    ) -> None:
+        """Relay `method` unless `check_sender` raises. The target sees only the relay as sender."""
+        self._forwarder.sender_checks[method.number] = check_sender
+
     def pin_links(self, names: set[str]) -> None:
         """Keep the links to exactly these peers open while they are idle. Dials nothing."""
         self._pool.pin_links(names)

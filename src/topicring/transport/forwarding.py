@@ -5,6 +5,7 @@ so a forwarded call also runs its handler at most once.
 """
 
 import asyncio
+from collections.abc import Callable
 from typing import Any
 
 import msgspec
@@ -43,6 +44,7 @@ FORWARD: Method[Forward, Any] = Method(0, Forward, Any)
 class Forwarder:
     def __init__(self, pool: LinkPool) -> None:
         self.forwarded_count = 0
+        self.sender_checks: dict[int, Callable[[Sender], None]] = {}  # By method number.
         self._pool = pool
         self._raw_methods: dict[int, Method[Any, Any]] = {}
         pool.dispatcher.register_handler(FORWARD, self._handle_forward)
@@ -83,7 +85,9 @@ class Forwarder:
             remote.health.suspected_until = None  # A pinned peer's health is that of its link.
         call.callback(call.argument, result)
 
-    def _handle_forward(self, forward: Forward, _: Sender) -> asyncio.Future[Any] | None:
+    def _handle_forward(self, forward: Forward, sender: Sender) -> asyncio.Future[Any] | None:
+        if check_sender := self.sender_checks.get(forward.method_number):
+            check_sender(sender)
         pool, target = self._pool, forward.target
         method, future, call = self._get_raw_method(forward.method_number), None, None
         if forward.timeout is not None:
