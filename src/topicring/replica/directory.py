@@ -8,6 +8,9 @@ from topicring.model.ring import GroupId, RangeRecord
 
 
 class RecordLookup(Protocol):
+    @property
+    def is_complete(self) -> bool: ...
+
     def get_records(self, interval: Interval) -> tuple[RangeRecord, ...]: ...
 
     def get_record(self, group_id: GroupId) -> RangeRecord | None: ...

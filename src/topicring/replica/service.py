@@ -7,7 +7,7 @@ from collections.abc import Awaitable
 import msgspec
 import xxhash
 
-from topicring.curve.interval import DIGEST_BYTES, Interval
+from topicring.curve.interval import DIGEST_BYTES, KEY_SPACE, Interval
 from topicring.model.clocks import ClockReading
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import GroupId, MemberId, PeerInfo
@@ -250,7 +250,7 @@ class ReplicaService:
         peer, range_map = sender.peer, self._range_map
         if peer.version >= PROTOCOL_VERSION_5 or not range_map.is_complete:
             return
-        version = min(record.protocol_version for record in range_map.get_records())
+        version = min(record.protocol_version for record in range_map.get_records(KEY_SPACE))
         if version > peer.version:
             raise UnavailableError(
                 f"all groups have protocol version {version}, and {peer.name} has "
