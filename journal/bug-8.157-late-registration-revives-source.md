@@ -29,3 +29,6 @@
   Other overdue registrations got `unavailable` only during that outage and, with `timeout_ms=1000`, at the start of the leader's pause.
 - **Attempt to break the first fix.** On real peers, it held with clients' clocks from 100 s behind to 50 s ahead, beside peers of 0.4.0, through splits, and while the markers' range was full, paused or killed.
   The attempt found [8.179](bug-8.179-write-split-divides-markers.md), [8.180](bug-8.180-late-registration-after-purge.md) and [8.181](bug-8.181-marker-listing-scans-all.md).
+- **Attempt to break the second fix.** On real peers, beside peers of 0.4.0, updates with keys 30 s old succeeded, and so did an import of 60,000 rows from a clock 20 s behind, through a leader's crash.
+  The costs above appeared, where 0.4.0 accepted the registration: a retry after a 135 s outage of the row's range, and an old key during an outage of the markers' range and after its recovery.
+  The attempt found [8.205](bug-8.205-late-registration-after-sync.md).

@@ -11,3 +11,4 @@
   - Recording the marker first would let a full range block the deletions that free it.
 - **Cost.** The command scans each range once more. If the marker is not recorded, it fails after its deletions, and must be repeated. The limits of 8.157 apply.
 - **Tests.** `tests/integration/test_late_registration.py`, and `test_marker_of_all_sources_supersedes_only_its_publishers_earlier_rows` in `tests/simulation/test_source_markers.py`.
+- **Attempt to break the fix.** On real peers, an administrator's command succeeded for revoked and other publishers, through either release, before and during an upgrade.

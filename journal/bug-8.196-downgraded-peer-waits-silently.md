@@ -17,3 +17,6 @@ The campaign's clone now runs the original's release, because a downgrade is not
 **Cost.** The peer gives up its old copy like any removed member, so it downloads the range again after its upgrade. The copy is quarantined if the group cannot confirm 3 others.
 
 **Test.** `tests/simulation/test_older_release.py`.
+
+**Attempt to break the fix.** In a real ring of 3, a peer that was rolled back to 0.4.0 exited with the message after 6 s, and had every row after its upgrade.
+In a ring with a group that was not yet upgraded, it joined that group. A rebooted voter of 0.4.0 was readmitted to its mixed group.
