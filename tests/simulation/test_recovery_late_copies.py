@@ -6,6 +6,7 @@ import pytest
 
 from tests.open_bugs import mark_open_bug
 from tests.simulation.disk import SimulatedDisk
+from tests.simulation.network import SimulatedNetwork
 from tests.simulation.recovery_harness import (
     LEADER_LOSS_DELAY,
     get_keys,
@@ -69,6 +70,33 @@ def test_recovery_stops_for_a_returning_former_member_of_a_live_group(harness, d
     async def run_steps():
         stale, _ = await lose_other_group(harness)
         await check_late_return(harness, stale, delay)
+        await harness.check_nothing_is_lost()
+
+
+def move_node(harness, monkeypatch, node):
+    """Give the stopped `node` a new address, and keep it from dialling the recovering peer."""
+    operator = next(each for each in harness.exchange.nodes.values() if each.peer)
+    operator_address, connect = operator.peer.endpoint.local.address, SimulatedNetwork.connect
+
+    async def connect_or_refuse(network, address, create_receiver):
+        if (network.name, address) == (node.name, operator_address):
+            raise ConnectionRefusedError(f"{address} refused the connection")
+        await connect(network, address, create_receiver)
+
+    monkeypatch.setattr(SimulatedNetwork, "connect", connect_or_refuse)
+    node.port += 1000
+
+
+@mark_open_bug("only its former address is called", match="DID NOT RAISE")
+@pytest.mark.parametrize("delay", [5.0, 15.0])
+def test_recovery_stops_for_a_copy_that_returns_at_a_new_address(harness, monkeypatch, delay):
+    @harness.run_test
+    async def run_steps():
+        lost, _ = await harness.start_groups(2)
+        harness.destroy_nodes(lost)
+        move_node(harness, monkeypatch, lost[0])
+        await check_late_return(harness, lost[0], delay)
+        harness.add_nodes(2)
         await harness.check_nothing_is_lost()
 
 
