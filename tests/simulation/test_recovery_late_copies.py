@@ -87,7 +87,6 @@ def move_node(harness, monkeypatch, node):
     node.port += 1000
 
 
-@mark_open_bug("only its former address is called", match="DID NOT RAISE")
 @pytest.mark.parametrize("delay", [5.0, 15.0])
 def test_recovery_stops_for_a_copy_that_returns_at_a_new_address(harness, monkeypatch, delay):
     @harness.run_test
@@ -96,8 +95,21 @@ def test_recovery_stops_for_a_copy_that_returns_at_a_new_address(harness, monkey
         harness.destroy_nodes(lost)
         move_node(harness, monkeypatch, lost[0])
         await check_late_return(harness, lost[0], delay)
-        harness.add_nodes(2)
+        harness.add_nodes(4)
+        harness.is_balancing = True
         await harness.check_nothing_is_lost()
+
+
+def test_recovery_continues_if_a_new_peer_joins_while_it_waits(harness):
+    @harness.run_test
+    async def run_steps():
+        lost, (operator, *_) = await harness.start_groups(2)
+        harness.destroy_nodes(lost)
+        recovery = asyncio.ensure_future(harness.recover_ranges(operator))
+        await harness.wait_until(lambda: operator.peer.membership.fences.fences)
+        harness.add_nodes(1)
+        [takeover] = await recovery
+        assert takeover.empty_ranges
 
 
 def delay_quarantine_reads(monkeypatch, delay):

@@ -42,6 +42,7 @@ from topicring.recovery.survey import (
     Survey,
     SurveyedCopy,
     fetch_survey_reply,
+    find_moved_peers,
     survey_peers,
 )
 from topicring.replica.commands import Takeover
@@ -145,6 +146,7 @@ class RecoveryProcedure:
         # An unreachable member may still hold a lease, which no leader can renew.
         duration = add_drift(self._context.timing.max_lease_duration)
         lost_peers = survey.find_unaccounted_peers(self._gossip.range_map.get_records())
+        lost_names = {peer.name for peer in lost_peers}
         endpoint, tasks, has_new_copy = self._context.endpoint, TaskSet(), False
 
         async def check_peer(peer: PeerInfo) -> None:
@@ -154,7 +156,7 @@ class RecoveryProcedure:
             member = reply.member
             has_copy = member and (member.is_fenced or member.last_position > (0, 0))
             if has_copy or reply.tombstones is None:
-                has_new_copy |= peer in lost_peers
+                has_new_copy |= peer.name in lost_names
             if reply.quarantined or reply.tombstones is None:
                 has_new_copy |= peer.name not in survey.replies
 
@@ -185,11 +187,12 @@ class RecoveryProcedure:
         try:
             await asyncio.sleep(duration)
             if may_lose_peers and lost_peers and not has_new_copy:
+                moved = await find_moved_peers(endpoint, survey, fences)
                 absent = [p for p in survey.unreachable_peers if p not in survey.stalled_peers]
                 probes = (endpoint.probe_startup(p.address, p.name, PROBE_TIMEOUT) for p in absent)
                 if any(await gather_results(*probes)):
                     return True
-                returned = filter(endpoint.is_connected, absent)
+                returned = [*moved, *filter(endpoint.is_connected, absent)]
                 await gather_results(*map(check_returned_peer, returned))
         finally:
             await tasks.close()

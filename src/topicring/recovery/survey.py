@@ -10,7 +10,7 @@ from msgspec.structs import replace
 
 from topicring.membership.fence import Fence
 from topicring.membership.fences import FenceSet
-from topicring.model.errors import UnavailableError
+from topicring.model.errors import TopicringError, UnavailableError
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord
 from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.raft.core import rules
@@ -101,6 +101,23 @@ async def fetch_survey_reply(
 ) -> SurveyReply:
     """Survey one peer, and ask for no promise."""
     return await endpoint.call(peer, SURVEY_PEER, SurveyRequest(fences.fences, None), timeout)
+
+
+async def find_moved_peers(endpoint: Endpoint, survey: Survey, fences: FenceSet) -> list[PeerInfo]:
+    """Return the unreachable peers of `survey` that a surveyed peer now knows at a new address."""
+
+    async def fetch_known_peers(reply: SurveyReply) -> list[PeerInfo]:
+        with contextlib.suppress(TopicringError):
+            reply = await fetch_survey_reply(endpoint, reply.peer, fences, SURVEY_TIMEOUT)
+        return reply.known_peers
+
+    names = {peer.name for peer in survey.unreachable_peers}
+    called = {(peer.name, peer.address) for peer in survey.unreachable_peers}
+    results = await gather_results(*map(fetch_known_peers, survey.replies.values()))
+    peers = dict.fromkeys(peer for known_peers in results for peer in known_peers)
+    return [
+        peer for peer in peers if peer.name in names and (peer.name, peer.address) not in called
+    ]
 
 
 async def survey_peers(
