@@ -25,6 +25,10 @@ The kernel reports a suspend, in which no voter on that host can have run, so th
 | All peers stop, and only one group's voters start again. They are promised to serve. | Meanwhile other peers, now out of reach, have recovered the range. | The voters serve. |
 | E is dead. The other four pause for a minute. | In that minute E starts, recovers the range, gains members, and is cut off. | The four wait. |
 
+**A partition with one open link.** A simulated run lost 32 writes although both sides had run `recover`, which normally makes them rivals. Two dials were under way when the
+partition began, and their links carried each side's fences to the other. The last `recover` therefore knew the other side's fence, listed all 8 of its peers as unreachable, and was confirmed.
+That is the first row of the table. With those two dials refused, the same seed ends in rivals and passes.
+
 **Cost.** If every peer of the exchange was stopped or paused, and every group lacks a voter, the ranges wait for it or for `recover`. A leader steps down after such a pause. `recover` takes 18 s longer. One new method.
 
 **Tests.** `tests/simulation/test_returning_majority.py`. Each row of the table has an expected failure: `only partitioned`, a whole group behind a partition, and the pause of 60 s.
