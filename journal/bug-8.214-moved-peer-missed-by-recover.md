@@ -9,5 +9,7 @@
   gets the same last survey as one that returned at its old address. Lost peers are compared by name. The same 20 seeds pass.
 - **Rejected.** Checking every peer that is new since the survey: replacement peers often start during the wait, and have no copy.
 - **Cost.** One more call to each surveyed peer, only when peers are given up as lost. It takes up to 10 s if one has stopped answering.
-- **Limit.** A moved peer that has not opened a link to any surveyed peer by then, for example because it is still starting, is not found: nobody has its address.
+- **Open.** A moved peer that has not opened a link to any surveyed peer by then, for example because it is still starting, is not found: nobody has its address.
+  The plan lists it as unreachable, and an expected failure shows that. Until it has read its saved contacts it can tell nobody, so the other peers receive the same messages as if it were lost.
+  Announcing itself between that read and the load of its replica would narrow the window, but needs a new message. That was not tried.
 - **Tests.** `tests/simulation/test_recovery_late_copies.py`.

@@ -249,3 +249,17 @@ def test_recovery_is_refused_while_a_starting_peer_cannot_announce_it(harness, m
         starting.start()
         with pytest.raises(UnavailableError, match=starting.name):
             await harness.recover_ranges(neighbours[0])
+
+
+@mark_open_bug("no peer knows its new address", match="DID NOT RAISE")
+def test_recovery_is_refused_while_a_peer_starts_at_a_new_address(harness, monkeypatch):
+    @harness.run_test
+    async def run_steps():
+        (starting, *lost), neighbours = await harness.start_groups(2)
+        starting.kill()
+        harness.destroy_nodes(lost)
+        starting.port += 1000
+        delay_replica_loads(monkeypatch, 60)
+        starting.start()
+        with pytest.raises(UnavailableError, match=starting.name):
+            await harness.recover_ranges(neighbours[0])
