@@ -16,6 +16,8 @@ The campaign's clone now runs the original's release, because a downgrade is not
 
 **Cost.** The peer gives up its old copy like any removed member, so it downloads the range again after its upgrade. The copy is quarantined if the group cannot confirm 3 others.
 
+**Replaced** by the fix of [8.204](bug-8.204-rolled-back-member-keeps-running.md). This one missed a peer that keeps its member id, and could delete the copy, which is now always quarantined.
+
 **Test.** `tests/simulation/test_older_release.py`.
 
 **Attempt to break the fix.** In a real ring of 3, a peer that was rolled back to 0.4.0 exited with the message after 6 s, and had every row after its upgrade.
