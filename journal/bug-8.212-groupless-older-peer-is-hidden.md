@@ -1,0 +1,18 @@
+# 8.212: a 0.4.0 peer without a group wrote after the upgrade, and `status` omitted it
+
+The writes are fixed. The omission is open at peers without a link to that peer.
+
+- **Found by** a model testing upgrades on 7 real peers.
+- **Symptom.** A 0.4.0 peer fitted no range (`--max-disk 16M`), and the 6 members were upgraded. `status` said "protocol 5 on 6 peers", and `revoke --publisher` succeeded.
+  Through that peer, the revoked token still wrote, and two overlapping updates left a source empty in 20 of 20 trials.
+- **Cause.** Such a peer asks no group for admission, so nothing refused it. `status` and `revoke` read only the range records, which do not list it.
+- **Fix.** Once every record has version 5, replicas and relays refuse its writes ([8.204](bug-8.204-rolled-back-member-keeps-running.md)).
+  `revoke` tests the same condition, so it needs no survey of links: a read needs no token.
+  `/v1/ring`, `status` and `ring_peers` also count each linked peer that is older than its record or, without a record, than the newest member.
+- **Measured** on the same 7 peers. A write through the 0.4.0 peer got 200 before each of the 6 upgrades. After the last, it got 503 with "upgrade topicring", and stored nothing.
+  Queries through it still got 200. Once it was upgraded too, valid tokens got 200 and the revoked one 401 at every peer.
+- **Cost.** That peer retries a refused write until its timeout, so the 503 is slow.
+- **Failed attempt.** Counting linked peers was meant to make every `status` name it. But a peer without a group gossips only over the links that it has.
+  Before its first write, 1 of 6 real members named it in both runs, and 1 of 15 simulated ones.
+  Naming it everywhere needs gossip of entries that expire, which neither the range records nor the grow-only sets provide. That was not built.
+- **Test.** `tests/simulation/test_unlisted_older_peers.py`; `test_every_peer_names_an_older_peer_without_a_group` is the strict xfail.
