@@ -37,3 +37,5 @@ A probe shows that a group has a leader, not who its voters are. Those come by g
 
 **A second model tried** `leave` right after a join on 15 real peers: plainly, with a paused voter in each group, with another group's leader killed, and beside a range that died 2 s after the join.
 Each took 1 s. A peer that joined after the range had died was refused until it returned.
+
+**A third model tried** the final rule on real peers. 10 simultaneous `leave` commands right after a join took 1 to 7 s, also in a ring of 0.4.0. One beside a lost range was refused, and succeeded after `recover`.

@@ -27,3 +27,4 @@
   In both, its host refuses every connection and it sends nothing, so the other peers receive the same messages. `recover` must proceed in A, so it proceeds in B. A longer wait only requires a longer load.
 - **Tests.** `tests/simulation/test_recovery_late_copies.py`, `tests/faults/test_startup.py`.
 - **Retest.** On real processes, a peer of 0.4.0 that returned with its log stopped the command, and one that returned empty did not. `bootstrap` waited 30 s for a compiling peer, also beside peers of 0.4.0. That of 0.4.0 failed with "sent no valid hello", and succeeded when repeated.
+- **Retest of the fifth fix.** SIGTERM and SIGINT ended a peer within 0.1 s while a read failed or hung. A damaged `renewal.json` and a locked directory still end the process.

@@ -16,3 +16,4 @@
   Each command can finish its last read before the other delivers, so no number of reads closes the window. It was dropped.
 - **Tests.** `test_overlapping_revocations_keep_3_voters`, and the three after it.
 - **A second model tried** 8 overlapping commands, a killed lock holder and a read-only directory. All held. `accept-admission` could overwrite a root update that `renew` had just saved, and now takes the lock too.
+- **A third model tried** the reservations on 11 real peers with 2 ranges, also beside 0.4.0. A killed command blocked the revocation of another voter for 60 s, but not that of a publisher, nor its own repetition.

@@ -18,3 +18,4 @@
 - **Open.** A returned host that reaches no informed peer is like one in an ordinary outage, and can serve old data; it tries one `--join` address in each gossip round.
   So can one of 0.4.0, or one whose ring is missing from the `ring.json` of the directory that ran `bootstrap`. See [8.141](bug-8.141-revocation-via-replaced-ring.md).
 - **Tests.** `test_emptied_voters_do_not_elect_a_peer_of_the_replaced_ring`, whose case without contact is expected to fail, and `test_empty_peer_that_reached_the_replaced_ring_can_join_the_new_one`.
+- **A second model tried** a mistaken replacement, also beside peers of 0.4.0, and found [8.206](bug-8.206-ringless-peer-keeps-replacement.md). A command that was refused or timed out stopped no ring.

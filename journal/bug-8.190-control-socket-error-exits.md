@@ -7,3 +7,4 @@
 - **Kept.** On a full disk the peer still uses the last name ([8.169](bug-8.169-start-on-full-disk-exits.md)). Waiting instead would stop a peer that can serve.
 - **Cost.** That of any repeated start: a supervisor sees no exit.
 - **Test.** `test_recovery_is_refused_while_a_peer_cannot_store_its_socket_name`.
+- **Retest.** On a read-only mount, a real peer retried for 60 s with constant counts of threads and descriptors, and served all rows after a remount.

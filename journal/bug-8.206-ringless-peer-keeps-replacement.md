@@ -7,4 +7,5 @@
 - **Cause.** A peer with a replica forgot the replacement of its ring at a start, but one without a ring kept it, and told the others again.
 - **Fix.** Only a peer of another ring keeps the replaced ids across a restart. The status also names the way back, since its only advice was to empty every copy.
 - **Cost.** A restarted peer without a ring knows no more than an empty one, so it can adopt the replaced ring again from a host that has had no contact with the new one.
+- **Kept.** Running founders of an interrupted command still announce the replacement, which the administrator has declared. They forget it when all of them are stopped and started again.
 - **Test.** `test_ring_that_was_replaced_by_mistake_serves_again_after_a_restart`.
