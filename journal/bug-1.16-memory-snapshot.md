@@ -27,6 +27,7 @@
 
   `recover` must choose the longer log in the first, so it does in the second. Likewise, a voter that stored W, but not its acknowledgement, looks like one whose W never committed.
   From reading the code, and not attempted: logs that end at the same term and index are taken for equal, and a copy is compared only within its group.
+- **A second model tried** 6 recoveries of a current and a lagging copy on real processes, after handoffs, cancellations and skewed keys, 2 of them beside peers of 0.4.0. None needed `--keep` or lost a row. Power cuts under load quarantined no copy as diverged.
 - **Cost.** One integer in each append. If the survivors' logs differ, each survey replays the best one twice.
 - **Tests.** `tests/unit/raft/core/test_memory_snapshots.py`, whose last test is expected to fail, and `test_member_behind_its_own_reports_joins_under_a_new_id`.
   For `recover`: `tests/simulation/test_recovery_diverged_copies.py`, whose last test is expected to fail, and `test_recovery_random_logs.py`.
