@@ -35,3 +35,5 @@ So every timeout leaves this case. A range that is in a handoff is not fetched e
 Fetching before readiness caused [a regression](bug-8.102-landmarks-from-unreplayed-log.md), which is fixed.
 
 **A second model tried** a simulated restart of all 200 peers in 40 ranges and 20 regions, with one core for each 30 peers. With and without concurrent fetches, all were ready after 10 s, and made about 14,300 handshakes in 25 s.
+
+On 15 real peers in up to 3 ranges under load, landmarks delayed readiness by about 2 s with a paused or dead range, and by 3.1 s after a restart of all peers.

@@ -7,3 +7,4 @@
 - **Rejected.** Listing the copy's group as dead: a retained copy may be of a live group, which would then be fenced.
 - **Cost.** None.
 - **Test.** `tests/simulation/test_recovery_quarantined_handoffs.py`, for each phase of both sides.
+- **A second model** repeated the case on real processes: the second `recover` restored all rows.
