@@ -14,6 +14,7 @@ import pytest
 from topicring.client.encoding import copy_as_json, copy_filter, downgrade_filter
 from topicring.client.files.arrow_values import convert_column
 from topicring.model.errors import InvalidRequestError
+from topicring.model.filters import compile_filter
 from topicring.oracle.filters import matches_filter
 
 COMPARISONS = {"gt": operator.gt, "gte": operator.ge, "lt": operator.lt, "lte": operator.le}
@@ -143,6 +144,13 @@ def test_pandas_times_match_their_csv_text_as_in_release_0_4(create_array, text)
         assert is_match({"in": times}, stored)
         assert not is_match({"not_in": times}, stored)
     assert not is_match({"in": times}, text.replace("01-01", "01-02"))
+
+
+@pytest.mark.xfail(strict=True, reason="bug 8.211")
+@pytest.mark.parametrize("zone", [None, "UTC"])
+def test_repeated_pandas_times_fit_the_list_limit(zone):
+    days = pd.Series(pd.date_range("2020-01-01", periods=10, tz=zone).repeat(100))
+    assert compile_filter(json.loads(bytes(copy_filter({"metadata.x": {"in": days}}))))
 
 
 @pytest.mark.parametrize(

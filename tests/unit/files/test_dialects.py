@@ -1,12 +1,15 @@
 """Null markers and escapes apply only where the file's writer used them."""
 
 import contextlib
+import datetime
 import io
 import itertools
 import json
 import os
 import select
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from hypothesis import given, strategies
 
@@ -251,6 +254,34 @@ def test_quoting_rule_of_one_column_explains_another():
 def test_dump_with_quotation_marks_in_every_title_keeps_them_or_is_refused():
     with contextlib.suppress(InvalidFileError):
         assert read_metadata(format_titles(QUOTED_TITLES))[0] == {"title": '"Sea ice"'}, "open bug"
+
+
+@mark_open_bug("bug 8.207: it equals TSV without quoting")
+def test_quotation_mark_that_readr_doubled_is_restored_or_refused():
+    with contextlib.suppress(InvalidFileError):
+        assert read_metadata(format_titles(['5"" disks'])) == [{"title": '5" disks'}], "open bug"
+
+
+@mark_open_bug("bug 8.208: it equals JSON Lines with a literal backslash")
+def test_json_lines_in_text_dump_are_restored_or_refused():
+    line = json.dumps({"source": "s", "title": "a\nb", "vector": [1, 2]}).replace("\\", "\\\\")
+    with contextlib.suppress(InvalidFileError):
+        assert read_metadata(line + "\n", "jsonl") == [{"title": "a\nb"}], "open bug"
+
+
+@mark_open_bug("bug 8.209: pyarrow 20 marks local times as UTC too")
+def test_parquet_time_in_utc_keeps_its_zone():
+    stream = io.BytesIO()
+    table = pa.table({"source": ["s"], "vector": [[1, 2]], "t": [datetime.time(10)]})
+    pq.write_table(table, stream, store_schema=False, write_time_adjusted_to_utc=True)
+    metadata = read_metadata(stream.getvalue(), "parquet", metadata_columns=("t",))
+    assert metadata == [{"t": "10:00:00Z"}], "open bug"
+
+
+@pytest.mark.xfail(strict=True, reason="bug 8.193")
+def test_final_backslash_before_complete_row_is_text():
+    content = "source\tv0\tv1\ttitle\na\t1\t2\tD:\\\nb\t1\t2\tC:\\new\n"
+    assert [fields["title"] for fields in read_metadata(content)] == ["D:\\", "C:\\new"]
 
 
 @pytest.mark.parametrize(("delimiter", "source"), [("\t", r"\\host\data"), (",", r"C:\new")])

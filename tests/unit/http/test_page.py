@@ -409,6 +409,19 @@ def test_date_bound_matches_only_dates_in_any_spelling(
     assert page.locator("#results .title").all_text_contents() == list(map(json.dumps, expected))
 
 
+@pytest.mark.xfail(strict=True, reason="bug 8.210")
+def test_prefix_matches_numbers_displayed_with_an_exponent(page, server, publish_values):
+    publish_values(1e-7, 0.1, 12, -1.5e-7, 1e21, 2e-7)
+    for prefix, expected in [
+        ("1", ["1e-07", "12", "1e+21"]),
+        ("-1.5", ["-1.5e-07"]),
+        ("1e", ["1e-07", "1e+21"]),
+        ("2e-7", ["2e-07"]),
+    ]:
+        search_conditions(page, server, [f"x prefix {prefix}"])
+        expect_titles(page, *expected)
+
+
 def test_text_that_resembles_an_unstorable_number_is_searched(page, server):
     register_titles(server, Tides=[0, 1, 0])
     for condition in (
