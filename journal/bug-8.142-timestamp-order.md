@@ -15,7 +15,7 @@
   Reading every such string as a time would break the documented order of strings. Checking the hits in the client fails with `distinct`, and if over 1,000 rows share the bound's second.
 - **Open.** A peer of 0.4.0 refuses the new bound, so the clients repeat the query with text, at the cost of one request, and get the earlier answer. Failing instead would stop working programs until every peer is upgraded.
   A caller's own `{"utc": TEXT}` is not repeated, so it is right or refused.
-  `00:00:00Z` and earlier seconds also holds the later fractions. It needs a timestamp type in the peers' filters.
 - **Cost.** A UTC timestamp counts twice in a list's limit.
 - **Tests.** `test_stored_forms.py` and `test_utc_bounds.py` in `tests/unit/client`.
 - **A second model tried** 32,544 pairs of a stored value and a filter, with both releases' clients and `import`. It found 8.176 and [8.177](bug-8.177-datetime64-filter-misses-old-rows.md). Before the second fix, 4,126 were wrong, against 4,772 with 0.4.0, and none that 0.4.0 got right.
+- **A third model tried** the second fix with paging, batches, `distinct`, the filter limits and the portal's generated types. An upgraded peer answered 50 of 50 random filters exactly, half of them with replicas of 0.4.0. Peers of 0.4.0 refused none, and answered 11 of 50 exactly.

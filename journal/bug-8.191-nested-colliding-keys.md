@@ -8,3 +8,4 @@
 - **Rejected.** A traversal of our own would have to repeat msgspec's rules for each type, such as renamed and omitted fields.
 - **Cost.** Such a container is encoded up to twice more. Plain dictionaries and lists are not.
 - **Tests.** `test_keys_that_collide_in_a_container_are_refused`, `test_filter_with_a_repeated_key_is_refused`, `test_struct_with_a_repeated_field_name_is_refused`.
+- **A second model tried** 384 combinations of a key or value and a container. The fix changed none, and all that 0.4.0 encoded are still accepted.

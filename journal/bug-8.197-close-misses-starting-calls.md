@@ -5,3 +5,4 @@
 - **Cause.** A call first yields to the event loop if a write is running, and each batch is a new task. Both read the close count only after that.
 - **Fix.** They read it when the call starts, and send nothing once it has changed. The error is `UnavailableError`, for a bulk write in `refused`.
 - **Test.** `test_close_ends_calls_that_have_sent_no_request_yet`.
+- **A second model** closed a client 1 to 12 loop iterations after 51 calls had started. No refused row was stored, and the client was reusable each time.

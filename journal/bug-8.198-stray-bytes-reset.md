@@ -6,3 +6,4 @@
 - **Fix.** If any of the response is unacknowledged, the connection closes in stages, as with TLS.
 - **Cost.** That of 8.106, for plain connections too.
 - **Test.** `test_late_line_break_does_not_truncate_the_last_response`.
+- **A second model** sent 3,500 closing requests each over HTTP and HTTPS, from clients that read, closed, reset, half-closed or never read. The peer held at most 172 of its 512 descriptors, released them, and answered all 140 listings between them whole.

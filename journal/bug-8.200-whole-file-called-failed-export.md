@@ -6,3 +6,4 @@
 - **Fix.** That option accepts an empty file, and the message names it. The mark needs a quoted publisher name and a quoted source.
 - **Rejected.** A complete gzip stream does not prove an empty export whole: `gzip` also writes one after a killed export.
 - **Tests.** `test_empty_part_of_export_is_imported_on_request`, `test_export_saved_with_quoted_title_after_id_is_whole`.
+- **A second model** cut an export in each text format at every character. Only those with all rows whole were accepted. `sync --partial-export` still refuses an empty file.

@@ -128,6 +128,7 @@ def _add_stored_forms(condition: Any) -> Any:
             operands[name] = [form for item in operand for form in _list_stored_forms(item)]
             if hasattr(operand, "dropna") and str(operand.dtype).startswith("datetime64"):
                 operands[name] += operand.dropna().astype(str).tolist()  # As `to_csv` and 0.4.0.
+                operands[name] = list(dict.fromkeys(operands[name]))  # Each counts in the limit.
         elif _find_narrow_float_type(operand) and operand.ndim == 1:
             forms = [*_read_shortest_decimals(operand), *operand.tolist()]
             operands[name] = list(dict.fromkeys(forms))

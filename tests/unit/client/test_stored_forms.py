@@ -146,7 +146,6 @@ def test_pandas_times_match_their_csv_text_as_in_release_0_4(create_array, text)
     assert not is_match({"in": times}, text.replace("01-01", "01-02"))
 
 
-@pytest.mark.xfail(strict=True, reason="bug 8.211")
 @pytest.mark.parametrize("zone", [None, "UTC"])
 def test_repeated_pandas_times_fit_the_list_limit(zone):
     days = pd.Series(pd.date_range("2020-01-01", periods=10, tz=zone).repeat(100))

@@ -278,7 +278,6 @@ def test_parquet_time_in_utc_keeps_its_zone():
     assert metadata == [{"t": "10:00:00Z"}], "open bug"
 
 
-@pytest.mark.xfail(strict=True, reason="bug 8.193")
 def test_final_backslash_before_complete_row_is_text():
     content = "source\tv0\tv1\ttitle\na\t1\t2\tD:\\\nb\t1\t2\tC:\\new\n"
     assert [fields["title"] for fields in read_metadata(content)] == ["D:\\", "C:\\new"]

@@ -409,7 +409,6 @@ def test_date_bound_matches_only_dates_in_any_spelling(
     assert page.locator("#results .title").all_text_contents() == list(map(json.dumps, expected))
 
 
-@pytest.mark.xfail(strict=True, reason="bug 8.210")
 def test_prefix_matches_numbers_displayed_with_an_exponent(page, server, publish_values):
     publish_values(1e-7, 0.1, 12, -1.5e-7, 1e21, 2e-7)
     for prefix, expected in [

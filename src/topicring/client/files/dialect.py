@@ -63,6 +63,7 @@ class Dialect:
         self._row_text = ""
         self._has_dump_null = False
         self._has_literal_backslash = False
+        self._continuation_row_number = 0  # Follows the last line that ended in a backslash.
         self._possible_escapes: dict[bool, str] = {}  # The first cell, by whether it is quoted.
         self._has_required_quoting = '"' in header_line  # A text dump has no such cell.
         self._has_carriage_return = "\r" in header_line  # The last row may have no line break.
@@ -105,6 +106,8 @@ class Dialect:
     def set_row(self, row_number: int, cells: Sequence[str], row_text: str) -> None:
         self._row_number, self._cells, self._row_text = row_number, cells, row_text
         if self._options.has_backslash_escapes is None:
+            # A complete row does not continue a cell.
+            self._has_literal_backslash |= row_number == self._continuation_row_number
             if "\\" in row_text:
                 self._record_backslashes()
             if self._delimiter in _DUMP_DELIMITERS:
@@ -186,7 +189,8 @@ class Dialect:
             if cell == "\\N" and not is_quoted:
                 self._has_dump_null = True
             elif "\\" in cell:
-                if index == len(self._cells) - 1 and not is_quoted:
+                if index == len(self._cells) - 1 and not is_quoted and _ends_in_escape(cell):
+                    self._continuation_row_number = self._row_number + 1
                     cell += "\n"  # MySQL escapes a line break with a backslash before it.
                 if not _BACKSLASH_ESCAPES.keys() >= set(_BACKSLASH_PATTERN.findall(cell)):
                     self._has_literal_backslash = True

@@ -8,6 +8,7 @@ const ISO_DATE = /^(\d{4})-\d\d(?!\d)/;
 const YEAR = /^\d{4}$/;
 const PERIOD_START = /^(\d{4}(?:-\d\d)*?)(-01){0,2}(T00)?$/;
 const TRAILING_TIME_ZEROS = /(:00)*(\.0+)?$|(?<=\.\d+)0+$/;
+const EXPONENT_FORM_START = /^-?[1-9](\.\d*)?(e[+-]?\d*)?$/; // As 1 starts 1e-7.
 const YEAR_RANGE = { gte: 1000, lte: 9999 };
 const NUMERIC_TEXT = { gte: "+", lt: ":" }; // It starts with a sign, a point or a digit.
 const DATE_TEXT = { gte: "0", lt: ":" }; // It starts with a digit, unlike "unknown".
@@ -30,7 +31,7 @@ export function planComparison(operands) {
       shared[operator] = text.flatMap(listSpellings);
     } else if (operator === "prefix") {
       asText.prefix = text;
-      if (/^-?\d*\.?\d*$/.test(text)) hasNumber = true;
+      if (/^-?\d*\.?\d*$/.test(text) || EXPONENT_FORM_START.test(text)) hasNumber = true;
       else mayBeNumber = false;
     } else if (NUMBER.test(text)) {
       hasNumber = true;
@@ -67,7 +68,8 @@ export function planComparison(operands) {
   if (!(hasNumber || hasDate) || !mayBeNumber) return [textAlternative];
   const numberAlternative = { condition: { ...(hasDate && YEAR_RANGE), ...shared, ...asNumber } };
   if (operands.prefix) {
-    const bound = isStorableNumber(operands.prefix) ? encodeNumber(operands.prefix) : 0;
+    const isBound = isStorableNumber(operands.prefix) && !EXPONENT_FORM_START.test(operands.prefix);
+    const bound = isBound ? encodeNumber(operands.prefix) : 0;
     numberAlternative.condition[operands.prefix.startsWith("-") ? "lte" : "gte"] ??= bound;
   }
   if (operands.prefix || hasDate) {
