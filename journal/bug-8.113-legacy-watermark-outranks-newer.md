@@ -8,7 +8,7 @@
 - **Second fix.** Each start deletes the watermarks of 0.3.0 that have its replica's identity, whichever directory they are named after. That needs no clock.
   3 real peers were upgraded on copies, their watermarks were backdated by an hour, and they restarted on the originals. Before, they listed 100 of 120 rows. Now they stay unavailable, and list all 120 once one runs on its copy.
   Cost: each start lists `/dev/shm`. A return to 0.3.0 on the originals finds no watermark, as after an upgrade in place.
-- **Open.** If only 0.4.0 ran on the copies, it left the old watermark, and modification times still decide. An expected failure shows it.
+- **Open.** If only 0.4.0 ran on the copies, it left the old watermark, and modification times still decide. `test_older_legacy_watermark_is_ignored_after_a_backward_clock_step` is expected to fail.
 - **Failed attempt.** Always preferring the peer's own watermark needs no clock, but restores [5.20](bug-5.20-upgrade-after-rollback.md): its test gets no leader.
   In both runs the peer finds a directory that matches its watermark of 0.3.0, and an own watermark that is ahead. Their contents do not show whether 0.3.0 or 0.4.0 ran last.
 - **Tests.** `test_legacy_watermark_counts_only_if_it_is_the_newer_one`, `test_start_on_a_copy_deletes_the_legacy_watermark_of_the_original`.

@@ -1,6 +1,6 @@
 # 8.171: an empty peer adopts the id of a replaced ring
 
-- **Found by** a model testing the operator's tools, as a lead. Another reproduced it on 5 real peers.
+- **Found by** a model testing the operator's tools, which suspected it. Another reproduced it on 5 real peers. It was also reported as 8.178.
 - **Symptom.** After `bootstrap --replace-ring`, one host returned with its old disk. An empty peer with `--join` to it stored the old ring's id.
   With `--join` corrected, it still stayed unready, and refused the new ring's peers.
   In another model's run, 4 of 4 empty peers whose `--join` named both rings adopted the old one.
@@ -8,7 +8,7 @@
   With 1 of 3, 2 of 3 and 2 of 4 voters returned, the replaced ring listed its 50 rows instead of the new ring's 20, and acknowledged writes.
   Its leader was being refused by the new ring's peers at the time.
 - **Cause.** An empty peer takes the id of the first ring that it reaches. Ring ids are random, so a refusal did not show which of two rings is newer.
-- **Fix.** `bootstrap` gives the founders the ids that it replaces, after all its checks. Every hello repeats them, and every peer stores them.
+- **Fix.** `bootstrap` gives the founders the ids that it replaces, after all its checks. Every hello repeats them, and every peer of another ring keeps them across restarts.
   A peer of such a ring closes its links, like a revoked one, and tells the others when it refuses them. One without a replica forgets that ring at its next start.
 - **Wrong guess.** An earlier analysis expected a signed record and a new protocol. Admitted peers are trusted not to lie, so one optional field of the hello is enough.
 - **Rejected, without a trial.** Deriving the new id from the old needs no field. But a hash covers only one replacement, and an order would rank two restores from one backup at random.

@@ -1,6 +1,6 @@
 # 8.172: a handoff's room check ignored deduplication records
 
-- **Found by** a model testing rebalancing, as a lead. Another reproduced it in the simulator, not on real peers.
+- **Found by** a model testing rebalancing, which suspected it. Another reproduced it in the simulator, not on real peers.
 - **Symptom.** A range with few rows and many recent writes merged into a group with small disks. All 5 voters of that group were then within their reserve, where a range refuses registrations.
 - **Cause.** [The check](bug-5.8-merge-beyond-capacity.md) used the range's published size, which covers only descriptors. The records move too, and the reserve counts them.
 - **Fix.** The source adds its records: all for a whole range, and otherwise the share of the rows that move.

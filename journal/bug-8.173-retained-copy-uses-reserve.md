@@ -1,6 +1,6 @@
 # 8.173: a retained copy can use a live range's disk reserve
 
-- **Found by** a model testing rebalancing, as a lead. Another reproduced it in the simulator, not on real peers.
+- **Found by** a model testing rebalancing, which suspected it. Another reproduced it in the simulator, not on real peers.
 - **Symptom.** A member missed a handoff of half of its rows to a group that was then lost. With a disk of 2.6 times its former range, its retained copy left less than the reserve. At 2.8 times, it did not.
   A range refuses registrations while it lacks 3 voters with room.
 - **Cause.** `save_capture` needs room for the copy and the margin, but not for the live range's next snapshot.

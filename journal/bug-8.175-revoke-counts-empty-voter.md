@@ -1,6 +1,6 @@
 # 8.175: `revoke --peer` counted a voter that had just lost its disk
 
-- **Found by** a model testing the operator's tools, as a lead. Another reproduced it on 4 real peers.
+- **Found by** a model testing the operator's tools, which suspected it. Another reproduced it on 4 real peers.
 - **Symptom.** Seconds after one of 4 voters restarted on an empty directory, the revocation of another succeeded, and left 2 copies.
 - **Cause.** The range's record still listed that voter as healthy, and the [guard's](bug-4.17-revocation-stops-range.md) probe only asked for the peer's name.
 - **Fix.** The probe asks whether the peer is a caught-up member of that group. Release 0.4.0 has the same call.

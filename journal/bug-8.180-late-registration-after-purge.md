@@ -1,6 +1,6 @@
 # 8.180: a late registration survived `delete --publisher`
 
-- **Found by** a model testing the core, as a lead, and reproduced on 5 real peers by a model testing the fix of [8.157](bug-8.157-late-registration-revives-source.md).
+- **Found by** a model testing the core, which suspected it. It was reproduced on 5 real peers by a model testing the fix of [8.157](bug-8.157-late-registration-revives-source.md).
 - **Symptom.** A registration was issued before `delete --publisher`, and arrived after it and after its own `timeout_ms`. It was applied. After `delete --source`, it got `request_expired`.
 - **Cause.** The command lists the publisher's ids and deletes those. No peer learned that the whole publisher was meant, so nothing was recorded for an absent id.
 - **Fix.** The command ends by deleting the source `urn:topicring:all-sources`. An overdue registration reads that source's marker together with its own, and either stops it.

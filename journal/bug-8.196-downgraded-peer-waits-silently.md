@@ -1,4 +1,4 @@
-# A downgraded peer waited without a message
+# 8.196: a downgraded peer waited without a message
 
 **Found by** the fault campaign with `--upgrade-from` and seed 1. After `clone_voter`, the last peer of 0.4.0 was not readmitted for 70 s.
 
@@ -10,11 +10,11 @@ gave a reason. In a ring of several ranges it was removed after a minute. In a r
 
 A first guess, that the balancer had donated the peer to an upgraded group, was wrong.
 
-**Fix.** The leader reports such a member id as removed. The peer then tries to join, and exits with "upgrade topicring". This needs no change in 0.4.0.
+**First fix.** The leader reported such a member id as removed. The peer then tried to join, and exited with "upgrade topicring". This needed no change in 0.4.0.
 
 The campaign's clone now runs the original's release, because a downgrade is not among the faults that it checks.
 
-**Cost.** The peer gives up its old copy like any removed member, so it downloads the range again after its upgrade. The copy is quarantined if the group cannot confirm 3 others.
+**Cost.** The peer gave up its old copy like any removed member, so it downloaded the range again after its upgrade. The copy was quarantined only if the group could not confirm 3 others.
 
 **Replaced** by the fix of [8.204](bug-8.204-rolled-back-member-keeps-running.md). This one missed a peer that keeps its member id, and could delete the copy, which is now always quarantined.
 

@@ -7,4 +7,4 @@
 - **Open.** `--keep` names no range. So if one peer is listed for two ranges, keeping it for one and its rival for the other is refused: the same two names could mean either copy. An expected failure shows it.
 - **Attempt at the open part.** For an undecided range, `choose_copies` chose again without the names that had already decided another range. The expected failure passed, as did the other ranking tests and two random schedules that had ended in this refusal. But naming another member of the listed peer's group was still refused. It also infers the range that a name is meant for, and ignores names given for a fork or a diverged copy. A wrong inference discards acknowledged writes, so it was not kept, although no loss was observed. A range in `--keep` would need no inference.
 - **Cost.** None.
-- **Tests.** `test_group_from_a_settlement_is_on_neither_side`, `test_listed_peer_selects_its_listed_copy_and_not_its_present_group`.
+- **Tests.** `test_group_from_a_settlement_is_on_neither_side`, `test_listed_peer_selects_its_listed_copy_and_not_its_present_group`. The expected failure is `test_peer_that_is_listed_for_two_ranges_can_be_kept_for_one`.

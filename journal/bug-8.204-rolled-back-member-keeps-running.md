@@ -1,4 +1,4 @@
-# A rolled-back member kept running, and wrote with the old rules
+# 8.204: a rolled-back member kept running, and wrote with the old rules
 
 **Found by** a model testing upgrades. It started 0.4.0 on a member's directory of format 2 after the group had reached protocol version 5.
 The peer still ran after 60 s, and no log said why. Overlapping updates through it emptied 20 of 20 sources, and a revoked token wrote through it.

@@ -1,6 +1,6 @@
 # 8.205: a late registration survives `sync`
 
-- **Found by** a model fixing [8.157](bug-8.157-late-registration-revives-source.md), as a lead, and reproduced on 3 real peers by a model testing that fix.
+- **Found by** a model fixing [8.157](bug-8.157-late-registration-revives-source.md), which suspected it. It was reproduced on 3 real peers by a model testing that fix.
 - **Symptom.** A registration of a new vector was issued before a `sync` that withdrew its source, and arrived after it and after its own `timeout_ms`. It was applied.
   A late copy of the listed descriptor got `request_expired`, and so did a new vector after `delete --source`.
 - **Cause.** `sync` deletes by id, so it records no marker for a source. The manual warns that an uncancelled write can arrive after the next run, as in 0.4.0.

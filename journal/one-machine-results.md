@@ -29,7 +29,7 @@ all look worse, and should be compared first. We did not trace the second stage'
 - The default grid's run lost 28% of its vCPU time to the host. The script kept only the end of the log, so we do not know
   whether the load or the settling was slow.
 - We allowed `benchmarks/alternatives.py ckdtree` 70 s, and then 130 s beside a build. Both runs timed out without a figure.
-- No time was left for `embedding` and `blob`.
+- `embedding` and `blob` were not run.
 
 ## As published with 0.3.0
 
