@@ -256,6 +256,36 @@ def test_dump_with_quotation_marks_in_every_title_keeps_them_or_is_refused():
         assert read_metadata(format_titles(QUOTED_TITLES))[0] == {"title": '"Sea ice"'}, "open bug"
 
 
+@pytest.mark.xfail(strict=True, reason="bug 8.207")
+@pytest.mark.parametrize("title", ['5"" disks', 'The ""Big"" survey', '(""É"")'])
+def test_tsv_with_only_doubled_quotation_marks_requires_option(title):
+    content = format_titles(["Sea ice", title])
+    for options in ({}, {"has_backslash_escapes": False}):
+        with pytest.raises(InvalidFileError, match=r"row 3, column 'title'.*readr.*--no-quoting"):
+            read_rows(content, **options)
+    for options in ({"has_quoting": False}, {"has_backslash_escapes": True}):
+        assert read_metadata(content, **options)[1] == {"title": title}
+
+
+@pytest.mark.parametrize("titles", [['5"" disks', '3" disks'], ['Images with alt=""', 'f("")']])
+def test_doubled_quotation_marks_are_text_beside_a_single_one_or_as_empty_string(titles):
+    assert read_metadata(format_titles(titles)) == [{"title": title} for title in titles]
+
+
+def test_doubled_quotation_marks_are_accepted_if_unpublished(tmp_path):
+    content = format_titles(['5"" disks'])
+    assert len(read_rows(content.replace("title", "note"))) == 1
+    path = tmp_path / "sample.tsv"
+    path.write_text(content.replace("\ns\t", '\ns""\t'))
+    assert len(read_sample(path, EXCHANGE, 10)) == 1
+
+
+@mark_open_bug("bug 8.207: it equals an empty string in TSV without quoting")
+def test_isolated_quotation_mark_that_readr_doubled_is_restored_or_refused():
+    with contextlib.suppress(InvalidFileError):
+        assert read_metadata(format_titles(['a "" b'])) == [{"title": 'a " b'}], "open bug"
+
+
 @mark_open_bug("bug 8.207: it equals TSV without quoting")
 def test_quotation_mark_that_readr_doubled_is_restored_or_refused():
     with contextlib.suppress(InvalidFileError):
@@ -267,6 +297,22 @@ def test_json_lines_in_text_dump_are_restored_or_refused():
     line = json.dumps({"source": "s", "title": "a\nb", "vector": [1, 2]}).replace("\\", "\\\\")
     with contextlib.suppress(InvalidFileError):
         assert read_metadata(line + "\n", "jsonl") == [{"title": "a\nb"}], "open bug"
+
+
+@pytest.mark.xfail(strict=True, reason="bug 8.209")
+@pytest.mark.parametrize("value", [datetime.time(10), {"a": [datetime.time(10)]}])
+def test_time_with_zone_from_duckdb_is_refused_only_if_published(value):
+    def encode_times(writer, has_zone):
+        stream = io.BytesIO()
+        table = pa.table({"source": ["s"], "vector": [[1, 2]], "t": [value]})
+        pq.write_table(table, stream, store_schema=False, write_time_adjusted_to_utc=has_zone)
+        return stream.getvalue().replace(b"parquet-cpp", writer.ljust(len("parquet-cpp")))
+
+    with pytest.raises(InvalidFileError, match=r"column 't' .* TIMETZ"):
+        read_rows(encode_times(b"DuckDB", True), "parquet", metadata_columns=("t",))
+    assert len(read_rows(encode_times(b"DuckDB", True), "parquet")) == 1
+    for content in (encode_times(b"DuckDB", False), encode_times(b"parquet-cpp", True)):
+        assert "10:00:00" in str(read_metadata(content, "parquet", metadata_columns=("t",)))
 
 
 @mark_open_bug("bug 8.209: pyarrow 20 marks local times as UTC too")
