@@ -256,7 +256,6 @@ def test_dump_with_quotation_marks_in_every_title_keeps_them_or_is_refused():
         assert read_metadata(format_titles(QUOTED_TITLES))[0] == {"title": '"Sea ice"'}, "open bug"
 
 
-@pytest.mark.xfail(strict=True, reason="bug 8.207")
 @pytest.mark.parametrize("title", ['5"" disks', 'The ""Big"" survey', '(""É"")'])
 def test_tsv_with_only_doubled_quotation_marks_requires_option(title):
     content = format_titles(["Sea ice", title])
@@ -286,7 +285,6 @@ def test_isolated_quotation_mark_that_readr_doubled_is_restored_or_refused():
         assert read_metadata(format_titles(['a "" b'])) == [{"title": 'a " b'}], "open bug"
 
 
-@mark_open_bug("bug 8.207: it equals TSV without quoting")
 def test_quotation_mark_that_readr_doubled_is_restored_or_refused():
     with contextlib.suppress(InvalidFileError):
         assert read_metadata(format_titles(['5"" disks'])) == [{"title": '5" disks'}], "open bug"
@@ -299,7 +297,6 @@ def test_json_lines_in_text_dump_are_restored_or_refused():
         assert read_metadata(line + "\n", "jsonl") == [{"title": "a\nb"}], "open bug"
 
 
-@pytest.mark.xfail(strict=True, reason="bug 8.209")
 @pytest.mark.parametrize("value", [datetime.time(10), {"a": [datetime.time(10)]}])
 def test_time_with_zone_from_duckdb_is_refused_only_if_published(value):
     def encode_times(writer, has_zone):

@@ -41,6 +41,7 @@ _AMBIGUOUS_APOSTROPHE = (
 _BACKSLASH_ESCAPES = dict(zip("\\bfnrtv0\n\r", "\\\b\f\n\r\t\v\0\n\r", strict=True))
 _BACKSLASH_PATTERN = re.compile(r"\\(.?)", re.DOTALL)
 _DUMP_DELIMITERS = "\t|"
+_DOUBLED_MARK_PATTERN = re.compile(r'\w""|""\w')  # Not an empty string, as in alt="".
 
 
 class Dialect:
@@ -70,6 +71,9 @@ class Dialect:
         self._optional_quoting = {
             index: OptionalQuoting() for index in layout.metadata_fields.values()
         }
+        # readr's write_tsv doubles each quotation mark, and quotes no cell.
+        self._may_double_marks = self.has_quoting and delimiter == "\t" and not options.is_sample
+        self._doubled_mark: str | None = None  # The first published cell with one.
         self._has_release_0_3_cell = False
         self._release_0_4_escape: str | None = None  # The first that 0.3.0 did not write.
 
@@ -112,6 +116,8 @@ class Dialect:
                 self._record_backslashes()
             if self._delimiter in _DUMP_DELIMITERS:
                 self._record_quotation_marks()
+        if self._may_double_marks and '"' in row_text:
+            self._record_doubled_marks()
         # Later releases quote the id only in the last row.
         if self._has_export_header and row_text.startswith('"'):
             for index in (self._layout.source, *self._layout.metadata_fields.values()):
@@ -160,6 +166,11 @@ class Dialect:
         """Call after the last row."""
         if self._release_0_4_escape and (self._has_release_0_3_cell or self.quotation_row_numbers):
             raise InvalidFileError(self._release_0_4_escape)
+        if self._may_double_marks and self._doubled_mark:
+            raise InvalidFileError(
+                f"{self._doubled_mark}, as R's readr::write_tsv writes them; write the file with "
+                'quote = "needed", or pass --no-quoting to publish them doubled'
+            )
         if self._has_literal_backslash:
             return
         for is_quoted, location in self._possible_escapes.items():
@@ -197,6 +208,15 @@ class Dialect:
                 elif index in published_indices and is_quoted not in self._possible_escapes:
                     error = self._build_error(index, "has backslashes that may be escapes")
                     self._possible_escapes[is_quoted] = f"row {self._row_number}, {error}"
+
+    def _record_doubled_marks(self) -> None:
+        if '"' in self._row_text.replace('""', ""):
+            self._may_double_marks = False
+            return
+        for index in (self._layout.source, *self._layout.metadata_fields.values()):
+            if not self._doubled_mark and _DOUBLED_MARK_PATTERN.search(self._cells[index]):
+                error = self._build_error(index, "has doubled quotation marks")
+                self._doubled_mark = f"row {self._row_number}, {error}"
 
     def _record_quotation_marks(self) -> None:
         """A text dump quotes nothing. A writer that quotes the source quotes all strings."""

@@ -65,9 +65,17 @@ class ParquetReader(RecordReader):
 
 
 def _check_logical_types(file: Any, names: list[str]) -> None:
-    """Refuse an INTERVAL in the columns `names`, because pyarrow reads it as plain bytes."""
+    """Refuse the types in the columns `names` whose meaning pyarrow drops."""
+    # Other writers, such as pyarrow 20, also mark a time without a zone as adjusted to UTC.
+    is_duckdb = file.metadata.created_by.startswith("DuckDB")
     for (name, *_), column in zip(file.reader.column_paths, file.schema, strict=True):
-        if str(column.logical_type) == "Interval" and name in names:
+        logical_type = str(column.logical_type)
+        if is_duckdb and logical_type.startswith("Time(isAdjustedToUTC=true") and name in names:
+            raise InvalidFileError(
+                f"column {name!r} cannot be published: DuckDB's TIMETZ loses its offset in "
+                "Parquet; convert the column to strings"
+            )
+        if logical_type == "Interval" and name in names:
             raise InvalidFileError(
                 f"column {name!r} cannot be published: Parquet's INTERVAL is not supported; "
                 "convert the column to strings or to seconds"
