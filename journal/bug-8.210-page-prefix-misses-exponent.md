@@ -6,3 +6,4 @@
 - **Fix.** For a prefix that can start an exponent form, the bound is 0.
 - **Cost.** For such a prefix, the page also reads and discards the smaller numbers, so it can reach its page limit sooner. It then shows an error.
 - **Test.** `test_prefix_matches_numbers_displayed_with_an_exponent`.
+- **A second model** compared 26 conditions over 88 values with the displayed text on real peers, and found no difference. The cost is real: behind 12,000 nearer values of 1 to 4, "starts with 5" now shows that error.

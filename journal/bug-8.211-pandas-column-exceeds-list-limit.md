@@ -6,3 +6,4 @@
 - **Fix.** Each form is listed once.
 - **Remaining cost of 8.194.** Over 500 distinct values, or 333 in UTC, are refused. Omitting a form would silently miss rows.
 - **Test.** `test_repeated_pandas_times_fit_the_list_limit`.
+- **A second model** sent `in` and `not_in` to real peers, with 990 rows in 3 zones and 3 precisions, and at the limit. Each returned the expected number of rows.
