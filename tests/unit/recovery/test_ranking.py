@@ -281,6 +281,19 @@ def test_listed_peer_selects_its_listed_copy_and_not_its_present_group():
     assert choice.copy.holder is holders[1]
 
 
+@mark_open_bug("8.215", match="assert")
+@pytest.mark.parametrize("member_name", ["a", "c"])
+def test_present_group_of_one_kept_peer_does_not_outrank_the_copy_of_another(member_name):
+    holders = [build_complete_copy("a", 2, 200), build_complete_copy("b", 3, 100)]
+    # The listed copy of b is in quarantine, since b belongs to another group now.
+    groups = [
+        SurveyedGroup(build_report(member_name, 2), holders[0].state),
+        build_live_group("b", 4, LOW),
+    ]
+    choice = choose_copy(holders, [build_fence(200), build_fence(100)], [member_name, "b"], groups)
+    assert choice.copy is None and len(choice.rivals) == 2
+
+
 @mark_open_bug("8.202: --keep names no range")
 def test_peer_that_is_listed_for_two_ranges_can_be_kept_for_one():
     intervals = {"a": KEY_SPACE, "b": LOW, "c": HIGH}
