@@ -240,11 +240,9 @@ def _find_kept_copies(
         and (name not in listed or listed[name].holder.group_id == member.identity.group_id)
     }
     kept_groups = [group for group in groups if group.id in kept_ids]
-    return (
-        [copy for copy in rivals if copy.holder.group_id in kept_ids]
-        or list(listed.values())
-        or [copy for copy in rivals if any(contest.is_same_side(copy, g) for g in kept_groups)]
-    )
+    # One name's present group does not outrank the quarantined copy that another is listed for.
+    named = [c for c in rivals if c.holder.group_id in kept_ids or c in listed.values()]
+    return named or [c for c in rivals if any(contest.is_same_side(c, g) for g in kept_groups)]
 
 
 class _Contest:

@@ -281,7 +281,6 @@ def test_listed_peer_selects_its_listed_copy_and_not_its_present_group():
     assert choice.copy.holder is holders[1]
 
 
-@mark_open_bug("8.215", match="assert")
 @pytest.mark.parametrize("member_name", ["a", "c"])
 def test_present_group_of_one_kept_peer_does_not_outrank_the_copy_of_another(member_name):
     holders = [build_complete_copy("a", 2, 200), build_complete_copy("b", 3, 100)]
