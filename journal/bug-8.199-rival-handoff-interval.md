@@ -9,3 +9,5 @@
 - **Cost.** From reading the code: if the source keeps the keys, a quarantined copy of the dead target ranks above that version, and is never deleted.
 - **Test.** `tests/simulation/test_rival_handoff_keys.py`. Without the fix, 4 of its 8 cases lost a write.
   On real processes, the same partition now ends in a request for `--keep`.
+- **Independent attempt.** 100 simulated handoffs and merges stopped in 4 phases, with one or both sides recovering, restarts, and peers that returned during `recover`. None lost a write, but one showed [8.216](bug-8.216-settlement-leaves-two-voters.md).
+  On real processes, a power cut of all peers as the partition ended also led to the request for `--keep`.

@@ -6,3 +6,5 @@
 - **Fix.** A settlement is ignored only for the keys in its intervals.
 - **Cost.** None.
 - **Test.** `test_settlement_of_other_keys_is_still_a_rival`.
+- **Independent attempt.** 180 new seeds with up to two partitions in a row, or three sides, did not break it. One lost 3 writes of a side whose fence the other run already knew, and whose peers it confirmed as lost: the documented limit for partitions.
+  On real processes, only the first case was repeated.

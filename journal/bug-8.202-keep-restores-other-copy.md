@@ -8,3 +8,4 @@
 - **Attempt at the open part.** For an undecided range, `choose_copies` chose again without the names that had already decided another range. The expected failure passed, as did the other ranking tests and two random schedules that had ended in this refusal. But naming another member of the listed peer's group was still refused. It also infers the range that a name is meant for, and ignores names given for a fork or a diverged copy. A wrong inference discards acknowledged writes, so it was not kept, although no loss was observed. A range in `--keep` would need no inference.
 - **Cost.** None.
 - **Tests.** `test_group_from_a_settlement_is_on_neither_side`, `test_listed_peer_selects_its_listed_copy_and_not_its_present_group`. The expected failure is `test_peer_that_is_listed_for_two_ranges_can_be_kept_for_one`.
+- **Independent attempt.** At each request for `--keep` in 380 new seeds, every single name and every pair was planned. None chose against a listed peer. A case built from the code did, on real processes: [8.215](bug-8.215-keep-prefers-present-group.md).
