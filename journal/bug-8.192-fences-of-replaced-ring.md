@@ -8,3 +8,5 @@
 - **Fix.** A peer takes the sender's ring id with its first fence, and saves both in one write. It discards both if that ring has been replaced.
 - **Cost.** Such a peer needs one more restart to join the new ring, or an empty directory if the new ring does not know the old id.
 - **Test.** `tests/simulation/test_fence_origin.py`.
+- **Attempt to break it.** A model testing restores let an empty peer reach one returning host of a recovered and replaced ring, on real peers. With `--join` corrected,
+  it joined the new ring at its second start. That ring was never fenced, and its listing did not change.

@@ -21,3 +21,10 @@ A removal notice would make 0.4.0 delete its copy.
 A peer whose group has no leader keeps running, and keeps its copy for the group.
 
 **Tests.** `tests/simulation/test_older_release.py`.
+
+**Attempt to break it.** A model testing upgrades used the real 0.4.0 under writes, on 11 to 17 peers in 2 or 3 ranges. No listing differed from the acknowledged writes.
+- A rolling upgrade beside a stopped member, with 2 early rollbacks per group, refused no probe write through either release.
+- Six members, 2 per group, were rolled back on copies of format 2. All exited within 7 s of the last start, with their copies in quarantine. So did 2 that were rolled back as soon as they were ready.
+- With 3 of 5 voters rolled back, the range had no leader until their upgrade, and their writes got 503.
+- Six members were killed and upgraded as they quarantined their copies, and 7 were upgraded around a `leave`. All became ready.
+- Beside a group of version 4, a rolled-back member does not exit: it quarantines its copy, and joins that group.

@@ -9,3 +9,6 @@
 - **Cost.** A restarted peer without a ring knows no more than an empty one, so it can adopt the replaced ring again from a host that has had no contact with the new one.
 - **Kept.** Running founders of an interrupted command still announce the replacement, which the administrator has declared. They forget it when all of them are stopped and started again.
 - **Test.** `test_ring_that_was_replaced_by_mistake_serves_again_after_a_restart`.
+- **Attempt to break it.** A model testing restores replaced a recovered ring of 5 real peers. Two were emptied, and reached it before and after its exclusion.
+  After all 5 were stopped and started, each listed the 3,000 rows, and the new ring kept its own. An emptied peer that has joined the new ring belongs to that ring:
+  it excludes the old one again, which otherwise waits for it as a missing voter (1.11). Emptying it once more restored the old ring.
