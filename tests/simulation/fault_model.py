@@ -223,9 +223,9 @@ class FaultModel:
     def _is_affected(self, member):
         admission_time = self._admission_times.get(member.id, self._scheduler.now)
         is_rebooted = admission_time <= self._reboot_times.get(member.peer.name, -math.inf)
-        # An elector can reboot between its vote and its admission.
-        node = self._nodes.get(member.peer.name)
-        is_rebooted |= node is not None and node.host.boot_id != member.peer.boot_id
+        # An elector can lose power between its vote and its admission.
+        if node := self._nodes.get(member.peer.name):
+            is_rebooted |= not node.host.is_powered or node.host.boot_id != member.peer.boot_id
         return is_rebooted or bool(self._find_damages(member))
 
     def _forget_repaired_copies(self):

@@ -27,7 +27,7 @@ def create_node(index):
     snapshot = Snapshot(SnapshotPoint(1, 1, Configuration(1, ())), ())
     replica = StoredReplica(Identity(1, 1, index), HardState(), snapshot, [])
     drive = SimpleNamespace(image=DiskImage(replica))
-    host = SimpleNamespace(boot_id="")
+    host = SimpleNamespace(boot_id="", is_powered=True)
     return SimpleNamespace(
         name=f"p{index}", stored_identity=replica.identity, drive=drive, host=host, is_ready=False
     )
@@ -64,6 +64,14 @@ def test_damage_ends_with_its_id_but_counts_again_for_an_older_copy():
     group.apply_configuration([10, 11, 2, 3, 4])
     assert not group.model.admit_damage(group.nodes[2:3], copy_time=1.5)
     assert group.model.admit_damage(group.nodes[2:4], copy_time=2.5)
+
+
+@pytest.mark.parametrize("is_powered", [True, False])
+def test_voter_that_lost_power_before_its_admission_counts_as_rebooted(is_powered):
+    group = Group(4)
+    group.nodes[3].host.is_powered = is_powered
+    group.apply_configuration([0, 1, 2, 13])
+    assert group.model.admit_destruction(group.nodes[2]) == is_powered
 
 
 def test_unapplied_configuration_and_one_learner_count():
