@@ -39,6 +39,20 @@ def test_the_version_of_a_group_never_falls(harness, way):
         await harness.check_nothing_is_lost()
 
 
+async def check_refusal_and_upgrade(harness, old):
+    async with asyncio.timeout(10):
+        await harness.exchange.wait_until(
+            lambda: old.peer and old.peer.membership.get_join_refusal(), poll_interval=0.01
+        )
+    assert "upgrade topicring" in old.peer.membership.get_join_refusal()
+    assert old.drive.image.quarantined
+
+    old.kill()
+    old.version += 1
+    old.start()
+    await harness.check_nothing_is_lost()
+
+
 @pytest.mark.parametrize("peer_count", [3, 5])
 def test_a_downgraded_peer_with_an_old_directory_learns_why_it_is_refused(harness, peer_count):
     @harness.run_test
@@ -48,17 +62,7 @@ def test_a_downgraded_peer_with_an_old_directory_learns_why_it_is_refused(harnes
         old.reboot()
         old.version -= 1
         old.start()
-        async with asyncio.timeout(15):
-            await harness.exchange.wait_until(
-                lambda: old.peer and old.peer.membership.get_join_refusal(), poll_interval=0.01
-            )
-        assert "upgrade topicring" in old.peer.membership.get_join_refusal()
-        assert old.drive.image.quarantined
-
-        old.kill()
-        old.version += 1
-        old.start()
-        await harness.check_nothing_is_lost()
+        await check_refusal_and_upgrade(harness, old)
 
 
 @pytest.mark.parametrize("peer_count", [3, 5, 7])
@@ -73,18 +77,7 @@ def test_a_downgraded_peer_that_keeps_its_member_id_learns_why_it_is_refused(har
         old.start()
         await harness.exchange.wait_until(lambda: old.replica, poll_interval=0.01)
         assert old.replica.identity.member_id == member_id
-        refusal = ""
-        for _ in range(1000):
-            if refusal := old.peer.membership.get_join_refusal() or "":
-                break
-            await asyncio.sleep(0.01)
-        assert "upgrade topicring" in refusal
-        assert old.drive.image.quarantined
-
-        old.kill()
-        old.version += 1
-        old.start()
-        await harness.check_nothing_is_lost()
+        await check_refusal_and_upgrade(harness, old)
 
 
 @pytest.mark.parametrize("group_count", [1, 3])

@@ -24,20 +24,23 @@ async def delete_key(harness, node, key):
     assert key not in get_keys(node)
 
 
+@contextlib.asynccontextmanager
+async def partition_after_adoption(harness, source, target, isolated_nodes):
+    """Start a handoff, and isolate `isolated_nodes` from its Adopt until the block ends."""
+    with contextlib.ExitStack() as partition:
+        isolation = harness.refuse_connections(isolated_nodes)
+        await start_handoff(
+            harness, source, target, TargetPhase.ADOPTED, lambda: partition.enter_context(isolation)
+        )
+        harness.exchange.monitor.observe_replica = lambda _: None
+        yield
+
+
 async def write_across_partition(harness, writer_indices):
     """Return the source's nodes, all keys and the moved keys, as the partition ends."""
     source, target = map(sort_leader_last, await harness.start_groups(2))
     keys, leaders = harness.list_stored_keys(), (source[-1], target[-1])
-    with contextlib.ExitStack() as partition:
-        isolation = harness.refuse_connections([*source[1:], target[0]])
-        await start_handoff(
-            harness,
-            source,
-            target,
-            TargetPhase.ADOPTED,
-            lambda: partition.enter_context(isolation),
-        )
-        harness.exchange.monitor.observe_replica = lambda _: None
+    async with partition_after_adoption(harness, source, target, [*source[1:], target[0]]):
         await asyncio.sleep(5)
         outgoing = get_replica(source[-1]).state.outgoing
         assert outgoing.phase is SourcePhase.COMMITTED

@@ -42,9 +42,8 @@ class Restoration(msgspec.Struct, frozen=True, array_like=True):
 
 class Fence(msgspec.Struct, frozen=True, array_like=True):
     generation: int  # Of the new owners of `intervals`. Identifies the recovery.
-    intervals: tuple[
-        Interval, ...
-    ]  # The keys that no live group owned, or was moving with a dead one.
+    # The keys that no live group owned, or that one was moving with a dead group.
+    intervals: tuple[Interval, ...]
     dead_ids: tuple[GroupId, ...]
     live_ids: tuple[GroupId, ...]
     peers: tuple[PeerInfo, ...]  # May hold fenced copies, which a repeated recovery must find.
