@@ -264,3 +264,13 @@ The handovers were a regression, [8.136](bug-8.136-host-pauses-cause-handovers.m
 None of 945 checked answers was wrong, and no write failed, though one stalled for 18 s. During churn, 1 leader handed over and no running peer was demoted.
 Of its 58,934 misses, 58,834 were `overloaded`. Release 0.4.0 also missed 22 to 70% on the default grid while its host took 3.7 to 9.7 cores, and on 24 peers with
 pauses or CPU hogs neither version missed consistently more. So we suspect bursts of steal, but have not shown it: the report has no time series, and 0.4.0 did not run alternately.
+
+A third run, with the source of 0.5.0, again had the machine to itself:
+
+| Stage | Cores that the host took | Queries missed | Query p99 |
+|---|---|---|---|
+| Peak, 15 s each | 0.4; 0.2; 0.1 | 0 | 8.8; 5.2; 4.5 ms |
+| Churn, 20 minutes | 2.0 on average, up to 8.2 for 5 s | 0.04% of 3.6 million | 90 ms |
+
+None of 1,004 checked answers was wrong, and no write failed. 11 leaders handed over during the bulk load, and none during churn. So the peak stages miss nothing on a quiet host.
+Churn was still worse than in 0.4.0's run, with twice its steal. The runs were not alternated, so a cost of the fixes is not excluded.
