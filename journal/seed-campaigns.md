@@ -104,6 +104,22 @@ arrived before its connection was accepted. With the fix, the log is the same up
 Finished runs stay in memory, for a reason that was not found: 28 workers took 4 GB each after 160 seeds. A campaign now
 replaces its workers, unless it has only one job.
 
+## The campaign of release 0.5
+
+Default seeds that had never run. The two commits differ in `src/` only by a comment. No seed has peers of two releases.
+
+| Code | Seeds | Failures |
+|---|---|---|
+| 248bdf1 | 710,001 to 712,165 | 711170, a fault of the simulator |
+| 03eee16, which fixes that fault | 712,166 to 715,000 | 714928, not diagnosed |
+
+In seed 711170, one of 4 voters lost power 4 ms before its admission was applied, and another was destroyed. The fault model allows that only if 3 voters are unaffected,
+but it noticed a reboot only once the host had power again. The range refused all requests, and `recover` restored every acknowledged write.
+A second model checked that reading and the correction. With it, the seed draws other faults, and passes.
+
+In seed 714928, a condition that the run waited for stayed false for 600 s. No checker had reported a loss or a wrong answer until then. It may be a fault of the product.
+`python -m tests.simulation --seeds 714928 --log` replays it.
+
 ## The audit's eleven cases
 
 The four tests of `test_outages.py` fail on 0.3.0; for containers, after adapting the test to that release's options.
