@@ -57,7 +57,7 @@ async def test_previous_release_refuses_the_directory_of_an_upgraded_group(tmp_p
     await store_configuration(tmp_path, operation, [5, 5, 5])
     with (
         mock.patch.object(records, "FORMAT_VERSION", 2),
-        pytest.raises(records.UnsupportedFormatError, match="version 3"),
+        pytest.raises(records.UnsupportedFormatError, match="version 4"),
     ):
         async with open_disk(tmp_path):
             pass

@@ -30,7 +30,7 @@ async def create_forks(harness, is_upgraded):
         await asyncio.sleep(20)  # The group replaces this voter.
     expected_keys = get_keys(others[0])
     for node in founders if is_upgraded else ():
-        node.version += 1
+        node.version += 2
     await form_second_group(harness, founders, images, others)
     return founders, others, expected_keys
 
@@ -66,7 +66,7 @@ def test_closed_rivals_rejoin_a_live_group_of_the_previous_release(harness, monk
         await harness.wait_until(lambda: all(node.is_ready for node in founders))
         resume_nodes(others)
         await others[0].stop()
-        others[0].version += 1
+        others[0].version += 2
         others[0].start()
         await asyncio.sleep(30)
         run, recovery = founders[0].process.run, founders[0].peer.recovery

@@ -19,7 +19,7 @@ def test_the_version_of_a_group_never_falls(harness, way):
         [nodes] = await harness.start_groups(1)
         old, *others = sort_leader_last(nodes)
         old.kill()
-        old.version -= 1
+        old.version -= 2
         if way != "same id":
             old.drive.wipe()
         for node in nodes if way == "recovery election" else ():
@@ -34,7 +34,7 @@ def test_the_version_of_a_group_never_falls(harness, way):
         await harness.register_rows(5)
 
         old.kill()
-        old.version += 1
+        old.version += 2
         old.start()
         await harness.check_nothing_is_lost()
 
@@ -48,7 +48,7 @@ async def check_refusal_and_upgrade(harness, old):
     assert old.drive.image.quarantined
 
     old.kill()
-    old.version += 1
+    old.version += 2
     old.start()
     await harness.check_nothing_is_lost()
 
@@ -60,7 +60,7 @@ def test_a_downgraded_peer_with_an_old_directory_learns_why_it_is_refused(harnes
         [nodes] = await harness.start_groups(1, peer_count)
         old, *_ = sort_leader_last(nodes)
         old.reboot()
-        old.version -= 1
+        old.version -= 2
         old.start()
         await check_refusal_and_upgrade(harness, old)
 
@@ -73,7 +73,7 @@ def test_a_downgraded_peer_that_keeps_its_member_id_learns_why_it_is_refused(har
         old, *_ = sort_leader_last(nodes)
         member_id = old.replica.identity.member_id
         await old.stop()
-        old.version -= 1
+        old.version -= 2
         old.start()
         await harness.exchange.wait_until(lambda: old.replica, poll_interval=0.01)
         assert old.replica.identity.member_id == member_id
@@ -87,7 +87,7 @@ def test_an_upgraded_ring_refuses_the_writes_of_a_downgraded_peer(harness, group
         nodes, *_ = await harness.start_groups(group_count)
         old, *_ = sort_leader_last(nodes)
         await old.stop()
-        old.version -= 1
+        old.version -= 2
         old.start()
         await asyncio.sleep(1)
         requests = [harness.create_registration(1) for _ in range(30)]
@@ -97,7 +97,7 @@ def test_an_upgraded_ring_refuses_the_writes_of_a_downgraded_peer(harness, group
         assert not any(results)
 
         old.kill()
-        old.version += 1
+        old.version += 2
         old.start()
         await harness.wait_until_settled()
         assert await harness.client.send_write(harness.create_registration(30), node=old)
@@ -129,7 +129,7 @@ def test_a_handoff_respects_the_version_of_an_absent_member(harness):
         absent.decommission()
         for node in source + target:
             await node.stop()
-            node.version += 1
+            node.version += 2
             node.start()
             await harness.wait_until_settled()
         assert target[0].replica.build_record().absent_members
@@ -161,7 +161,7 @@ def test_older_survivors_rejoin_a_group_that_an_upgraded_peer_has_recovered(harn
         await harness.check_nothing_is_lost()
 
         await old.stop()
-        old.version += 1
+        old.version += 2
         old.start()
         await harness.wait_until(
             lambda: upgraded.replica.log.configuration.version == PROTOCOL_VERSION
