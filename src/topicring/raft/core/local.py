@@ -12,7 +12,7 @@ from topicring.raft.core.lease import LeaseHolder
 from topicring.raft.core.log import EntryLog
 from topicring.raft.core.messages import Message
 from topicring.raft.core.silence import NewestCandidate
-from topicring.raft.core.state import HardState, Position, Tombstone
+from topicring.raft.core.state import HardState, IdOrigin, Position, Tombstone
 from topicring.raft.core.timing import Timing
 
 _ALLOWANCE_HALF_LIFE = 5.0
@@ -37,12 +37,14 @@ class LocalState:
         peer: PeerInfo,
         lost_position: Position = (0, 0),
         min_position: Position = (0, 0),
+        id_origin: IdOrigin = IdOrigin.START,
     ) -> None:
         """`lost_position` is how far an earlier id of this peer is known to have synced.
 
         `min_position` is that of the peer's tombstone.
         """
         self.id = member_id
+        self.id_origin = id_origin
         self.peer = peer
         self.lost_position = lost_position
         self.tombstone = Tombstone(min_position)

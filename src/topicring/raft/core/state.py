@@ -1,11 +1,21 @@
 """The values that a member keeps on disk."""
 
+import enum
+
 import msgspec
 
 from topicring.model.clocks import LeaseMode
 from topicring.model.ring import Member, MemberId, PeerInfo
 
 Position = tuple[int, int]  # The (term, index) of an entry: the order in which logs are compared.
+
+
+class IdOrigin(enum.IntEnum):
+    """Why a copy has its member id. It decides which recovery elections that id can vote in."""
+
+    START = 0  # The copy is new, or the process found no watermark that matches it.
+    STALL = 1  # The process lost its last id after a stall or a clock step.
+    LEGACY_WATERMARK = 2  # The copy matches a watermark of release 0.3.0, whose id is not adopted.
 
 
 class Elector(msgspec.Struct, frozen=True, array_like=True, gc=False):

@@ -82,6 +82,7 @@ class Driver:
             peer=router.endpoint.local,
             lost_position=stored.lost_position,
             min_position=stored.min_position,
+            id_origin=stored.id_origin,
         )
         self._node = Node(self._local, now)
         self._forks = ForkGuard(self._local)

@@ -9,7 +9,7 @@ import msgspec
 
 from topicring.model.errors import TopicringError
 from topicring.model.ring import GroupId, MemberId, RingId
-from topicring.raft.core.state import Entry, HardState, Position, SnapshotPoint
+from topicring.raft.core.state import Entry, HardState, IdOrigin, Position, SnapshotPoint
 
 
 class CorruptDataError(TopicringError):
@@ -44,6 +44,7 @@ class StoredReplica:
     # Not stored with the replica: `LocalState` describes them.
     lost_position: Position = (0, 0)
     min_position: Position = (0, 0)
+    id_origin: IdOrigin = IdOrigin.START
 
 
 @dataclass(frozen=True)
