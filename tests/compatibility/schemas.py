@@ -37,7 +37,6 @@ _DATA_DIRECTORY_TYPES = [
 ]
 # Files and signed documents that have a `format_version` of their own.
 _VERSIONED_TYPES = [
-    "cluster.local_peers:_LocalPeers",
     "cluster.state:ClusterState",
     "server.tls_contexts:_Renewal",
     "trust.admission:Admission",

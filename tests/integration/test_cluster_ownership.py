@@ -39,7 +39,7 @@ def test_interrupted_deletion_can_be_repeated_and_keeps_foreign_logs(tmp_path):
 def test_failed_start_keeps_the_watermarks_of_a_running_cluster(tmp_path):
     with LocalCluster(3) as cluster:
         options = "--peers", 3, "--data-dir", tmp_path, "--exchange-dir", cluster.exchange_dir
-        run_command("cluster", "up", *options, expected_exit_code=1)
+        run_command("cluster", "up", "--replace-ring", *options, expected_exit_code=1)
         assert all(peer.find_watermark_path().exists() for peer in cluster.peers)
 
 

@@ -1,9 +1,12 @@
 """An exchange directory founds no second ring while its first one may exist."""
 
 import contextlib
-import os
+import itertools
 import shutil
+import socket
+import threading
 import time
+from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 import pytest
@@ -24,6 +27,7 @@ from topicring.gossip.gossip import JOINING_ROUND_INTERVAL
 from topicring.membership import founding
 from topicring.model.errors import TopicringError, UnavailableError
 from topicring.trust.authority import Authority
+from topicring.trust.founding_ticket import create_ticket
 from topicring.trust.ring_file import read_ring_file
 
 
@@ -230,35 +234,23 @@ def test_ring_whose_peers_are_all_empty_is_founded_again():
 def test_running_ring_is_not_replaced_from_any_copy_that_has_reached_it(directory, backup):
     with LocalCluster(peers=3, exchange_dir=directory) as cluster:
         run_command(backup, cluster.peers[0], "revoke")
-        for each in (directory, backup):
+        for each, replace_ring in itertools.product((directory, backup), (False, True)):
             with pytest.raises(TopicringError, match="already belongs to ring"):
-                LocalCluster(peers=3, exchange_dir=each, name_prefix="second").close()
+                LocalCluster(3, exchange_dir=each, name_prefix="new", replace_ring=replace_ring)
 
 
-@pytest.mark.parametrize("is_joined", [False, True])
-def test_new_cluster_replaces_a_stopped_ring_only_once_its_data_is_deleted(
-    tmp_path, directory, is_joined
-):
-    stopped = ClusterDirectory(tmp_path / "stopped")
-    with LocalCluster(3, None if is_joined else stopped.path, exchange_dir=directory) as first:
-        if is_joined:
-            seeds = [first.peers[0].address]
-            LocalCluster(1, stopped.path, exchange_dir=directory, seeds=seeds).close()
-    try:
-        with pytest.raises(TopicringError, match=str(stopped.data_directory)):
-            LocalCluster(peers=3, exchange_dir=directory).close()
-    finally:
-        stopped.delete_tree()
-    LocalCluster(peers=3, exchange_dir=directory).close()
-
-
-def test_new_cluster_does_not_replace_a_ring_that_another_copy_started(directory, backup):
-    with LocalCluster(peers=3, exchange_dir=directory) as cluster:
-        run_command(backup, cluster.peers[0], "revoke")
-    with pytest.raises(TopicringError, match=cluster.peers[0].address):
-        LocalCluster(peers=3, exchange_dir=backup).close()
-    (backup / "ring.json").unlink()
-    LocalCluster(peers=3, exchange_dir=backup).close()
+def test_new_cluster_replaces_a_ring_only_if_it_is_declared_lost(tmp_path, directory):
+    stopped = tmp_path / "stopped"
+    LocalCluster(3, stopped, exchange_dir=directory).close()
+    moved = stopped.rename(tmp_path / "moved")
+    for options in ({}, {"first_ring": True}):
+        with pytest.raises(TopicringError, match="pass --replace-ring"):
+            LocalCluster(peers=3, exchange_dir=directory, **options)
+    moved.rename(stopped)
+    (directory / "local-peers.jsonl").write_text("Release 0.5.0 wrote this file.")
+    LocalCluster(3, stopped, exchange_dir=directory, first_ring=True).close()  # A restart.
+    ClusterDirectory(stopped).delete_tree()
+    LocalCluster(peers=3, exchange_dir=directory, replace_ring=True).close()
 
 
 def test_failed_command_is_repeated_only_with_all_its_founders(monkeypatch):
@@ -279,34 +271,61 @@ def test_failed_command_is_repeated_only_with_all_its_founders(monkeypatch):
         run_bootstrap(directory, founders)
 
 
-@mark_open_bug("it equals a first bootstrap", match="DID NOT RAISE")
 def test_copy_that_never_reached_the_ring_founds_no_other(directory, backup):
-    with LocalCluster(peers=3, exchange_dir=directory), pytest.raises(TopicringError):
-        LocalCluster(peers=3, exchange_dir=backup, name_prefix="second").close()
+    with LocalCluster(peers=3, exchange_dir=directory) as cluster:
+        with pytest.raises(TopicringError, match="--first-ring"):
+            LocalCluster(peers=3, exchange_dir=backup, name_prefix="second").close()
+        restart_empty(cluster, cluster.peers)
+        assert "--first-ring" in run_bootstrap(backup, cluster.peers, expected_exit_code=1)
+        run_bootstrap(backup, cluster.peers, "--replace-ring")  # A restore from that backup.
 
 
-@mark_open_bug("a moved data directory looks deleted", match="DID NOT RAISE")
-def test_new_cluster_does_not_replace_a_stopped_ring_whose_data_has_moved(tmp_path, directory):
-    stopped = tmp_path / "stopped"
-    LocalCluster(3, stopped, exchange_dir=directory).close()
-    stopped.rename(tmp_path / "moved")
-    try:
-        with pytest.raises(TopicringError):
-            LocalCluster(peers=3, exchange_dir=directory).close()
-    finally:
-        ClusterDirectory((tmp_path / "moved").rename(stopped)).delete_tree()
-
-
-def test_new_cluster_does_not_replace_a_ring_on_an_unmounted_file_system(
-    tmp_path, directory, monkeypatch
-):
-    mount_point = tmp_path / "disk"
+def test_first_ring_is_declared_without_a_ticket(tmp_path, directory, backup, monkeypatch):
     with monkeypatch.context() as patch:
-        patch.setattr(os.path, "ismount", lambda path: str(path) == str(mount_point))
-        LocalCluster(3, mount_point / "stopped", exchange_dir=directory).close()
-    ClusterDirectory(mount_point / "stopped").delete_tree()
-    with pytest.raises(TopicringError, match=f"mounted at {mount_point}"):
-        LocalCluster(peers=3, exchange_dir=directory).close()
-    (directory / "ring.json").unlink()
-    for _ in range(2):  # The replaced ring's file system prevents no later one.
-        LocalCluster(peers=3, exchange_dir=directory).close()
+        patch.setenv("XDG_STATE_HOME", str(tmp_path / "other-host"))
+        with pytest.raises(TopicringError, match="--first-ring"):
+            LocalCluster(peers=3, exchange_dir=directory).close()
+        cluster = LocalCluster(peers=3, exchange_dir=directory, first_ring=True)
+    with cluster:
+        run_command(directory, cluster.peers[0], "revoke")  # On the host that has the ticket.
+        with pytest.raises(TopicringError, match="no unspent founding ticket"):
+            LocalCluster(peers=3, exchange_dir=backup, name_prefix="second").close()
+        restart_empty(cluster, cluster.peers)
+        output = run_bootstrap(directory, cluster.peers, "--first-ring", expected_exit_code=1)
+        assert "records ring" in output
+
+
+def test_failed_start_keeps_the_ticket(directory):
+    with socket.create_server(("127.0.0.1", 0)) as listener, pytest.raises(TopicringError):
+        LocalCluster(peers=3, exchange_dir=directory, base_port=listener.getsockname()[1])
+    LocalCluster(peers=3, exchange_dir=directory).close()
+
+
+def test_overlapping_commands_from_two_copies_found_one_ring(directory, backup, monkeypatch):
+    """No --join connects the founders, and both commands have seen the ticket."""
+    barrier, found_ring = threading.Barrier(2), founding.found_ring
+
+    async def found_after_other_check(*arguments):
+        barrier.wait(60)
+        return await found_ring(*arguments)
+
+    def run_bootstrap_command(path, founders):
+        addresses = [peer.address for peer in founders]
+        main(["bootstrap", "--exchange-dir", str(path), *addresses], standalone_mode=False)
+
+    with LocalCluster(peers=6, exchange_dir=directory) as cluster:
+        halves = cluster.peers[:3], cluster.peers[3:]
+        kill_peers(cluster, cluster.peers)
+        for founders in halves:
+            restart_empty(cluster, founders)
+        (directory / "ring.json").unlink()  # The state after `init`.
+        create_ticket(Authority.load(directory))
+        monkeypatch.setattr(founding, "found_ring", found_after_other_check)
+        with ThreadPoolExecutor() as executor:
+            futures = [
+                executor.submit(run_bootstrap_command, path, founders)
+                for path, founders in zip((directory, backup), halves, strict=True)
+            ]
+        [error] = [future.exception() for future in futures if future.exception()]
+        assert "no unspent founding ticket" in str(error)
+        assert sum(bool(get_ring_id(founders[0])) for founders in halves) == 1

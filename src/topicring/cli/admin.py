@@ -23,6 +23,7 @@ from topicring.trust.authority import (
     Authority,
 )
 from topicring.trust.credentials import Credentials
+from topicring.trust.founding_ticket import create_ticket
 
 # journal/quotas.md has the reasons for both values.
 DEFAULT_QUOTA = 2_000_000
@@ -38,7 +39,8 @@ _DAYS = click.IntRange(1, 36_500)
 def create_exchange(exchange_directory: Path, **manifest_options: Any) -> None:
     """Create an exchange: its manifest and its private keys.
 
-    The manifest cannot change later. An existing exchange is never overwritten.
+    The manifest cannot change later. An existing exchange is never overwritten. A one-use ticket in
+    $XDG_STATE_HOME/topicring lets this user found the exchange's ring from this host.
 
     \b
     Examples:
@@ -46,7 +48,15 @@ def create_exchange(exchange_directory: Path, **manifest_options: Any) -> None:
       topicring init --exchange-dir exchange --sample catalog.parquet --expected-peers 4000
     """
     manifest = build_manifest(select_given_options(manifest_options))
-    Authority.create(exchange_directory, manifest)
+    authority = Authority.create(exchange_directory, manifest)
+    try:
+        create_ticket(authority)
+    except OSError as error:
+        click.echo(
+            f"Cannot store the founding ticket ({error}), so `topicring bootstrap` will need "
+            "--first-ring.",
+            err=True,
+        )
     if manifest.fit:
         click.echo(describe_fit(manifest))
     click.echo(

@@ -1,6 +1,7 @@
 """The `bootstrap` command."""
 
 import asyncio
+import contextlib
 import itertools
 from collections.abc import Sequence
 from pathlib import Path
@@ -9,7 +10,13 @@ import click
 
 from topicring.cli.earlier_ring import check_ring_is_gone
 from topicring.cli.interruption import report_interruption
-from topicring.cli.operator_options import ADDRESS, SECONDS, add_exchange_directory_option
+from topicring.cli.operator_options import (
+    ADDRESS,
+    SECONDS,
+    add_exchange_directory_option,
+    add_first_ring_option,
+    add_replace_ring_option,
+)
 from topicring.cli.peer_connection import open_endpoint
 from topicring.cli.trust_session import connect_session
 from topicring.model.errors import InvalidRequestError
@@ -18,6 +25,7 @@ from topicring.runtime.environment import SystemRuntime
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.method import NotSentError
 from topicring.trust.authority import Authority
+from topicring.trust.founding_ticket import check_declarations, discard_ticket, spend_ticket
 from topicring.trust.ring_file import RingFile, read_ring_file, write_ring_file
 
 _CONNECT_TIMEOUT = 10.0
@@ -29,18 +37,18 @@ _MAX_ANNOUNCED_RING_IDS = 64  # They are part of every hello.
 @click.argument("addresses", type=ADDRESS, nargs=-1, metavar="ADDRESS ADDRESS ADDRESS...")
 @add_exchange_directory_option
 @click.option("--timeout", type=SECONDS, default=120.0, help="In seconds.")
-@click.option(
-    "--replace-ring",
-    "is_declared_lost",
-    is_flag=True,
-    help="Declare that no stopped or unreachable peer has data of the exchange's earlier ring.",
-)
+@add_first_ring_option
+@add_replace_ring_option
 @report_interruption(
     "Peers that have received the request continue, so the ring may still form. "
     "If `topicring status` shows no ring, run the command again."
 )
 def bootstrap_ring(
-    addresses: tuple[str, ...], exchange_directory: Path, timeout: float, is_declared_lost: bool
+    addresses: tuple[str, ...],
+    exchange_directory: Path,
+    timeout: float,
+    first_ring: bool,
+    replace_ring: bool,
 ) -> None:
     """Found the ring, once, on 3 or more running peers.
 
@@ -57,16 +65,21 @@ def bootstrap_ring(
         )
     authority = Authority.load(exchange_directory)
     authority.check_administrator("found the ring")
-    ring_id = asyncio.run(_found_ring(authority, addresses, timeout, is_declared_lost))
+    ring_id = asyncio.run(_found_ring(authority, addresses, timeout, first_ring, replace_ring))
     click.echo(f"Founded ring {ring_id:016x} on {len(addresses)} peers.")
 
 
 async def _found_ring(
-    authority: Authority, addresses: Sequence[str], timeout: float, is_declared_lost: bool
+    authority: Authority,
+    addresses: Sequence[str],
+    timeout: float,
+    first_ring: bool,
+    replace_ring: bool,
 ) -> RingId:
     from topicring.membership.founding import found_ring  # Loads numba; `--help` should not.
 
     earlier_ring = read_ring_file(authority)
+    needs_ticket = check_declarations(authority, earlier_ring, first_ring, replace_ring)
     earlier_ids = (*earlier_ring.replaced_ids, earlier_ring.ring_id) if earlier_ring else ()
     replaced_ids = [int(each, 16) for each in earlier_ids[-_MAX_ANNOUNCED_RING_IDS:]]
 
@@ -81,7 +94,10 @@ async def _found_ring(
                     "another command has founded or reached a ring of this exchange since this "
                     "one started; a ring is founded once"
                 )
-            record_ring(ring_id, is_confirmed=False)
+            # From here on the ring may form, and the record guards a repetition of the command.
+            with spend_ticket(authority) if needs_ticket else contextlib.nullcontext():
+                record_ring(ring_id, is_confirmed=False)
+        discard_ticket(authority)
 
     async with open_endpoint(authority.issue_command_credentials(), timeout) as endpoint:
         for address in addresses:
@@ -90,7 +106,7 @@ async def _found_ring(
                 session = await connect_session(authority, endpoint, address)
                 await session.exchange_revocations()
         if earlier_ring:
-            await check_ring_is_gone(authority, endpoint, earlier_ring, addresses, is_declared_lost)
+            await check_ring_is_gone(authority, endpoint, earlier_ring, addresses, replace_ring)
         ring_id = await found_ring(
             SystemRuntime(), endpoint, addresses, record_attempt, replaced_ids
         )

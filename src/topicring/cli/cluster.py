@@ -21,7 +21,9 @@ from topicring.cli.operator_options import (
     SECONDS,
     add_cors_origin_option,
     add_exchange_directory_option,
+    add_first_ring_option,
     add_manifest_options,
+    add_replace_ring_option,
     select_given_options,
 )
 from topicring.cluster.fork_server import serve_fork_requests
@@ -94,6 +96,8 @@ def manage_cluster() -> None:
 @click.option(
     "--join", "seeds", type=ADDRESS, multiple=True, help="Join this peer's ring; do not found one."
 )
+@add_first_ring_option
+@add_replace_ring_option
 @click.option("--listen-host", help="The interface for all listeners.  [default: 127.0.0.1]")
 @click.option("--advertise-host", help="How others reach this host.  [default: --listen-host]")
 @click.option("--host", help="As for `serve`.")

@@ -65,6 +65,17 @@ add_exchange_directory_option = click.option(
     help="The directory with the private keys of the administrator, or of an institution.",
 )
 
+add_first_ring_option = click.option(
+    "--first-ring",
+    is_flag=True,
+    help="Declare that the exchange has never had a ring. Needed without the ticket from `init`.",
+)
+add_replace_ring_option = click.option(
+    "--replace-ring",
+    is_flag=True,
+    help="Declare that no stopped or unreachable peer has data of the exchange's earlier ring.",
+)
+
 
 def add_manifest_options(command: F) -> F:
     """Add the options of `build_manifest`. An option that is not given has the value None."""

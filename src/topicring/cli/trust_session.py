@@ -32,6 +32,7 @@ from topicring.server.revocations import OFFER_REVOCATIONS, RESERVE_REVOCATIONS,
 from topicring.transport.endpoint import Endpoint
 from topicring.transport.method import CallError, Method, NoReplyError, Reply, Request
 from topicring.trust.authority import Authority
+from topicring.trust.founding_ticket import discard_ticket
 from topicring.trust.renewal import Renewer
 from topicring.trust.revocation import RevocationList, unite_lists, verify_revocations
 from topicring.trust.ring_file import RING_FILE, RingFile, read_ring_file, write_ring_file
@@ -121,6 +122,7 @@ class TrustSession:
         ring = RingFile(
             f"{self.ring_id:016x}", addresses, True, _read_replaced_ids(self._authority)
         )
+        discard_ticket(self._authority)
         with suppress(OSError):  # A read-only directory can still distribute its revocations.
             write_ring_file(self._authority, ring)
 

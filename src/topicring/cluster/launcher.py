@@ -9,7 +9,12 @@ from pathlib import Path
 import psutil
 
 from topicring.cluster.fork_server import ForkServer, describe_log
-from topicring.cluster.options import ClusterOptions, check_options_match, create_state
+from topicring.cluster.options import (
+    ClusterOptions,
+    check_options_match,
+    create_state,
+    list_bootstrap_flags,
+)
 from topicring.cluster.ports import PortReservations
 from topicring.cluster.provisioning import TOPICRING_COMMAND, list_ports, provision_peers
 from topicring.cluster.readiness import wait_until_listening, wait_until_ready
@@ -122,7 +127,7 @@ class Launcher:
             peers = self._provision_peers(peer_count, [])
             founders = [] if self.state.settings.seeds else peers[:_MAX_FOUNDER_COUNT]
             if founders:
-                self._found_ring(founders, timeout)
+                self._found_ring(founders, list_bootstrap_flags(options), timeout)
             self._directory.save_state(self.state)
         except BaseException:
             # No client has seen the token yet, so there is no data to keep. The logs remain.
@@ -159,13 +164,12 @@ class Launcher:
                 arguments = peer.command[len(TOPICRING_COMMAND) :]
                 peer.pid = self._get_fork_server().start_command(arguments, peer.log_file)
 
-    def _found_ring(self, peers: Sequence[ClusterPeer], timeout: float) -> None:
+    def _found_ring(self, peers: Sequence[ClusterPeer], flags: list[str], timeout: float) -> None:
         self._fork_peers(peers)
         wait_until_listening(peers, timeout)
         log_path = self._directory.bootstrap_log_path
         arguments = ["bootstrap", "--exchange-dir", self.state.exchange_dir]
-        # `create_state` has checked that the earlier ring is deleted, so it never answers.
-        arguments += ["--timeout", str(timeout), "--replace-ring"]
+        arguments += ["--timeout", str(timeout), *flags]
         arguments += [peer.address for peer in peers]
         if self._get_fork_server().run_command(arguments, str(log_path)) != 0:
             raise TopicringError(f"founding the ring failed; {describe_log(log_path)}")

@@ -8,7 +8,6 @@ from typing import Any, SupportsIndex
 
 import msgspec
 
-from topicring.cluster.local_peers import check_ring_is_deleted
 from topicring.cluster.manifest import (
     FIT_OPTION_NAMES,
     build_manifest,
@@ -22,13 +21,16 @@ from topicring.model.manifest import Manifest
 from topicring.model.ring import COPY_COUNT
 from topicring.server.settings import is_wildcard_host, parse_origin
 from topicring.trust.authority import Authority
+from topicring.trust.founding_ticket import check_declarations
 from topicring.trust.names import validate_name
+from topicring.trust.ring_file import read_ring_file
 
 # Only the options that the user gave: manifest and settings fields, "exchange_dir", and those of
-# FIT_OPTION_NAMES.
+# FIT_OPTION_NAMES and _DECLARATION_NAMES.
 ClusterOptions = Mapping[str, Any]
 
 _PUBLISHER = "local"
+_DECLARATION_NAMES = ("first_ring", "replace_ring")  # A restart ignores them.
 
 
 def create_state(
@@ -47,8 +49,7 @@ def create_state(
         authority = Authority.load(exchange_directory)
         authority.check_administrator("start a local cluster")
         _check_manifest_matches(options, manifest, authority.manifest)
-        if not settings.seeds:
-            check_ring_is_deleted(authority)
+        _check_founding(authority, settings, options)
     elif settings.seeds:
         raise InvalidRequestError("--join requires the --exchange-dir of the exchange to join")
     else:
@@ -70,6 +71,36 @@ def create_state(
     )
 
 
+def list_bootstrap_flags(options: ClusterOptions) -> list[str]:
+    """Return the declarations that `bootstrap` gets for a new cluster."""
+    if "exchange_dir" not in options:
+        return ["--first-ring"]  # The cluster has just created its exchange.
+    return [f"--{name.replace('_', '-')}" for name in _DECLARATION_NAMES if options.get(name)]
+
+
+def _check_founding(
+    authority: Authority, settings: ClusterSettings, options: ClusterOptions
+) -> None:
+    """Refuse a second ring before any peer starts.
+
+    `bootstrap` could not: it would take the new, empty peers for those of a stopped cluster that
+    has the same names and ports.
+    """
+    first_ring, replace_ring = (bool(options.get(name)) for name in _DECLARATION_NAMES)
+    if settings.seeds:
+        if first_ring or replace_ring:
+            raise InvalidRequestError("--join excludes --first-ring and --replace-ring")
+        return
+    ring = read_ring_file(authority)
+    check_declarations(authority, ring, first_ring, replace_ring)
+    if ring and not replace_ring:
+        raise InvalidRequestError(
+            f"{authority.directory} already belongs to ring {ring.ring_id}, which may still exist, "
+            f"such as on {ring.addresses[0]}. A second ring would lack its descriptors, so start "
+            "that ring and pass --join. Only if no peer has its data any more, pass --replace-ring"
+        )
+
+
 def check_options_match(state: ClusterState, options: ClusterOptions) -> None:
     """Refuse options that an existing cluster cannot honour."""
     manifest, settings = _parse_options(options)
@@ -84,6 +115,7 @@ def _parse_options(options: ClusterOptions) -> tuple[Manifest, ClusterSettings]:
     known_names = {
         "exchange_dir",
         *FIT_OPTION_NAMES,
+        *_DECLARATION_NAMES,
         *Manifest.__struct_fields__,
         *ClusterSettings.__struct_fields__,
     }

@@ -5,7 +5,6 @@ import sys
 from collections.abc import Sequence
 from pathlib import Path
 
-from topicring.cluster.local_peers import record_local_peers
 from topicring.cluster.ports import PortReservations
 from topicring.cluster.state import ClusterDirectory, ClusterPeer, ClusterSettings, ClusterState
 from topicring.transport.address import format_address, parse_address
@@ -31,14 +30,15 @@ def provision_peers(
     advertised_host = settings.advertise_host or settings.listen_host
     addresses = [format_address(advertised_host, port) for port in ports[1::2]]
     directory.credentials_directory.mkdir(mode=0o700, exist_ok=True)
-    peers, credentials_paths = [], []
+    peers = []
     for offset, address in enumerate(addresses):
         name = build_peer_name(settings, len(state.peers) + offset)
         http_port, peer_port = ports[2 * offset : 2 * offset + 2]
-        credentials_paths.append(directory.credentials_directory / f"{name}.json")
+        credentials_path = directory.credentials_directory / f"{name}.json"
+        authority.issue_peer(name, institution=settings.institution or "").save(credentials_path)
         options = {
             "--data-dir": str(directory.data_directory / name),
-            "--credentials": str(credentials_paths[-1]),
+            "--credentials": str(credentials_path),
             "--pid-file": str(directory.credentials_directory / f"{name}.pid"),
             "--peer-listen": format_address(settings.listen_host, peer_port),
             "--advertise": address,
@@ -58,10 +58,6 @@ def provision_peers(
                 command=_build_command(settings, options, seeds),
             )
         )
-    # First, so that an interruption leaves no certificate whose peer seems to be elsewhere.
-    record_local_peers(authority, peers)
-    for peer, path in zip(peers, credentials_paths, strict=True):
-        authority.issue_peer(peer.name, institution=settings.institution or "").save(path)
     return peers
 
 

@@ -26,6 +26,14 @@ def get_temporary_path(path: Path) -> Path:
     return path.with_name(path.name + TEMPORARY_SUFFIX)
 
 
+def get_state_directory() -> Path:
+    """Return where commands keep this user's state. Raises `OSError` for a user without a home."""
+    try:
+        return Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state") / "topicring"
+    except RuntimeError as error:
+        raise OSError("neither XDG_STATE_HOME nor HOME is set") from error
+
+
 def is_out_of_space(error: OSError) -> bool:
     """Return whether the file system or the quota has no blocks or no inodes left."""
     return error.errno in (errno.ENOSPC, errno.EDQUOT)

@@ -99,7 +99,7 @@ def test_copied_cluster_is_refused(directory, tmp_path):
 
 def test_deletion_keeps_an_exchange_that_existed_before(directory):
     Authority.create(directory.exchange_directory, Manifest(exchange_id="test"))
-    state = define_cluster(directory, 3, exchange_dir=directory.exchange_directory)
+    state = define_cluster(directory, 3, exchange_dir=directory.exchange_directory, first_ring=True)
     directory.delete_cluster(state)
     assert list(directory.path.iterdir()) == [directory.exchange_directory]
 

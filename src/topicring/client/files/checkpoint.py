@@ -5,7 +5,6 @@ in the exchange tells that from a source whose other topics a truncated file omi
 """
 
 import contextlib
-import os
 from pathlib import Path
 
 import msgspec
@@ -13,7 +12,7 @@ import numpy as np
 from numpy.typing import NDArray
 from xxhash import xxh3_128_hexdigest
 
-from topicring.runtime.files import write_private_file
+from topicring.runtime.files import get_state_directory, write_private_file
 
 Identities = NDArray[np.bytes_]  # As in `RowTable.hashes`.
 
@@ -28,10 +27,8 @@ class SyncCheckpoint:
         self._path: Path | None = None
         self._registrations: Identities = np.empty(0, _IDENTITY_TYPE)
         self._deletions = self._registrations
-        # `Path.home` raises RuntimeError for a user without one.
-        with contextlib.suppress(OSError, RuntimeError, ValueError):
-            directory = Path(os.environ.get("XDG_STATE_HOME") or Path.home() / ".local/state")
-            self._path = directory / "topicring" / f"sync-{name}"
+        with contextlib.suppress(OSError, ValueError):
+            self._path = get_state_directory() / f"sync-{name}"
             arrays = msgspec.msgpack.decode(self._path.read_bytes(), type=tuple[bytes, bytes])
             self._registrations, self._deletions = (
                 np.frombuffer(data, _IDENTITY_TYPE) for data in arrays

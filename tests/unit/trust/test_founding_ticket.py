@@ -1,0 +1,61 @@
+import threading
+from concurrent.futures import ThreadPoolExecutor, wait
+
+import pytest
+from click.testing import CliRunner
+
+from topicring.cli.main import main
+from topicring.model.errors import InvalidRequestError
+from topicring.trust.authority import Authority
+from topicring.trust.founding_ticket import check_declarations, create_ticket, spend_ticket
+from topicring.trust.ring_file import RingFile
+
+
+@pytest.fixture(autouse=True)
+def isolate_tickets(tmp_path, monkeypatch):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / "state"))
+
+
+def test_failed_block_keeps_the_ticket(authority):
+    create_ticket(authority)
+    with pytest.raises(OSError, match="read-only"), spend_ticket(authority):
+        raise OSError("read-only")
+    assert check_declarations(authority, None, first_ring=False, replace_ring=False)
+
+
+def test_waiting_caller_finds_the_ticket_spent(authority):
+    create_ticket(authority)
+    has_entered = threading.Event()
+
+    def spend_again():
+        with spend_ticket(authority):
+            has_entered.set()
+
+    with ThreadPoolExecutor() as executor, spend_ticket(authority):
+        future = executor.submit(spend_again)
+        wait([future], timeout=0.2)  # Without the lock, it finishes now.
+    assert "--first-ring" in str(future.exception()) and not has_entered.is_set()
+
+
+def test_ticket_is_of_one_exchange(authority, tmp_path):
+    assert CliRunner().invoke(main, ["init", "--exchange-dir", str(tmp_path / "b")]).exit_code == 0
+    with pytest.raises(InvalidRequestError, match="--first-ring"):
+        check_declarations(authority, None, first_ring=False, replace_ring=False)
+
+
+@pytest.mark.parametrize("state_directory", ["/dev/null", "exchange/state"])
+def test_init_names_the_option_if_it_stores_no_ticket(tmp_path, monkeypatch, state_directory):
+    monkeypatch.setenv("XDG_STATE_HOME", str(tmp_path / state_directory))
+    result = CliRunner().invoke(main, ["init", "--exchange-dir", str(tmp_path / "exchange")])
+    assert result.exit_code == 0 and "will need --first-ring" in result.stderr
+    with pytest.raises(InvalidRequestError, match="--first-ring"):
+        check_declarations(Authority.load(tmp_path / "exchange"), None, False, False)
+
+
+def test_first_ring_repeats_only_an_unfinished_command(authority):
+    unfinished, finished = (RingFile("0" * 16, ("oslo:7401",), each) for each in (False, True))
+    assert not check_declarations(authority, unfinished, first_ring=True, replace_ring=False)
+    with pytest.raises(InvalidRequestError, match="records ring"):
+        check_declarations(authority, finished, first_ring=True, replace_ring=False)
+    with pytest.raises(InvalidRequestError, match="exclude each other"):
+        check_declarations(authority, None, first_ring=True, replace_ring=True)
