@@ -1,13 +1,10 @@
 """A retirement or revocation that is not in force everywhere is not reported as a success."""
 
-import msgspec
-
 from tests.integration.test_cluster_commands import is_token_refused
 from tests.integration.test_second_ring import restart_empty
 from tests.integration.test_trust_changes import run_command
 from tests.unit.trust.test_institutions import create_institution
 from topicring import LocalCluster
-from topicring.cli.trust_session import TrustSession
 from topicring.trust.authority import Authority
 
 
@@ -45,17 +42,3 @@ def test_forced_finish_through_an_unjoined_peer_fails_and_its_repeat_delivers():
         output = run_command(directory, members[0], *finish, expected_exit_code=1)
         assert f"peer {members[0].name} refuses all earlier keys" in output
         assert is_token_refused(members[0], token)
-
-
-def test_revocation_of_an_unrecorded_publisher_fails_on_peers_of_version_4(monkeypatch):
-    fetch_records = TrustSession.fetch_records
-
-    async def report_version_4(session):
-        await fetch_records(session)
-        session.peer = msgspec.structs.replace(session.peer, version=4)
-
-    with LocalCluster(peers=3) as cluster:
-        monkeypatch.setattr(TrustSession, "fetch_records", report_version_4)
-        revoke = cluster.exchange_dir, cluster.peers[0], "revoke", "--force", "--publisher"
-        assert "still accept the tokens of lab" in run_command(*revoke, "lab", expected_exit_code=1)
-        assert "only the tokens that this directory" in run_command(*revoke, "local")

@@ -114,16 +114,7 @@ def test_overlapping_revocations_keep_3_voters(monkeypatch, tmp_path, uses_copy)
         assert others[2].name not in Authority.load(directory).read_revocations().peer_names
 
 
-@pytest.mark.parametrize(
-    "is_upgraded",
-    [True, pytest.param(False, marks=mark_open_bug("0.4.0 reserves nothing", match="peers: 2,"))],
-)
-def test_revocation_counts_no_voter_that_an_undelivered_one_has_reserved(
-    monkeypatch, tmp_path, is_upgraded
-):
-    if not is_upgraded:  # The command then takes every peer for one of release 0.4.0.
-        monkeypatch.setattr("topicring.cli.trust_session.PROTOCOL_VERSION_5", 6)
-
+def test_revocation_counts_no_voter_that_an_undelivered_one_has_reserved(monkeypatch, tmp_path):
     async def fail_delivery(*_):
         raise TopicringError("interrupted")
 

@@ -211,7 +211,7 @@ class Exchange:
         node = self.nodes[f"p{index}"] = Node(self, f"p{index}", host or self._newest_host)
         if scenario.no_vote_fraction:
             node.avoids_voting = self._rng.random() < scenario.no_vote_fraction
-        node.version -= 2 * (node.name in self.older_names)
+        node.version -= node.name in self.older_names
         if index % 2:
             node.read_policy = ReadPolicy(radius_prediction="always")
         self.drives.append(node.drive)

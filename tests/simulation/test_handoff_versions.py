@@ -9,7 +9,7 @@ from msgspec.structs import replace
 from tests.simulation.script import define_script_test, run_script
 from tests.simulation.test_repair import TIMEOUT
 from topicring.balancing.balancer import Cut, Shift
-from topicring.model.versions import PROTOCOL_VERSION_5
+from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.replica.handoff import copier
 from topicring.replica.handoff.steps import Abort, Finish, Reserve
 
@@ -18,8 +18,8 @@ from topicring.replica.handoff.steps import Abort, Finish, Reserve
 async def test_source_with_an_outdated_record_uses_the_version_that_the_target_reports(controller):
     source_id, target_id = controller.get_group_ids()
     record = controller.get_voters(target_id)[0].replica.build_record()
-    assert record.protocol_version < PROTOCOL_VERSION_5
-    members = tuple(each for each in record.members if each.peer.version >= PROTOCOL_VERSION_5)
+    assert record.protocol_version < PROTOCOL_VERSION_6
+    members = tuple(each for each in record.members if each.peer.version >= PROTOCOL_VERSION_6)
     shift = Shift(replace(record, members=members), Cut("high", 0.4, 0.6, "rows"))
     with mock.patch.object(copier, "filter_records", wraps=copier.filter_records) as filter_records:
         await controller.begin_action(source_id, shift)
@@ -35,7 +35,7 @@ def test_older_learners_return_to_their_group_after_an_aborted_split(peer_count,
         await controller.begin_handoff("split", group_id)
         await controller.wait_for_step(Reserve)
         leader = controller.get_voters(group_id)[0]
-        assert leader.replica.log.configuration.version < PROTOCOL_VERSION_5
+        assert leader.replica.log.configuration.version < PROTOCOL_VERSION_6
         leader.kill()
         leader.start()
         await controller.wait_for_step(Abort)

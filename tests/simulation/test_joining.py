@@ -117,7 +117,7 @@ async def test_newcomer_leaves_a_range_that_has_outgrown_its_record(controller):
 async def test_upgraded_group_admits_no_peer_of_an_earlier_version(controller):
     [group_id] = controller.get_group_ids()
     leader = controller.get_voters(group_id)[0]
-    peer = msgspec.structs.replace(leader.info, name="old", version=leader.info.version - 2)
+    peer = msgspec.structs.replace(leader.info, name="old", version=leader.info.version - 1)
     request = JoinRequest(group_id, Member(1, peer, is_voter=False), verify_address=False)
     with pytest.raises(InvalidRequestError, match="upgrade topicring"):
         await leader.peer.membership.current.leader.reconfigurator.admit_member(request)

@@ -4,9 +4,8 @@ import asyncio
 
 import pytest
 
-from tests.simulation.recovery_harness import LEADER_LOSS_DELAY, get_keys, sort_leader_last
+from tests.simulation.recovery_harness import LEADER_LOSS_DELAY, sort_leader_last
 from tests.simulation.test_recovery import harness  # noqa: F401
-from topicring.replica.history import SCOPE_OFFSET
 from topicring.transport.frames import PROTOCOL_VERSION
 
 # ruff: noqa: F811
@@ -19,7 +18,7 @@ def test_the_version_of_a_group_never_falls(harness, way):
         [nodes] = await harness.start_groups(1)
         old, *others = sort_leader_last(nodes)
         old.kill()
-        old.version -= 2
+        old.version -= 1
         if way != "same id":
             old.drive.wipe()
         for node in nodes if way == "recovery election" else ():
@@ -34,7 +33,7 @@ def test_the_version_of_a_group_never_falls(harness, way):
         await harness.register_rows(5)
 
         old.kill()
-        old.version += 2
+        old.version += 1
         old.start()
         await harness.check_nothing_is_lost()
 
@@ -48,7 +47,7 @@ async def check_refusal_and_upgrade(harness, old):
     assert old.drive.image.quarantined
 
     old.kill()
-    old.version += 2
+    old.version += 1
     old.start()
     await harness.check_nothing_is_lost()
 
@@ -60,7 +59,7 @@ def test_a_downgraded_peer_with_an_old_directory_learns_why_it_is_refused(harnes
         [nodes] = await harness.start_groups(1, peer_count)
         old, *_ = sort_leader_last(nodes)
         old.reboot()
-        old.version -= 2
+        old.version -= 1
         old.start()
         await check_refusal_and_upgrade(harness, old)
 
@@ -73,7 +72,7 @@ def test_a_downgraded_peer_that_keeps_its_member_id_learns_why_it_is_refused(har
         old, *_ = sort_leader_last(nodes)
         member_id = old.replica.identity.member_id
         await old.stop()
-        old.version -= 2
+        old.version -= 1
         old.start()
         await harness.exchange.wait_until(lambda: old.replica, poll_interval=0.01)
         assert old.replica.identity.member_id == member_id
@@ -87,7 +86,7 @@ def test_an_upgraded_ring_refuses_the_writes_of_a_downgraded_peer(harness, group
         nodes, *_ = await harness.start_groups(group_count)
         old, *_ = sort_leader_last(nodes)
         await old.stop()
-        old.version -= 2
+        old.version -= 1
         old.start()
         await asyncio.sleep(1)
         requests = [harness.create_registration(1) for _ in range(30)]
@@ -97,7 +96,7 @@ def test_an_upgraded_ring_refuses_the_writes_of_a_downgraded_peer(harness, group
         assert not any(results)
 
         old.kill()
-        old.version += 2
+        old.version += 1
         old.start()
         await harness.wait_until_settled()
         assert await harness.client.send_write(harness.create_registration(30), node=old)
@@ -114,31 +113,6 @@ def test_a_recovery_in_a_mixed_group_lets_the_older_survivors_rejoin(harness):
         await harness.recover_ranges(nodes[1])
         harness.add_nodes(1)
         await harness.check_nothing_is_lost()
-
-
-def test_a_handoff_respects_the_version_of_an_absent_member(harness):
-    harness.exchange.older_names = {f"p{index}" for index in range(11)}
-
-    @harness.run_test
-    async def run_steps():
-        await harness.start_groups(2)
-        [absent] = harness.add_nodes(1)
-        await harness.wait_until_settled()
-        source, target = sorted(harness.get_groups(), key=len)
-        target.remove(absent)
-        absent.decommission()
-        for node in source + target:
-            await node.stop()
-            node.version += 2
-            node.start()
-            await harness.wait_until_settled()
-        assert target[0].replica.build_record().absent_members
-        await harness.register_rows(100)
-        harness.request_handoff(source, target)
-        row_count = len(get_keys(target[0]))
-        await harness.wait_until_settled()
-        assert len(get_keys(target[0])) > row_count
-        assert set(map(len, target[0].replica.state.history.records)) == {SCOPE_OFFSET}
 
 
 def test_older_survivors_rejoin_a_group_that_an_upgraded_peer_has_recovered(harness):
@@ -161,7 +135,7 @@ def test_older_survivors_rejoin_a_group_that_an_upgraded_peer_has_recovered(harn
         await harness.check_nothing_is_lost()
 
         await old.stop()
-        old.version += 2
+        old.version += 1
         old.start()
         await harness.wait_until(
             lambda: upgraded.replica.log.configuration.version == PROTOCOL_VERSION

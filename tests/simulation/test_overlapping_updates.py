@@ -5,9 +5,7 @@ import contextlib
 import itertools
 from unittest import mock
 
-import numpy as np
 import pytest
-from xxhash import xxh3_128_hexdigest
 
 from tests.open_bugs import mark_open_bug
 from tests.simulation.script import define_script_test, run_script
@@ -15,7 +13,6 @@ from tests.simulation.test_source_deletion import Portal
 from topicring.client.refusals import is_state_dependent
 from topicring.coordinator import source_deletion
 from topicring.model.errors import InvalidRequestError, NotFoundError, UnavailableError
-from topicring.model.request_id import compute_guard_key
 from topicring.replica.messages import RowOutcome
 
 
@@ -132,88 +129,6 @@ def test_registration_after_the_listing_is_spared(event):
         assert isinstance(result, Exception) and await portal.has_key(key)
 
     run_script(script, (5, 5))
-
-
-@mark_open_bug("a leader of release 0.4.0 deletes without a condition")
-def test_overlapping_updates_leave_a_descriptor_on_peers_of_the_previous_release():
-    async def script(controller):
-        portal = Portal(controller)
-        keys = [await portal.register_source(index) for index in range(2)]
-        deletions = [
-            await list_and_defer(portal, portal.generate_request_id(), key) for key in keys
-        ]
-        for send_deletion in deletions:
-            await send_deletion()
-        assert any([await portal.has_key(key) for key in keys]), "open bug"
-
-    run_script(script, (5, 5), older_names=[f"p{index}" for index in range(10)])
-
-
-async def guard_previous_update(portal, kept_key, listed_keys):
-    """Record a guard as release 0.4.0 does. Return a function that sends its deletion."""
-    request_id, history = portal.generate_request_id(), portal.controller.client.history
-
-    async def send_deletion(keys=listed_keys, publisher="lab"):
-        history.begin_attempt([history.add_write(key, None) for key in listed_keys])
-        deletion = portal.node.peer.coordinator.delete(keys, publisher, request_id, 300.0)
-        return list(map(type, await portal.node.process.run(deletion)))
-
-    digest = xxh3_128_hexdigest(b"".join(listed_keys))
-    assert await send_deletion([compute_guard_key(request_id, kept_key)], f"#{digest}") == [
-        RowOutcome
-    ]
-    return send_deletion
-
-
-async def register_versions(portal, group_indices, distance=1e-3):
-    controller, client, keys = portal.controller, portal.controller.client, []
-    for number, index in enumerate(group_indices):
-        interval = controller.get_interval(portal.group_ids[index])
-        vector = client.history.get_vector(controller.get_key(interval)).copy()
-        vector[0] = np.nextafter(vector[0] + number * distance, 2) if number else vector[0]
-        request = client.create_registration("lab", [vector] * 2, ["s", "other"])
-        keys.append((await controller.send_write(request, portal.node)).writes[0].key)
-        assert keys[-1] in interval
-    return keys
-
-
-@pytest.mark.parametrize(
-    ("group_indices", "distance", "is_concurrent"),
-    [
-        ((0, 0), 1e-3, False),
-        ((0, 0), 1e-3, True),
-        ((0, 0), 0.0, False),
-        pytest.param((0, 1), 0.0, False, marks=mark_open_bug("the guard is in another range")),
-    ],
-)
-def test_upgraded_leader_leaves_a_descriptor_to_previous_coordinators(
-    group_indices, distance, is_concurrent
-):
-    async def script(controller):
-        portal = Portal(controller)
-        keys = await register_versions(portal, group_indices, distance)
-        deletions = [await guard_previous_update(portal, a, [b]) for a, b in (keys, keys[::-1])]
-        if is_concurrent:
-            results = await asyncio.gather(*(send_deletion() for send_deletion in deletions))
-        else:
-            results = [await send_deletion() for send_deletion in deletions]
-        assert sum([await portal.has_key(key) for key in keys]) == 1, "open bug"
-        assert [RowOutcome] in results and [InvalidRequestError] in results
-
-    run_script(script, (5, 5), request_rate=0.001)
-
-
-@define_script_test(5, 5, request_rate=0.001)
-async def test_upgraded_leader_applies_consecutive_updates_of_previous_coordinators(controller):
-    portal = Portal(controller)
-    for group_indices in [(0, 0), (0, 1), (1, 0)]:
-        kept_key, old_key = await register_versions(portal, group_indices, 0.0)
-        send_update = await guard_previous_update(portal, kept_key, [old_key])
-        assert await send_update() == [RowOutcome]
-        send_withdrawal = await guard_previous_update(portal, None, [kept_key])
-        assert await send_withdrawal() == [RowOutcome]
-        assert await send_update() == [RowOutcome]  # A retry keeps its outcome.
-        assert not await portal.has_key(kept_key) and not await portal.has_key(old_key)
 
 
 @mark_open_bug("it equals a deletion that was issued after the registration")

@@ -4,7 +4,6 @@ import asyncio
 import random
 from unittest import mock
 
-from tests.open_bugs import mark_open_bug
 from tests.simulation.script import define_script_test
 from tests.simulation.test_disk_reserve import fill_disks
 from tests.simulation.test_health import register_batch
@@ -17,7 +16,6 @@ from topicring.model.errors import (
     TooLargeError,
 )
 from topicring.model.request_id import add_request_scope, generate_request_id
-from topicring.raft.core.state import Configuration
 from topicring.raft.driver.machine import MEMORY_MARGIN_BYTES
 from topicring.replica import history, record_limits
 from topicring.replica.messages import RowOutcome
@@ -221,16 +219,6 @@ async def test_absent_ids_do_not_take_the_last_room_of_a_range(controller):
     publisher.leader.replica.space.check_room()
 
 
-@mark_open_bug("a member of release 0.4.0 must reach the same state")
-@define_script_test(3)
-async def test_group_of_version_4_lets_no_other_publisher_cancel_a_write(controller):
-    lab, other = Publisher(controller, "lab"), Publisher(controller, "other")
-    request = lab.generate_keys(1), lab.generate_id()
-    with mock.patch.object(Configuration, "version", 4):
-        await other.cancel_request(*request)
-        assert await lab.delete_keys(*request) == {RowOutcome.ABSENT}, "open bug"
-
-
 async def check_last_memory(controller, voters):
     publisher, spare_bytes = Publisher(controller, "other"), 2 << 20
     estimate_size = publisher.leader.replica.machine.estimate_size
@@ -254,10 +242,3 @@ async def test_absent_ids_do_not_take_the_last_memory_of_a_range(controller):
 @define_script_test(3)
 async def test_absent_ids_do_not_take_the_last_memory_of_the_followers(controller):
     await check_last_memory(controller, controller.get_voters(controller.get_group_ids()[0])[1:])
-
-
-@mark_open_bug("a member of release 0.4.0 must evict the same records")
-@define_script_test(3)
-async def test_group_of_version_4_keeps_the_retention_beside_a_fast_clock(controller):
-    with mock.patch.object(Configuration, "version", 4):
-        assert await repeat_beside_fast_clock(controller) == {RowOutcome.ABSENT}, "open bug"

@@ -18,7 +18,6 @@ from tests.simulation.test_retained_copies import lose_other_group
 from topicring.model.errors import TopicringError, UnavailableError
 from topicring.raft.driver.snapshots import SnapshotManager
 from topicring.raft.storage.disk import DiskFailedError
-from topicring.transport.endpoint import Endpoint
 
 # ruff: noqa: F811
 
@@ -235,20 +234,6 @@ def test_a_paused_peer_still_counts_as_unreachable(harness):
         paused.process.pause()
         await recovery
         assert get_keys(survivor) == expected_keys
-
-
-@mark_open_bug("it answers no startup probe", match="DID NOT RAISE")
-def test_recovery_is_refused_while_a_starting_peer_cannot_announce_it(harness, monkeypatch):
-    @harness.run_test
-    async def run_steps():
-        (starting, *lost), neighbours = await harness.start_groups(2)
-        starting.kill()
-        harness.destroy_nodes(lost)
-        # Release 0.4.0 listens only after it has loaded its replica.
-        monkeypatch.setattr(Endpoint, "announce_startup", lambda _: asyncio.sleep(3600))
-        starting.start()
-        with pytest.raises(UnavailableError, match=starting.name):
-            await harness.recover_ranges(neighbours[0])
 
 
 @mark_open_bug("no peer knows its new address", match="DID NOT RAISE")

@@ -10,8 +10,6 @@ from tests.simulation.network import Partition
 from tests.simulation.recovery_harness import LEADER_LOSS_DELAY, sort_leader_last
 from tests.simulation.test_recovery import harness  # noqa: F401
 from topicring.model.errors import UnavailableError
-from topicring.model.versions import PROTOCOL_VERSION_5
-from topicring.raft.driver.log import ReplicatedLog
 
 # ruff: noqa: F811
 
@@ -127,24 +125,20 @@ async def pause_nodes(nodes, duration):
         node.process.resume()
 
 
-@pytest.mark.parametrize("reason", ["other host", "earlier restart", "previous release"])
+@pytest.mark.parametrize("reason", ["other host", "earlier restart"])
 def test_a_pause_needs_the_absent_voter_if_that_may_have_recovered(harness, reason):
     @harness.run_test
     async def run_steps():
         if reason == "earlier restart":
             harness.exchange.scenario = replace(harness.exchange.scenario, peers_per_host=5)
-        harness.exchange.older_names = {"p0"} if reason == "previous release" else set()
         [[absent, *others]] = await harness.start_groups(1)
         harness.destroy_nodes([absent])
         if reason == "earlier restart":
             harness.destroy_nodes(others)
             harness.restore_nodes(others)
         await asyncio.sleep(LEADER_LOSS_DELAY)
-        if reason == "previous release":
-            await pause_nodes(others, 12)
-        else:
-            hosts = dict.fromkeys(node.host for node in others)
-            await asyncio.gather(*(host.suspend_processes(60) for host in hosts))
+        hosts = dict.fromkeys(node.host for node in others)
+        await asyncio.gather(*(host.suspend_processes(60) for host in hosts))
         await asyncio.sleep(30)
         assert not any(node.is_ready for node in others)
 
@@ -241,137 +235,6 @@ def test_a_majority_that_was_paused_while_its_disks_had_failed_is_checked(harnes
         await harness.check_nothing_is_lost()
 
 
-_LEADS_UNCHECKED = mark_open_bug("a majority of 0.4.0 makes no check", match="is missing in a read")
-
-
-@pytest.mark.parametrize("partition_duration", [0.3, 20.0])
-def test_a_majority_with_peers_of_the_previous_release_gives_no_stale_answer(
-    harness, partition_duration
-):
-    @harness.run_test
-    async def run_steps():
-        harness.exchange.older_names = {"p3", "p4"}
-        [nodes] = await harness.start_groups(1)
-        survivor, _, *majority = sorted(nodes, key=lambda node: node.name)
-        harness.exchange.monitor.observe_replica = lambda _: None
-        for node in majority[1:]:
-            assert not node.is_leader
-            node.replica.log.on_stall = lambda *_: None  # That release has no `FenceCheck`.
-        with harness.refuse_connections(majority):
-            for node in majority:
-                node.process.pause()
-            await harness.recover_ranges(survivor)
-            harness.add_nodes(1)
-            await asyncio.sleep(2 * LEADER_LOSS_DELAY)
-            registration = harness.create_registration(1)
-            assert await harness.client.send_write(registration, node=survivor)
-            for node in majority:
-                node.process.resume()
-            key = registration.writes[0].key
-            lookup = asyncio.ensure_future(harness.client.get_descriptor(key, node=majority[-1]))
-            await asyncio.sleep(partition_duration)
-        await lookup
-
-
-@pytest.mark.parametrize("fault", ["kill", "pause"])
-@pytest.mark.parametrize("older_count", [1, 2, pytest.param(3, marks=_LEADS_UNCHECKED)])
-@pytest.mark.usefixtures("skip_older_checks")
-def test_an_upgraded_voter_gives_no_majority_to_a_leader_of_the_previous_release(
-    harness, older_count, fault
-):
-    @harness.run_test
-    async def run_steps():
-        nodes = await start_mixed_group(harness, older_count)
-        survivor, _, *majority = nodes
-        with harness.refuse_connections(majority):
-            for node in majority:
-                getattr(node.process, fault)()
-            await harness.recover_ranges(survivor)
-            harness.add_nodes(1)
-            await asyncio.sleep(2 * LEADER_LOSS_DELAY)
-            registration = harness.create_registration(1)
-            assert await harness.client.send_write(registration, node=survivor)
-            for node in majority:
-                node.process.resume() if fault == "pause" else node.start()
-            await asyncio.sleep(LEADER_LOSS_DELAY)
-            for node in majority:
-                await harness.client.get_descriptor(registration.writes[0].key, node=node)
-                assert not await harness.client.send_write(
-                    harness.create_registration(1), 2.0, node
-                )
-        await asyncio.sleep(60)
-        await harness.client.get_descriptor(registration.writes[0].key, node=majority[-1])
-
-
-@pytest.mark.parametrize("remedy", [None, "returning voter", "recovery"])
-@pytest.mark.usefixtures("skip_older_checks")
-def test_the_first_upgraded_voter_waits_only_if_the_older_ones_are_no_majority(harness, remedy):
-    @harness.run_test
-    async def run_steps():
-        upgraded, *others = await start_mixed_group(harness, 4)
-        absent = others[: 2 if remedy else 1]
-        harness.destroy_nodes(absent)
-        upgraded.kill()
-        upgraded.start()
-        await asyncio.sleep(2 * LEADER_LOSS_DELAY)
-        assert upgraded.is_ready == (remedy is None)
-        if remedy == "recovery":
-            await harness.recover_ranges(upgraded)
-            harness.add_nodes(2)
-        else:
-            harness.restore_nodes(absent[:1])
-        await harness.check_nothing_is_lost()
-
-
-@pytest.mark.parametrize("fault", ["kill", "pause"])
-@pytest.mark.usefixtures("skip_older_checks")
-def test_the_first_upgraded_voter_follows_older_voters_that_joined_in_its_absence(harness, fault):
-    @harness.run_test
-    async def run_steps():
-        upgraded, *others = await start_mixed_group(harness, 4)
-        harness.exchange.older_names |= {"p5", "p6"}
-        harness.add_nodes(2)
-        await harness.wait_until_settled()
-        member_id = upgraded.replica.identity.member_id
-        assert member_id in upgraded.replica.log.configuration.get_voter_ids()
-        with harness.refuse_connections([upgraded]):
-            getattr(upgraded.process, fault)()
-            for node in others[:2]:
-                await node.leave()
-                assert not node.is_running
-            await asyncio.sleep(6)
-        upgraded.process.resume() if fault == "pause" else upgraded.start()
-        await asyncio.sleep(10)
-        assert upgraded.is_ready
-        assert upgraded.replica.identity.member_id == member_id
-        await harness.check_nothing_is_lost()
-
-
-async def start_mixed_group(harness, older_count):
-    """Return 5 voters. The last `older_count` run release 0.4.0, and the very last leads."""
-    harness.exchange.older_names = {f"p{index}" for index in range(5 - older_count, 5)}
-    [nodes] = await harness.start_groups(1)
-    nodes.sort(key=lambda node: node.name)
-    harness.exchange.monitor.observe_replica = lambda _: None
-    leader = sort_leader_last(nodes)[-1]
-    await leader.process.run(
-        leader.replica.log.transfer_leadership(nodes[-1].replica.identity.member_id)
-    )
-    await harness.wait_until(lambda: nodes[-1].is_leader)
-    return nodes
-
-
-@pytest.fixture
-def skip_older_checks(monkeypatch):
-    suspend_service = ReplicatedLog.suspend_service
-
-    def suspend_unless_older(log):
-        if log._local.peer.version >= PROTOCOL_VERSION_5:  # Release 0.4.0 has no `FenceCheck`.
-            suspend_service(log)
-
-    monkeypatch.setattr(ReplicatedLog, "suspend_service", suspend_unless_older)
-
-
 @mark_open_bug("it equals a restart of the only running group", match="is missing in a read")
 def test_a_whole_group_that_returns_behind_a_partition_gives_no_stale_answer(harness):
     @harness.run_test
@@ -390,16 +253,3 @@ def test_a_whole_group_that_returns_behind_a_partition_gives_no_stale_answer(har
                 node.start()
             await asyncio.sleep(LEADER_LOSS_DELAY)
             await harness.client.get_descriptor(key, node=nodes[0])
-
-
-@mark_open_bug("peers of 0.4.0 do not report their pauses")
-@pytest.mark.usefixtures("skip_older_checks")
-def test_three_of_five_voters_serve_after_the_only_upgraded_one_restarts(harness):
-    @harness.run_test
-    async def run_steps():
-        upgraded, *others = await start_mixed_group(harness, 4)
-        harness.destroy_nodes(others[:2])
-        upgraded.kill()
-        upgraded.start()
-        await asyncio.sleep(60)
-        assert upgraded.is_ready, "open bug"

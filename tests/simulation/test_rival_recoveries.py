@@ -3,15 +3,10 @@
 import asyncio
 
 import pytest
-from msgspec.structs import astuple
 
-from tests.open_bugs import mark_open_bug
 from tests.simulation.recovery_harness import get_keys, preview_recovery, sort_leader_last
 from tests.simulation.test_recovery import harness  # noqa: F401
-from topicring.membership.fence import Fence
-from topicring.membership.fences import FenceSet
 from topicring.model.errors import UnavailableError
-from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.recovery import procedure
 
 # ruff: noqa: F811
@@ -132,51 +127,6 @@ def test_writes_before_a_recovery_count_for_its_side(harness, early_count, late_
         await leader.process.run(recovery.recover_ranges(report.plan_id, names))
         await harness.wait_until_settled()
         assert harness.list_stored_keys() == expected_keys
-
-
-@pytest.mark.parametrize(
-    ("survivor_count", "must_keep_serving"),
-    [(4, True), (2, False), pytest.param(2, True, marks=mark_open_bug("0.4.0 follows the higher"))],
-)
-@pytest.mark.parametrize("order_generations", [(1_900_000, 1_100_000)], indirect=True)
-def test_a_rival_of_the_previous_release_discards_no_writes(
-    harness, monkeypatch, order_generations, survivor_count, must_keep_serving
-):
-    add_fences = FenceSet.add_fences
-
-    def add_fences_by_release(fence_set, fences):
-        if fence_set._endpoint.local.version < PROTOCOL_VERSION_5:  # It knows only these fields.
-            fences = [Fence(*astuple(fence)[:6]) for fence in fences]
-        add_fences(fence_set, fences)
-
-    monkeypatch.setattr(FenceSet, "add_fences", add_fences_by_release)
-
-    @harness.run_test
-    async def run_steps():
-        harness.exchange.older_names = {f"p{index}" for index in range(1, 8)}
-        [[upgraded, *others, stale]] = await harness.start_groups(1)
-        harness.exchange.monitor.observe_replica = lambda _: None
-        harness.destroy_nodes([upgraded, *others])
-        await harness.recover_ranges(stale)
-        harness.destroy_nodes([stale])
-        harness.restore_nodes([upgraded, *others][:survivor_count])
-        await harness.recover_ranges(upgraded)
-        harness.add_nodes(2)
-        await harness.wait_until_settled()
-        await harness.register_rows(20)
-        await harness.wait_until_settled()
-        expected_keys = get_keys(upgraded)
-
-        harness.restore_nodes([stale])
-        await asyncio.sleep(100)
-        if must_keep_serving:
-            assert get_keys(others[0]) == expected_keys, "open bug"
-        if not upgraded.is_ready:
-            recovery, names = upgraded.peer.recovery, [upgraded.name]
-            report = await upgraded.process.run(recovery.preview_recovery(names))
-            assert report.takeovers
-            await upgraded.process.run(recovery.recover_ranges(report.plan_id, names))
-        await harness.check_nothing_is_lost()
 
 
 def test_a_kept_peer_names_its_side_and_not_its_quarantined_copy(harness):

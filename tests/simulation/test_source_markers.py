@@ -5,7 +5,6 @@ from unittest import mock
 
 import pytest
 
-from tests.open_bugs import mark_open_bug
 from tests.simulation.recovery_harness import RecoveryHarness, get_keys, sort_leader_last
 from tests.simulation.script import define_script_test, run_script
 from tests.simulation.test_disk_reserve import fill_disks
@@ -278,18 +277,6 @@ async def test_marker_of_all_sources_supersedes_only_its_publishers_earlier_rows
     assert await send_registration(portal, request) == [SupersededError] * 2
     for unaffected in (other_publisher, later):
         assert await send_registration(portal, unaffected) == [RowOutcome]
-
-
-@mark_open_bug("a leader of release 0.4.0 neither reports markers nor omits rows")
-def test_held_registration_on_peers_of_the_previous_release():
-    async def script(controller):
-        portal = Portal(controller)
-        request = create_registration(portal)
-        await asyncio.sleep(20.0)
-        await portal.delete_source(portal.generate_request_id())
-        assert await send_registration(portal, request) == [SupersededError], "open bug"
-
-    run_script(script, (5,), older_names=[f"p{index}" for index in range(5)], request_rate=0.001)
 
 
 @define_script_test(5, 5, request_rate=0.001)

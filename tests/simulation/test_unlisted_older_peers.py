@@ -28,7 +28,7 @@ def test_linked_peers_name_an_older_peer_without_a_group(harness, group_count):
     @harness.run_test
     async def run_steps():
         members = [node for group in await harness.start_groups(group_count) for node in group]
-        old = await add_groupless_peer(harness, PROTOCOL_VERSION - 2)
+        old = await add_groupless_peer(harness, PROTOCOL_VERSION - 1)
         linked = [node for node in members if node.peer.endpoint.get_link(old.name)]
         assert linked
         for ring in (describe_ring(node.peer) for node in linked):
@@ -59,7 +59,7 @@ def test_every_peer_names_an_older_peer_without_a_group(harness):
     @harness.run_test
     async def run_steps():
         members = [node for group in await harness.start_groups(3) for node in group]
-        old = await add_groupless_peer(harness, PROTOCOL_VERSION - 2)
+        old = await add_groupless_peer(harness, PROTOCOL_VERSION - 1)
         names = [
             node.name for node in members if old.name in describe_ring(node.peer).outdated_peers
         ]

@@ -2,10 +2,8 @@
 
 import asyncio
 import itertools
-import math
 from unittest import mock
 
-from tests.open_bugs import mark_open_bug
 from tests.simulation.runtime import SimulatedRuntime
 from tests.simulation.script import define_script_test
 from topicring.coordinator.admission import estimate_read
@@ -54,24 +52,7 @@ async def test_several_clients_leave_a_view_for_another(controller):
     await check_light_client_is_answered(controller, 12, 6.0)
 
 
-def send_version_4_requests():
-    return mock.patch("topicring.coordinator.fanout.PROTOCOL_VERSION_5", math.inf)
-
-
-@define_script_test(5)
-async def test_clients_of_different_older_peers_have_separate_shares(controller):
-    light_node, *heavy_nodes = controller.get_voters(controller.get_group_ids()[0])
-    with send_version_4_requests():
-        await check_light_client_is_answered(controller, 1, 2.0, heavy_nodes, light_node)
-
-
 @define_script_test(3)
 async def test_clients_of_one_peer_have_separate_shares(controller):
     node = controller.get_voters(controller.get_group_ids()[0])[0]
     await check_light_client_is_answered(controller, 1, 2.0, [node] * 5)
-
-
-@mark_open_bug("a request of protocol version 4 does not name its client", match="are overloaded")
-def test_clients_of_one_older_peer_have_separate_shares():
-    with send_version_4_requests():
-        test_clients_of_one_peer_have_separate_shares()

@@ -15,7 +15,6 @@ from topicring.model.ring import (
     get_expected_members,
     get_live_members,
 )
-from topicring.model.versions import PROTOCOL_VERSION_5
 
 # Peers count for this long after they vanish: they may be between groups, or partitioned.
 TRANSIT_WINDOW = 8.0
@@ -211,12 +210,8 @@ class RingHistory:
 def _compute_voting_limit(view: RingView, peer_count: int, willing_count: int) -> int:
     """Return the range count above which some voters are unwilling, if merges can help."""
     range_count = max(1, willing_count // VOTER_COUNT)
-    if (
-        willing_count == peer_count
-        or peer_count > range_count * compute_member_limit(view.group_size)
-        # An older leader counts the unwilling peers, and would split the merged range again.
-        or min(view.protocol_versions) < PROTOCOL_VERSION_5
-    ):
+    max_peer_count = range_count * compute_member_limit(view.group_size)
+    if willing_count == peer_count or peer_count > max_peer_count:
         return sys.maxsize
     return range_count
 

@@ -51,7 +51,7 @@ def leave_exchange(data_directory: Path, timeout: float) -> None:
 
 
 def _fetch_obstacle_line(data_directory: Path) -> str:
-    with suppress(TopicringError):  # A peer of release 0.4.0 lacks the command.
+    with suppress(TopicringError):  # The line is only a hint.
         if obstacle := send_command(data_directory, "get-removal-obstacle", _OBSTACLE_TIMEOUT):
             return f"\n{obstacle}."
     return ""

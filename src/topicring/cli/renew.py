@@ -10,7 +10,6 @@ from topicring.cli.interruption import report_interruption
 from topicring.cli.operator_options import ADDRESS, add_exchange_directory_option
 from topicring.cli.trust_session import RenewalReport, open_session
 from topicring.model.errors import InvalidRequestError, UnavailableError
-from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.trust import replacement
 from topicring.trust.authority import Authority
 
@@ -123,12 +122,6 @@ async def _finish_replacement(authority: Authority, addresses: Sequence[str], fo
                         "replacement since this one began. Repeat the command to finish that one"
                     )
                 replacement.retire_root(authority)
-            if report.version < PROTOCOL_VERSION_5:
-                click.echo(
-                    "Peers of release 0.4.0 accept revocations that the old keys sign until they "
-                    "are upgraded.",
-                    err=True,
-                )
             await session.exchange_roots(session.peer)
         await session.exchange_revocations()
     finished_count = authority.roots.newest_root.number
@@ -160,9 +153,7 @@ def _check_dependents(report: RenewalReport, publishers: Sequence[str]) -> None:
             f"only now: {_join_names(report.certified_institutions)}. Repeat the command once each "
             "has fetched it with `renew`"
         )
-    are_links_reported = report.version >= PROTOCOL_VERSION_5
-    peer_names = [*report.failures, *([] if are_links_reported else report.missing_names)]
-    if dependents := sorted({*publishers, *peer_names, *report.outdated_institutions}):
+    if dependents := sorted({*publishers, *report.failures, *report.outdated_institutions}):
         raise InvalidRequestError(
             f"{len(dependents)} publishers, peers or institutions may still need the old keys: "
             f"{_join_names(dependents)}. Issue new tokens to the publishers, start or revoke the "

@@ -15,7 +15,6 @@ from topicring.cli.trust_session import TrustSession, open_session
 from topicring.model.descriptor import validate_publisher
 from topicring.model.errors import InvalidRequestError, TopicringError, UnavailableError
 from topicring.model.ring import COPY_COUNT, generate_id
-from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.server.revocations import RESERVATION_LIFETIME, Reservation
 from topicring.trust.authority import Authority
 from topicring.trust.names import qualify_name, validate_name
@@ -114,21 +113,13 @@ def revoke_access(
         outcome = "Not in force yet: run `topicring revoke --via ADDRESS` to send it to a peer."
     else:
         try:
-            peer_name, version = asyncio.run(_deliver_revocations(authority, address))
+            peer_name = asyncio.run(_deliver_revocations(authority, address))
         except TopicringError as error:
             raise UnavailableError(
                 f"the revocation list is saved but not delivered: {error}. "
                 "Run the command again, with another --via if needed."
             ) from error
         outcome = f"Peer {peer_name} enforces it, and spreads it to the others."
-        if publishers and version < PROTOCOL_VERSION_5:
-            if unrecorded := sorted(set(publishers).difference(publisher_by_id.values())):
-                raise UnavailableError(
-                    "the revocation list is delivered, but peers of release 0.4.0 still accept the "
-                    f"tokens of {', '.join(unrecorded)}. Upgrade them, or revoke with --token, "
-                    "with --token-id, or from the directory that issued the tokens"
-                )
-            outcome += " Peers of release 0.4.0 refuse only the tokens that this directory issued."
     revocations = authority.read_revocations()
     token_count = sum(":" not in token_id for token_id in revocations.token_ids)
     click.echo(
@@ -243,11 +234,10 @@ async def _check_ranges(
         )
 
 
-async def _deliver_revocations(authority: Authority, address: str) -> tuple[str, int]:
-    """Exchange lists with the peer at `address`. Return its name and the ring's lowest version."""
+async def _deliver_revocations(authority: Authority, address: str) -> str:
+    """Exchange lists with the peer at `address`, and return its name."""
     async with open_session(authority, [address]) as session:
         await session.exchange_revocations()
         if session.ring_id is None:
             raise UnavailableError(f"{session.find_map_problem()}, so it alone enforces the list")
-        versions = [session.peer.version, *(record.protocol_version for record in session.records)]
-        return session.peer.name, min(versions)
+        return session.peer.name

@@ -19,7 +19,6 @@ from topicring.model.errors import (
     UnavailableError,
 )
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord, RingId, get_live_members
-from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.replica.messages import COUNT_ROWS, IS_CURRENT, CountReply, CountRequest
 from topicring.runtime.tasks import gather_results
 from topicring.server.renewals import (
@@ -53,7 +52,6 @@ class RenewalReport:
     failures: dict[str, str] = field(default_factory=dict)  # By peer name.
     # Due, but in no record and linked to no peer: stopped, never started, or gone for good.
     missing_names: list[str] = field(default_factory=list)
-    version: int = PROTOCOL_VERSION_5  # The lowest of any peer.
     outdated_institutions: list[str] = field(default_factory=list)
     # Certified under the new root by this command, so their directories lack that certificate.
     certified_institutions: list[str] = field(default_factory=list)
@@ -156,16 +154,12 @@ class TrustSession:
     async def reserve_revocations(
         self, peers: Iterable[PeerInfo], reservation: Reservation
     ) -> dict[str, RevocationList]:
-        """Return all reservations at each of `peers` that answers. Release 0.4.0 keeps none."""
+        """Return all reservations at each of `peers` that answers."""
         replies = {}
 
         async def visit_peer(peer: PeerInfo) -> None:
             with suppress(TopicringError):
-                replies[peer.name] = (
-                    await self._send_offer(peer, RESERVE_REVOCATIONS, reservation)
-                    if peer.version >= PROTOCOL_VERSION_5
-                    else RevocationList()
-                )
+                replies[peer.name] = await self._send_offer(peer, RESERVE_REVOCATIONS, reservation)
 
         await _visit_peers(peers, visit_peer)
         return replies
@@ -231,7 +225,6 @@ class TrustSession:
             and (renewer.is_responsible(name) or not due_names <= known_peers.keys())
         ]:
             await _visit_peers(peers, visit_peer)
-        report.version = min(peer.version for peer in known_peers.values())
         report.missing_names = sorted(due_names.difference(known_peers))
         if is_replacing_root:
             report.outdated_institutions = await self._exchange_institutions()
@@ -240,13 +233,12 @@ class TrustSession:
 
     async def _exchange_institutions(self) -> list[str]:
         """Move institutions to the new root. Return those that are not moved."""
-        endpoint, peer, held_pems = self._endpoint, self.peer, []
-        if peer.version >= PROTOCOL_VERSION_5:
-            held_pems = await endpoint.call(peer, OFFER_INSTITUTIONS, [], _CALL_TIMEOUT)
-            offers = self._renewer.list_institution_offers(held_pems)
-            for start in range(0, len(offers), _CERTIFICATES_PER_CALL):
-                part = offers[start : start + _CERTIFICATES_PER_CALL]
-                held_pems = await endpoint.call(peer, OFFER_INSTITUTIONS, part, _CALL_TIMEOUT)
+        endpoint, peer = self._endpoint, self.peer
+        held_pems = await endpoint.call(peer, OFFER_INSTITUTIONS, [], _CALL_TIMEOUT)
+        offers = self._renewer.list_institution_offers(held_pems)
+        for start in range(0, len(offers), _CERTIFICATES_PER_CALL):
+            part = offers[start : start + _CERTIFICATES_PER_CALL]
+            held_pems = await endpoint.call(peer, OFFER_INSTITUTIONS, part, _CALL_TIMEOUT)
         return sorted(self._renewer.list_outdated_institutions(held_pems))
 
     async def _renew_peer(self, peer: PeerInfo, state: TrustState, is_forced: bool) -> bool:

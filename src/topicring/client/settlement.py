@@ -91,8 +91,8 @@ def confirm_refusal(session: Session, call: Call, items: Iterable[Item]) -> Proc
 
 def describe_unproven_refusal(error: TopicringError) -> OutcomeUnknownError:
     unknown_outcome = OutcomeUnknownError(
-        "the write was refused, but no peer confirmed that a proxy delivered no other copy of it "
-        f"(peers of release 0.4.0 never do): {error}"
+        "the write was refused, but no peer confirmed that a proxy delivered no other copy of it: "
+        f"{error}"
     )
     unknown_outcome.__cause__ = error
     return unknown_outcome

@@ -7,10 +7,8 @@ wins an election nor answers a quorum read, until it has the fences of
 - all peers with a slot in its group, of which any survivor took part in the recovery. As there
   may have been no survivor, the member then also asks other peers, for a limited time.
 
-A leader that confirms the member has passed the check itself, unless it runs release 0.4. So the
-member ignores such peers too, except where they are a majority without it and would serve anyway.
-A voter on a suspended host has taken part in nothing meanwhile, so the other members on that host
-need no reply from it.
+A leader that confirms the member has passed the check itself. A voter on a suspended host has taken
+part in nothing meanwhile, so the other members on that host need no reply from it.
 """
 
 import asyncio
@@ -24,20 +22,15 @@ from topicring.membership.fence import Fence
 from topicring.membership.fences import FenceSet
 from topicring.model.errors import TopicringError
 from topicring.model.ring import PeerInfo
-from topicring.model.versions import PROTOCOL_VERSION_5
-from topicring.raft.core import rules
-from topicring.raft.core.state import Configuration
 from topicring.replica.context import ReplicaContext
 from topicring.replica.replica import Replica
 from topicring.runtime.tasks import TaskSet, gather_results
 from topicring.transport.method import Method
 
-# The receiver's fences if it is informed, and otherwise None. Needs protocol version 5.
+# The receiver's fences if it is informed, and otherwise None.
 GET_CHECKED_FENCES: Method[None, list[Fence] | None] = Method(82, None, list[Fence] | None)
 # A recovery keeps sending its fence to the unreachable peers for longer than this.
 MAX_UNCHECKED_PAUSE = 15.0
-# One of release 0.4 waits only for the timeouts of its surveys.
-MAX_UNCHECKED_PAUSE_IN_UPGRADE = 5.0
 # Pauses count as one if the gap between them may be too short for a recovery's call.
 MIN_CUMULATIVE_PAUSE = 2.0
 MAX_PAUSE_GAP = 3.0
@@ -103,10 +96,7 @@ class FenceCheck:
         self._last_pause, self._pause_end = duration, now
 
     def _may_miss_recovery(self, pause: float) -> bool:
-        return self._earlier_pause + pause > MAX_UNCHECKED_PAUSE or (
-            pause > MAX_UNCHECKED_PAUSE_IN_UPGRADE
-            and any(peer.version < PROTOCOL_VERSION_5 for peer in self._list_members())
-        )
+        return self._earlier_pause + pause > MAX_UNCHECKED_PAUSE
 
     def _list_members(self) -> list[PeerInfo]:
         groups = [each.members for each in self._gossip.range_map.get_records()]
@@ -131,8 +121,6 @@ class FenceCheck:
 
     def _choose_peers(self) -> Iterator[PeerInfo]:
         yield from self.list_unheard_voters()
-        if self._log.ignores_older_peers and (later := self._find_later_configuration()):
-            yield from self._list_unheard_peers(member.peer for member in later.get_slots())
         known_peers = [*self._gossip.contacts, *self._list_members()]
         for peers in filter(None, (self._endpoint.get_connected_peers(), known_peers)):
             yield self._rng.choice(peers)
@@ -143,11 +131,7 @@ class FenceCheck:
             heard_names.update(self._optional_names & {peer.name})
             return
         heard_names.add(peer.name)
-        configurations = self._log.latest_configuration, self._find_later_configuration()
-        if any(map(self._has_heard_older_majority, filter(None, configurations))):
-            self._log.ignores_older_peers = False
-        link = self._endpoint.get_link(peer.name)
-        if not self._has_heard_all_voters() and link and link.peer.version >= PROTOCOL_VERSION_5:
+        if not self._has_heard_all_voters():
             with contextlib.suppress(TopicringError):
                 fences = await self._endpoint.call(peer, GET_CHECKED_FENCES, None, CALL_TIMEOUT)
                 self._fences.add_fences(fences or ())
@@ -184,23 +168,6 @@ class FenceCheck:
 
     def _has_heard_all_voters(self) -> bool:
         return self._log.last_index > 0 and not self.list_unheard_voters()
-
-    def _find_later_configuration(self) -> Configuration | None:
-        """Return the group's gossiped members, if they have changed since the end of the log."""
-        record = self._gossip.range_map.get_record(self._replica.identity.group_id)
-        if record is None or record.configuration_index <= self._log.latest_configuration.index:
-            return None
-        return Configuration(record.configuration_index, record.members)
-
-    def _has_heard_older_majority(self, configuration: Configuration) -> bool:
-        older_ids = {
-            member.id
-            for member in configuration.get_slots()
-            if member.peer.name in self._heard_names
-            and (link := self._endpoint.get_link(member.peer.name))
-            and link.peer.version < PROTOCOL_VERSION_5
-        }
-        return rules.has_quorum(configuration, older_ids)
 
     def _resume_unless_fenced(self) -> None:
         if not self._fences.find_covering(self._replica):

@@ -27,7 +27,6 @@ from topicring.model.ring import (
     generate_id,
 )
 from topicring.model.slots import assign_slots
-from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.runtime.environment import Runtime
 from topicring.runtime.tasks import gather_results
 from topicring.transport.endpoint import Endpoint
@@ -134,8 +133,6 @@ async def found_ring(
 
 
 async def _reserve_founder(endpoint: Endpoint, peer: PeerInfo, command_id: int) -> list[str] | None:
-    if peer.version < PROTOCOL_VERSION_5:
-        return []
     return await endpoint.call(peer, RESERVE_FOUNDER, command_id, CALL_TIMEOUT)
 
 
@@ -167,8 +164,7 @@ def _check_seeds_join(
     peer_by_address: dict[str, PeerInfo | None],
 ) -> None:
     """A seed that never learns of this ring would accept another `bootstrap`."""
-    # The seeds of a stopped peer (None) and of an older release are unknown.
-    joining = {None, *founders, *(p for p in seeds_by_peer if p.version < PROTOCOL_VERSION_5)}
+    joining = {None, *founders}  # The seeds of a stopped peer (None) are unknown.
     while added := [
         peer
         for peer, seeds in seeds_by_peer.items()

@@ -27,4 +27,4 @@ class LeaseMode(enum.IntEnum):
 class ClockReading(msgspec.Struct, array_like=True, gc=False):
     institution: str
     wall_time: float
-    host: str = ""  # Release 0.4 sends none. The caller's record of the peer may be outdated.
+    host: str = ""  # The caller's record of the peer may be outdated.

@@ -25,7 +25,6 @@ from topicring.model.errors import (
 from topicring.model.recovery import ImportReport, RecoveryReport, TakeoverReport
 from topicring.model.request_id import ISSUE_TIME_BYTES
 from topicring.model.ring import COPY_COUNT, PeerInfo
-from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.raft.core.rules import add_drift
 from topicring.recovery.copies import COPY_TIMEOUT
 from topicring.recovery.messages import (
@@ -56,7 +55,6 @@ logger = logging.getLogger(__name__)
 
 # More handoffs than a dead group can have completed without any surveyed peer hearing of one.
 GENERATION_INCREMENT = 1_000_000
-MAJORITY_GENERATION_INCREMENT = 20 * GENERATION_INCREMENT  # Outnumbers 10 rival runs.
 REFRESH_TIMEOUT = 2.0
 IMPORT_TIMEOUT = 1800.0
 # A member times a pause from its next timer, and a dial may be between two attempts at its end.
@@ -117,7 +115,6 @@ class RecoveryProcedure:
             *(copy.state.generation for copy in survey.copies),
             0,
         ) + _draw_generation_increment(self._context.runtime.rng)
-        generation += _get_majority_increment(survey)
         # As in phase 1 of Paxos: this survey either sees a concurrent takeover or prevents it.
         survey, plan = await self._create_plan(generation, kept_names)
         if not is_allowed(survey, plan):
@@ -247,7 +244,6 @@ class RecoveryProcedure:
             exempt_records = range_map.get_records() if has_copies else []
             _check_disks(survey.find_uninspected_peers(exempt_records))
             _check_rivals(plan.undecided_choices)
-            _check_versions(plan.assignments)
         return survey, plan
 
     def _needs_survivors(self, fence: Fence) -> bool:
@@ -350,20 +346,6 @@ def _check_rivals(undecided_choices: list[Choice]) -> None:
         )
 
 
-def _check_versions(assignments: list[Assignment]) -> None:
-    names = {
-        peer.name
-        for each in assignments
-        for peer in (each.peer, *(source.peer for source in each.imports))
-        if each.needs_imports and peer.version < PROTOCOL_VERSION_5
-    }
-    if names:
-        raise UnavailableError(
-            "nothing was done: a copy has to move between peers; upgrade topicring on "
-            + ", ".join(sorted(names))
-        )
-
-
 def _check_refusals(unreachable_peers: list[PeerInfo], endpoint: Endpoint) -> None:
     """A peer that refuses a link is running, and may have a newer copy or belong to a majority."""
     refusals = endpoint.get_refusals()
@@ -378,13 +360,6 @@ def _check_refusals(unreachable_peers: list[PeerInfo], endpoint: Endpoint) -> No
 
 def _draw_generation_increment(rng: random.Random) -> int:
     return rng.randrange(GENERATION_INCREMENT, 2 * GENERATION_INCREMENT)
-
-
-def _get_majority_increment(survey: Survey) -> int:
-    """Peers of release 0.4 follow the higher of two rivals, which must not be the smaller side."""
-    has_older_peers = any(x.peer.version < PROTOCOL_VERSION_5 for x in survey.replies.values())
-    has_majority = len(survey.replies) > len({peer.name for peer in survey.unreachable_peers})
-    return MAJORITY_GENERATION_INCREMENT if has_older_peers and has_majority else 0
 
 
 def _compute_plan_id(plan: Plan) -> str:

@@ -12,7 +12,6 @@ from topicring.membership.fence import Fence
 from topicring.membership.fences import FenceSet
 from topicring.model.errors import TopicringError, UnavailableError
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord
-from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.raft.core import rules
 from topicring.raft.core.state import Tombstone, WatermarkEvidence
 from topicring.recovery.copies import COPY_TIMEOUT
@@ -208,11 +207,11 @@ def _find_live_group(
 ) -> SurveyedGroup | None:
     """Raises if the group has no confirmed leader, but is not dead either."""
     if any(member.has_rival_fork for member in members):
-        return None  # Members of release 0.4 still serve, until the fence stops them.
+        return None
     members = [each for each in members if not is_stale_fork(each, members)] or members
     for member in members:
         if (state := member.confirmed_state) is not None:
-            # Release 0.4 does not fence the higher of two rivals.
+            # The member may not have had every fence when it replied.
             is_fenced = fences.covers(member.identity.group_id, state.generation, state.interval)
             return None if is_fenced else SurveyedGroup(member, state)
     unfenced = [member for member in members if not member.is_fenced]
@@ -250,8 +249,9 @@ async def _inspect_copies(
 
 async def _mark_lost_writes(endpoint: Endpoint, copies: list[SurveyedCopy]) -> list[SurveyedCopy]:
     """After a memory snapshot, a log can outgrow another without having its committed writes."""
-    if not copies or (best := copies[0].member).peer.version < PROTOCOL_VERSION_5:
+    if not copies:
         return copies
+    best = copies[0].member
     samples = [
         copy.state.committed_requests
         if copy.member.last_position != best.last_position
@@ -281,7 +281,7 @@ def _is_newer(member: MemberReport, other: MemberReport) -> bool:
 
 def _can_pass_fence_check(member: MemberReport, replies: dict[str, SurveyReply]) -> bool:
     return rules.has_all_electors(member.configuration, replies) or any(
-        not (other.is_suspended or other.is_fenced) and other.peer.version >= PROTOCOL_VERSION_5
+        not (other.is_suspended or other.is_fenced)
         for reply in replies.values()
         if (other := reply.member)
     )
@@ -300,10 +300,7 @@ def _can_win_election(candidate: MemberReport, replies: dict[str, SurveyReply]) 
             continue
         member, tombstones = replies[name].member, replies[name].tombstones
         if member is not None and member.identity.group_id == group_id:
-            # Until it has passed its check, a voter also ignores a candidate of release 0.4.
-            is_blocked = member.is_suspended and not _can_pass_fence_check(member, replies)
-            ignores_candidate = is_blocked and candidate.peer.version < PROTOCOL_VERSION_5
-            if member.last_position <= position and not (member.is_fenced or ignores_candidate):
+            if member.last_position <= position and not member.is_fenced:
                 voter_ids.add(member.identity.member_id)
                 electors[name] = (
                     rules.may_lack_entries(member.last_position, member.lost_position, position),

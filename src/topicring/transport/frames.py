@@ -7,7 +7,7 @@ from typing import Final
 from topicring.model.versions import PROTOCOL_VERSION_6
 
 # Two peers link if their ranges of versions overlap.
-MIN_PROTOCOL_VERSION: Final = 4
+MIN_PROTOCOL_VERSION: Final = PROTOCOL_VERSION_6 - 1
 PROTOCOL_VERSION: Final = PROTOCOL_VERSION_6
 # Fits the largest reply: a page of 10,000 descriptors with maximal sources and metadata.
 MAX_FRAME_BYTES: Final = 64 << 20

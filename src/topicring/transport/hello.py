@@ -34,7 +34,7 @@ HELLO_TIMEOUT = 10.0
 PROBE_PADDING_BYTES = 10_000
 
 # Only the first two open a link. A starting peer answers only "startup". Any other peer closes the
-# connection at that one, and so does release 0.4, which cannot decode it.
+# connection at that one.
 Purpose = Literal["calls", "bulk", "identify", "probe", "startup"]
 _LINK_PURPOSES = ("calls", "bulk")
 

@@ -31,10 +31,7 @@ async def test_suspended_majority_with_its_last_voter_or_an_informed_peer_is_not
         await run_survey(*SUSPENDED_MAJORITY, report)
 
 
-@pytest.mark.parametrize(
-    "change",
-    [{"is_suspended": True}, {"is_fenced": True}, {"peer": replace(PEERS["d"], version=4)}],
-)
+@pytest.mark.parametrize("change", [{"is_suspended": True}, {"is_fenced": True}])
 async def test_suspended_majority_with_only_uninformed_peers_can_be_recovered(change):
     survey = await run_survey(*SUSPENDED_MAJORITY, build_report("d", 2, **change))
     assert [group.is_live for group in survey.groups] == [False, False]

@@ -10,9 +10,7 @@ import math
 from collections.abc import Callable
 from typing import Any
 
-from topicring.model.errors import UnavailableError
 from topicring.model.ring import MemberId, PeerInfo
-from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.raft.core.forks import ForkGuard, ForkLostError, RivalForkError
 from topicring.raft.core.local import LocalState
 from topicring.raft.core.log import EntryLog
@@ -119,8 +117,6 @@ class Driver:
         # Gets a late timer's delay, and the time for which the host was suspended meanwhile.
         self.on_stall: Callable[[float, float], None] = lambda *_: None
         self._armed_suspend_time = runtime.get_suspend_time()
-        # While set, this member neither follows nor votes for a peer of release 0.4.
-        self.ignores_older_peers = False
 
     async def start(self) -> None:
         snapshot, self._stored_snapshot = self._stored_snapshot, None
@@ -190,21 +186,13 @@ class Driver:
             list(map(self._log.get_entry, indices)),
         )
 
-    def handle_position_request(self, peer: PeerInfo) -> tuple[int, int]:
-        if peer.version < PROTOCOL_VERSION_5:  # It polls even if it may have missed a recovery.
-            self.detect_stall()
-            if self._local.is_suspended:
-                raise UnavailableError("the voter was stopped, and may have missed a recovery")
+    def handle_position_request(self) -> tuple[int, int]:
         return self._log.last_position
 
     def _accept_envelope(self, envelope: Envelope, peer: PeerInfo, now: float) -> Message | None:
         if not self._messenger.accept_sender(envelope.sender_id, peer):
             self._messenger.check_refused_lineage(envelope, peer)
             return None
-        if peer.version < PROTOCOL_VERSION_5:  # It leads even if it may have missed a recovery.
-            self.detect_stall()
-            if self.ignores_older_peers:
-                return None
         message: Message | None = envelope.message
         if envelope.receiver_id != self._local.id:
             message = self._node.convert_misaddressed(envelope.message, now)

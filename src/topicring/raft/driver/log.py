@@ -333,11 +333,10 @@ class ReplicatedLog(Driver):
     def suspend_service(self) -> None:
         """Neither lead nor serve quorum reads until `resume_service`."""
         self._node.suspend_service(self._runtime.get_time())
-        self.ignores_older_peers = self._log.last_index > 0  # An empty log has no voters to ask.
         self.control_changed.notify_satisfied()
 
     def resume_service(self) -> None:
-        self._local.is_suspended = self.ignores_older_peers = False
+        self._local.is_suspended = False
         self.control_changed.notify_satisfied()
         self._schedule_flush()
 

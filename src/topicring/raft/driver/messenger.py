@@ -87,7 +87,7 @@ class Messenger:
         elif not self._forks.accept_lineage(stamp.lineage) and not isinstance(
             envelope.message, TermAnnouncement
         ):
-            # Release 0.4 may take its own side for the newer one, and answer each announcement.
+            # Two members that refuse each other must not answer each announcement.
             self.spread_lineage(own, [sender])
 
     def _admits_version(self, member_id: MemberId, peer: PeerInfo) -> bool:

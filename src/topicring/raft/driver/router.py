@@ -31,7 +31,7 @@ class LogReceiver(Protocol):
 
     def handle_envelope(self, envelope: Envelope, peer: PeerInfo) -> None: ...
 
-    def handle_position_request(self, peer: PeerInfo) -> tuple[int, int]: ...
+    def handle_position_request(self) -> tuple[int, int]: ...
 
 
 class LogRouter:
@@ -79,7 +79,7 @@ class LogRouter:
     def _route_position_request(
         self, ids: tuple[GroupId, MemberId], sender: Sender
     ) -> tuple[int, int]:
-        return self._get_receiver(*ids).handle_position_request(sender.peer)
+        return self._get_receiver(*ids).handle_position_request()
 
     def _get_receiver(self, group_id: GroupId, member_id: MemberId) -> LogReceiver:
         receiver = self._receivers.get(group_id)

@@ -17,7 +17,6 @@ import msgspec
 
 from topicring.model.errors import OverloadedError, UnavailableError
 from topicring.model.ring import VOTER_COUNT, Member, MemberId, PeerInfo
-from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.raft.core.errors import NotLeaderError
 from topicring.raft.core.leader import Leader
 from topicring.raft.core.node import Node
@@ -255,17 +254,11 @@ async def _fetch_chunk(
     reason = "the link is open, but a chunk does not pass"
     try:
         async with asyncio.timeout(timeout):
-            is_retry = False
             while True:
                 try:
-                    chunk = await endpoint.call(source, FETCH_CHUNK, request, 2 * timeout)
+                    return await endpoint.call(source, FETCH_CHUNK, request, 2 * timeout)
                 except CallError as error:
-                    reason, is_retry = str(error), True
-                else:
-                    if chunk.is_last and is_retry and source.version < PROTOCOL_VERSION_5:
-                        # Release 0.4.0 also sends that if the lost reply was an error.
-                        raise UnavailableError("the snapshot may be truncated")
-                    return chunk
+                    reason = str(error)
                 await asyncio.sleep(_RECONNECT_DELAY)
     except TimeoutError:
         raise UnavailableError(f"no data arrived for {timeout:.0f} s: {reason}") from None

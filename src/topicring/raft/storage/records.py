@@ -12,8 +12,8 @@ from topicring.raft.storage.disk import CorruptDataError
 
 # Every earlier version decodes as this one does, with defaults for the fields that it lacks.
 FORMAT_VERSION = 4
-# Only the directory's `format` value has a later one, so that 0.4.0 reads the snapshot transfers of
-# this release, and the directory of a peer whose group has not upgraded.
+# Only the directory's `format` value has a later one, so that 0.5.0 reads the snapshot transfers of
+# this release.
 RECORD_VERSION = 2
 
 _ENVELOPE = struct.Struct("<QH")

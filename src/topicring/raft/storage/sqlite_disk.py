@@ -19,9 +19,7 @@ from typing import IO, Any, TypeVar
 from urllib.parse import quote
 
 from topicring.model.errors import TopicringError
-from topicring.model.ring import Member
-from topicring.model.versions import PROTOCOL_VERSION_5
-from topicring.raft.core.state import Configuration, Entry, HardState
+from topicring.raft.core.state import Entry, HardState
 from topicring.raft.storage.descriptors import retry_without_descriptors
 from topicring.raft.storage.disk import (
     CorruptDataError,
@@ -32,12 +30,7 @@ from topicring.raft.storage.disk import (
     Spool,
     StoredReplica,
 )
-from topicring.raft.storage.records import (
-    FORMAT_VERSION,
-    RECORD_VERSION,
-    decode_record,
-    encode_record,
-)
+from topicring.raft.storage.records import FORMAT_VERSION, decode_record, encode_record
 from topicring.raft.storage.replica_store import ReplicaStore
 from topicring.raft.storage.watermark import (
     WatermarkFile,
@@ -73,17 +66,16 @@ class SqliteDisk:
         self.watermark_path: str | None = str(watermark_path)
         self._legacy_watermark_path = legacy_watermark_path
         self._directory = data_directory.absolute()
-        self._format_lock = threading.Lock()
         try:
             with ExitStack() as resources:
                 self._lock_directory(resources)
                 # Reading this record refuses a newer layout before anything in it is changed.
-                # Writing it makes older releases refuse this one.
-                self._format_version = int(self._read_value("format") or 0)
+                format_version = int(self._read_value("format") or 0)
                 self._delete_probe_files()
                 self._watermark = WatermarkFile(watermark_path)
                 resources.callback(self._watermark.close)
-                self._raise_format_version(RECORD_VERSION)
+                if format_version < FORMAT_VERSION:  # Older releases then refuse this layout.
+                    self._write_value("format", b"%d" % FORMAT_VERSION, FORMAT_VERSION)
                 self._resources = resources.pop_all()
         except OSError as error:
             raise self._build_failure(error) from error
@@ -105,22 +97,17 @@ class SqliteDisk:
         snapshot: Snapshot,
         entries: Sequence[Entry] = (),
     ) -> None:
-        def create_replica() -> None:
-            self._upgrade_format(snapshot.point.configuration.members)
-            self._upgrade_format_for_entries(entries)
-            self._store.create(identity, hard_state, snapshot, entries)
-
-        await self._submit_exclusive(create_replica)
+        await self._submit_exclusive(
+            lambda: self._store.create(identity, hard_state, snapshot, entries)
+        )
 
     def append(self, hard_state: HardState, entries: Sequence[Entry]) -> asyncio.Future[None]:
-        return self._submit_job(partial(self._append_entries, hard_state, tuple(entries)))
+        return self._submit_job(partial(self._store.append, hard_state, tuple(entries)))
 
     async def save_snapshot(self, snapshot: Snapshot, *, keep_later_entries: bool) -> None:
-        def store_snapshot() -> None:
-            self._upgrade_format(snapshot.point.configuration.members)
-            self._store.save_snapshot(snapshot, keep_later_entries)
-
-        await self._submit_snapshot_job(store_snapshot)
+        await self._submit_snapshot_job(
+            lambda: self._store.save_snapshot(snapshot, keep_later_entries)
+        )
 
     async def verify_replica(self) -> None:
         await self._submit_snapshot_job(self._store.verify_files)
@@ -256,27 +243,6 @@ class SqliteDisk:
                 f"the data directory {self._directory} was deleted, replaced or unmounted; "
                 "restore its volume, and restart the peer"
             )
-
-    def _append_entries(self, hard_state: HardState, entries: Sequence[Entry]) -> None:
-        self._upgrade_format_for_entries(entries)
-        self._store.append(hard_state, entries)
-
-    def _upgrade_format_for_entries(self, entries: Sequence[Entry]) -> None:
-        for entry in entries:
-            if entry.members:
-                self._upgrade_format(entry.members)
-
-    def _upgrade_format(self, members: tuple[Member, ...]) -> None:
-        """Call before storing `members`: once all have upgraded, 0.4.0 would misread the state."""
-        if Configuration(0, members).version >= PROTOCOL_VERSION_5:
-            self._raise_format_version(FORMAT_VERSION)
-
-    def _raise_format_version(self, version: int) -> None:
-        with self._format_lock:
-            if version > self._format_version:
-                self._check_directory()
-                self._write_value("format", b"%d" % version, version)
-                self._format_version = version
 
     def _get_value_path(self, name: str) -> Path:
         return self._directory / f"{quote(name, safe='')}.value"

@@ -1,4 +1,4 @@
-"""Snapshot transfers between peers of protocol versions 4 and 5."""
+"""Snapshot transfers between peers of this release and of the previous one."""
 
 from unittest import mock
 
@@ -10,6 +10,7 @@ from tests.unit.raft.driver.cluster import Server, run_in_simulation
 from topicring.model.errors import UnavailableError
 from topicring.raft.driver.messages import ChunkRequest
 from topicring.raft.driver.transfer import MAX_CHUNK_BYTES, SnapshotSource, fetch_chunks
+from topicring.transport.frames import PROTOCOL_VERSION
 
 
 def set_version(version):
@@ -47,27 +48,17 @@ async def fetch_snapshot_after_lost_reply(receiver, leader):
 
 @run_in_simulation
 async def test_downgraded_member_gets_no_snapshot_of_an_upgraded_group(cluster):
-    with set_version(5):
+    with set_version(PROTOCOL_VERSION):
         await cluster.found_group()
     assert await fetch_snapshot(cluster[2], cluster[1])
-    with set_version(4):
+    with set_version(PROTOCOL_VERSION - 1):
         await cluster[2].restart()
     with pytest.raises(UnavailableError, match="needs a later release"):
         await fetch_snapshot(cluster[2], cluster[1])
 
 
 @run_in_simulation
-async def test_repeated_last_chunk_of_version_4_is_refused(cluster):
-    with set_version(4):
-        await cluster.found_group()
-    assert await fetch_snapshot(cluster[3], cluster[1])
-    with pytest.raises(UnavailableError, match="may be truncated"):
-        await fetch_snapshot_after_lost_reply(cluster[2], cluster[1])
-
-
-@run_in_simulation
-async def test_repeated_last_chunk_of_version_5_is_accepted(cluster):
-    with set_version(5):
-        await cluster.found_group()
+async def test_repeated_last_chunk_is_accepted(cluster):
+    await cluster.found_group()
     expected = await fetch_snapshot(cluster[3], cluster[1])
     assert await fetch_snapshot_after_lost_reply(cluster[2], cluster[1]) == expected
