@@ -1,0 +1,40 @@
+"""Replays a stored replica, and digests what it does. It also runs under every earlier release."""
+
+import hashlib
+
+from topicring.curve.interval import KEY_SPACE
+from topicring.model.manifest import Manifest
+from topicring.replica.commands import decode_command
+from topicring.replica.machine import apply_command
+from topicring.replica.state import RangeState
+
+MANIFEST = Manifest(exchange_id="replay", dimensions=4)
+
+
+def compute_digest(values):
+    return hashlib.sha256(repr(list(values)).encode()).hexdigest()[:32]
+
+
+async def compute_replay_digests(disk):
+    """Return digests of the values on which all members of a group must agree."""
+    stored = await disk.load()
+    state = RangeState.decode_snapshot(MANIFEST, stored.snapshot.segments)
+    history, results, evictions = state.history, [], []
+    for entry in stored.entries:
+        command = decode_command(entry.command, MANIFEST.dimensions)
+        result = apply_command(state, command, entry.index)
+        results.append(getattr(result, "name", result))
+        evictions.append((len(history.records), history.evicted_spans))
+    rows = state.table.scan(KEY_SPACE, state.table.row_count)
+    return {
+        "entry_count": len(results),
+        "descriptor_count": len(rows),
+        "request_count": len(history.records),
+        "results": compute_digest(results),
+        "evictions": compute_digest(evictions),
+        "descriptors": compute_digest([rows.key_data, rows.vector_data, rows.payloads]),
+        "requests": compute_digest(sorted(history.records)),
+        "ownership": compute_digest(
+            [state.interval.start, state.interval.end, state.generation, history.floor]
+        ),
+    }
