@@ -3,6 +3,7 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
 from tests.open_bugs import mark_open_bug
 from tests.simulation.test_recovery import harness  # noqa: F401
@@ -64,3 +65,18 @@ def test_every_peer_names_an_older_peer_without_a_group(harness):
             node.name for node in members if old.name in describe_ring(node.peer).outdated_peers
         ]
         assert names == [node.name for node in members], "open bug"
+
+
+def test_ring_names_the_members_of_an_unsupported_release(harness):
+    """A peer of the previous release still links to them, and so keeps them in its group."""
+
+    @harness.run_test
+    async def run_steps():
+        [[node, *_]] = await harness.start_groups(1)
+        assert not describe_ring(node.peer).unsupported_peers
+        [route] = node.peer.gossip.range_map.routes
+        first, *others = route.record.members
+        unsupported = replace(first, peer=replace(first.peer, version=PROTOCOL_VERSION - 2))
+        record = replace(route.record, members=(unsupported, *others), term=route.record.term + 1)
+        node.peer.gossip.range_map.merge_record(record)
+        assert describe_ring(node.peer).unsupported_peers == [first.peer.name]

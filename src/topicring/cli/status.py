@@ -213,10 +213,19 @@ def _describe_versions(peer: Status, ring: Ring) -> dict[str, str]:
     parts = [f"release {peer.version} on this peer"] if peer.version else []
     parts += (f"protocol {key} on {count:,} peers" for key, count in ring.protocol_versions.items())
     descriptions = {"Versions": ", ".join(parts)} if parts else {}
-    if names := ring.outdated_peers:
-        remainder = ", and more: see --json" if len(names) > _MAX_PRINTED_PEERS else ""
-        descriptions["Not upgraded"] = ", ".join(names[:_MAX_PRINTED_PEERS]) + remainder
+    if ring.outdated_peers:
+        descriptions["Not upgraded"] = _join_peer_names(ring.outdated_peers)
+    if ring.unsupported_peers:
+        descriptions["Unsupported release"] = (
+            f"{_join_peer_names(ring.unsupported_peers)}; this peer has no link to them, and the "
+            "ring has only their release's guarantees until they are upgraded or removed"
+        )
     return descriptions
+
+
+def _join_peer_names(names: list[str]) -> str:
+    remainder = ", and more: see --json" if len(names) > _MAX_PRINTED_PEERS else ""
+    return ", ".join(names[:_MAX_PRINTED_PEERS]) + remainder
 
 
 def _describe_reads(peer: Status) -> dict[str, str]:

@@ -20,10 +20,7 @@ from topicring.curve.interval import Interval
 from topicring.model.clocks import LeaseMode
 from topicring.model.errors import OverloadedError, TopicringError
 from topicring.model.ring import PeerInfo, RangeRecord
-from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.replica.messages import (
-    SELECT,
-    SELECT_OR_SKIP,
     ClientSelectRequest,
     CountReply,
     CountRequest,
@@ -267,14 +264,11 @@ class Fanout(Generic[Request, Reply]):
         elif record.lease_mode is LeaseMode.THREE_CLOCK:
             expected_at = now + self._hedge_delay.seconds - self._hedge_delay.margin
             self._ensure_verifier().expect_reading(peer, record.members, expected_at)
-        method: Method[Any, Any] = self._plan.method
-        if method is SELECT and peer.version >= PROTOCOL_VERSION_5:
-            method = SELECT_OR_SKIP
-            request = ClientSelectRequest(*msgspec.structs.astuple(request))
+        if isinstance(request, ClientSelectRequest):
             request.client_id = self._client_id
         self._context.endpoint.start_call(
             peer,
-            method,
+            self._plan.method,
             request,
             max(timeout, MIN_CALL_TIMEOUT),
             self._handle_result,

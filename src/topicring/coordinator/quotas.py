@@ -27,7 +27,6 @@ from topicring.model.errors import (
     UnavailableError,
 )
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord
-from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.transport.method import Method, Sender
 
 BURST_SECONDS = 10
@@ -62,8 +61,9 @@ class Refund(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
     charged_at: float  # By the keeper's monotonic clock.
 
 
+# Release 0.5.0 sends it to a peer whose record still has protocol version 4.
 CHARGE_ROWS: Method[Charge, bool] = Method(35, Charge, bool, may_forward=True)
-# From protocol version 5. The first returns `Refund.charged_at`.
+# The first returns `Refund.charged_at`.
 CHARGE_REFUNDABLE_ROWS: Method[Charge, float] = Method(117, Charge, float, may_forward=True)
 REFUND_ROWS: Method[Refund, bool] = Method(118, Refund, bool, may_forward=True)
 
@@ -131,10 +131,9 @@ class QuotaEnforcer:
             if isinstance(result := await task, TopicringError):
                 return
             keeper, charged_at = result
-            if keeper.version >= PROTOCOL_VERSION_5:
-                refund = Refund(charge.publisher, row_count, charged_at)
-                with contextlib.suppress(TopicringError):  # The next count has the same effect.
-                    await self._context.endpoint.call(keeper, REFUND_ROWS, refund, CHARGE_TIMEOUT)
+            refund = Refund(charge.publisher, row_count, charged_at)
+            with contextlib.suppress(TopicringError):  # The next count has the same effect.
+                await self._context.endpoint.call(keeper, REFUND_ROWS, refund, CHARGE_TIMEOUT)
 
         self._context.tasks.spawn(send_refund())
 
@@ -156,9 +155,6 @@ class QuotaEnforcer:
         if keeper is None:
             return None
         try:
-            if keeper.version < PROTOCOL_VERSION_5:
-                await endpoint.call(keeper, CHARGE_ROWS, charge, CHARGE_TIMEOUT)
-                return keeper, -math.inf
             return keeper, await endpoint.call(
                 keeper, CHARGE_REFUNDABLE_ROWS, charge, CHARGE_TIMEOUT
             )

@@ -25,7 +25,7 @@ from topicring.model.errors import OverloadedError, TooLargeError, TopicringErro
 from topicring.model.filters import Filter
 from topicring.model.query import Query
 from topicring.model.ring import RangeRecord
-from topicring.replica.messages import SELECT, RawHit, SelectReply, SelectRequest
+from topicring.replica.messages import SELECT_OR_SKIP, ClientSelectRequest, RawHit, SelectReply
 from topicring.runtime.tasks import Signal, TaskSet
 
 # Until a query has k hits, each round asks this many times as many ranges as the last.
@@ -114,7 +114,7 @@ class _Target:
 class _RoundPlan:
     """The `ReadPlan` of a round. It moves each target to `finished`, with any result."""
 
-    method = SELECT
+    method = SELECT_OR_SKIP
 
     def __init__(
         self, context: CoordinatorContext, finished: list[_Target], changed: Signal
@@ -157,9 +157,9 @@ class _RoundPlan:
 
     def build_request(
         self, interval: Interval, record: RangeRecord, timeout: float
-    ) -> SelectRequest:
+    ) -> ClientSelectRequest:
         target, version = self.targets[interval], (record.generation, record.configuration_index)
-        return SelectRequest(interval, target.queries, target.filters, version, timeout)
+        return ClientSelectRequest(interval, target.queries, target.filters, version, timeout)
 
     def accept_reply(self, interval: Interval, reply: SelectReply) -> None:
         if not interval.covers(reply.interval):
@@ -192,7 +192,7 @@ class BatchSearch:
             _Search(query, numbers.setdefault(id(query.filter), len(numbers))) for query in queries
         ]
         self._unfinished = self._searches
-        self._fanouts: list[Fanout[SelectRequest, SelectReply]] = []
+        self._fanouts: list[Fanout[ClientSelectRequest, SelectReply]] = []
         self._early_fanout_count = 0  # Of those that started before `_half_time`.
         self._replied: list[Interval] = []
         self._tasks = TaskSet(is_critical=False)
@@ -274,7 +274,7 @@ class BatchSearch:
         return len(self._requested) >= range_count and open_count <= range_count // 4
 
     async def _run_round(
-        self, plan: _RoundPlan, fanout: Fanout[SelectRequest, SelectReply]
+        self, plan: _RoundPlan, fanout: Fanout[ClientSelectRequest, SelectReply]
     ) -> None:
         try:
             await fanout.run()

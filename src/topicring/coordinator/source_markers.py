@@ -21,7 +21,6 @@ from topicring.model.source_markers import (
     compute_marker_prefix,
     decode_origin,
 )
-from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.replica.messages import LIST_MARKERS, MarkerReply, MarkerRequest
 
 # Of the registration's timeout. The rows that need no marker are still written afterwards.
@@ -71,8 +70,6 @@ async def _list_markers(
         if route is None or locator.is_group_down(route.record):
             break
         if peer := locator.choose_peer(route.record):
-            if peer.version < PROTOCOL_VERSION_5:
-                return b""  # A refusal would fail every overdue retry until the upgrade ends.
             try:
                 reply = await context.endpoint.call(peer, LIST_MARKERS, request, timeout)
             except TopicringError as error:

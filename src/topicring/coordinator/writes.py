@@ -50,7 +50,6 @@ from topicring.replica.messages import (
     WriteRequest,
     WriteResult,
     build_write_call,
-    downgrade_write,
     may_delete,
 )
 from topicring.transport.method import NoReplyError, NotSentError
@@ -333,7 +332,7 @@ class _SpanWrite:
         if len(self._write.keys) < MIN_LARGE_ROWS:
             timeout = min(timeout, self._attempt_timeout)
         request = WriteRequest(
-            downgrade_write(self._write.encode_rows(self._rows), peer.version),
+            self._write.encode_rows(self._rows),
             LEADER_TIMEOUT_FRACTION * timeout,
             may_relay=True,
             batching_period=self._write.batching_period,
@@ -342,7 +341,7 @@ class _SpanWrite:
         condition = self._write.build_condition(
             request.write, self._rows, self._get_remaining_time()
         )
-        method, request = build_write_call(request, condition, peer.version)
+        method, request = build_write_call(request, condition)
         try:
             call = self._context.endpoint.call(peer, method, request, timeout)
             if len(self._rows) >= MIN_LARGE_ROWS and peer == self._find_leader():

@@ -274,6 +274,7 @@ class Ring(Struct, frozen=True):
     domain_counts: dict[str, int] = {}  # How many hosts, institutions and regions the peers have.
     protocol_versions: dict[str, int] = {}  # How many peers have each.
     outdated_peers: list[str] = []  # Those below the highest protocol version.
+    unsupported_peers: list[str] = []  # Those of a release that this peer cannot link to.
 
 
 class Exchange(Struct, frozen=True):

@@ -2,7 +2,5 @@
 
 from typing import Final
 
-# Release 0.4.0 has version 4, and must receive nothing that was added in this one.
-PROTOCOL_VERSION_5: Final = 5
 # Release 0.5.0 has version 5, and must receive nothing that was added in this one.
 PROTOCOL_VERSION_6: Final = 6

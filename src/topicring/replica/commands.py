@@ -33,7 +33,7 @@ class Eviction(msgspec.Struct, array_like=True, tag=39, forbid_unknown_fields=Tr
     """Evicts some of the deduplication records that were issued up to this time.
 
     Above the hard limits it also evicts later ones, as a bare Registration or Deletion does. All
-    three are logged only while the group has a member of protocol version 4.
+    three occur only in the logs of earlier releases.
     """
 
     last_issue_time_ms: int

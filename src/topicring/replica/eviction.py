@@ -4,8 +4,7 @@ import asyncio
 import contextlib
 
 from topicring.model.errors import TopicringError
-from topicring.model.versions import PROTOCOL_VERSION_5
-from topicring.replica.commands import Eviction, StrictEviction
+from topicring.replica.commands import StrictEviction
 from topicring.replica.history import RETENTION_MS
 from topicring.replica.replica import Replica
 from topicring.runtime.environment import Runtime
@@ -36,6 +35,5 @@ async def propose_eviction(replica: Replica, last_issue_time_ms: int, timeout: f
     """Return False if there is nothing to evict."""
     if not replica.state.can_evict_records(last_issue_time_ms):
         return False
-    is_strict = replica.log.configuration.version >= PROTOCOL_VERSION_5
-    await replica.propose((StrictEviction if is_strict else Eviction)(last_issue_time_ms), timeout)
+    await replica.propose(StrictEviction(last_issue_time_ms), timeout)
     return True

@@ -27,7 +27,6 @@ from topicring.curve.interval import KEY_BYTES, Interval
 from topicring.model.batch import DescriptorBatch
 from topicring.model.keys import KEY_STRING
 from topicring.model.request_id import ISSUE_TIME_BYTES, REQUEST_ID_BYTES, get_issue_time_ms
-from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.replica.messages import MARKER_PUBLISHER, RowOutcome
 
 NOT_APPLIED = 255  # In place of a RowOutcome.
@@ -355,18 +354,17 @@ def _upgrade_record(record: bytes) -> bytes:
 
 
 def filter_records(
-    records: dict[bytes, bytes], interval: Interval, version: int
+    records: dict[bytes, bytes], interval: Interval
 ) -> Iterator[tuple[bytes, bytes]]:
-    """Yield the part of each record that lies in `interval`, for a group of protocol `version`.
+    """Yield the part of each record that lies in `interval`.
 
-    A longer record than MAX_RECORD_ROWS, from version 4, comes in several parts.
+    A longer record than MAX_RECORD_ROWS, which 0.4.0 could store, comes in several parts.
     """
     for request_key, record in records.items():
         rows = _decode_record(record)
         rows = rows[(rows["key"] >= interval.start) & (rows["key"] < interval.end)]
-        exported_key = request_key if version >= PROTOCOL_VERSION_5 else request_key[:SCOPE_OFFSET]
         for start in range(0, len(rows), MAX_RECORD_ROWS):
-            yield exported_key, _VERSION + rows[start : start + MAX_RECORD_ROWS].tobytes()
+            yield request_key, _VERSION + rows[start : start + MAX_RECORD_ROWS].tobytes()
 
 
 def group_records(

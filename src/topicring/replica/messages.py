@@ -13,9 +13,7 @@ from topicring.curve.interval import KEY_BYTES, Interval, increment_key
 from topicring.model.clocks import ClockReading
 from topicring.model.filters import Filter
 from topicring.model.query import Query
-from topicring.model.request_id import REQUEST_ID_BYTES
 from topicring.model.ring import GroupId, PeerInfo, RangeRecord
-from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.transport.method import Method
 
 RawHit = tuple[float, bytes, bytes]  # (distance, key, payload)
@@ -103,7 +101,7 @@ class ScanReply(msgspec.Struct, array_like=True, tag=1, gc=False):
     rows: bytes  # An encoded DescriptorBatch: every match with interval.start <= key < end.
     end: bytes
     lease: LeaseClaim | None = None
-    position: LogPosition | None = None  # Of the state that was read. None from protocol version 4.
+    position: LogPosition | None = None  # Of the state that was read.
 
 
 class CountRequest(msgspec.Struct, array_like=True, forbid_unknown_fields=True):
@@ -189,13 +187,6 @@ class Deletion(
     cancels_registration: bool = False  # Record it as the registration with `request_id`.
 
 
-def downgrade_write(write: Registration | Deletion, version: int) -> Registration | Deletion:
-    """Return `write` as a peer of protocol `version` accepts it."""
-    if version >= PROTOCOL_VERSION_5:
-        return write
-    return msgspec.structs.replace(write, request_id=write.request_id[:REQUEST_ID_BYTES])
-
-
 class RowOutcome(enum.IntEnum):
     APPLIED = 0
     ABSENT = 1
@@ -234,7 +225,7 @@ class ConditionalWriteRequest(WriteRequest, gc=False):
 
 class WriteReply(msgspec.Struct, array_like=True, tag=1, gc=False):
     outcomes: bytes  # One RowOutcome for each row, in key order.
-    wall_time: float = math.inf  # As in DeadlinePassed. Protocol version 4 omits it.
+    wall_time: float = math.inf  # As in DeadlinePassed.
 
 
 class DeadlinePassed(msgspec.Struct, array_like=True, tag=2, gc=False):
@@ -248,10 +239,11 @@ WriteResult = WriteReply | DeadlinePassed | Redirect
 SEARCH: Method[SearchRequest, SearchReply | Redirect] = Method(
     20, SearchRequest, SearchReply | Redirect, may_forward=True
 )
+# Release 0.5.0 sends it to a peer whose record still has protocol version 4.
 SELECT: Method[SelectRequest, SelectReply | Redirect] = Method(
     36, SelectRequest, SelectReply | Redirect, may_forward=True
 )
-# From protocol version 5 on. Its reply has b"" for a query that must wait for a pending write.
+# Its reply has b"" for a query that must wait for a pending write.
 SELECT_OR_SKIP: Method[ClientSelectRequest, SelectReply | Redirect] = Method(
     110, ClientSelectRequest, SelectReply | Redirect, may_forward=True
 )
@@ -279,7 +271,6 @@ GET_LANDMARKS: Method[GroupId, Landmarks] = Method(24, GroupId, Landmarks, may_f
 COUNT_ROWS: Method[CountRequest, CountReply | Redirect] = Method(
     34, CountRequest, CountReply | Redirect, may_forward=True
 )
-# From protocol version 5 on.
 LIST_MARKERS: Method[MarkerRequest, MarkerReply | Redirect] = Method(
     102, MarkerRequest, MarkerReply | Redirect, may_forward=True, ends_on_stall=True
 )
@@ -290,10 +281,10 @@ def get_condition(request: WriteRequest) -> WriteCondition | None:
 
 
 def build_write_call(
-    request: WriteRequest, condition: WriteCondition | None, version: int, is_bulk: bool = False
+    request: WriteRequest, condition: WriteCondition | None, is_bulk: bool = False
 ) -> tuple[Method[WriteRequest, WriteResult], WriteRequest]:
-    """Add `condition` to `request`, unless the receiver's protocol `version` has no conditions."""
-    if condition is None or version < PROTOCOL_VERSION_5:
+    """Return the method that carries `request` with `condition`, and its argument."""
+    if condition is None:
         return BULK_WRITE if is_bulk else WRITE, request
     conditional = ConditionalWriteRequest(**msgspec.structs.asdict(request), condition=condition)
     return CONDITIONAL_BULK_WRITE if is_bulk else CONDITIONAL_WRITE, conditional

@@ -11,7 +11,6 @@ from topicring.curve.interval import DIGEST_BYTES, KEY_SPACE, Interval
 from topicring.model.clocks import ClockReading
 from topicring.model.errors import UnavailableError
 from topicring.model.ring import GroupId, MemberId, PeerInfo
-from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.replica.context import ReplicaContext
 from topicring.replica.landmarks import LandmarkBuilder
 from topicring.replica.messages import (
@@ -64,6 +63,7 @@ from topicring.replica.writes import (
     relay_write,
     validate_write,
 )
+from topicring.transport.frames import PROTOCOL_VERSION
 from topicring.transport.method import Sender
 
 
@@ -152,7 +152,7 @@ class ReplicaService:
         self._counters.search_count += len(request.queries)
         replica.search_meter.event_count += 1  # The balancer follows calls, not one batch's burst.
         if not isinstance(request, ClientSelectRequest):
-            # Protocol version 4 names no client, so each calling peer counts as one.
+            # SELECT names no client, so each calling peer counts as one.
             request = ClientSelectRequest(*msgspec.structs.astuple(request))
             request.client_id = xxhash.xxh3_64_intdigest(sender.peer.name.encode())
         return self._selections.select_hits(replica, request, may_skip)
@@ -246,9 +246,9 @@ class ReplicaService:
             replica.space.record_spare_bytes(member_id, byte_count)
 
     def _check_writer_version(self, sender: Sender) -> None:
-        """Release 0.4 coordinates writes even if no group admits it, without the newer rules."""
+        """An older peer coordinates writes even if no group admits it, without the newer rules."""
         peer, range_map = sender.peer, self._range_map
-        if peer.version >= PROTOCOL_VERSION_5 or not range_map.is_complete:
+        if peer.version >= PROTOCOL_VERSION or not range_map.is_complete:
             return
         version = min(record.protocol_version for record in range_map.get_records(KEY_SPACE))
         if version > peer.version:

@@ -12,7 +12,6 @@ from collections.abc import Callable
 
 from topicring.model.errors import InsufficientStorageError
 from topicring.model.ring import COPY_COUNT, GroupId, Member, MemberId
-from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.raft.driver.log import ReplicatedLog
 from topicring.raft.driver.machine import MEMORY_MARGIN_BYTES
 from topicring.raft.storage.disk import DiskFailedError
@@ -183,7 +182,7 @@ class SpaceMonitor:
         identity = self._log.identity
         self.record_spare_bytes(identity.member_id, byte_count)
         for voter in self._get_voters():
-            if voter.id != identity.member_id and voter.peer.version >= PROTOCOL_VERSION_5:
+            if voter.id != identity.member_id:
                 report = identity.group_id, identity.member_id, byte_count
                 self._context.endpoint.send(voter.peer, REPORT_SPARE_BYTES, report)
 

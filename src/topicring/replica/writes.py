@@ -28,17 +28,15 @@ from topicring.model.request_id import (
     get_issue_time_ms,
 )
 from topicring.model.ring import Member
-from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.replica.commands import Command, FloorCorrection, TimedWrite, Write, decode_write
 from topicring.replica.conditions import Mask, find_overtaken_rows
 from topicring.replica.context import ReplicaContext
 from topicring.replica.eviction import compute_eviction_time_ms, propose_eviction
-from topicring.replica.history import MAX_RECORD_ROWS, RETENTION_MS, SCOPE_OFFSET
+from topicring.replica.history import MAX_RECORD_ROWS, RETENTION_MS
 from topicring.replica.lost_writes import may_undo_later_write
 from topicring.replica.messages import (
     GUARD_PREFIX,
     MARKER_PUBLISHER,
-    NO_PUBLISHER,
     DeadlinePassed,
     Deletion,
     Redirect,
@@ -49,10 +47,8 @@ from topicring.replica.messages import (
     WriteRequest,
     WriteResult,
     build_write_call,
-    downgrade_write,
     get_condition,
 )
-from topicring.replica.outdated_updates import is_outdated_update
 from topicring.replica.pacing import compute_bulk_cost, compute_lag_batching_period
 from topicring.replica.record_limits import compute_early_margin, count_matched_keys, exceeds_share
 from topicring.replica.replica import Replica
@@ -92,8 +88,6 @@ async def commit_write(
         wall_time = _get_wall_time(context, replica)
         if _is_deadline_too_far(request, wall_time):
             return DeadlinePassed(wall_time)  # A coordinator that still waits corrects its offset.
-    if replica.log.configuration.version < PROTOCOL_VERSION_5:  # Check it as it will be logged.
-        write.request_key, write.is_scope_unknown = write.request_key[:SCOPE_OFFSET], True
     if request.batching_period:
         await _pace_bulk_write(replica, request, write)
     elif period := compute_lag_batching_period(overload.sustained_lag):
@@ -131,8 +125,7 @@ async def commit_write(
                 f"Idempotency-Key {request_id.hex()} is older than the range's "
                 "deduplication records; check the clock that issued it, and use a new key"
             )
-        # Otherwise the floor was corrected, the write was cancelled, or an entry just ahead of it
-        # changed a check.
+        # Otherwise the floor was corrected, or an entry just ahead of it changed a check.
     return None
 
 
@@ -184,11 +177,6 @@ async def _propose_write(
 ) -> object:
     """Append the rows that meet the request's condition, with no suspension after the check."""
     message, condition = request.write, get_condition(request)
-    if is_outdated_update(replica.state, replica.machine.pending.values(), write):
-        # Release 0.4.0 knows no SUPERSEDED. Once cancelled, every copy of the write gets CONFLICT.
-        cancellation = Deletion(message.request_id, write.keys, NO_PUBLISHER)
-        result = await replica.propose(_build_command(replica, cancellation), timeout)
-        return None if isinstance(result, bytes) else result
     if condition is not None:
         is_omitted = _check_condition(replica, write, condition, is_overtaken)
     if condition is None or not is_omitted.any():
@@ -239,13 +227,11 @@ async def relay_write(
     endpoint: Endpoint, replica: Replica, leader: Member, request: WriteRequest
 ) -> WriteResult:
     """Pass `request` to `leader` unchecked. If it cannot be sent, redirect to `leader`."""
-    write, log = downgrade_write(request.write, leader.peer.version), replica.log
+    write, log = request.write, replica.log
     is_bulk = len(write.rows if isinstance(write, Registration) else write.keys) > MAX_INLINE_BYTES
     timeout = RELAYED_TIMEOUT_FRACTION * request.timeout
     relayed = WriteRequest(write, timeout, False, request.batching_period, request.start_deadline)
-    method, relayed = build_write_call(
-        relayed, get_condition(request), leader.peer.version, is_bulk
-    )
+    method, relayed = build_write_call(relayed, get_condition(request), is_bulk)
     call = endpoint.call(leader.peer, method, relayed, request.timeout)
     if not (await asyncio.wait([call], timeout=LEADER_CHECK_DELAY))[0]:
         # This member hears of an election long before the coordinator does.
@@ -374,8 +360,6 @@ def _check_room(replica: Replica, write: Write) -> None:
 
 
 def _build_command(replica: Replica, write: Registration | Deletion) -> Command:
-    if (version := replica.log.configuration.version) < PROTOCOL_VERSION_5:
-        return downgrade_write(write, version)
     # The key's time can only delay evictions, which protects the records from fast voters' clocks.
     key_time_ms = get_issue_time_ms(write.request_id) - RETENTION_MS
     return TimedWrite(write, min(key_time_ms, compute_eviction_time_ms(replica)))

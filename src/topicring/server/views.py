@@ -10,6 +10,7 @@ from topicring.curve.interval import KEY_SPACE_END, Interval
 from topicring.model import api
 from topicring.model.ring import VOTER_COUNT, RangeRecord
 from topicring.server.peer import Peer
+from topicring.transport.frames import MIN_PROTOCOL_VERSION
 
 RELEASE_VERSION = metadata.version("topicring")
 
@@ -42,6 +43,9 @@ def describe_ring(peer: Peer) -> api.Ring:
         protocol_versions={str(key): count for key, count in sorted(version_counts.items())},
         outdated_peers=sorted(
             name for name, version in versions.items() if version < newest_version
+        ),
+        unsupported_peers=sorted(
+            name for name, version in versions.items() if version < MIN_PROTOCOL_VERSION
         ),
     )
 

@@ -51,6 +51,7 @@ from topicring.runtime.overload import OverloadMonitor
 from topicring.transport.health import PeerHealth
 from topicring.transport.method import NoReplyError, NotSentError
 
+REQUEST_ID = bytes(range(240, 256))  # Its issue time lies in the future, so it is never overdue.
 LOCAL = PeerInfo("local", "local:1", "local-host", "west")
 REFUSED = NotSentError("connection refused")
 SILENT = NoReplyError("timeout")  # Raised only once the call's timeout has passed.

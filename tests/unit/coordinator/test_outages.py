@@ -6,6 +6,7 @@ import pytest
 
 from tests.unit.coordinator.fakes import (
     REFUSED,
+    REQUEST_ID,
     SILENT,
     FakeExchange,
     get_elapsed_time,
@@ -153,7 +154,7 @@ async def test_lagging_peer_probes_a_recovered_range_in_any_round(group_id, monk
 async def test_write_retries_rarely_during_an_outage():
     exchange = await start_outages([0])
     asyncio.get_running_loop().call_later(7.0, exchange.endpoint.faults.clear)
-    await exchange.coordinator.register(exchange.rows.slice(0, 1), bytes(16), 10.0)
+    await exchange.coordinator.register(exchange.rows.slice(0, 1), REQUEST_ID, 10.0)
     assert len(exchange.written) == 1
     assert len(exchange.endpoint.calls) <= 16
 

@@ -6,6 +6,7 @@ import pytest
 from tests.batches import get_payload
 from tests.unit.coordinator.fakes import (
     REFUSED,
+    REQUEST_ID,
     SILENT,
     FakeExchange,
     get_elapsed_time,
@@ -22,7 +23,6 @@ from topicring.model.errors import (
 )
 from topicring.replica.messages import MAX_WRITE_BYTES, RowOutcome, WriteReply
 
-REQUEST_ID = bytes(range(16))
 APPLIED, ABSENT = RowOutcome.APPLIED, RowOutcome.ABSENT
 
 

@@ -1,4 +1,4 @@
-"""Scoped records beside the commands and the peers of protocol version 4."""
+"""Scoped records beside the stored commands of protocol version 4."""
 
 import msgspec
 import pytest
@@ -11,13 +11,9 @@ from tests.unit.replica.support import (
 )
 from topicring.curve.interval import KEY_SPACE
 from topicring.model.request_id import add_request_scope
-from topicring.model.ring import Member, PeerInfo, RangeLoad, RangeRecord
 from topicring.replica import history
 from topicring.replica.commands import StrictEviction, TimedWrite
-from topicring.replica.handoff.copier import Copier
-from topicring.replica.handoff.steps import Handoff, Participant
 from topicring.replica.history import filter_records, group_records
-from topicring.runtime.environment import SystemRuntime
 
 ROWS = generate_rows(10)
 
@@ -27,9 +23,9 @@ def build_scoped_write(write, publisher="alice"):
     return TimedWrite(msgspec.structs.replace(write, request_id=request_id), 0)
 
 
-def transfer_records(source, version):
+def transfer_records(source):
     target = Group()
-    parts = list(filter_records(source.state.history.records, KEY_SPACE, version))
+    parts = list(filter_records(source.state.history.records, KEY_SPACE))
     for records in group_records(parts, 1 << 20):
         target.state.history.import_records(records)
     return target, len(parts)
@@ -46,23 +42,13 @@ def test_copies_with_and_without_a_scope_are_one_request(step):
     assert group.list_keys() == []
 
 
-def test_group_of_version_4_receives_the_records_of_all_scopes_without_them():
-    source = Group()
-    source.apply_command(build_scoped_write(build_registration(1, ROWS.slice(0, 4))))
-    source.apply_command(build_registration(1, ROWS))
-    target, _ = transfer_records(source, 4)
-    assert [len(key) for key in target.state.history.records] == [history.SCOPE_OFFSET]
-    target.apply_command(build_registration(1, ROWS))
-    assert target.list_keys() == []
-
-
 def test_long_record_of_version_4_replays_and_is_transferred_in_parts(monkeypatch):
     monkeypatch.setattr(history, "MAX_RECORD_ROWS", 3)
     monkeypatch.setattr("topicring.replica.state.MAX_RECORD_ROWS", 3)
     source = Group()
     for indices in ([0, 9], [2, 4, 6], range(10)):
         source.apply_command(build_registration(1, ROWS.take(indices)))
-    target, part_count = transfer_records(source, 5)
+    target, part_count = transfer_records(source)
     assert (part_count, len(source.list_keys())) == (4, 10)
     assert target.state.history.records == source.state.history.records
 
@@ -77,19 +63,3 @@ def test_history_above_the_hard_limit_keeps_retained_records(monkeypatch):
     group.reload_snapshot()
     assert group.state.history.evicted_spans == ((10, 10),)
     assert group.state.history.get_usage(b"alice") == (2, 20)
-
-
-async def test_target_with_an_absent_member_of_version_4_receives_no_scope():
-    source, stages = Group(), []
-    source.apply_command(build_scoped_write(build_registration(1, ROWS)))
-    new, old = (Member(each, PeerInfo("peer", "", "", "", version=each), True) for each in (5, 4))
-    record = RangeRecord(2, KEY_SPACE, 1, 1, (new,), 1, 1, 5, RangeLoad(), absent_members=(old,))
-    handoff = Handoff(1, KEY_SPACE, Participant(1, 1, ()), Participant(2, 1, record.members))
-
-    async def send_stage(stage, *_):
-        stages.append(stage)
-
-    await Copier(
-        SystemRuntime(), source.state, handoff, send_stage, target_record=record
-    ).copy_interval()
-    assert [len(key) for stage in stages for key in stage.requests] == [history.SCOPE_OFFSET]

@@ -7,7 +7,6 @@ from msgspec.structs import replace
 
 from tests.unit.replica.support import MANIFEST, Group, build_deletion, generate_rows
 from topicring.model.errors import InvalidRequestError
-from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.replica import writes
 from topicring.replica.messages import ConditionalWriteRequest, WriteCondition, WriteRequest
 from topicring.replica.state import WriteRejection
@@ -35,7 +34,7 @@ async def test_rejected_entry_of_a_partly_omitted_write_is_not_acknowledged():
     request = ConditionalWriteRequest(message, 1.0, condition=WriteCondition(None, False))
     replica = mock.Mock(propose=mock.AsyncMock(return_value=WriteRejection.EXPIRED))
     replica.state = Group().state
-    replica.log.configuration.version = 4
+    replica.log.get_voter_time.return_value = 0.0
     write = validate_write(message, MANIFEST.dimensions)
     assert (
         await writes._propose_write(replica, request, write, [True, False], 1.0)
@@ -46,7 +45,7 @@ async def test_rejected_entry_of_a_partly_omitted_write_is_not_acknowledged():
 async def test_member_that_loses_the_leadership_during_a_scan_proposes_nothing(monkeypatch):
     group, message = Group(), build_deletion(1, ROWS)
     context = mock.Mock(**{"runtime.get_time": float, "endpoint.overload.sustained_lag": 0.0})
-    replica = mock.Mock(state=group.state, **{"log.configuration.version": PROTOCOL_VERSION_5})
+    replica = mock.Mock(state=group.state)
 
     async def lose_leadership(*_):
         replica.log.is_leader = False

@@ -218,7 +218,7 @@ class Rebalancer:
 
     async def _check_room(self, record: RangeRecord, size: StateSize, needs_all: bool) -> None:
         group = self._driver.create_caller(_build_participant(record))
-        await check_group_room(group, record.members, size, needs_all)
+        await check_group_room(group, size, needs_all)
 
     async def _claim_next_range(self, merge: Handoff) -> None:
         """Return once another handoff has replaced `merge`, or else the group has dissolved."""

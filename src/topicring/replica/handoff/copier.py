@@ -11,7 +11,6 @@ from topicring.curve.interval import Interval, increment_key
 from topicring.model.batch import DescriptorBatch
 from topicring.model.errors import TopicringError
 from topicring.model.keys import Keys, decode_keys, search_keys, sort_unique_keys, view_key_strings
-from topicring.model.ring import RangeRecord
 from topicring.replica.commands import Write
 from topicring.replica.group_caller import ATTEMPT_TIMEOUT
 from topicring.replica.handoff.messages import SMALL_STEP_TIMEOUT, STEP_TIMEOUT, HandoffRefusedError
@@ -42,7 +41,6 @@ class Copier:
         handoff: Handoff,
         send_stage: Callable[[Stage, float, float], Awaitable[object]],
         is_paced: Callable[[], bool] = lambda: False,
-        target_record: RangeRecord | None = None,
     ) -> None:
         """`send_stage` also takes the timeouts of `GroupCaller.call`."""
         # The caller appends every write that is applied from now on.
@@ -52,11 +50,6 @@ class Copier:
         self._handoff = handoff
         self._send_stage = send_stage
         self._is_paced = is_paced
-        # A handoff lists all members only of a target without keys, which has no record.
-        versions = (member.peer.version for member in handoff.target.members)
-        self._version = (
-            target_record.protocol_version if target_record else min(versions, default=0)
-        )
         self._stage_count = 0
         self._in_flight: deque[tuple[Stage, asyncio.Task[TopicringError | None]]] = deque()
         self._in_flight_bytes = 0
@@ -119,7 +112,7 @@ class Copier:
         return min(MAX_WRITE_BYTES, self._window.max_bytes // 2)
 
     async def _export_records(self, records: dict[bytes, bytes]) -> list[dict[bytes, bytes]]:
-        parts = filter_records(records, self._handoff.interval, self._version)
+        parts = filter_records(records, self._handoff.interval)
         return await self._runtime.run_in_worker(
             lambda: list(group_records(parts, RECORD_BYTES_PER_STAGE))
         )

@@ -53,7 +53,7 @@ class HandoffDriver:
         replica, handoff = self._replica, outgoing.handoff
         target = self.create_caller(handoff.target)
         send_step = functools.partial(self._send_step, target)
-        target_record = await send_step(steps.Reserve(handoff.id, handoff, outgoing.begin_index))
+        await send_step(steps.Reserve(handoff.id, handoff, outgoing.begin_index))
 
         copier = Copier(
             self._context.runtime,
@@ -61,7 +61,6 @@ class HandoffDriver:
             handoff,
             send_step,
             lambda: replica.is_serving_queries,
-            target_record,
         )
         replica.machine.captured_writes = copier.captured_writes
         try:

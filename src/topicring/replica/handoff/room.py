@@ -1,13 +1,11 @@
 """Asks a group, before a handoff begins, whether its voters have room for the rows."""
 
 import contextlib
-from collections.abc import Sequence
 
 import msgspec
 
 from topicring.model.errors import TopicringError
 from topicring.model.ring import COPY_COUNT, GroupId, Member
-from topicring.model.versions import PROTOCOL_VERSION_5
 from topicring.raft.driver.machine import MEMORY_MARGIN_BYTES, StateSize
 from topicring.replica.context import ReplicaContext
 from topicring.replica.group_caller import GroupCaller
@@ -37,12 +35,9 @@ POLL_ROOM: Method[RoomRequest, RoomReply | Redirect] = Method(
 )
 
 
-async def check_group_room(
-    group: GroupCaller, members: Sequence[Member], added_size: StateSize, needs_all: bool
-) -> None:
+async def check_group_room(group: GroupCaller, added_size: StateSize, needs_all: bool) -> None:
     """Raise unless COPY_COUNT voters have room and, if `needs_all`, none is known to lack it."""
-    is_supported = all(member.peer.version >= PROTOCOL_VERSION_5 for member in members)
-    if added_size.byte_count <= MAX_WRITE_BYTES or not is_supported:
+    if added_size.byte_count <= MAX_WRITE_BYTES:
         return  # Each stage is still checked, as a write is.
     request = RoomRequest(group.group_id, added_size)
     reply = await group.call(POLL_ROOM, request, GROUP_TIMEOUT, 2 * VOTER_TIMEOUT)

@@ -62,7 +62,7 @@ class HandoffService:
         return StepReply(is_accepted, replica.build_record())
 
     def _would_exclude_peers(self, handoff: Handoff) -> bool:
-        """A leader of release 0.4.0 does not check this before it merges."""
+        """The source decided on its own map, which may have been outdated."""
         source = self._range_map.get_record(handoff.source.group_id)
         if source is None or source.interval != handoff.interval:
             return False

@@ -149,7 +149,7 @@ async def test_newer_format_is_refused_and_not_called_corrupt(tmp_path, monkeypa
     next_version = records.FORMAT_VERSION + 1
     with monkeypatch.context() as patch:
         patch.setattr(records, "RECORD_VERSION", next_version)
-        patch.setattr("topicring.raft.storage.sqlite_disk.RECORD_VERSION", next_version)
+        patch.setattr("topicring.raft.storage.sqlite_disk.FORMAT_VERSION", next_version)
         patch.setattr(records, "FORMAT_VERSION", next_version)
         async with open_disk(tmp_path) as disk:
             await create_replica(disk)
