@@ -19,10 +19,11 @@ from topicring.client.errors import BulkWriteError, PartialDeletionError
 from topicring.client.files.field_removal import FieldRemovals, fetch_metadata
 from topicring.client.sync_client import Client
 from topicring.model import api
-from topicring.model.descriptor import parse_id
+from topicring.model.descriptor import parse_id, validate_publisher
 from topicring.model.errors import ForbiddenError, TopicringError
 from topicring.model.json_text import decode_object
 from topicring.model.source_markers import ALL_SOURCES
+from topicring.trust.names import is_own_publisher, is_within, validate_admitted_name
 
 _DELETION_CHUNK_SIZE = 50_000
 
@@ -81,7 +82,12 @@ def register_descriptor(
     metavar="NAME",
     help="Alone: delete all its descriptors. With --source, the default is the token's publisher.",
 )
-@click.option("--yes", is_flag=True, help="Do not ask before deleting a whole publisher.")
+@click.option(
+    "--institution",
+    metavar="NAME",
+    help="Delete all descriptors of the publishers NAME and *@NAME. Needs an administrator token.",
+)
+@click.option("--yes", is_flag=True, help="Do not ask before deleting whole publishers.")
 @add_client_options
 @report_interruption(
     "The deletions that were already sent are applied, or may still be. Run it again to finish."
@@ -93,26 +99,29 @@ def delete_descriptors(
     source: str | None,
     kept_id: str | None,
     publisher: str | None,
+    institution: str | None,
     yes: bool,
 ) -> None:
-    """Delete descriptors, by id, by source or by publisher.
+    """Delete descriptors, by id, source, publisher or institution.
 
     \b
     Examples:
       topicring delete ID ID
       topicring delete --source https://data.example/sea-ice
-      topicring delete --publisher polar-lab
+      topicring delete --publisher library@polar-lab
+      topicring delete --institution polar-lab
     """
-    if bool(ids) == (source is not None or publisher is not None):
-        raise click.UsageError("give either ids, or one or both of --source and --publisher")
+    if [bool(ids), (source, publisher) != (None, None), institution is not None].count(True) != 1:
+        raise click.UsageError(
+            "give either ids, or --institution, or one or both of --source and --publisher"
+        )
     if kept_id is not None and source is None:
         raise click.UsageError("--except needs --source")
+    if institution is not None:
+        _purge_institution(client, as_json, institution, is_confirmed=yes)
+        return
     if publisher is not None and source is None:
-        deleted_count = _purge_publisher(client, publisher, is_confirmed=yes)
-        if as_json:
-            print_json({"deleted_count": deleted_count})
-        else:
-            print_line(f"Deleted: {deleted_count}.")
+        _purge_publisher(client, as_json, publisher, is_confirmed=yes)
         return
     if source is not None:
         if publisher is None:
@@ -176,18 +185,59 @@ def _delete_source(
         raise failure
 
 
-def _purge_publisher(client: Client, publisher: str, is_confirmed: bool) -> int:
-    """Return the number of descriptors that were deleted."""
+def _purge_publisher(client: Client, as_json: bool, publisher: str, is_confirmed: bool) -> None:
     claims = read_claims(click.get_current_context().params["token"])
     if claims.publisher != publisher and not claims.is_administrator:
         raise ForbiddenError(
             f"the token is of publisher {claims.publisher!r}; only an administrator token can "
             f"delete the descriptors of {publisher!r}"
         )
+    validate_publisher(publisher)
+    counts = client.count_descriptors()
+    if remaining := {name: count for name, count in counts.items() if is_within(name, publisher)}:
+        print_line(
+            f"Warning: this keeps the descriptors of {_format_counts(remaining)}. To delete them "
+            f"too, run `topicring delete --institution {publisher}` with an administrator token.",
+            is_error=True,
+        )
     if not is_confirmed:
-        count = client.count_descriptors(publisher=publisher).get(publisher, 0)
-        check_standard_stream(0)
-        click.confirm(f"Delete all {count:,} descriptors of {publisher}?", abort=True, err=True)
+        _confirm_purge(f"Delete all {counts.get(publisher, 0):,} descriptors of {publisher}?")
+    deleted_count = _delete_published(client, publisher)
+    if as_json:
+        print_json({"deleted_count": deleted_count, "remaining_publishers": remaining})
+    else:
+        print_line(f"Deleted: {deleted_count}.")
+
+
+def _purge_institution(client: Client, as_json: bool, institution: str, is_confirmed: bool) -> None:
+    validate_admitted_name(institution)
+    if not read_claims(click.get_current_context().params["token"]).is_administrator:
+        raise ForbiddenError("--institution needs an administrator token")
+    counts = {institution: 0} | {
+        name: count
+        for name, count in client.count_descriptors().items()
+        if is_own_publisher(name, institution)
+    }
+    if not is_confirmed:
+        _confirm_purge(f"Delete all descriptors of {_format_counts(counts)}?")
+    deleted = {name: _delete_published(client, name) for name in counts}
+    if as_json:
+        print_json({"deleted_count": sum(deleted.values()), "publishers": deleted})
+    else:
+        print_line(f"Deleted: {sum(deleted.values())}, of {_format_counts(deleted)}.")
+
+
+def _format_counts(counts: dict[str, int]) -> str:
+    return ", ".join(f"{publisher} ({count:,})" for publisher, count in counts.items())
+
+
+def _confirm_purge(question: str) -> None:
+    check_standard_stream(0)
+    click.confirm(question, abort=True, err=True)
+
+
+def _delete_published(client: Client, publisher: str) -> int:
+    """Delete all descriptors of `publisher`, and return their number."""
     ids = (
         descriptor.id for descriptor in client.list_descriptors(publisher=publisher, durable=True)
     )

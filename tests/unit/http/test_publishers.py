@@ -78,6 +78,26 @@ def test_publisher_is_counted_and_purged_after_confirmation(server, authority, a
     assert listed == [{"name": "alice", "descriptor_count": 1}]
 
 
+def test_purge_names_the_other_publishers_of_an_institution(server, authority, administrator_token):
+    for publisher in ("u9", "library@u9", "physics@u9", "library@u99", "xu9"):
+        server.register_descriptor([1, 2, 3], "s", authority.issue_token(publisher))
+    result = run_command(server, administrator_token, "delete --publisher u9 --yes --json")
+    remaining = {"library@u9": 1, "physics@u9": 1}
+    assert json.loads(result.stdout) == {"deleted_count": 1, "remaining_publishers": remaining}
+    assert all(text in result.stderr for text in (*remaining, "delete --institution u9"))
+
+    server.register_descriptor([1, 2, 3], "s", authority.issue_token("u9"))
+    purge = "delete --institution u9"
+    assert "administrator" in run_command(server, server.token, f"{purge} --yes").stderr
+    assert "lower case" in run_command(server, administrator_token, f"{purge[:-2]}U9").stderr
+    assert run_command(server, administrator_token, f"{purge} --source s").exit_code == 2
+    assert "physics@u9 (1)" in run_command(server, administrator_token, purge, input="n").stderr
+    assert len(server.coordinator.rows) == 5
+    assert "Deleted: 3" in run_command(server, administrator_token, purge, input="y").stdout
+    with Client(server.url) as client:
+        assert client.count_descriptors() == {"library@u99": 1, "xu9": 1}
+
+
 def test_only_a_token_with_limits_is_charged_and_a_refusal_writes_nothing(server, authority):
     options = f"--exchange-dir {authority.directory} --publisher bob"
     limited, unlimited = (
