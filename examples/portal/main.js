@@ -1,6 +1,7 @@
 // Publishes, updates and withdraws datasets in an exchange of 16 dimensions.
 //
 //   export TOPICRING_URL=... TOPICRING_TOKEN=...
+//   export TOPICRING_TOPIC_SPACE=...    # if the exchange was created with one
 //   npm install && npm run generate && npm run check && npm start
 
 import { findRelatedDatasets, publishDataset, withdrawDataset } from "./portal.js";

@@ -14,6 +14,8 @@ const MAX_DIMENSIONS = 32;
 const REQUEST_TIMEOUT_MS = 300_000;
 const RETRY_DELAY_MS = 1000;
 const RETRYABLE_STATUSES = [429, 502, 503, 504];
+// Names the model that made the vectors. The generated type admits only the exchange's own name.
+const DECLARATION = { topic_space: /** @type {any} */ (process.env.TOPICRING_TOPIC_SPACE || undefined) };
 
 /** @type {import("openapi-fetch").Client<paths>} */
 const client = createClient({ baseUrl: process.env.TOPICRING_URL, fetch: sendRequest });
@@ -38,7 +40,7 @@ export async function publishDataset(dataset) {
   JSON.stringify(body); // Throws for a BigInt: a write that cannot be sent cannot be cancelled either.
   const { source, publisher } = body;
   const { id } = await sendWrite(source, "id", (key) => cancelRegistration(body, key), (headers) =>
-    client.POST("/v1/descriptors", { body, headers }));
+    client.POST("/v1/descriptors", { params: { query: DECLARATION }, body, headers }));
   await deleteSource({ source, except: id, publisher: publisher ?? undefined });
   return id;
 }

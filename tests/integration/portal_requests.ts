@@ -11,7 +11,7 @@ const filter = { publisher: "lab", "metadata.year": { gte: 2015 }, "metadata.tag
 
 await client.POST("/v1/query", { body: { vector } });
 await client.POST("/v1/query", { body: { like: id, filter, after: { distance: 1, id } } });
-await client.POST("/v1/descriptors/batch", { body: { descriptors } });
+await client.POST("/v1/descriptors/batch", { params: { query: { topic_space: "portal" } }, body: { descriptors } });
 await client.POST("/v1/descriptors/delete", { body: { ids: [id] } });
 await client.DELETE("/v1/descriptors/{id}", { params: { path: { id } } });
 await client.GET("/v1/descriptors", { params: { query: { source: "s", limit: 10 } } });

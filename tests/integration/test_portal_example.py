@@ -41,12 +41,14 @@ def run_script(name, directory, url, token):
     return result.stdout.splitlines()
 
 
-def test_example_compiles_and_runs_on_a_cluster(tmp_path):
+def test_example_compiles_and_runs_on_a_cluster(tmp_path, monkeypatch):
+    monkeypatch.setenv("TOPICRING_TOPIC_SPACE", "portal")
+    options = {"cors_origins": ["*"], "topic_space": "portal"}
     ignore = shutil.ignore_patterns("node_modules", "schema.d.ts")
     shutil.copytree(EXAMPLE_DIRECTORY, tmp_path, ignore=ignore, dirs_exist_ok=True)
     shutil.copy(Path(__file__).with_name("portal_requests.ts"), tmp_path)
     (tmp_path / "node_modules").symlink_to(MODULES_DIRECTORY)
-    with LocalCluster(peers=3, cors_origins=["*"]) as cluster, Client(cluster.urls) as client:
+    with LocalCluster(peers=3, **options) as cluster, Client(cluster.urls) as client:
         with urllib.request.urlopen(f"{cluster.urls[0]}/v1/exchange") as response:
             assert response.headers["Access-Control-Allow-Origin"] == "*"
         for name in ("generate", "check", "start"):

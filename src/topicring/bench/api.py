@@ -45,6 +45,10 @@ def format_write_headers(token: str, idempotency_key: str) -> str:
     return f"Authorization: Bearer {token}\r\nIdempotency-Key: {idempotency_key}\r\n"
 
 
+def declare_topic_space(path: str, topic_space: str | None) -> str:
+    return path if topic_space is None else f"{path}?topic_space={quote(topic_space, safe='')}"
+
+
 def get_failure_cause(status: int, body: bytes) -> str:
     if status in (CONNECTION_FAILED, TIMED_OUT):
         return "timeout" if status == TIMED_OUT else "connection_failed"
@@ -62,9 +66,10 @@ def compute_retry_delay(failure_count: int, rng: random.Random) -> float:
 
 
 class ExchangeApi:
-    def __init__(self, client: HttpClient, token: str) -> None:
+    def __init__(self, client: HttpClient, token: str, topic_space: str | None = None) -> None:
         self.client = client
         self._token = token
+        self._topic_space = topic_space
         self._rng = random.Random()
         # Writes stay with one peer until it fails: its first batch may open a link to every group.
         self._write_server = self._rng.choice(client.servers)
@@ -114,6 +119,8 @@ class ExchangeApi:
     ) -> bytes:
         deadline = time.monotonic() + timeout
         failure_count, status = 0, 200
+        if key is not None:
+            path = declare_topic_space(path, self._topic_space)
         while True:
             server = self._rng.choice(self.client.servers)
             if key is not None:

@@ -66,7 +66,7 @@ async def drive_share(
     gc.disable()  # A collection would count as the exchange's latency.
     try:
         async with HttpClient(urls) as client:
-            driver = _Driver(client, target.token, settings, start_time)
+            driver = _Driver(client, target, settings, start_time)
             await driver.run_schedule(schedule)
     finally:
         gc.enable()
@@ -75,12 +75,13 @@ async def drive_share(
 
 class _Driver:
     def __init__(
-        self, client: HttpClient, token: str, settings: Settings, start_time: float
+        self, client: HttpClient, target: Target, settings: Settings, start_time: float
     ) -> None:
         self.traffic = Traffic()
         self.history = History()
         self._client = client
-        self._token = token
+        self._token = target.token
+        self._registration_path = api.declare_topic_space("/v1/descriptors", target.topic_space)
         self._settings = settings
         self._start_time = start_time
         self._rng = random.Random()
@@ -212,7 +213,9 @@ class _Driver:
         write = Write(source, key, time.monotonic())
         self.history.writes.append(write)
         body = encode_registration(self._settings, source)
-        if response := await self._send_write("POST", "/v1/descriptors", body, key, scheduled_at):
+        if response := await self._send_write(
+            "POST", self._registration_path, body, key, scheduled_at
+        ):
             write.registered_at = time.monotonic()
             write.id = msgspec.json.decode(response, type=RegisterResponse).id
             self._registered.append(write)

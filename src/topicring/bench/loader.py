@@ -33,7 +33,10 @@ async def load_share(target: Target, settings: Settings, worker_index: int) -> f
             await api.register_batch(_build_descriptors(batch, settings.row_size))
 
     async with HttpClient(target.urls) as client:
-        apis = [ExchangeApi(client, target.token) for _ in range(settings.load_concurrency)]
+        apis = [
+            ExchangeApi(client, target.token, target.topic_space)
+            for _ in range(settings.load_concurrency)
+        ]
         await asyncio.gather(*map(send_batches, apis))
     return started_at
 

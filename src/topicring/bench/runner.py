@@ -20,6 +20,7 @@ from topicring.bench.rows import format_loaded_source
 from topicring.bench.settings import BenchmarkError, Settings, Target
 from topicring.bench.workers import WorkerPool
 from topicring.model import api as bodies
+from topicring.model.topic_space import check_topic_space
 
 PREPARATION_TIME = 0.5
 # With `start_at`, stages follow a fixed schedule with this gap, so that instances stay aligned.
@@ -33,7 +34,7 @@ async def run_benchmark(
     target: Target, settings: Settings, report_progress: Callable[[str], None]
 ) -> Measurements:
     async with HttpClient(target.urls) as client, WorkerPool(settings.process_count) as workers:
-        api = ExchangeApi(client, target.token)
+        api = ExchangeApi(client, target.token, target.topic_space)
         return await _Benchmark(target, settings, api, workers, report_progress).run_phases()
 
 
@@ -91,6 +92,8 @@ class _Benchmark:
 
     async def _verify_manifest(self) -> None:
         exchange = await self._api.read_json("/v1/exchange", bodies.Exchange)
+        if self._settings.write_rate or self._settings.load != "never":
+            check_topic_space(exchange, self._target.topic_space)
         metric = workload.get_metric(self._settings.profile)
         if (exchange.dimensions, exchange.metric) != (workload.DIMENSIONS, metric):
             raise BenchmarkError(

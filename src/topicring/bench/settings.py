@@ -16,6 +16,7 @@ class Target(msgspec.Struct, frozen=True):
     urls: list[str]  # Every peer: for loading, and for CPU and memory figures.
     entry_urls: list[str]  # The peers that receive the timed requests.
     token: str
+    topic_space: str | None = None
 
 
 class Settings(msgspec.Struct, frozen=True, kw_only=True):

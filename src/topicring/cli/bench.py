@@ -73,6 +73,12 @@ def _parse_rates(context: click.Context, option: click.Parameter, text: str) -> 
 @click.option("--entry-url", "entry_urls", multiple=True, help="Send timed requests only here.")
 @click.option("--entry-url-file", type=EXISTING_FILE, help="The same, in the format of --url-file.")
 @click.option("--token", envvar="TOPICRING_TOKEN", help="A publisher token.")
+@click.option(
+    "--topic-space",
+    envvar="TOPICRING_TOPIC_SPACE",
+    metavar="NAME",
+    help="Declare the synthetic vectors as this topic space's, if the exchange requires one.",
+)
 @_add_setting("--profile", click.Choice(workload.PROFILES), "The distribution of vectors.")
 @_add_setting("--descriptors", _COUNT, "The number of descriptors to load.", "descriptor_count")
 @_add_setting("--row-size", click.Choice(["tiny", "realistic"]), "realistic adds up to 1 KiB.")
@@ -161,6 +167,7 @@ def _measure_exchange(
     entry_urls: tuple[str, ...],
     entry_url_file: Path | None,
     token: str | None,
+    topic_space: str | None,
 ) -> Measurements:
     peer_urls, file_token = _collect_urls(urls, url_file)
     entries, _ = _collect_urls(entry_urls, entry_url_file)
@@ -179,6 +186,7 @@ def _measure_exchange(
     with ExitStack() as stack:
         if not peer_urls:
             started_at = time.monotonic()
+            options |= select_given_options({"topic_space": topic_space})
             cluster = _start_cluster(settings, peers, sample_size, data_dir, options)
             stack.enter_context(cluster)
             startup_seconds = time.monotonic() - started_at
@@ -187,7 +195,7 @@ def _measure_exchange(
             stack.enter_context(
                 report_interruption("The descriptors that it has written remain in the exchange.")
             )
-        target = Target(peer_urls, entries or peer_urls, token.strip())
+        target = Target(peer_urls, entries or peer_urls, token.strip(), topic_space)
         measurements = uvloop.run(run_benchmark(target, settings, _report_progress))
     measurements.startup_seconds = startup_seconds
     return measurements

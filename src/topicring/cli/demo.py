@@ -46,7 +46,12 @@ def run_demo(keep: bool) -> None:
         _print_heading(f"1. Starting {_PEER_COUNT} peer processes (a first run compiles kernels)")
         start_time = time.perf_counter()
         sample = generate_catalog(_SAMPLE_ROW_COUNT).vectors
-        options = {"topic_space": "demo", "axis_labels": AXIS_LABELS, "sample": sample}
+        options = {
+            "topic_space": "demo",
+            "requires_topic_space": False,  # Its vectors are typed by hand, and have no model.
+            "axis_labels": AXIS_LABELS,
+            "sample": sample,
+        }
         launcher.start_cluster(_PEER_COUNT, options, DEFAULT_START_TIMEOUT)
         click.echo(describe_fit(Authority.load(Path(launcher.state.exchange_dir)).manifest))
         click.echo(f"Ready after {time.perf_counter() - start_time:.1f} s.")

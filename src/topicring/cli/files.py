@@ -29,6 +29,7 @@ from topicring.client.files.publishers import PublisherResolver
 from topicring.client.files.reader import DescriptorReader
 from topicring.client.files.syncing import Change, SyncOptions, SyncPlan, plan_sync
 from topicring.client.sync_client import Client
+from topicring.model.topic_space import check_topic_space
 
 _SEPARATORS = {name: separator for separator, name in SEPARATOR_NAMES.items()}
 _CHANGES: tuple[Change, ...] = get_args(Change)
@@ -143,6 +144,7 @@ def _add_input_options(command: Callable[..., None]) -> Callable[..., None]:
         with click.open_file(file, "rb") as stream:
             exchange = client.get_exchange()
             reader = DescriptorReader(cast(BinaryIO, stream), exchange, options, publishers)
+            check_topic_space(exchange, client.topic_space)
             try:
                 command(client=client, reader=reader, limits=limits, **arguments)
             except InvalidFileError as error:

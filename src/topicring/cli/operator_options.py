@@ -107,7 +107,11 @@ def add_manifest_options(command: F) -> F:
             metavar="auto|5..20",
             help="Peers that replicate one range.  [default: auto]",
         ),
-        click.option("--topic-space", metavar="NAME", help="Names the model behind the vectors."),
+        click.option(
+            "--topic-space",
+            metavar="NAME",
+            help="Names the model behind the vectors. Every registration must then declare it.",
+        ),
         click.option(
             "--axis-labels", type=_parse_labels, metavar="A,B,...", help="One label for each axis."
         ),

@@ -66,7 +66,8 @@ _CLIENT_OPTIONS = (
         envvar="TOPICRING_TOPIC_SPACE",
         show_envvar=True,
         metavar="NAME",
-        help="Of your vectors. An exchange with another refuses queries and writes.",
+        help="Of your vectors. An exchange with another refuses queries and writes. To register, "
+        "it is required if the exchange was created with one.",
     ),
 )
 

@@ -28,6 +28,7 @@ class Client:
         ssl_context: For https URLs. By default, the system's certificate authorities are trusted.
         allow_insecure_token: Send the token over plain HTTP to other hosts too.
         topic_space: Of this client's vectors. An exchange with another refuses queries and writes.
+            One that was created with a topic space also refuses registrations without it.
     """
 
     def __init__(
@@ -43,6 +44,15 @@ class Client:
         self._session = Session(urls, token, timeout, allow_insecure_token, topic_space=topic_space)
         self.urls = tuple(self._session.urls)
         self._transport = SyncTransport(ssl_context)
+
+    @property
+    def topic_space(self) -> str | None:
+        """The topic space that queries and writes declare."""
+        return self._session.topic_space
+
+    @topic_space.setter
+    def topic_space(self, name: str | None) -> None:
+        self._session.topic_space = name
 
     def __enter__(self) -> Self:
         return self

@@ -40,7 +40,11 @@ def parse_manifest(options: Mapping[str, Any]) -> Manifest:
             raise InvalidRequestError(
                 f"expected_peers must be an integer in 1..{MAX_EXPECTED_PEERS}, got {peer_count!r}"
             )
-    return msgspec.convert({"exchange_id": generate_exchange_id(), **options}, Manifest)
+    fields = {
+        "exchange_id": generate_exchange_id(),
+        "requires_topic_space": "topic_space" in options,
+    }
+    return msgspec.convert({**fields, **options}, Manifest)
 
 
 def build_manifest(

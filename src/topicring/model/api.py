@@ -288,12 +288,16 @@ class Exchange(Struct, frozen=True):
     topic_space: str
     axis_labels: list[str] | None
     fitted: bool = False
+    requires_topic_space: bool = False  # A registration must declare it.
 
 
 def describe_exchange(manifest: Manifest) -> Exchange:
     """Omit the planes, which are large and of no use to a client."""
-    fields = {**asdict(manifest), "fitted": bool(manifest.planes)}
-    return convert(fields, Exchange)
+    flags = {
+        "fitted": bool(manifest.planes),
+        "requires_topic_space": bool(manifest.requires_topic_space),
+    }
+    return convert(asdict(manifest) | flags, Exchange)
 
 
 class Status(Struct, frozen=True, omit_defaults=True):

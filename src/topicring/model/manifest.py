@@ -57,6 +57,8 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
     planes: bytes | msgspec.UnsetType = msgspec.UNSET
     # Unset without a sample, and in an exchange of release 0.3. It never affects a key.
     fit: Fit | msgspec.UnsetType = msgspec.UNSET
+    # Whether a registration must declare `topic_space`. Never False, which would change the digest.
+    requires_topic_space: bool | msgspec.UnsetType = msgspec.UNSET
 
     def __post_init__(self) -> None:
         if not MIN_DIMENSIONS <= self.dimensions <= MAX_DIMENSIONS:
@@ -72,6 +74,12 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
             raise InvalidRequestError(
                 f"group_size must be 'auto' or in {MIN_GROUP_SIZE}..{MAX_GROUP_SIZE}, "
                 f"got {self.group_size}"
+            )
+        if not self.requires_topic_space:
+            msgspec.structs.force_setattr(self, "requires_topic_space", msgspec.UNSET)
+        elif not (self.topic_space and self.topic_space.isprintable()):
+            raise InvalidRequestError(
+                f"topic_space must be a printable name, got {self.topic_space!r}"
             )
         labels = self.axis_labels
         if labels is not None and not (
@@ -92,3 +100,9 @@ class Manifest(msgspec.Struct, frozen=True, kw_only=True):
 
     def compute_digest(self) -> bytes:
         return hashlib.blake2b(msgspec.json.encode(self), digest_size=16).digest()
+
+
+def require_manifest_format(document: msgspec.Struct, manifest: Manifest) -> None:
+    """Give `document` the `format_version` 3 if release 0.5.0 would drop a field of `manifest`."""
+    if manifest.requires_topic_space:
+        msgspec.structs.force_setattr(document, "format_version", 3)

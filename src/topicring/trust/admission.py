@@ -10,7 +10,7 @@ from typing import Literal
 import msgspec
 
 from topicring.model.errors import InvalidRequestError, UnauthenticatedError
-from topicring.model.manifest import Manifest
+from topicring.model.manifest import Manifest, require_manifest_format
 from topicring.runtime.files import create_directory, path_exists, write_private_file
 from topicring.trust import certificates
 from topicring.trust.authority import (
@@ -34,9 +34,12 @@ class Admission(msgspec.Struct, frozen=True):
     certificate: str
     first_root: Root
     root_updates: tuple[str, ...]
-    format_version: Literal[1, 2] = 1  # 2 with `revocations`, which release 0.4.0 would drop.
+    format_version: Literal[1, 2, 3] = 1  # 2 with `revocations`, which release 0.4.0 would drop.
     # Signed. Set if the name is that of a revoked publisher, whose new tokens need these entries.
     revocations: str = ""
+
+    def __post_init__(self) -> None:
+        require_manifest_format(self, self.manifest)
 
 
 def compute_fingerprint(public_key: str) -> str:

@@ -18,7 +18,7 @@ import msgspec
 
 from topicring.model.descriptor import validate_publisher
 from topicring.model.errors import InvalidRequestError, UnauthenticatedError
-from topicring.model.manifest import Manifest
+from topicring.model.manifest import Manifest, require_manifest_format
 from topicring.runtime.files import create_directory, path_exists, write_private_file
 from topicring.trust import certificates
 from topicring.trust.certificates import Issuer
@@ -47,7 +47,7 @@ AUTHORITY_FILE = "authority.json"
 class AuthorityFile(msgspec.Struct, frozen=True, kw_only=True):
     """Keys and certificates are PEM."""
 
-    format_version: Literal[1, 2] = 1  # 2 if any field after `signing_key` is set.
+    format_version: Literal[1, 2, 3] = 1  # 2 if any field after `signing_key` is set.
     manifest: Manifest
     ca_certificate: str  # Of the first root.
     ca_key: str  # The institution's key, or that of the newest root.
@@ -56,6 +56,9 @@ class AuthorityFile(msgspec.Struct, frozen=True, kw_only=True):
     root_updates: tuple[str, ...] = ()
     previous_ca_key: str | None = None  # While the root is being replaced.
     institution_certificate: str | None = None
+
+    def __post_init__(self) -> None:
+        require_manifest_format(self, self.manifest)
 
 
 def generate_exchange_id() -> str:

@@ -11,7 +11,7 @@ from typing import Literal
 import msgspec
 
 from topicring.model.errors import InvalidRequestError
-from topicring.model.manifest import Manifest
+from topicring.model.manifest import Manifest, require_manifest_format
 from topicring.runtime.files import write_private_file
 from topicring.trust.certificates import decode_chain, is_issued_by, read_expiry, read_subject
 from topicring.trust.revocation import RevocationList, verify_revocations
@@ -20,7 +20,7 @@ from topicring.trust.tokens import TokenVerifier
 
 
 class Credentials(msgspec.Struct, frozen=True, kw_only=True):
-    format_version: Literal[1, 2] = 1  # 2 with an institution's certificate or `root_updates`.
+    format_version: Literal[1, 2, 3] = 1  # 2 with an institution's certificate or `root_updates`.
     name: str
     expires_at: int  # Of `certificate`, in Unix seconds.
     manifest: Manifest
@@ -30,6 +30,9 @@ class Credentials(msgspec.Struct, frozen=True, kw_only=True):
     ca_certificate: str  # Of the first root, like `verification_key`.
     verification_key: str
     root_updates: tuple[str, ...] = ()
+
+    def __post_init__(self) -> None:
+        require_manifest_format(self, self.manifest)
 
     def load_roots(self) -> RootHistory:
         first_root = Root(self.ca_certificate, self.verification_key)

@@ -28,7 +28,7 @@ _PARAMETERS: dict[str, tuple[Schema, str]] = {
     "publisher": (PUBLISHER_SCHEMA, "Only this publisher's descriptors."),
     "source": (SOURCE_SCHEMA, "Only descriptors with exactly this source."),
     "except": (ID_SCHEMA, "The id of one descriptor of the source, which is kept."),
-    "topic_space": ({"type": "string"}, "Refuse the request unless the exchange has this one."),
+    "topic_space": ({"type": "string"}, "That of your vectors. The exchange refuses another."),
     "durable": ({"type": "boolean"}, "Fail unless the listed state is on 3 disks."),
     "memory": ({"type": "boolean"}, "Also measure pss_bytes."),
 }
@@ -97,14 +97,16 @@ def _describe_operation(operation: Operation, manifest: Manifest) -> dict[str, A
 
 def _describe_parameter(name: str, operation: Operation, manifest: Manifest) -> dict[str, Any]:
     schema, description = _PARAMETERS[name]
+    is_required = name == "id" or (name == "source" and operation.kind == "write")
     if name in MAX_VALUES:
         schema = {**schema, "minimum": 1, "maximum": MAX_VALUES[name]}
     elif name == "topic_space":
         schema = {**schema, "enum": [manifest.topic_space]}
+        is_required = bool(manifest.requires_topic_space) and operation.name.startswith("register")
     return {
         "name": name,
         "in": _LOCATIONS.get(name, "query"),
-        "required": name == "id" or (name == "source" and operation.kind == "write"),
+        "required": is_required,
         "description": description,
         "schema": schema,
     }

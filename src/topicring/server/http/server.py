@@ -23,6 +23,7 @@ from topicring.model.errors import (
     UnavailableError,
 )
 from topicring.model.request_id import generate_request_id, parse_request_id
+from topicring.model.topic_space import check_topic_space
 from topicring.runtime.tasks import TaskSet
 from topicring.server.http.bodies import (
     SMALL_BODY_BYTES,
@@ -148,7 +149,7 @@ class HttpServer:
             call.parameters = parameters = parse_parameters(request, operation.parameters)
             call.timeout = parse_integer(parameters, "timeout_ms", int(call.timeout * 1000)) / 1000
             if "topic_space" in parameters:
-                self._check_topic_space(parameters["topic_space"])
+                check_topic_space(self._manifest, parameters["topic_space"])
         if operation.request_type and b"content-encoding" in request.headers:
             check_body_encoding(request)
 
@@ -293,13 +294,6 @@ class HttpServer:
             call.request_id = parse_request_id(request.get_header(b"idempotency-key"))
         else:
             call.request_id = generate_request_id(wall_time, self._runtime.rng)
-
-    def _check_topic_space(self, declared: str) -> None:
-        if declared != self._manifest.topic_space:
-            raise InvalidRequestError(
-                f"topic_space must be the exchange's, {self._manifest.topic_space!r}, got "
-                f"{declared[:80]!r}; vectors of different models are not comparable"
-            )
 
     def _refuse_route(self, request: Request, allowed_methods: str) -> Response:
         if not allowed_methods:

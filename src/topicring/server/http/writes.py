@@ -24,6 +24,7 @@ from topicring.model.errors import (
 from topicring.model.json_text import parse_number
 from topicring.model.manifest import Manifest
 from topicring.model.request_id import add_request_scope
+from topicring.model.topic_space import check_topic_space
 from topicring.replica.messages import RowOutcome
 from topicring.server.http.decoding import SLICE_ITEM_COUNT, BatchDecoder, decode_body
 from topicring.server.http.responses import Response, describe_error, encode_json
@@ -149,6 +150,7 @@ class WriteHandlers:
 
     async def _register_descriptor(self, call: Call) -> Response:
         """Register a descriptor, or replace its metadata."""
+        check_topic_space(self._manifest, call.parameters.get("topic_space"))
         batch = self._build_row(call, decode_body(_REGISTER_DECODER, call.body))
         (outcome,) = await self._register_rows(call, batch)
         if isinstance(outcome, TopicringError):
@@ -157,6 +159,7 @@ class WriteHandlers:
 
     async def _register_batch(self, call: Call) -> Response:
         """Register up to 10,000 descriptors. Not atomic."""
+        check_topic_space(self._manifest, call.parameters.get("topic_space"))
         slices = []
         for first_index, request in _BATCH_REGISTER_DECODER.decode_slices(call.body):
             if not request.descriptors:
