@@ -8,6 +8,7 @@ from typing import get_args
 
 import click
 
+from topicring.client.files.decoders import DECODERS
 from topicring.client.files.formats import FileFormat, get_file_format
 from topicring.client.files.signatures import describe_unsupported_file
 
@@ -18,6 +19,12 @@ add_format_option = click.option(
     "file_format",
     type=click.Choice(get_args(FileFormat), case_sensitive=False),
     help="Default: from the file's extension; jsonl for a standard stream.",
+)
+add_dialect_option = click.option(
+    "--dialect",
+    type=click.Choice(list(DECODERS), case_sensitive=False),
+    help="The program that wrote the file. Needed for TSV with quotation marks or backslashes, "
+    "and for an export without an end mark. `text` has no quoting and no escapes.",
 )
 add_remove_field_option = click.option(
     "--remove-field",

@@ -12,6 +12,7 @@ import click
 
 from topicring.cli.file_options import (
     STANDARD_STREAM,
+    add_dialect_option,
     add_format_option,
     add_remove_field_option,
     defer_garbage_collection,
@@ -83,19 +84,7 @@ def _add_input_options(command: Callable[..., None]) -> Callable[..., None]:
         type=click.Choice(list(_SEPARATORS)),
         help="The decimal separator. Needed only if every number is ambiguous, as 1,234 is.",
     )
-    @click.option(
-        "--no-quoting", is_flag=True, help="In CSV and TSV, read quotation marks as ordinary text."
-    )
-    @click.option(
-        "--backslashes",
-        type=click.Choice(["escape", "text"]),
-        help="In CSV and TSV: escape for a text dump by PostgreSQL or MySQL.",
-    )
-    @click.option(
-        "--apostrophes",
-        type=click.Choice(["escape", "text"]),
-        help="In CSV and TSV: what an apostrophe before a formula or placeholder is.",
-    )
+    @add_dialect_option
     @click.option(
         "--na",
         type=click.Choice(["empty", "text"]),
@@ -115,9 +104,7 @@ def _add_input_options(command: Callable[..., None]) -> Callable[..., None]:
         truncated_fields: tuple[str, ...],
         encoding: str,
         decimal: str | None,
-        no_quoting: bool,
-        backslashes: str | None,
-        apostrophes: str | None,
+        dialect: str | None,
         na: str | None,
         partial_export: bool,
         **arguments: Any,
@@ -129,9 +116,7 @@ def _add_input_options(command: Callable[..., None]) -> Callable[..., None]:
             _SEPARATORS[decimal] if decimal else None,
             number_columns,
             truncated_fields,
-            has_quoting=not no_quoting,
-            has_backslash_escapes=backslashes == "escape" if backslashes else None,
-            has_apostrophe_escapes=apostrophes == "escape" if apostrophes else None,
+            dialect=dialect,
             is_na_empty=na == "empty" if na else None,
             has_gzip_suffix=file.suffix.lower() in GZIP_SUFFIXES,
             is_partial_export=partial_export,
@@ -285,12 +270,9 @@ class _Report:
         if fields := sorted(reader.ambiguous_na_fields):
             line = f"NA is read as text (see --na) in: {', '.join(fields)}"
             self.add_entry("na_text_fields", fields, line)
-        if reader.records.dialect and (numbers := reader.records.dialect.quotation_row_numbers):
-            line = (
-                f"Rows whose leading apostrophe is kept as a quotation mark: {len(numbers):,}, "
-                f"such as row {min(numbers)}. For an export by 0.4.0, pass --apostrophes escape."
-            )
-            self.add_entry("quotation_rows", sorted(numbers), line)
+        if reader.records.is_completeness_unverified:
+            line = "The file has no end mark, so its completeness was not verified."
+            self.add_entry("completeness_verified", False, line)
         if title_row_count:
             self.lines.append(f"Title rows skipped above the header: {title_row_count}.")
         if ignored_columns:

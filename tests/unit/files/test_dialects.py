@@ -1,22 +1,25 @@
-"""Null markers and escapes apply only where the file's writer used them."""
+"""Each dialect is one fixed decoder, and a cell on which they differ is refused without one."""
 
-import contextlib
-import datetime
+import csv
 import io
-import itertools
 import json
 import os
 import select
+from pathlib import Path
 
-import pyarrow as pa
-import pyarrow.parquet as pq
+import numpy as np
 import pytest
-from hypothesis import given, strategies
+from hypothesis import given, settings, strategies
 
-from tests.open_bugs import mark_open_bug
 from tests.unit.files.test_commands import export_rows
 from tests.unit.files.test_misreads import read_metadata
-from tests.unit.files.test_reader import CLEAN_CSV, EXCHANGE, encode_parquet, read_rows
+from tests.unit.files.test_reader import (
+    CLEAN_CSV,
+    EXCHANGE,
+    create_reader,
+    encode_parquet,
+    read_rows,
+)
 from topicring.client.files.exporting import export_descriptors
 from topicring.client.files.formats import InvalidFileError, ReadOptions
 from topicring.client.files.reader import DescriptorReader
@@ -27,8 +30,8 @@ ID = "0" * 96
 EXPORT_HEADER = "id,publisher,source,title,metadata,v0,v1\n"
 
 
-def format_old_export(cell):
-    return f'{EXPORT_HEADER}"{ID}","alice","{cell}","{cell}",,1,2\n'
+# Written by `topicring export` of each release, from the descriptors in catalog.json.
+EXPORT_DIRECTORY = Path(__file__).with_name("exports")
 
 
 def read_texts(content, **options):
@@ -36,64 +39,87 @@ def read_texts(content, **options):
     return source, metadata.get("title")
 
 
-@pytest.mark.parametrize("text", ["#N/A", "NULL", "\\N", "NA", "'#MeToo' tweets", "a\\\\b"])
-def test_export_of_release_0_3_is_restored(text):
-    assert read_texts(format_old_export(text)) == (text, text)
-    assert read_texts(format_old_export(text).replace(",", "\t")) == (text, text)
+def format_titles(titles, delimiter="\t"):
+    rows = [
+        ("source", "title", "v0", "v1"),
+        *(("s", title, str(x), "2") for x, title in enumerate(titles)),
+    ]
+    return "".join(delimiter.join(row) + "\n" for row in rows)
 
 
-@pytest.mark.parametrize("text", ["#N/A", "NULL", "'#MeToo' tweets", "-omics' data", "#1 'hit' x"])
-def test_export_of_release_0_4_is_restored(text):
-    assert read_texts(format_old_export(f"'{text}")) == (text, text)
+def read_titles(content, **options):
+    return [metadata.get("title") for metadata in read_metadata(content, **options)]
 
 
-@pytest.mark.parametrize("cell", ["'#1 farmers' market", "'NA"])
-def test_option_decides_cell_that_both_releases_could_have_written(cell):
-    assert read_texts(format_old_export(cell), has_apostrophe_escapes=False)[1] == cell
-    assert read_texts(format_old_export(cell), has_apostrophe_escapes=True)[1] == cell[1:]
+def describe_refusal(*arguments, **options):
+    with pytest.raises(InvalidFileError) as raised:
+        read_rows(*arguments, **options)
+    return str(raised.value)
+
+
+def read_export(release, file_format):
+    return (EXPORT_DIRECTORY / f"{release}.{file_format}").read_bytes()
+
+
+@pytest.mark.parametrize("file_format", ["csv", "tsv", "jsonl", "parquet"])
+@pytest.mark.parametrize(
+    ("release", "dialect"), [("0.3.0", "export-0.3"), ("0.4.0", "export-0.4"), ("0.5.0", None)]
+)
+def test_export_of_each_release_is_restored_exactly(release, dialect, file_format):
+    """Bug 3.8: a stray apostrophe was removed from, or added to, a title such as #MeToo' tweets."""
+    catalog = json.loads((EXPORT_DIRECTORY / "catalog.json").read_bytes())
+    expected = [
+        (row["source"], np.float32(row["vector"]).tobytes(), row["metadata"]) for row in catalog
+    ]
+    content = read_export(release, file_format)
+    assert sorted(read_rows(content, file_format, dialect=dialect)) == sorted(expected)
+
+    reader = create_reader(content, file_format, dialect=dialect)
+    list(reader.read_batches())
+    is_unmarked = release != "0.5.0" and file_format != "parquet"
+    assert reader.records.is_completeness_unverified == is_unmarked
+
+
+@pytest.mark.parametrize("file_format", ["csv", "tsv", "jsonl"])
+@pytest.mark.parametrize("release", ["0.3.0", "0.4.0"])
+def test_export_without_end_mark_requires_dialect(release, file_format):
+    """Bug 3.4: cut at a line break, it equals a whole, smaller export."""
+    lines = read_export(release, file_format).splitlines(keepends=True)
+    for line_count in range(1, len(lines) + 1):
+        content = b"".join(lines[:line_count])
+        assert f"--dialect export-{release[:3]}" in describe_refusal(content, file_format)
+        rows = read_rows(content, file_format, dialect=f"export-{release[:3]}")
+        assert len(rows) == line_count - (file_format != "jsonl")
+
+
+@pytest.mark.parametrize("file_format", ["csv", "tsv", "jsonl"])
+def test_dialect_does_not_accept_export_that_is_known_to_be_truncated(file_format):
+    content = b"".join(read_export("0.5.0", file_format).splitlines(keepends=True)[:5])
+    assert "--partial-export" in describe_refusal(content, file_format, dialect="export")
+
+
+def test_partial_export_accepts_reordered_json_lines():
+    content = b"".join(reversed(read_export("0.5.0", "jsonl").splitlines(keepends=True)))
+    assert len(read_rows(content, "jsonl", is_partial_export=True)) == 35
+
+
+def test_export_that_another_program_saved_is_restored_with_dialect():
+    content, stream = read_export("0.5.0", "csv"), io.StringIO()
+    csv.writer(stream).writerows(csv.reader(io.StringIO(content.decode())))
+    assert "--dialect export for" in describe_refusal(stream.getvalue())
+    assert read_rows(stream.getvalue(), dialect="export") == read_rows(content)
 
 
 @pytest.mark.parametrize(
-    "text",
-    [
-        "#1 farmers' market",
-        "#farmers' market",
-        "#2 5' end",
-        "// a' b",
-        "#rockin' data",
-        "#5' UTR",
-        "#l' eau",
-    ],
+    ("file_format", "dialect"),
+    [("csv", "export-0.3"), ("tsv", "csv"), ("jsonl", "postgresql"), ("parquet", "text")],
 )
-def test_export_whose_apostrophe_may_be_an_escape_is_refused(text):
-    content = format_old_export(f"'{text}")
-    with pytest.raises(InvalidFileError, match=r"row 2.*--apostrophes escape"):
-        read_rows(content)
-    assert read_texts(content, has_apostrophe_escapes=True) == (text, text)
+def test_dialect_that_contradicts_the_file_is_refused(file_format, dialect):
+    content = read_export("0.5.0", file_format)
+    assert "omit that option" in describe_refusal(content, file_format, dialect=dialect)
 
 
-@pytest.mark.parametrize(
-    "cells", list(itertools.permutations(["'NA", "'#MeToo' tweets", "#N/A"], 2))
-)
-def test_export_is_read_by_the_rule_of_one_release(cells):
-    content = EXPORT_HEADER + "".join(
-        f'"{ID}","alice","s","{cell}",,{x},2\n' for x, cell in enumerate(cells)
-    )
-    expected = [{"title": cell} for cell in cells]
-    assert read_metadata(content, has_apostrophe_escapes=False) == expected
-    if "'NA" in cells:
-        with pytest.raises(InvalidFileError, match=r"row \d, column 'title'.*--apostrophes"):
-            read_rows(content)
-    else:
-        assert read_metadata(content) == expected
-
-
-@mark_open_bug("the other release writes it too")
-@pytest.mark.parametrize(("cell", "text"), [("'#MeToo' x", "#MeToo' x"), ("'#MeToo", "'#MeToo")])
-def test_old_export_restores_stray_apostrophe(cell, text):
-    assert read_texts(format_old_export(cell))[1] == text, "open bug"
-
-
+@settings(derandomize=True, deadline=None, database=None)
 @given(
     strategies.lists(
         strategies.sampled_from([*"'=- a#\\\",", "NA", "NULL", "#N/A", "\\N", "#a'"]),
@@ -118,218 +144,203 @@ def test_any_text_survives_export(text, file_format):
     assert [row[::2] for row in read_rows(stream.getvalue())] == [(text, metadata)] * 2
 
 
+@pytest.mark.parametrize("dialect", ["csv", "export"])
 @pytest.mark.parametrize("cell", ["NULL", "\\N", "NaN"])
-def test_null_marker_in_database_dump_of_export_is_empty(cell):
-    assert read_texts(f"{EXPORT_HEADER}{ID},alice,s,{cell},,1,2\n") == ("s", None)
-    assert read_texts(f'{EXPORT_HEADER}"{ID}","alice","s",{cell},,1,2\n') == ("s", None)
-    with pytest.raises(InvalidFileError, match="column 'source'"):
-        read_rows(f"{EXPORT_HEADER}{ID},alice,{cell},,,1,2\n")
+def test_null_marker_in_database_dump_of_export_is_empty(cell, dialect):
+    for row in (f"{ID},alice,s,{cell},,1,2\n", f'"{ID}","alice","s",{cell},,1,2\n'):
+        assert read_texts(EXPORT_HEADER + row, dialect=dialect) == ("s", None)
+    content = f"{EXPORT_HEADER}{ID},alice,{cell},,,1,2\n"
+    assert "column 'source'" in describe_refusal(content, dialect=dialect)
 
 
-@pytest.mark.parametrize("text", ["'-omics' data", "'#MeToo' tweets", "'@home'", "'tis"])
-def test_opening_quotation_mark_is_text(text):
-    assert read_texts(f"source,title,v0,v1\n{text},{text},1,2\n") == (text, text)
-
-
-def test_apostrophe_before_formula_is_ambiguous_outside_export():
-    content = "source,title,v0,v1\ns,'-80 freezer,1,2\n"
-    with pytest.raises(InvalidFileError, match=r"row 2, column 'title'.*--apostrophes"):
-        read_rows(content)
-    assert read_texts(content, has_apostrophe_escapes=True)[1] == "-80 freezer"
-    assert read_texts(content, has_apostrophe_escapes=False)[1] == "'-80 freezer"
-
-
-def test_backslash_escapes_require_option():
-    source, title = r"\\\\host\\a", r'"A"\tb\\N'
-    content = f"source\ttitle\tv0\tv1\n{source}\t{title}\t1\t2\n"
-    with pytest.raises(InvalidFileError, match=r"row 2, column 'source'.*--backslashes"):
-        read_rows(content, has_quoting=False)
-    assert read_texts(content, has_backslash_escapes=True) == (r"\\host\a", '"A"\tb\\N')
-    assert read_texts(content, has_backslash_escapes=False, has_quoting=False) == (source, title)
-
-
-def test_backslashes_are_decoded_before_apostrophe():
-    content = EXPORT_HEADER + rf"{ID},alice,'\\N,'\\N,\N,1,2" + "\n"
-    assert read_texts(content.replace(",", "\t"), has_backslash_escapes=True) == (r"\N", r"\N")
-
-
-@pytest.mark.parametrize("delimiter", "|\t")
-def test_escaped_delimiter_is_text(delimiter):
-    content = "source|title|v0|v1\n" + r"a\\|b\|\\\|c|1|2" + "\n"
-    texts = read_texts(content.replace("|", delimiter), has_backslash_escapes=True)
-    assert texts == ("a\\", r"b|\|c".replace("|", delimiter))
+@pytest.mark.parametrize("delimiter", ",;\t")
+@pytest.mark.parametrize("title", ["'-omics' data", "'#MeToo' x", "'#MeToo", "'-80 freezer", "'NA"])
+def test_apostrophe_outside_export_is_text(title, delimiter):
+    assert read_titles(format_titles([title], delimiter)) == [title]
 
 
 @pytest.mark.parametrize(
-    ("delimiter", "first_note", "cell", "title"),
+    ("source", "title", "column"),
     [
-        (",", r"\N", '"Two\\\nlines"', "Two\nlines"),
-        (",", r"\N", '"Two\\\r\nlines"', "Two\r\nlines"),
-        ("\t", r"\N", "One line\\\n", "One line"),
-        ("\t", "", "One line\\\n", "One line"),
-        ("\t", r"\N", "A\\\n\\\n\\\tB\\\\", "A\n\n\tB\\"),
+        ("'Total", "a", "source"),
+        ("'=1", "a", "source"),
+        ("s", "'NULL", "title"),
+        ("s", "'#REF!", "title"),
     ],
 )
-def test_escaped_line_break_of_mysql_requires_option(delimiter, first_note, cell, title):
-    rows = [["source", "v0", "v1", "note", "title"], ["a", "1", "2", first_note, r"$\\alpha$"]]
-    rows += [["b", "1", "2", "", cell], ["c", "1", "2", cell, "Last"]]
-    content = "".join(delimiter.join(row) + "\n" for row in rows[:3])
-    with pytest.raises(InvalidFileError, match="--backslashes"):
-        read_rows(content)
-    metadata = read_metadata(content + delimiter.join(rows[3]) + "\n", has_backslash_escapes=True)
-    assert [fields["title"] for fields in metadata] == [r"$\alpha$", title, "Last"]
+def test_apostrophe_that_may_protect_a_cell_requires_dialect(source, title, column):
+    content, cell = f"source,title,v0,v1\n{source},{title},1,2\n", min(source, title)
+    message = describe_refusal(content)
+    assert f"column {column!r}" in message
+    assert message.endswith(f"csv gives: {cell}\n  --dialect export gives: {cell[1:]}")
+    assert read_texts(content, dialect="csv") == (source, title)
+    assert read_texts(content, dialect="export") == (source.lstrip("'"), title.lstrip("'"))
+
+
+@pytest.mark.parametrize("delimiter", "|\t")
+@pytest.mark.parametrize(
+    ("cell", "results"),
+    [
+        # Bug 8.34: a dump's titles lost their quotation marks if all had them.
+        (
+            '"Sea ice"',
+            [
+                "csv or mysql-csv gives: Sea ice",
+                'text, postgresql or mysql gives: "Sea ice"',
+                "readr cannot decode it",
+            ],
+        ),
+        # Bug 8.207: readr's isolated quotation mark stayed doubled.
+        (
+            'a "" b',
+            ['csv, text, postgresql, mysql or mysql-csv gives: a "" b', 'readr gives: a " b'],
+        ),
+        (
+            r"C:\new",
+            [
+                r"csv, text or readr gives: C:\new",
+                "postgresql, mysql or mysql-csv gives: C:<U+000A>ew",
+            ],
+        ),
+        (r"\N", ["csv, postgresql, mysql or mysql-csv gives no value", r"text or readr gives: \N"]),
+        (
+            '"Big" survey',
+            [
+                "csv, mysql-csv or readr cannot decode it",
+                'text, postgresql or mysql gives: "Big" survey',
+            ],
+        ),
+    ],
+)
+def test_refusal_shows_result_of_each_dialect(cell, results, delimiter):
+    for other_titles in ([], ['"Land ice"', '"Shelf ice"'], ['"12"" core"', r"\alpha", r"\N"]):
+        heading, *lines = describe_refusal(format_titles([cell, *other_titles], delimiter)).split(
+            "\n"
+        )
+        assert heading.startswith("row 2, column 'title'")
+        assert lines == [f"  --dialect {result}" for result in results]
+
+
+def test_refusal_shows_the_part_of_a_long_cell_that_differs():
+    message = describe_refusal(format_titles(["x" * 300 + r"a\\b" + "y" * 300]))
+    assert r"xa\\by" in message and r"xa\by" in message and len(message) < 400
+
+
+@pytest.mark.parametrize("column", ["source", "metadata", "licence"])
+def test_every_published_column_requires_dialect(column):
+    cells = {"source": "s", "metadata": "{}", "licence": "CC0", "vector": "1 2", column: '"a"'}
+    content = "\t".join(cells) + "\n" + "\t".join(cells.values()) + "\n"
+    assert f"column {column!r}" in describe_refusal(content, metadata_columns=("licence",))
+
+
+@pytest.mark.parametrize("cell", ['5"" disks', '"a\tb\nc ""d"""', r"C:\new", r"\N", '12"'])
+def test_unpublished_cell_requires_no_dialect(cell):
+    content = f"note\tsource\ttitle\tvector\n{cell}\ts\tIce\t1 2\n"
+    assert read_texts(content) == ("s", "Ice")
+
+
+def escape_backslashes(text, escapes):
+    return text.translate(
+        {ord(key): f"\\{value}" for key, value in ({"\\": "\\"} | escapes).items()}
+    )
+
+
+def encode_cell(text, dialect, delimiter):
+    """Write `text` as the program that `dialect` names does."""
+    if dialect == "csv":
+        return '"' + text.replace('"', '""') + '"'
+    if dialect == "postgresql":
+        return escape_backslashes(text, {delimiter: delimiter, "\t": "t", "\n": "n", "\r": "r"})
+    if dialect == "mysql":
+        return escape_backslashes(text, {delimiter: delimiter, "\n": "\n"})
+    if dialect == "mysql-csv":
+        return '"' + escape_backslashes(text, {'"': '"', "\n": "\n"}) + '"'
+    return text.replace('"', '""') if dialect == "readr" else text
+
+
+@pytest.mark.parametrize("delimiter", ",|\t")
+@pytest.mark.parametrize("dialect", ["csv", "text", "postgresql", "mysql", "mysql-csv", "readr"])
+@settings(derandomize=True, deadline=None, database=None, max_examples=60)
+@given(data=strategies.data())
+def test_any_titles_are_restored_by_their_dialect(dialect, delimiter, data):
+    characters = "\"\\'nt a" + ("" if dialect in ("text", "readr") else ",|\t\n")
+    texts = strategies.text(characters, max_size=6).map(str.strip)
+    titles = data.draw(strategies.lists(texts, min_size=1, max_size=3))
+    content = format_titles([encode_cell(title, dialect, delimiter) for title in titles], delimiter)
+    expected = [title or None for title in titles]
+    assert read_titles(content, dialect=dialect) == expected
+    is_csv = delimiter == "," and dialect == "csv"
+    if is_csv or set('"\\').isdisjoint(content):
+        assert read_titles(content) == expected
+    elif delimiter != ",":
+        assert "--dialect" in describe_refusal(content)
+
+
+@pytest.mark.parametrize(
+    ("dialect", "expected"),
+    [
+        ("csv", [None, None, None, r"\\N"]),
+        ("text", [r"\N", None, None, r"\\N"]),
+        ("postgresql", [None, "NULL", "NaN", r"\N"]),
+        ("mysql", [None, None, "NaN", r"\N"]),
+    ],
+)
+def test_null_markers_of_dialect(dialect, expected):
+    assert read_titles(format_titles([r"\N", "NULL", "NaN", r"\\N"]), dialect=dialect) == expected
+
+
+def test_metadata_column_is_decoded_before_its_json():
+    content = "source\tmetadata\tvector\n" + "a\t" + r'{"k": "\\"x\\"\\n"}' + "\t1 2\nb\t\\N\t1 2\n"
+    assert read_metadata(content, dialect="postgresql") == [{"k": '"x"\n'}, {}]
+
+
+@pytest.mark.parametrize(("dialect", "cell"), [("postgresql", r"\alpha"), ("readr", '5" disks')])
+def test_cell_that_dialect_never_writes_is_refused(dialect, cell):
+    message = describe_refusal(format_titles([cell]), dialect=dialect)
+    assert message.startswith("row 2, column 'title'") and "another --dialect" in message
+
+
+def test_backslashes_in_csv_are_text_whatever_other_rows_hold():
+    for other_titles in ([], [r"\N"], [r"\alpha"]):
+        assert read_titles(format_titles([r"C:\\new", *other_titles], ","))[0] == r"C:\\new"
+
+
+@pytest.mark.parametrize(
+    ("cell", "title"), [("One line\\\n", "One line"), ("A\\\n\\\n\\\tB\\\\", "A\n\n\tB\\")]
+)
+def test_escaped_line_break_of_mysql_requires_dialect(cell, title):
+    """Bug 8.193: one row's escaped line break made the backslashes of the others text."""
+    content = "source\tv0\tv1\tnote\ttitle\na\t1\t2\t\t$\\\\alpha$\n"
+    content += f"b\t1\t2\t\t{cell}\nc\t1\t2\t{cell}\tLast\n"
+    assert "--dialect" in describe_refusal(content)
+    assert read_titles(content, dialect="mysql") == [r"$\alpha$", title, "Last"]
+
+
+def test_escaped_quotation_mark_of_mysql_csv_is_decoded():
+    content = format_titles([r'"5\" disks, \\ and\0"', '"Two\\\nlines"', r"\N"], ",")
+    assert "mysql-csv" in describe_refusal(content)
+    assert read_titles(content, dialect="mysql-csv") == ['5" disks, \\ and\0', "Two\nlines", None]
 
 
 @pytest.mark.parametrize("rows", ["a\t1\t2\tC:\\", "a\t1\t2\tC:\\\nb\t1\t2\tx\n"])
 def test_final_backslash_neither_hides_nor_joins_rows(rows):
     with pytest.raises(InvalidFileError):
-        read_rows("source\tv0\tv1\ttitle\n" + rows, has_backslash_escapes=True)
+        read_rows("source\tv0\tv1\ttitle\n" + rows, dialect="mysql")
 
 
-def test_quotation_marks_in_text_dump_require_option():
-    content = 'source\ttitle\tnote\tv0\tv1\ns\t"Sea ice"\t\\N\t1\t2\n'
-    with pytest.raises(InvalidFileError, match=r"row 2, column 'title'.*--backslashes"):
-        read_rows(content)
-    assert read_texts(content, has_backslash_escapes=True) == ("s", '"Sea ice"')
-    assert read_texts(content, has_backslash_escapes=False) == ("s", "Sea ice")
-    for old, new in [("\ns\t", '\n"s"\t'), ("\t", ",")]:
-        assert read_texts(content.replace(old, new)) == ("s", "Sea ice")
-
-
-def format_titles(titles, line_break="\n"):
-    rows = ["source\ttitle\tv0\tv1", *(f"s\t{title}\t{x}\t2" for x, title in enumerate(titles)), ""]
-    return line_break.join(rows)
-
-
-QUOTED_TITLES = ['"Sea ice"', '"Land ice"', '"Shelf ice"']
-
-
-@pytest.mark.parametrize("delimiter", "|\t")
-@pytest.mark.parametrize(
-    "titles",
-    [
-        ['"Sea ice"'] * 5,
-        ['"Ice"', "Snow"],
-        ["Sea ice", '"Ice, ice"'],
-        [*QUOTED_TITLES, "Snow depth"],
-        ['12"', *QUOTED_TITLES],
-    ],
-)
-def test_quotation_marks_in_dump_without_backslashes_require_option(titles, delimiter):
-    content = format_titles(titles).replace("\t", delimiter)
-    with pytest.raises(InvalidFileError, match=r"row \d, column 'title'.*--backslashes"):
-        read_rows(content)
-    for options in ({"has_backslash_escapes": True}, {"has_quoting": False}):
-        assert read_metadata(content, **options) == [{"title": title} for title in titles]
-
-
-@pytest.mark.parametrize(
-    "content",
-    [
-        format_titles([*QUOTED_TITLES, "Snow", ""]),  # PHP quotes each cell with a space.
-        format_titles(['"Ice, Arctic"', "Sea ice"], "\r\n"),  # Excel, each with a comma.
-        format_titles(['"Sea ice"', '"12"" core"', "Snow depth"]),
-        format_titles(["Sea ice", '"Ice, Arctic"'], "\r\n").rstrip(),
-        format_titles(['"NA"', '" Ice"', "Sea ice"]),
-        format_titles(['"Sea ice"']).replace("title", '"title"'),
-    ],
-)
-def test_quoting_that_follows_a_rule_needs_no_option(content):
-    assert read_rows(content) == read_rows(content, has_backslash_escapes=False)
-
-
-def test_quoting_rule_of_one_column_explains_another():
-    def format_licences(*licences):
-        rows = (f"{x}\t{QUOTED_TITLES[x]}\t{cell}\t1\t2\n" for x, cell in enumerate(licences))
-        return "source\ttitle\tlicence\tv0\tv1\n" + "".join(rows)
-
-    options = {"metadata_columns": ("licence",)}
-    metadata = read_metadata(format_licences('"CC BY"', "CC0", '"CC BY"'), **options)
-    assert metadata[0] == {"title": "Sea ice", "licence": "CC BY"}
-    with pytest.raises(InvalidFileError, match=r"row 2, column 'licence'.*--backslashes"):
-        read_metadata(format_licences('"CC BY"', "CC0", "CC BY"), **options)
-
-
-@mark_open_bug("it equals ordinary quoted TSV")
-def test_dump_with_quotation_marks_in_every_title_keeps_them_or_is_refused():
-    with contextlib.suppress(InvalidFileError):
-        assert read_metadata(format_titles(QUOTED_TITLES))[0] == {"title": '"Sea ice"'}, "open bug"
-
-
-@pytest.mark.parametrize("title", ['5"" disks', 'The ""Big"" survey', '(""É"")'])
-def test_tsv_with_only_doubled_quotation_marks_requires_option(title):
-    content = format_titles(["Sea ice", title])
-    for options in ({}, {"has_backslash_escapes": False}):
-        with pytest.raises(InvalidFileError, match=r"row 3, column 'title'.*readr.*--no-quoting"):
-            read_rows(content, **options)
-    for options in ({"has_quoting": False}, {"has_backslash_escapes": True}):
-        assert read_metadata(content, **options)[1] == {"title": title}
-
-
-@pytest.mark.parametrize("titles", [['5"" disks', '3" disks'], ['Images with alt=""', 'f("")']])
-def test_doubled_quotation_marks_are_text_beside_a_single_one_or_as_empty_string(titles):
-    assert read_metadata(format_titles(titles)) == [{"title": title} for title in titles]
-
-
-def test_doubled_quotation_marks_are_accepted_if_unpublished(tmp_path):
-    content = format_titles(['5"" disks'])
-    assert len(read_rows(content.replace("title", "note"))) == 1
-    path = tmp_path / "sample.tsv"
-    path.write_text(content.replace("\ns\t", '\ns""\t'))
-    assert len(read_sample(path, EXCHANGE, 10)) == 1
-
-
-@mark_open_bug("bug 8.207: it equals an empty string in TSV without quoting")
-def test_isolated_quotation_mark_that_readr_doubled_is_restored_or_refused():
-    with contextlib.suppress(InvalidFileError):
-        assert read_metadata(format_titles(['a "" b'])) == [{"title": 'a " b'}], "open bug"
-
-
-def test_quotation_mark_that_readr_doubled_is_restored_or_refused():
-    with contextlib.suppress(InvalidFileError):
-        assert read_metadata(format_titles(['5"" disks'])) == [{"title": '5" disks'}], "open bug"
-
-
-@mark_open_bug("bug 8.208: it equals JSON Lines with a literal backslash")
-def test_json_lines_in_text_dump_are_restored_or_refused():
+def test_json_lines_with_doubled_backslashes_hold_those_backslashes():
+    """PostgreSQL's text COPY of JSON is also valid JSON Lines, with other values."""
     line = json.dumps({"source": "s", "title": "a\nb", "vector": [1, 2]}).replace("\\", "\\\\")
-    with contextlib.suppress(InvalidFileError):
-        assert read_metadata(line + "\n", "jsonl") == [{"title": "a\nb"}], "open bug"
+    assert read_metadata(line + "\n", "jsonl") == [{"title": r"a\nb"}]
 
 
-@pytest.mark.parametrize("value", [datetime.time(10), {"a": [datetime.time(10)]}])
-def test_time_with_zone_from_duckdb_is_refused_only_if_published(value):
-    def encode_times(writer, has_zone):
-        stream = io.BytesIO()
-        table = pa.table({"source": ["s"], "vector": [[1, 2]], "t": [value]})
-        pq.write_table(table, stream, store_schema=False, write_time_adjusted_to_utc=has_zone)
-        return stream.getvalue().replace(b"parquet-cpp", writer.ljust(len("parquet-cpp")))
-
-    with pytest.raises(InvalidFileError, match=r"column 't' .* TIMETZ"):
-        read_rows(encode_times(b"DuckDB", True), "parquet", metadata_columns=("t",))
-    assert len(read_rows(encode_times(b"DuckDB", True), "parquet")) == 1
-    for content in (encode_times(b"DuckDB", False), encode_times(b"parquet-cpp", True)):
-        assert "10:00:00" in str(read_metadata(content, "parquet", metadata_columns=("t",)))
-
-
-@mark_open_bug("bug 8.209: pyarrow 20 marks local times as UTC too")
-def test_parquet_time_in_utc_keeps_its_zone():
-    stream = io.BytesIO()
-    table = pa.table({"source": ["s"], "vector": [[1, 2]], "t": [datetime.time(10)]})
-    pq.write_table(table, stream, store_schema=False, write_time_adjusted_to_utc=True)
-    metadata = read_metadata(stream.getvalue(), "parquet", metadata_columns=("t",))
-    assert metadata == [{"t": "10:00:00Z"}], "open bug"
-
-
-def test_final_backslash_before_complete_row_is_text():
-    content = "source\tv0\tv1\ttitle\na\t1\t2\tD:\\\nb\t1\t2\tC:\\new\n"
-    assert [fields["title"] for fields in read_metadata(content)] == ["D:\\", "C:\\new"]
-
-
-@pytest.mark.parametrize(("delimiter", "source"), [("\t", r"\\host\data"), (",", r"C:\new")])
-def test_backslashes_that_no_dump_writes_are_text(delimiter, source):
-    content = f"source,title,v0,v1\n{source},\\beta,1,2\n".replace(",", delimiter)
-    assert read_texts(content) == (source, "\\beta")
+def test_command_prints_one_line_for_each_result(run_command):
+    content = 'source\ttitle\tvector\ns\t"C:\\\\"\t1 2 3\n'
+    result = run_command("sync", content=content)
+    assert result.exit_code == 1 and not export_rows(run_command)
+    assert '\n    --dialect text gives: "C:\\\\"\n' in result.stderr
+    assert run_command("sync", "--dialect", "postgresql", content=content).exit_code == 0
+    assert r'"\"C:\\\""' in run_command("export").stdout
 
 
 def test_json_vector_makes_grouped_number_ambiguous():
@@ -469,4 +480,4 @@ def test_sample_error_advises_no_option_of_import(tmp_path, content):
     path.write_bytes(content)
     with pytest.raises(InvalidFileError) as raised:
         read_sample(path, EXCHANGE, 10)
-    assert " --" not in str(raised.value)
+    assert " --" not in str(raised.value).replace(" --dialect", "")

@@ -14,7 +14,6 @@ import pyarrow.csv as arrow_csv
 import pyarrow.json as arrow_json
 import pytest
 
-from tests.open_bugs import mark_open_bug
 from tests.unit.files.test_commands import create_catalog, export_rows
 from topicring.cli import export
 from topicring.client.files import listing
@@ -50,13 +49,17 @@ def test_export_truncated_at_any_offset_is_refused(client, run_command, tmp_path
             import_content(content[:length])
 
 
-@mark_open_bug("it equals a whole, smaller export")
 def test_export_of_release_0_4_truncated_at_line_break_is_refused(client, run_command):
     header, row, *_ = run_command("export", "--format", "csv").stdout.splitlines(True)
     descriptor_id, cells = row.split(",", 1)
     # Release 0.4.0 quotes nothing in the header, and the id in every row.
     content = header.replace('"', "") + f'"{descriptor_id}",{cells}'
-    assert run_command("import", content=content).exit_code != 0, "open bug"
+    for command in (["import"], ["sync", "--max-delete", 4]):
+        assert "--dialect export-0.4" in run_command(*command, content=content).stderr
+    result = run_command("import", "--dialect", "export-0.4", content=content)
+    assert "completeness was not verified" in result.stdout
+    result = run_command("import", "--dialect", "export-0.4", "--json", content=content)
+    assert json.loads(result.stdout)["completeness_verified"] is False
 
 
 @pytest.mark.parametrize("content", [b"", b"\x1f"])
@@ -75,7 +78,7 @@ def test_intended_part_of_export_is_imported_on_request(client, run_command):
 
 def test_dump_that_quotes_only_text_columns_is_whole(run_command):
     content = f'id,publisher,source,title,metadata,v0,v1,v2\n{"0" * 96},"alice","s","A",,1,2,3\n'
-    assert "imported: 1" in run_command("import", content=content).stdout
+    assert "imported: 1" in run_command("import", "--dialect", "csv", content=content).stdout
 
 
 def test_empty_part_of_export_is_imported_on_request(run_command):

@@ -48,9 +48,9 @@ def read_metadata(*arguments, **options):
 def test_stray_quotation_marks_do_not_merge_rows(columns, delimiter, inner_texts):
     texts = ['"Sea ice', *inner_texts, 'Pipe 5"', "Rain"]
     content = create_table(columns, delimiter, texts)
-    with pytest.raises(InvalidFileError, match=f"row 2: .*lines 2 to {len(texts)}.*--no-quoting"):
+    with pytest.raises(InvalidFileError, match=f"row 2: .*lines 2 to {len(texts)}.*--dialect text"):
         read_rows(content)
-    metadata = read_metadata(content, has_quoting=False, metadata_columns=("text",))
+    metadata = read_metadata(content, dialect="text", metadata_columns=("text",))
     assert metadata == [{"text": text} for text in texts]
 
 
@@ -59,7 +59,9 @@ def test_stray_quotation_marks_do_not_merge_rows(columns, delimiter, inner_texts
 def test_multi_line_cell_is_one_cell(columns, delimiter):
     text = f"First{delimiter} second{delimiter} third\n2020\r\nlast{delimiter} 5"
     content = create_table(columns, delimiter, [f'"{text}"', "Rain"])
-    assert read_metadata(content, metadata_columns=("text",)) == [{"text": text}, {"text": "Rain"}]
+    metadata = read_metadata(content, metadata_columns=("text",), dialect="csv")
+    assert metadata == [{"text": text}, {"text": "Rain"}]
+    assert len(read_rows(content)) == 2
 
 
 def test_header_cell_cannot_enclose_rows():
@@ -122,9 +124,9 @@ def test_file_that_grows_during_validation_is_refused(tmp_path):
 def test_placeholder_is_not_a_source(source):
     with pytest.raises(InvalidFileError, match=r"row 2, column 'source'.*apostrophe"):
         read_rows(f"source,v0,v1\n{source},1,2\n")
-    assert read_rows(f"source,v0,v1\n'{source},1,2\n")[0][0] == source
+    assert read_rows(f"source,v0,v1\n'{source},1,2\n", dialect="export")[0][0] == source
     exported = f"id,publisher,source,v0,v1\n{'0' * 96},alice,NA,1,2\n"
-    assert read_rows(exported)[0][0] == "NA"
+    assert read_rows(exported, dialect="csv")[0][0] == "NA"
 
 
 @pytest.mark.parametrize("source", ["nan", "#N/A"])
@@ -133,13 +135,14 @@ def test_null_that_became_text_is_not_a_source_in_typed_format(source):
     with pytest.raises(InvalidFileError, match="row 1, column 'source'"):
         read_rows(json.dumps(row), "jsonl")
     exported = {"id": "0" * 96, "publisher": "alice", **row}
-    assert read_rows(json.dumps(exported), "jsonl")[0][0] == source
+    assert read_rows(json.dumps(exported), "jsonl", dialect="export")[0][0] == source
 
 
 def test_placeholder_is_not_metadata():
     header = "title,source,v0,v1\n"
     content = f"{header}NULL,a,1,2\n\\N,b,1,2\nNA,c,1,2\n#1 hit,d,1,2\n'NULL,e,1,2\n"
-    titles = [metadata.get("title") for metadata in read_metadata(content, is_na_empty=False)]
+    rows = read_metadata(content, is_na_empty=False, dialect="export")
+    titles = [metadata.get("title") for metadata in rows]
     assert titles == [None, None, "NA", "#1 hit", "NULL"]
     for title, reason in (("#REF!", "spreadsheet error"), ("# Old", "starts a comment")):
         with pytest.raises(InvalidFileError, match=f"row 2.*{reason}"):

@@ -128,16 +128,63 @@ def test_fastparquet_duration_column_with_nat(numpy_type):
     assert [row[2] for row in rows] == [{}, {"span": "PT7200S"}]
 
 
+@pytest.mark.parametrize("count", [2**63 - 1, -(2**63) + 1, -(2**63)])
+@pytest.mark.parametrize(
+    "data_type",
+    [*map(pa.timestamp, ("ms", "us", "ns")), pa.timestamp("ns", "UTC"), pa.duration("us")],
+    ids=str,
+)
+def test_value_at_limit_of_its_type_is_refused(data_type, count):
+    """Bug 8.138: DuckDB stores an infinite TIMESTAMP_NS as the last instant, in 2262."""
+    for array in (
+        pa.array([None, count], data_type),
+        pa.array([None, [count]], pa.list_(data_type)),
+    ):
+        with pytest.raises(InvalidFileError, match=r"column 'field' .* limit of its type"):
+            read_field(array)
+
+
+def test_timestamp_next_to_limit_is_published():
+    array = pa.array([None, 2**63 - 2], pa.timestamp("ns"))
+    assert read_field(array) == "2262-04-11T23:47:16.854775806"
+
+
 @pytest.mark.parametrize(
     ("unit", "nat_count", "is_int96"),
     [("ns", -(2**63), False), ("us", -(2**63), False), ("us", -(2**63) // 1000, True)],
 )
-def test_fastparquet_timestamp_column_with_nat(unit, nat_count, is_int96):
+def test_fastparquet_timestamp_column_with_nat_is_refused(unit, nat_count, is_int96):
     times = pa.array([nat_count, 0], pa.timestamp(unit))
     table = pa.table({"source": ["a", "b"], "vector": [[1, 2]] * 2, "time": times})
     content = encode_as_fastparquet(table, use_deprecated_int96_timestamps=is_int96)
-    rows = read_rows(content, "parquet", metadata_columns=("time",))
-    assert [row[2] for row in rows] == [{}, {"time": "1970-01-01T00:00:00"}]
+    with pytest.raises(InvalidFileError, match=r"column 'time' .* limit of its type"):
+        read_rows(content, "parquet", metadata_columns=("time",))
+    assert len(read_rows(content, "parquet")) == 2
+
+
+def test_wrong_number_of_writer_is_published_as_stored():
+    """fastparquet stores 2 hours of timedelta64[s] as a count that it cannot read back."""
+    table = pa.table({"source": ["a"], "vector": [[1, 2]], "span": pa.array([7], pa.time64("us"))})
+    [row] = read_rows(encode_as_fastparquet(table), "parquet", metadata_columns=("span",))
+    assert row[2] == {"span": "PT0.000007S"}
+
+
+@pytest.mark.parametrize("writer", [b"DuckDB", b"parquet-cpp"])
+@pytest.mark.parametrize("value", [datetime.time(10), {"a": [datetime.time(10)]}])
+def test_time_flagged_as_utc_is_refused_only_if_published(value, writer):
+    """Bug 8.209: the time was published without its zone."""
+
+    def encode_times(is_utc):
+        stream = io.BytesIO()
+        table = pa.table({"source": ["s"], "vector": [[1, 2]], "t": [value]})
+        pq.write_table(table, stream, store_schema=False, write_time_adjusted_to_utc=is_utc)
+        return stream.getvalue().replace(b"parquet-cpp", writer.ljust(len("parquet-cpp")))
+
+    with pytest.raises(InvalidFileError, match=r"column 't' .* flagged as UTC"):
+        read_rows(encode_times(is_utc=True), "parquet", metadata_columns=("t",))
+    assert len(read_rows(encode_times(is_utc=True), "parquet")) == 1
+    [row] = read_rows(encode_times(is_utc=False), "parquet", metadata_columns=("t",))
+    assert "10:00:00" in str(row[2])
 
 
 def test_struct_with_a_repeated_field_name_is_refused():

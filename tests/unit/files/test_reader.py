@@ -8,11 +8,12 @@ import pyarrow.parquet as pq
 import pytest
 from hypothesis import given, settings, strategies
 
+from topicring.client.files.decoders import EXPORT_DECODER
 from topicring.client.files.formats import InvalidFileError, ReadOptions
 from topicring.client.files.reader import DescriptorReader
 from topicring.client.files.records import MAX_LINE_LENGTH
 from topicring.client.files.rows import RowTable
-from topicring.client.files.spreadsheet import escape_cell, is_escaped
+from topicring.client.files.spreadsheet import escape_cell
 from topicring.model import api
 
 EXCHANGE = api.Exchange("test", 2, "l2", (-1, 2), "auto", "default", ["ice", "sea level"])
@@ -59,7 +60,8 @@ def encode_parquet(**columns):
         "Sea Level,SOURCE, Title ,ICE\n-2,a,é,1.234\n1E-03,007,,.5\n",
         'source,title,v0,v1\na,é,"1,234",-2\n007,,"0,5","0,001"\n',
         'source,title,vector\na,é,"[1.234, -2]"\n007,,[0.5 1.e-3]\n',
-        'source\tmetadata\tvector\na\t{"title": "é"}\t1,234; -2\n007\t\t0,5;0,001\n',
+        'source,metadata,vector\na,{"title": "é"},"1,234; -2"\n007,,"0,5;0,001"\n',
+        'source\ttitle\tvector\na\té\t1,234; -2\n007\t\t"0,5;0,001"\n',
     ],
 )
 def test_delimited_variant_equals_clean_file(content):
@@ -177,5 +179,5 @@ def test_only_named_columns_are_published():
 )
 def test_escape_is_reversible_and_never_starts_formula(text):
     cell = escape_cell(text)
-    assert (cell[1:] if is_escaped(cell) else cell.strip()) == text
+    assert (cell[1:] if EXPORT_DECODER.has_apostrophe_escape(cell) else cell.strip()) == text
     assert not cell.lstrip().startswith(tuple("=+-@"))

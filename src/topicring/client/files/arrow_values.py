@@ -19,6 +19,9 @@ from topicring.client.files.formats import InvalidFileError
 
 # The storage of any other extension type, such as a pandas period, is not its value.
 _TRANSPARENT_EXTENSIONS = ("arrow.json", "arrow.fixed_shape_tensor", "arrow.uuid")
+_MAX_COUNT = 2**63 - 1
+# INT96 is read in microseconds, which turns the limits of nanoseconds into these.
+_INT96_LIMIT_COUNTS = (_MAX_COUNT // 1000, -_MAX_COUNT // 1000)
 _LIST_PREDICATES = (types.is_list, types.is_large_list, types.is_fixed_size_list)
 
 
@@ -138,6 +141,8 @@ def _convert_times(array: Any) -> list[str | None]:
     data_type = array.type
     if is_time := types.is_time(data_type):
         array.validate(full=True)  # `to_pylist` takes a time modulo 24 hours.
+    if types.is_timestamp(data_type) or types.is_duration(data_type):
+        _check_limits(array)
     if getattr(data_type, "unit", None) != "ns":
         has_clock_time = is_time or types.is_timestamp(data_type)
         return _map_values(format_nanoseconds if has_clock_time else msgspec.to_builtins, array)
@@ -150,6 +155,18 @@ def _convert_times(array: Any) -> list[str | None]:
         None if value is None else format_nanoseconds(value, count % 1000)
         for value, count in zip(coarse.to_pylist(), counts, strict=True)
     ]
+
+
+def _check_limits(times: Any) -> None:
+    """Refuse the extreme counts: DuckDB stores infinity as one, and fastparquet NaT."""
+    limits = [_MAX_COUNT, -_MAX_COUNT, -_MAX_COUNT - 1]
+    if types.is_timestamp(times.type) and times.type.unit == "us":
+        limits += _INT96_LIMIT_COUNTS
+    if np.isin(times.view(pa.int64()).drop_null().to_numpy(), limits).any():
+        raise ValueError(
+            "a value is at the limit of its type, which stands for infinity or a missing value; "
+            "store a null instead"
+        )
 
 
 def _decode_bytes(value: object) -> str:

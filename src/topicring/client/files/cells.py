@@ -7,7 +7,7 @@ from typing import Any
 import msgspec
 
 from topicring.client.files.columns import Layout, normalize_name
-from topicring.client.files.dialect import NULL_CELLS, Dialect
+from topicring.client.files.decoders import NULL_CELLS
 from topicring.client.files.formats import CellError
 from topicring.client.files.metadata import is_same_value, truncate_fields
 from topicring.client.files.numbers import NumberParser, split_list
@@ -16,6 +16,7 @@ from topicring.client.files.spreadsheet import (
     is_error_value,
     is_missing_value,
 )
+from topicring.client.files.text_cells import TextCellDecoder
 from topicring.model.descriptor import MAX_METADATA_BYTES, encode_metadata, validate_source
 from topicring.model.errors import InvalidRequestError
 from topicring.model.json_text import decode_json
@@ -30,21 +31,24 @@ class CellParser:
     """
 
     def __init__(
-        self, numbers: NumberParser, dialect: Dialect | None, truncated_fields: Sequence[str]
+        self,
+        numbers: NumberParser,
+        text_cells: TextCellDecoder | None,
+        truncated_fields: Sequence[str],
     ) -> None:
         self.truncated_row_count = 0
         self._numbers = numbers
-        self._dialect = dialect
+        self._text_cells = text_cells
         self._truncated_fields = frozenset(map(normalize_name, truncated_fields))
 
     def parse_source(self, layout: Layout, cells: Sequence[Any], is_exported: bool) -> str:
         cell, column = cells[layout.source], layout.names[layout.source]
-        source: str = self._dialect.decode_source(is_exported) if self._dialect else cell
+        source: str = self._text_cells.decode_source(is_exported) if self._text_cells else cell
         try:
             validate_source(source)
         except InvalidRequestError as error:
             raise CellError(column, error) from None
-        if self._dialect or is_exported:
+        if self._text_cells or is_exported:
             return source
         # A typed format has no comments or footers, but its writer can turn a null into text.
         if is_missing_value(source) or is_error_value(source):
@@ -58,7 +62,7 @@ class CellParser:
             (index,) = layout.vector
             return self._parse_list(cells[index], row_number, layout.names[index])
         values = [cells[index] for index in layout.vector]
-        if self._dialect:
+        if self._text_cells:
             if vector := self._numbers.parse_plain_numbers(values):
                 return vector
         elif _NUMBER_TYPES.issuperset(map(type, values)):
@@ -68,22 +72,20 @@ class CellParser:
             for index in layout.vector
         ]
 
-    def parse_metadata(
-        self, row_number: int, layout: Layout, cells: Sequence[Any], is_exported: bool
-    ) -> bytes:
+    def parse_metadata(self, row_number: int, layout: Layout, cells: Sequence[Any]) -> bytes:
         """Return the JSON object that merges the `metadata` column and the published columns."""
         metadata: dict[str, Any] = {}
         columns = []
         if layout.metadata is not None and (cell := cells[layout.metadata]) not in (None, ""):
             column = layout.names[layout.metadata]
-            if self._dialect:
-                cell = self._dialect.decode_backslashes(layout.metadata)
+            if self._text_cells:
+                cell = self._text_cells.decode_json_text(layout.metadata)
             if metadata := _parse_object(cell, column):
                 columns.append(column)
         for key, index in layout.metadata_fields.items():
             value, column = cells[index], layout.names[index]
-            if self._dialect:
-                value = self._dialect.decode_field(key, is_exported)
+            if self._text_cells:
+                value = self._text_cells.decode_field(key)
             if value is None or value == "":
                 continue
             if index in layout.number_indices:

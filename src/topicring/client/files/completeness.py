@@ -15,10 +15,10 @@ _ID = f"[0-9a-f]{{{2 * KEY_BYTES}}}"
 _HEADER = r'id[,\t]"?publisher"?[,\t]source[,\t]title[,\t]metadata[,\t]v0'
 # Other programs quote a cell for its delimiter, space or quotation mark, which no publisher has.
 _CONTINUED_ROW = rf'{_ID}[,\t]"[\w.@-]+"[,\t]"'
-_CONTINUED_PATTERN = re.compile(
-    rf'id[,\t]"publisher"|{_CONTINUED_ROW}|{{"id":"{_ID}".*\d\] }}\s*\Z'
-)
+_CONTINUED_OBJECT = rf'{{"id":"{_ID}".*\d\] }}\s*\Z'
+_CONTINUED_PATTERN = re.compile(rf'id[,\t]"publisher"|{_CONTINUED_ROW}|{_CONTINUED_OBJECT}')
 _EXPORTED_LINE_PATTERN = re.compile(rf'{_HEADER}|"?{_ID}"?[,\t]"[^"]+"[,\t]"')
+_MARKED_START_PATTERN = re.compile(rf'(?=id[,\t]"publisher"){_HEADER}|{_CONTINUED_OBJECT}')
 _UNMARKED_HEADER_PATTERN = re.compile(r'id[,\t]publisher|"id"[,\t]"publisher"')
 _QUOTED_ID_PATTERN = re.compile(rf'^"({_ID})"'.encode(), re.MULTILINE)
 _HEADER_START_PATTERN = re.compile(rb"\Aid(.)publisher")
@@ -32,6 +32,11 @@ def mark_continued_lines(chunks: Iterable[bytes], file_format: FileFormat) -> It
         yield _mark_lines(last_line + chunk[:last_start], file_format)
         last_line = chunk[last_start:]
     yield last_line
+
+
+def is_marked_export(first_line: str) -> bool:
+    """Return whether a header or a first JSON line starts an export whose end can be verified."""
+    return _MARKED_START_PATTERN.match(first_line) is not None
 
 
 def is_exported_line(line: str) -> bool:

@@ -7,13 +7,16 @@ import itertools
 import re
 import reprlib
 from collections.abc import Iterator, Sequence
-from typing import Literal, NamedTuple
+from typing import NamedTuple
 
 from topicring.client.files.columns import Layout, Record, normalize_name
-from topicring.client.files.dialect import DUMP_HINT, Dialect
+from topicring.client.files.completeness import is_exported_line, is_marked_export
+from topicring.client.files.decoders import CSV_DECODER, DECODERS, EXPORT_DECODER, Decoder
 from topicring.client.files.formats import InvalidFileError
 from topicring.client.files.numbers import is_truncated_number, split_list
+from topicring.client.files.publishers import get_exported_id
 from topicring.client.files.records import MAX_LINE_LENGTH, TextRecordReader
+from topicring.client.files.text_cells import ESCAPE_HINT, TextCellDecoder, has_spaced_delimiter
 
 MAX_HEADER_LINE = 50
 
@@ -21,8 +24,12 @@ _DELIMITERS = ",;\t|"
 _NUMERIC_PATTERN = re.compile(r"[-+0-9.,eE ]+")
 _LINE_BREAK_PATTERN = re.compile(r"\r\n?|\n")
 _REFERENCE_ROW_COUNT = 32  # Enough for `is_truncated_number` with two dimensions.
+_QUOTING_REMEDY = (
+    "remove any stray quotation marks, or pass --dialect text if they are ordinary text"
+)
 
-_Quoting = Literal[0, 3]  # csv.QUOTE_MINIMAL or csv.QUOTE_NONE.
+
+_SplitRow = tuple[list[str], str, int]  # The cells, the text and the number of lines of a row.
 
 
 class _Header(NamedTuple):
@@ -34,6 +41,14 @@ class _Header(NamedTuple):
     @property
     def row_number(self) -> int:
         return len(self.preceding_rows) + 1
+
+
+class _SplitError(Exception):
+    """The text that starts with `row_text` is not a row of the dialect."""
+
+    def __init__(self, reason: csv.Error, row_text: str) -> None:
+        super().__init__(reason)
+        self.row_text = row_text
 
 
 class DelimitedReader(TextRecordReader):
@@ -49,23 +64,46 @@ class DelimitedReader(TextRecordReader):
             self.conventional_decimal_separator = ","
         body_lines = itertools.chain(first_lines[header.line_count :], lines)
         header_line = first_lines[header.line_count - 1]
-        self.dialect = Dialect(header_line, header.delimiter, layout, self._options)
-        return self._read_body(body_lines, header, layout, self.dialect)
-
-    @property
-    def _quoting_remedy(self) -> str:
-        return self._options.format_remedy(
-            "remove any stray quotation marks", "--no-quoting if they are ordinary text"
+        is_marked = is_marked_export(header_line)
+        decoder = self._select_decoder(is_marked)
+        self.text_cells = TextCellDecoder(
+            decoder, header_line, header.delimiter, layout, self._options
         )
+        rows = _split_rows(body_lines, header, decoder or CSV_DECODER)
+        if layout.id_and_publisher and not is_marked:
+            rows = self._detect_unmarked_export(rows, header_line, layout)
+        return self._read_body(rows, header, layout, self.text_cells)
 
-    @property
-    def _quoting(self) -> _Quoting:
-        return csv.QUOTE_MINIMAL if self._options.has_quoting else csv.QUOTE_NONE
+    def _select_decoder(self, is_marked_export: bool) -> Decoder | None:
+        dialect = self._options.dialect
+        if not is_marked_export:
+            return DECODERS[dialect] if dialect else None
+        if dialect and DECODERS[dialect] != EXPORT_DECODER:
+            raise InvalidFileError(
+                f"the file is an export by 0.5.0 or later, which --dialect {dialect} would "
+                "misread; omit that option"
+            )
+        return EXPORT_DECODER
+
+    def _detect_unmarked_export(
+        self, rows: Iterator[_SplitRow], header_line: str, layout: Layout
+    ) -> Iterator[_SplitRow]:
+        """A catalog can have its own `id` and `publisher`, so only a descriptor's id counts."""
+        has_rows = False
+        for row in rows:
+            cells = row[0]
+            has_rows = has_rows or not _is_empty(cells)
+            if len(cells) == len(layout.names) and get_exported_id(layout, cells):
+                self._accept_unmarked_export()
+            yield row
+        if not has_rows and is_exported_line(header_line):
+            self._accept_unmarked_export()
 
     def _find_header(self, lines: list[str]) -> tuple[_Header, Layout]:
         errors = []
+        has_quoting = DECODERS[self._options.dialect or "csv"].has_quoting
         # A title row such as "Source,NOAA" is a candidate too, so the widest one's error is shown.
-        for header in _find_header_candidates(lines, self._quoting):
+        for header in _find_header_candidates(lines, has_quoting):
             try:
                 return header, self._resolve_layout(header.names)
             except InvalidFileError as error:
@@ -88,52 +126,38 @@ class DelimitedReader(TextRecordReader):
         for row_number, cells in enumerate([*header.preceding_rows, header.names], 1):
             if self._count_quoted_vectors(cells, header.delimiter, layout):
                 raise InvalidFileError(
-                    f"row {row_number}: a quoted cell encloses rows of data; {self._quoting_remedy}"
+                    f"row {row_number}: a quoted cell encloses rows of data; {_QUOTING_REMEDY}"
                 )
 
     def _read_body(
-        self, lines: Iterator[str], header: _Header, layout: Layout, dialect: Dialect
+        self, rows: Iterator[_SplitRow], header: _Header, layout: Layout, decoder: TextCellDecoder
     ) -> Iterator[Record]:
-        lines, raw_lines = itertools.tee(lines)
-        delimiter = header.delimiter
-        # In `source, title, ...` the space belongs to the delimiter.
-        is_spaced = all(name.startswith(" ") for name in header.names[1:])
-        rows = csv.reader(
-            lines,
-            delimiter=delimiter,
-            skipinitialspace=is_spaced,
-            quoting=csv.QUOTE_MINIMAL if dialect.has_quoting else csv.QUOTE_NONE,
-            strict=True,
-        )
         row_number, column_count = header.row_number, len(header.names)
         last_rows: collections.deque[list[str]] = collections.deque(maxlen=_REFERENCE_ROW_COUNT)
         cells: list[str] = []
-        line_count = 0
+        line_number = header.line_count
         try:
-            for row_number, cells in enumerate(
-                dialect.join_escaped_cells(rows), header.row_number + 1
-            ):
-                span, line_count = rows.line_num - line_count, rows.line_num
-                row_text = "".join(itertools.islice(raw_lines, span))
+            for row_number, (cells, row_text, span) in enumerate(rows, header.row_number + 1):
+                line_number += span
                 if _is_empty(cells):
                     continue
-                if span > 1 and self._count_quoted_vectors(cells, delimiter, layout) > 1:
-                    reason = _describe_merge(header.line_count + line_count, span)
-                    yield row_number, None, f"{reason}; {self._quoting_remedy}"
+                decoder.set_row(row_number, cells, row_text)
+                if span > 1 and self._count_quoted_vectors(cells, header.delimiter, layout) > 1:
+                    reason = _describe_merge(line_number, span)
+                    yield row_number, None, f"{reason}; {_QUOTING_REMEDY}"
                 elif len(cells) != column_count:
                     reason = _describe_cell_count(cells, header.names)
-                    hint = f"; {DUMP_HINT}" if dialect.may_continue_row(cells) else ""
-                    yield row_number, None, reason + hint
+                    yield row_number, None, reason + _format_dialect_hint(row_text)
                 elif layout.source and cells[0].startswith("# "):
                     yield row_number, None, _describe_comment(cells[0])
                 else:
                     last_rows.append(cells)
-                    dialect.set_row(row_number, cells, row_text)
                     yield row_number, layout, cells
-        except csv.Error as error:
+        except _SplitError as error:
+            decoder.set_row(row_number + 1, (), error.row_text)
             raise InvalidFileError(
                 f"row {row_number + 1}: {error}; a quotation mark is unbalanced, or the file is "
-                f"truncated; {self._quoting_remedy}"
+                f"truncated{_format_dialect_hint(error.row_text)}"
             ) from None
         self.may_end_mid_row = not self._has_final_line_break
         ends_in_row = self.may_end_mid_row and last_rows and last_rows[-1] is cells
@@ -160,6 +184,20 @@ class DelimitedReader(TextRecordReader):
         return sum(self._has_vector(line, layout) for line in lines)
 
 
+def _split_rows(lines: Iterator[str], header: _Header, decoder: Decoder) -> Iterator[_SplitRow]:
+    lines, raw_lines = itertools.tee(lines)
+    rows = decoder.split_rows(lines, header.delimiter, has_spaced_delimiter(header.names))
+    line_count = 0
+    try:
+        for cells in rows:
+            span, line_count = rows.line_num - line_count, rows.line_num
+            row_text = next(raw_lines) if span == 1 else "".join(itertools.islice(raw_lines, span))
+            yield cells, row_text, span
+    except csv.Error as error:
+        row_text = "".join(itertools.islice(raw_lines, rows.line_num - line_count))
+        raise _SplitError(error, row_text) from None
+
+
 def _get_coordinates(cells: list[str], layout: Layout) -> list[str]:
     values = [cells[index] for index in layout.vector if index < len(cells)]
     return split_list(values[0]) if len(values) == len(layout.vector) == 1 else values
@@ -176,11 +214,13 @@ def _find_truncated_coordinate(last_rows: Sequence[list[str]], layout: Layout) -
     return number if is_truncated_number(number, coordinates) else None
 
 
-def _find_header_candidates(lines: list[str], quoting: _Quoting) -> list[_Header]:
+def _find_header_candidates(lines: list[str], has_quoting: bool) -> list[_Header]:
     """Return, in file order, the rows that have a cell `source` under some delimiter."""
     candidates = []
     for delimiter in _DELIMITERS:
-        reader = csv.reader(lines, delimiter=delimiter, quoting=quoting)
+        reader = csv.reader(
+            lines, delimiter=delimiter, quoting=csv.QUOTE_MINIMAL if has_quoting else csv.QUOTE_NONE
+        )
         rows: list[list[str]] = []
         with contextlib.suppress(csv.Error):  # A wrong delimiter can exceed the cell size limit.
             for cells in reader:
@@ -212,7 +252,10 @@ def _describe_merge(last_line_number: int, line_count: int) -> str:
 
 
 def _describe_comment(cell: str) -> str:
-    return (
-        f"{reprlib.repr(cell)} starts a comment; "
-        "remove the row, or start the cell with an apostrophe to keep it"
-    )
+    return f"{reprlib.repr(cell)} starts a comment; {ESCAPE_HINT}"
+
+
+def _format_dialect_hint(row_text: str) -> str:
+    if "\\" in row_text:
+        return "; if its backslashes are escapes, pass --dialect postgresql, mysql or mysql-csv"
+    return f"; {_QUOTING_REMEDY}" if '"' in row_text else ""

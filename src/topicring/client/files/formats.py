@@ -34,14 +34,11 @@ class ReadOptions:
     decimal_separator: str | None = None
     number_columns: tuple[str, ...] = ()
     truncated_fields: tuple[str, ...] = ()
-    has_quoting: bool = True
-    # None leaves these three to the evidence in the file.
-    has_backslash_escapes: bool | None = None
-    has_apostrophe_escapes: bool | None = None
-    is_na_empty: bool | None = None
+    dialect: str | None = None  # A key of DECODERS.
+    is_na_empty: bool | None = None  # None leaves it to the quoting of the header and the row.
     has_gzip_suffix: bool = False
     is_partial_export: bool = False
-    is_sample: bool = False  # No metadata is read, and the command has no options for reading.
+    is_sample: bool = False  # No metadata is read, and the command's only option is --dialect.
 
     def format_remedy(self, edit: str, option: str) -> str:
         """Advise an `edit` of the file, and `option` if the command has it."""

@@ -7,7 +7,9 @@ from collections.abc import Iterator
 import msgspec
 
 from topicring.client.files.columns import Record
+from topicring.client.files.completeness import is_marked_export
 from topicring.client.files.formats import InvalidFileError
+from topicring.client.files.publishers import get_exported_id
 from topicring.client.files.records import TextRecordReader
 from topicring.model.json_text import decode_object
 
@@ -15,16 +17,23 @@ from topicring.model.json_text import decode_object
 class JsonLinesReader(TextRecordReader):
     def read_records(self) -> Iterator[Record]:
         resolve_layout = functools.lru_cache(maxsize=256)(self._resolve_layout)
+        is_marked = None
         for row_number, line in enumerate(self._read_lines(), 1):
             if line.isspace():
                 continue
+            if is_marked is None:
+                is_marked = is_marked_export(line)
             try:
                 fields = decode_object(line)
-                yield row_number, resolve_layout(tuple(fields)), tuple(fields.values())
+                layout, cells = resolve_layout(tuple(fields)), tuple(fields.values())
             except (msgspec.DecodeError, RecursionError) as error:
                 yield row_number, None, _describe_error(line, error)
             except InvalidFileError as error:
                 yield row_number, None, str(error)
+            else:
+                if layout.id_and_publisher and not is_marked and get_exported_id(layout, cells):
+                    self._accept_unmarked_export()
+                yield row_number, layout, cells
 
 
 def _describe_error(line: str, error: Exception) -> str:

@@ -45,17 +45,14 @@ class ParquetReader(RecordReader):
         fields = _get_used_fields(layout, file.schema_arrow)
         self.struct_fields = _find_struct_fields(layout, file.schema_arrow)
         names = [field.name for field in fields.values()]
-        _check_logical_types(file, names)
         duration_names = _find_duration_columns(file, fields.values())
-        is_fastparquet = _is_written_by_fastparquet(file)
+        _check_logical_types(file, set(names) - duration_names)
         for batch in file.iter_batches(BATCH_ROW_COUNT, columns=names, use_threads=False):
             columns: list[Iterable[Any]] = [itertools.repeat(None)] * len(layout.names)
             for index, field in fields.items():
                 array = batch[field.name]
                 if field.name in duration_names:
-                    array = _decode_counts(array, pa.duration(array.type.unit))
-                elif is_fastparquet and pa.types.is_timestamp(field.type):
-                    array = _decode_counts(array, field.type)
+                    array = _decode_durations(array)
                 columns[index] = convert_column(field, array, index in layout.vector)
             first_row_number = self._completed_count + 1
             self._completed_count += len(batch)
@@ -64,16 +61,16 @@ class ParquetReader(RecordReader):
                     yield row_number, layout, cells
 
 
-def _check_logical_types(file: Any, names: list[str]) -> None:
+def _check_logical_types(file: Any, names: set[str]) -> None:
     """Refuse the types in the columns `names` whose meaning pyarrow drops."""
-    # Other writers, such as pyarrow 20, also mark a time without a zone as adjusted to UTC.
-    is_duckdb = file.metadata.created_by.startswith("DuckDB")
     for (name, *_), column in zip(file.reader.column_paths, file.schema, strict=True):
         logical_type = str(column.logical_type)
-        if is_duckdb and logical_type.startswith("Time(isAdjustedToUTC=true") and name in names:
+        # DuckDB sets the flag for TIMETZ and drops the offset. pyarrow 20 sets it for local times.
+        if logical_type.startswith("Time(isAdjustedToUTC=true") and name in names:
             raise InvalidFileError(
-                f"column {name!r} cannot be published: DuckDB's TIMETZ loses its offset in "
-                "Parquet; convert the column to strings"
+                f"column {name!r} cannot be published: its times of day are flagged as UTC, which "
+                "writers also do for local times and for other offsets; convert the column to "
+                "strings"
             )
         if logical_type == "Interval" and name in names:
             raise InvalidFileError(
@@ -82,16 +79,12 @@ def _check_logical_types(file: Any, names: list[str]) -> None:
             )
 
 
-def _decode_counts(times: Any, data_type: Any) -> Any:
+def _decode_durations(times: Any) -> Any:
     """In a column without nulls, fastparquet stores NaT as its int64 representation."""
-    counts = times.view(pa.int64()).to_pylist()
-    is_int96_unit = data_type == pa.timestamp("us")
-    nat_counts = {_NAT_COUNT, _NAT_COUNT // 1000} if is_int96_unit else {_NAT_COUNT}
-    return pa.array([None if count in nat_counts else count for count in counts], data_type)
-
-
-def _is_written_by_fastparquet(file: Any) -> bool:
-    return bool(file.metadata.created_by.startswith("fastparquet"))
+    counts = [
+        None if count == _NAT_COUNT else count for count in times.view(pa.int64()).to_pylist()
+    ]
+    return pa.array(counts, pa.duration(times.type.unit))
 
 
 def _find_duration_columns(file: Any, fields: Iterable[Any]) -> set[str]:
@@ -101,7 +94,7 @@ def _find_duration_columns(file: Any, fields: Iterable[Any]) -> set[str]:
     """
     schema = file.schema_arrow
     time_names = {field.name for field in fields if pa.types.is_time64(field.type)}
-    if time_names and _is_written_by_fastparquet(file):
+    if time_names and file.metadata.created_by.startswith("fastparquet"):
         return time_names
     if not time_names or not schema.pandas_metadata:
         return set()

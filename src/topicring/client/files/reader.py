@@ -9,6 +9,7 @@ import numpy as np
 
 from topicring.client.files.cells import CellParser
 from topicring.client.files.columns import EXPORT_NAMES, Layout, Record, normalize_name
+from topicring.client.files.decoders import WRITER_DECODERS
 from topicring.client.files.delimited import DelimitedReader
 from topicring.client.files.formats import (
     CellError,
@@ -70,16 +71,17 @@ class DescriptorReader:
 
     @property
     def ambiguous_na_fields(self) -> set[str]:
-        return self.records.dialect.ambiguous_na_fields if self.records.dialect else set()
+        return self.records.text_cells.ambiguous_na_fields if self.records.text_cells else set()
 
     def read_batches(self, on_progress: ProgressCallback = ignore_progress) -> Iterator[list[Row]]:
         """Yield the rows, or raise InvalidFileError.
 
         Some checks need the whole file: publish nothing before the iteration has ended.
         """
+        _check_dialect(self._options)
         records = self.records.read_records()
         numbers = NumberParser(self._options, self.records.conventional_decimal_separator)
-        parser = CellParser(numbers, self.records.dialect, self._options.truncated_fields)
+        parser = CellParser(numbers, self.records.text_cells, self._options.truncated_fields)
         parsed_rows = self._parse_records(records, parser)
         while batch := list(itertools.islice(parsed_rows, _VALIDATION_ROW_COUNT)):
             rows = self._canonicalize_batch(batch)
@@ -121,7 +123,7 @@ class DescriptorReader:
                 vector = parser.parse_vector(row_number, layout, cells)
                 metadata = EMPTY_METADATA
                 if not self._options.is_sample:
-                    metadata = parser.parse_metadata(row_number, layout, cells, is_exported)
+                    metadata = parser.parse_metadata(row_number, layout, cells)
                 yield Row(row_number, exported_id, publisher, source, b"", metadata), layout, vector
             except CellError as error:
                 self._add_error(row_number, f"row {row_number}, {error}")
@@ -161,6 +163,14 @@ class DescriptorReader:
     def _build_error(self, *last_lines: str) -> InvalidFileError:
         lines = [message for _, message in sorted(self._errors)]
         return InvalidFileError("\n".join((*lines, *last_lines)))
+
+
+def _check_dialect(options: ReadOptions) -> None:
+    if options.file_format in ("jsonl", "parquet") and options.dialect in WRITER_DECODERS:
+        raise InvalidFileError(
+            f"--dialect {options.dialect} decodes only CSV and TSV, but the format is "
+            f"{options.file_format}; omit that option"
+        )
 
 
 def _get_reader_type(options: ReadOptions) -> type[RecordReader]:

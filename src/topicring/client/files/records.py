@@ -12,10 +12,10 @@ from xxhash import xxh3_64
 
 from topicring.client.files.columns import Layout, Record, resolve_layout
 from topicring.client.files.completeness import is_truncated_export
-from topicring.client.files.dialect import Dialect
 from topicring.client.files.formats import InvalidFileError, ReadOptions
 from topicring.client.files.signatures import GZIP_SIGNATURE, HEAD_BYTES, describe_mismatch
 from topicring.client.files.streams import BlockingReader
+from topicring.client.files.text_cells import TextCellDecoder
 from topicring.model import api
 
 MAX_LINE_LENGTH = 4 << 20
@@ -26,7 +26,9 @@ _HASH_CHUNK_BYTES = 1 << 20
 class RecordReader(ABC):
     """Splits a file into rows of cells, without interpreting the cells."""
 
-    dialect: Dialect | None = None  # If every cell is a string. Set by `read_records`.
+    text_cells: TextCellDecoder | None = None  # If every cell is a string. Set by `read_records`.
+    # The file holds rows of an export, but no end mark. Valid once every record has been read.
+    is_completeness_unverified = False
     may_be_failed_export = False  # Not even a header. Valid once every record has been read.
     conventional_decimal_separator = "."
     title_row_count = 0
@@ -56,8 +58,6 @@ class RecordReader(ABC):
                 "the file's content, modification time or size changed while it was read; "
                 "wait for its writer"
             )
-        if self.dialect:
-            self.dialect.check_ambiguity()
 
     def _check_signature(self, stream: io.BufferedReader | gzip.GzipFile) -> None:
         if reason := describe_mismatch(stream.peek(HEAD_BYTES), self._options):
@@ -81,6 +81,27 @@ class TextRecordReader(RecordReader):
 
     def get_progress(self) -> tuple[int, int | None]:
         return (0 if self._byte_count is None else self._stream.tell()), self._byte_count
+
+    def _accept_unmarked_export(self) -> None:
+        """Require `--dialect` for an export that shows neither its release nor its end."""
+        self.is_completeness_unverified = True
+        options = self._options
+        is_json = options.file_format == "jsonl"
+        if options.dialect or options.is_sample or (is_json and options.is_partial_export):
+            return
+        lines = [
+            "the file has the columns of an export but no end mark, so it may be truncated. "
+            "To read it without that check, name the program that wrote it:",
+            "  --dialect export-0.3 for an export by 0.3.0",
+            "  --dialect export-0.4 for an export by 0.4.0",
+            "  --dialect export for a later export, also if another program has saved it again",
+        ]
+        if not is_json:
+            lines.append(
+                "  --dialect csv, or another, for a program that converted JSON Lines or Parquet; "
+                "these keep the apostrophes that an export to CSV or TSV adds"
+            )
+        raise InvalidFileError("\n".join(lines))
 
     def _read_lines(self) -> Iterator[str]:
         if self._is_signature_truncated:
@@ -110,7 +131,9 @@ class TextRecordReader(RecordReader):
                 f"after line {line_number} ({error}); {remedy}"
                 + ("; or the file is truncated" if "end of data" in str(error) else "")
             ) from None
-        if is_truncated_export(first_line, last_text_line) and not self._options.is_partial_export:
+        is_truncated = is_truncated_export(first_line, last_text_line)
+        self.is_completeness_unverified |= is_truncated
+        if is_truncated and not self._options.is_partial_export:
             raise InvalidFileError(
                 f"the file is a truncated export: it ends in line {line_number - 1}, before the "
                 "end of the export's last row. If rows were removed or reordered on purpose, "

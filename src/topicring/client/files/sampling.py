@@ -12,19 +12,15 @@ from topicring.model import api
 from topicring.model.vectors import Vectors
 
 
-def read_sample(path: Path, exchange: api.Exchange, max_row_count: int) -> Vectors:
+def read_sample(
+    path: Path, exchange: api.Exchange, max_row_count: int, dialect: str | None = None
+) -> Vectors:
     file_format = get_file_format(path)
     if file_format is None:
         requirement = f"sample {path} must be a .csv, .tsv, .jsonl or .parquet file"
         reason = describe_unsupported_file(path)
         raise InvalidFileError(f"{requirement}: {reason}" if reason else requirement)
-    options = ReadOptions(
-        file_format,
-        has_backslash_escapes=False,
-        has_apostrophe_escapes=True,
-        is_partial_export=True,
-        is_sample=True,
-    )
+    options = ReadOptions(file_format, dialect=dialect, is_partial_export=True, is_sample=True)
     try:
         with path.open("rb") as stream:
             reader = DescriptorReader(stream, exchange, options)

@@ -28,47 +28,26 @@ _MISSING_VALUE_LABELS = frozenset(
 # Error values are translated: #REF! is also #BEZUG! and #¡REF!. Err:502 is LibreOffice's.
 _ERROR_PATTERN = re.compile(r"#(?:[¡¿]?[A-ZÀ-ÝЀ-Я/0]{3,12}[!?]|N/[ABD]|NV|#{2,19})|Err:\d{3}")
 _ROUNDED_INTEGER_PATTERN = re.compile(r"[1-9][.,]\d{1,5}E\+\d\d")
-# An apostrophe inside a word neither opens nor closes a quotation.
-_QUOTATION_PATTERN = re.compile(r"'[^'\s](?:[^']|(?<=\w)'(?=\w))*(?<!\s)'(?!\w)")
-# The second apostrophe could be a possessive, an elision or a prime: #farmers', #rockin', #l', #5'.
-_QUOTED_HASHTAG_PATTERN = re.compile(r"'#(?!\d+')\w{3,}(?<!s)(?<!in)'(?!\w)", re.IGNORECASE)
 # The only placeholders that release 0.3.0 escaped.
-_ALWAYS_ESCAPED_LABELS = frozenset(
+_RELEASE_0_3_LABELS = frozenset(
     ("total", "totals", "subtotal", "grand total", "sum", "summe", "ergebnis", "totale", "totaal")
 )
 
 
 def escape_cell(text: str) -> str:
-    """In an exported row, a comment needs no escape. It gets none that would open a quotation."""
-    if not _needs_escape(text):
-        return text
-    cell = f"'{text}"
-    return text if is_quotation(cell) and not is_always_escaped(cell) else cell
+    return f"'{text}" if needs_escape(text) else text
 
 
-def is_quotation(cell: str) -> bool:
-    """Return whether `cell` starts with an apostrophe that a later one closes."""
-    return _QUOTATION_PATTERN.match(cell) is not None
+def needs_escape(text: str) -> bool:
+    """The rule of every export since 0.4.0. Changing it would misread those files."""
+    return needs_release_0_3_escape(text) or describe_placeholder(text.lstrip("'")) is not None
 
 
-def is_quoted_hashtag(cell: str) -> bool:
-    return _QUOTED_HASHTAG_PATTERN.match(cell) is not None
-
-
-def is_formula(text: str) -> bool:
-    return text.lstrip("'").startswith(_FORMULA_PREFIXES)
-
-
-def is_always_escaped(text: str) -> bool:
-    """Return whether the exports of all releases escape `text`."""
+def needs_release_0_3_escape(text: str) -> bool:
     text = text.lstrip("'")
     if text.startswith(_FORMULA_PREFIXES) or text != text.strip():
         return True
-    return text.lower().rstrip(":") in _ALWAYS_ESCAPED_LABELS
-
-
-def is_escaped(cell: str) -> bool:
-    return cell[:1] == "'" and _needs_escape(cell)
+    return text.lower().rstrip(":") in _RELEASE_0_3_LABELS
 
 
 def is_error_value(text: str) -> bool:
@@ -99,7 +78,3 @@ def describe_placeholder(text: str) -> str | None:
 
 def _normalize_label(text: str) -> str:
     return text.casefold().strip(_LABEL_PUNCTUATION)
-
-
-def _needs_escape(text: str) -> bool:
-    return is_always_escaped(text) or describe_placeholder(text.lstrip("'")) is not None
