@@ -8,7 +8,6 @@ import logging
 
 from tests.simulation.network import Partition
 from tests.simulation.recovery_operator import recover_ranges
-from topicring.recovery.copies import describe_stored_copy
 
 logger = logging.getLogger(__name__)
 
@@ -79,12 +78,8 @@ async def _recover_twice(exchange, rng, survivors):
     exchange.counters["fault.rival_recoveries"] += 1
     first, second = survivors
     second.kill()
-    stored = describe_stored_copy(second.drive.image.replica, second.info)
     await asyncio.sleep(1)
-    log = first.replica.log
     await recover_ranges(exchange, first)
-    # A leader appends writes until it notices the loss of its majority.
-    needs_choice = log.build_lineage().command_position > stored.last_position
     exchange.monitor.fence_group(first.stored_identity.group_id)
     first.kill()
     second.start()
@@ -94,9 +89,8 @@ async def _recover_twice(exchange, rng, survivors):
         exchange.add_node()
     await asyncio.sleep(rng.uniform(0, 20))
     first.start()
-    if needs_choice:  # No peer can know that the entry which only `first` has was unacknowledged.
-        await exchange.wait_until(lambda: len(second.peer.membership.fences.fences) > fence_count)
-        await recover_ranges(exchange, second, [second.name])
+    await exchange.wait_until(lambda: len(second.peer.membership.fences.fences) > fence_count)
+    await recover_ranges(exchange, second, [second.name])
 
 
 RECOVERY_FAULTS = {

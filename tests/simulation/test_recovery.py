@@ -5,10 +5,12 @@ import collections
 import dataclasses
 import itertools
 import os
+import re
 from unittest import mock
 
 import pytest
 
+from tests.simulation.dispute_support import CONTACT_DELAY, keep_side
 from tests.simulation.loop import ProcessKilledError
 from tests.simulation.network import Partition
 from tests.simulation.recovery_harness import (
@@ -194,18 +196,25 @@ def test_a_group_refuses_the_reserve_of_a_fenced_group(harness):
         assert leader.replica.state.incoming is None
 
 
+async def list_unemptied_copies(node):
+    """Return a `--keep` for each listed range, for a side that has not restarted it empty."""
+    with pytest.raises(UnavailableError, match="--keep") as refusal:
+        await preview_recovery(node)
+    return [
+        f"{next(copy for copy in text.split(' or ') if 'empty' not in copy).split()[0]}:{start}"
+        for start, text in re.findall(r"\n  \[(\w+), \w+\): (.*)", str(refusal.value))
+    ]
+
+
 async def check_both_sides_keep_their_rows(harness, partition, sides):
     inside, outside = sides
     await harness.wait_until(lambda: all(node.is_ready for node in inside + outside))
     expected_keys = sorted({key for node in inside + outside for key in get_keys(node)})
 
     harness.exchange.fabric.remove_partition(partition)
-    await harness.wait_until(
-        lambda: all(
-            node.is_ready and node.peer.membership.fences.fences[0].is_settlement
-            for node in inside + outside
-        )
-    )
+    await asyncio.sleep(CONTACT_DELAY)
+    await keep_side(inside[0], *await list_unemptied_copies(inside[0]))
+    await harness.wait_until(lambda: all(node.is_ready for node in inside + outside))
     # A restarted member, and a group that a split forms, have a generation below both fences.
     for node in inside + outside:
         node.kill()

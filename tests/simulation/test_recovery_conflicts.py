@@ -1,10 +1,11 @@
-"""A group that the winning recovery found live meets the losing one. No operator acts again."""
+"""A group that one recovery found live has taken part in its rival."""
 
 import asyncio
 from unittest import mock
 
 import pytest
 
+from tests.simulation.dispute_support import check_dispute, keep_side
 from tests.simulation.network import Partition
 from tests.simulation.recovery_harness import LEADER_LOSS_DELAY, RecoveryHarness, get_replica
 from tests.simulation.test_recovery import SEED_COUNT
@@ -83,4 +84,6 @@ def test_live_group_that_joined_the_void_recovery_keeps_its_keys(harness, step):
         await asyncio.sleep(LEADER_LOSS_DELAY)
         harness.exchange.fabric.remove_partition(partition)
         await harness.wait_until(lambda: len(live[0].peer.membership.fences.fences) > 1)
+        await check_dispute([winner])
+        await keep_side(live[0], winner)
         await check_convergence(harness, expected_keys)

@@ -5,14 +5,14 @@ import contextlib
 
 import pytest
 
-from tests.open_bugs import mark_open_bug
+from tests.simulation.dispute_support import check_dispute, keep_side
 from tests.simulation.recovery_harness import get_keys, get_replica, sort_leader_last
 from tests.simulation.test_recovery import harness  # noqa: F401
-from tests.simulation.test_recovery_diverged_copies import recover_after_refusal
 from tests.simulation.test_recovery_quarantined_handoffs import start_handoff
 from tests.simulation.test_rival_recoveries import order_generations  # noqa: F401
 from topicring.membership.messages import MemberStatus, MemberStatusReply
 from topicring.model.request_id import generate_request_id
+from topicring.model.ring import COPY_COUNT
 from topicring.replica.handoff.steps import SourcePhase, TargetPhase
 
 # ruff: noqa: F811
@@ -37,7 +37,7 @@ async def partition_after_adoption(harness, source, target, isolated_nodes):
 
 
 async def write_across_partition(harness, writer_indices):
-    """Return the source's nodes, all keys and the moved keys, as the partition ends."""
+    """Return the source's nodes, both leaders, all keys and the moved keys, once it has healed."""
     source, target = map(sort_leader_last, await harness.start_groups(2))
     keys, leaders = harness.list_stored_keys(), (source[-1], target[-1])
     async with partition_after_adoption(harness, source, target, [*source[1:], target[0]]):
@@ -50,30 +50,25 @@ async def write_across_partition(harness, writer_indices):
         await asyncio.sleep(15)
         for index in writer_indices:
             await delete_key(harness, leaders[index], moved_keys[index])
-    return source, keys, moved_keys
+    return source, leaders, keys, moved_keys
 
 
-@pytest.mark.parametrize("writer_indices", [(), (0,), (1,), (0, 1)], ids=str)
-def test_settlement_keeps_the_writes_to_the_moved_keys(harness, writer_indices):
+@pytest.mark.parametrize("kept_index", [0, 1], ids=["source", "target"])
+def test_kept_side_has_its_writes_to_the_moved_keys(harness, kept_index):
     @harness.run_test
     async def run_steps():
-        source, keys, moved_keys = await write_across_partition(harness, writer_indices)
-        await asyncio.sleep(100)
-        if len(writer_indices) > 1:
-            await recover_after_refusal(source[-1], source[1:])
-        elif not source[-1].is_ready:  # A side's only copy of other keys may be in quarantine.
-            await harness.recover_ranges(source[-1])
+        _, leaders, keys, moved_keys = await write_across_partition(harness, (0, 1))
+        await check_dispute(leaders)
+        await keep_side(leaders[0], leaders[kept_index])
         harness.is_balancing = True
         await harness.wait_until_settled()
-        deleted_keys = [moved_keys[index] for index in writer_indices[:1]]
-        assert harness.list_stored_keys() == [k for k in keys if k not in deleted_keys]
+        assert harness.list_stored_keys() == [k for k in keys if k != moved_keys[kept_index]]
 
 
-@mark_open_bug("8.213")
-def test_rivals_settle_without_an_operator_if_one_side_has_writes(harness):
+def test_kept_side_is_restored_although_a_founder_has_quarantined_its_copy(harness):
     @harness.run_test
     async def run_steps():
-        (founder, *others), _, _ = await write_across_partition(harness, (0,))
+        (founder, *_), leaders, keys, moved_keys = await write_across_partition(harness, (0,))
 
         async def dissolve_group():
             """As when the other side's range records arrive before its fence."""
@@ -81,6 +76,27 @@ def test_rivals_settle_without_an_operator_if_one_side_has_writes(harness):
             founder.peer.membership.current._handle_status(reply)
 
         await founder.process.run(dissolve_group())
-        await asyncio.sleep(200)
+        await check_dispute(leaders)
         assert founder.drive.image.quarantined
-        assert all(node.is_ready for node in others), "open bug"
+        await keep_side(leaders[0], leaders[0])
+        harness.is_balancing = True
+        await harness.wait_until_settled()
+        assert harness.list_stored_keys() == [k for k in keys if k != moved_keys[0]]
+
+
+@pytest.mark.parametrize("kept_index", [0, 1], ids=["source", "target"])
+def test_all_groups_accept_writes_after_rivals_of_an_interrupted_handoff(harness, kept_index):
+    @harness.run_test
+    async def run_steps():
+        source, target = map(sort_leader_last, await harness.start_groups(2))
+        leaders = source[-1], target[-1]
+        async with partition_after_adoption(harness, source, target, [*source[2:], *target[:2]]):
+            for leader in leaders:
+                await harness.recover_ranges(leader)
+            await asyncio.sleep(15)
+        harness.is_balancing = True
+        await check_dispute(leaders)
+        await keep_side(leaders[0], leaders[kept_index])
+        await asyncio.sleep(200)
+        assert min(map(len, harness.get_groups())) >= COPY_COUNT
+        await harness.register_rows(50)

@@ -1,9 +1,10 @@
-"""Two survivors each recover while the other is down. Their writes decide, not the generations."""
+"""Survivors each recover while the others are down. Only an operator chooses between them."""
 
 import asyncio
 
 import pytest
 
+from tests.simulation.dispute_support import check_dispute, keep_side
 from tests.simulation.recovery_harness import get_keys, preview_recovery, sort_leader_last
 from tests.simulation.test_recovery import harness  # noqa: F401
 from topicring.model.errors import UnavailableError
@@ -39,18 +40,21 @@ async def create_rivals(harness, row_counts):
     return sides
 
 
-def test_the_side_with_writes_wins(harness):
+@pytest.mark.parametrize("row_counts", [(20, 30), (20, 0), (0, 20), (0, 0)], ids=str)
+def test_rivals_wait_for_the_operator_whichever_side_has_writes(harness, row_counts):
     @harness.run_test
     async def run_steps():
-        (written, expected_keys), (unwritten, _) = await create_rivals(harness, [20, 0])
-        harness.restore_nodes(written)
+        (kept, expected_keys), (other, _) = await create_rivals(harness, row_counts)
+        harness.restore_nodes(nodes := kept + other)
+        await check_dispute(nodes)
+        assert not any(node.drive.image.quarantined for node in nodes)
+        await keep_side(other[0], kept[-1])
+        harness.add_nodes(2)
         await harness.wait_until_settled()
-        harness.restore_nodes(unwritten)
-        await harness.check_nothing_is_lost()
-        assert set(expected_keys) <= set(harness.list_stored_keys())
+        assert harness.list_stored_keys() == expected_keys
 
 
-def test_a_side_that_cannot_be_surveyed_does_not_lose(harness):
+def test_a_side_that_cannot_be_surveyed_does_not_lose_by_default(harness):
     @harness.run_test
     async def run_steps():
         (written, expected_keys), (unwritten, _) = await create_rivals(harness, [20, 0])
@@ -58,27 +62,10 @@ def test_a_side_that_cannot_be_surveyed_does_not_lose(harness):
         await harness.wait_until(lambda: unwritten[0].peer)
         await harness.wait_until(lambda: len(unwritten[0].peer.membership.fences.fences) == 2)
         harness.destroy_nodes(written)
-        await asyncio.sleep(100)
-        assert not unwritten[0].is_ready
+        await check_dispute(unwritten)
         harness.restore_nodes(written)
-        await harness.wait_until_settled()
-        assert harness.list_stored_keys() == expected_keys
-
-
-def test_two_sides_with_writes_wait_for_the_operator(harness):
-    @harness.run_test
-    async def run_steps():
-        (kept, expected_keys), (other, _) = await create_rivals(harness, [20, 30])
-        harness.restore_nodes(nodes := kept + other)
-        await asyncio.sleep(100)
-        assert all("rival" in (node.peer.get_status().unready_reason or "") for node in nodes)
-        assert not any(node.drive.image.quarantined for node in nodes)
-        with pytest.raises(UnavailableError, match="--keep"):
-            await preview_recovery(other[0])
-
-        recovery, names = other[0].peer.recovery, [kept[1].name]
-        report = await other[0].process.run(recovery.preview_recovery(names))
-        await other[0].process.run(recovery.recover_ranges(report.plan_id, names))
+        await check_dispute(written)
+        await keep_side(unwritten[0], written[0])
         await harness.wait_until_settled()
         assert harness.list_stored_keys() == expected_keys
 
@@ -86,7 +73,7 @@ def test_two_sides_with_writes_wait_for_the_operator(harness):
 @pytest.mark.parametrize(
     ("early_count", "late_count"), [(20, 1), (20, 0), (0, 1)], ids=["both", "early", "late"]
 )
-def test_writes_before_a_recovery_count_for_its_side(harness, early_count, late_count):
+def test_kept_side_has_the_writes_from_before_its_recovery(harness, early_count, late_count):
     @harness.run_test
     async def run_steps():
         [nodes] = await harness.start_groups(1)
@@ -116,15 +103,8 @@ def test_writes_before_a_recovery_count_for_its_side(harness, early_count, late_
             await harness.register_rows(late_count)
 
         harness.restore_nodes([early])
-        await asyncio.sleep(100)
-        if not (early_count and late_count):
-            await harness.check_nothing_is_lost()
-            return
-        with pytest.raises(UnavailableError, match="--keep"):
-            await preview_recovery(leader)
-        recovery, names = leader.peer.recovery, [early.name]
-        report = await leader.process.run(recovery.preview_recovery(names))
-        await leader.process.run(recovery.recover_ranges(report.plan_id, names))
+        await check_dispute([leader, early])
+        await keep_side(leader, early)
         await harness.wait_until_settled()
         assert harness.list_stored_keys() == expected_keys
 
@@ -144,30 +124,37 @@ def test_a_kept_peer_names_its_side_and_not_its_quarantined_copy(harness):
             assert await harness.client.send_write(harness.create_registration(50), node=high[-1])
         [survivor] = (node for node in low[3:] if node.drive.image.quarantined)
         await asyncio.sleep(150)
-        recovery, names = survivor.peer.recovery, [survivor.name]
-        report = await survivor.process.run(recovery.preview_recovery(names))
-        await survivor.process.run(recovery.recover_ranges(report.plan_id, names))
+        await keep_side(survivor, survivor)
         harness.is_balancing = True
         await harness.check_nothing_is_lost()
 
 
-def test_an_interrupted_settlement_still_keeps_the_writes(harness):
+@pytest.mark.parametrize("kept_index", [0, 1])
+def test_an_interrupted_choice_has_to_be_made_again(harness, kept_index):
     @harness.run_test
     async def run_steps():
-        (written, expected_keys), (unwritten, _) = await create_rivals(harness, [20, 0])
-        harness.restore_nodes(nodes := written + unwritten)
+        sides = await create_rivals(harness, [20, 30])
+        harness.restore_nodes(nodes := sides[0][0] + sides[1][0])
+        await check_dispute(nodes)
+        [kept, *_], expected_keys = sides[kept_index]
+        choice = asyncio.ensure_future(keep_side(kept, kept))
         await harness.wait_until(
-            lambda: all(n.peer and len(n.peer.membership.fences.fences) == 3 for n in nodes)
+            lambda: all(len(n.peer.membership.fences.fences) == 3 for n in nodes)
         )
         for node in nodes:
             node.kill()
+        await asyncio.gather(choice, return_exceptions=True)
         harness.restore_nodes(nodes)
+        await asyncio.sleep(30)
+        with pytest.raises(UnavailableError, match="--keep"):
+            await preview_recovery(kept)
+        await keep_side(kept, kept)
         await harness.wait_until_settled()
         assert harness.list_stored_keys() == expected_keys
 
 
 @pytest.mark.parametrize("late_count", [0, 1])
-def test_writes_that_a_settlement_restored_count_against_a_third_side(harness, late_count):
+def test_a_third_side_stops_the_range_again_after_a_choice(harness, late_count):
     @harness.run_test
     async def run_steps():
         [nodes] = await harness.start_groups(1)
@@ -187,16 +174,12 @@ def test_writes_that_a_settlement_restored_count_against_a_third_side(harness, l
                 await harness.register_rows(late_count)
             harness.destroy_nodes(side)
         harness.restore_nodes([stale, current])
-        await asyncio.sleep(60)
-        assert get_keys(stale) == expected_keys
+        await check_dispute([stale, current])
+        await keep_side(stale, current)
+        assert get_keys(current) == expected_keys
 
         harness.restore_nodes(side)
-        await asyncio.sleep(100)
-        if late_count:
-            with pytest.raises(UnavailableError, match="--keep"):
-                await preview_recovery(third)
-            recovery, names = third.peer.recovery, [current.name]
-            report = await third.process.run(recovery.preview_recovery(names))
-            await third.process.run(recovery.recover_ranges(report.plan_id, names))
+        await check_dispute([third, current])
+        await keep_side(third, current)
         await harness.wait_until_settled()
         assert harness.list_stored_keys() == expected_keys

@@ -1,4 +1,4 @@
-"""Which conflicts make a fenced peer start a recovery without an operator."""
+"""No stored or received fence makes a peer start a recovery without an operator."""
 
 import asyncio
 
@@ -7,7 +7,6 @@ import pytest
 from tests.simulation.test_recovery import harness  # noqa: F401
 from topicring.curve.interval import KEY_SPACE
 from topicring.membership.fence import Fence
-from topicring.recovery.settlement import MIN_DELAY
 
 # ruff: noqa: F811
 
@@ -35,22 +34,17 @@ RIVALS = [build_fence(100, ()), build_fence(200, ())]
 SETTLED_RIVALS = [*RIVALS, build_fence(300, (200, 100), is_settlement=True)]
 
 
-@pytest.mark.parametrize("fences", [RIVALS, SETTLED_RIVALS], ids=["rivals", "settlement"])
-def test_peers_finish_interrupted_rivals_and_settlements(harness, fences):
-    @harness.run_test
-    async def run_steps():
-        [nodes] = await harness.start_groups(1)
-        await publish_fences(nodes, fences)
-        await harness.check_nothing_is_lost()
-        assert count_fences(nodes) == len(fences) + 1
-
-
 @pytest.mark.parametrize(
     "fences",
-    [[*SETTLED_RIVALS, build_fence(400, (300,))], [build_fence(100), build_fence(200)]],
-    ids=["after a settlement", "after a void recovery"],
+    [
+        RIVALS,
+        SETTLED_RIVALS,
+        [*SETTLED_RIVALS, build_fence(400, (300,))],
+        [build_fence(100), build_fence(200)],
+    ],
+    ids=["rivals", "settlement", "after a settlement", "after a void recovery"],
 )
-def test_interrupted_recovery_without_a_rival_waits_for_the_operator(harness, fences):
+def test_interrupted_recovery_waits_for_the_operator(harness, fences):
     @harness.run_test
     async def run_steps():
         [nodes] = await harness.start_groups(1)
@@ -72,25 +66,15 @@ def test_void_group_does_not_replace_a_winner_that_has_no_known_owner(harness):
         assert all(node.peer.membership.fenced_replica for node in nodes)
 
 
-def test_each_new_fence_postpones_the_settlement(harness):
-    """The run that published it may be about to send its takeovers."""
-
-    @harness.run_test
-    async def run_steps():
-        [nodes] = await harness.start_groups(1)
-        for fence_count in range(1, 10):
-            await publish_fences(nodes, [build_fence(100 * fence_count, ())])
-            await asyncio.sleep(0.9 * MIN_DELAY)
-            assert count_fences(nodes) == fence_count
-        await harness.check_nothing_is_lost()
-
-
-def test_void_group_recovers_the_keys_that_a_finished_winner_left_to_it(harness):
+def test_void_group_keeps_the_keys_that_a_finished_winner_left_to_it_for_the_operator(harness):
     @harness.run_test
     async def run_steps():
         [nodes] = await harness.start_groups(1)
         replica = nodes[0].replica
         winner = Fence(200, (), (), (replica.identity.group_id,), (), 0)
         await publish_fences(nodes, [build_fence(replica.state.generation), winner])
+        await asyncio.sleep(60)
+        assert count_fences(nodes) == 2
+        await harness.recover_ranges(nodes[0])
         await harness.check_nothing_is_lost()
         assert count_fences(nodes) == 3

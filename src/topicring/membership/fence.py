@@ -15,7 +15,7 @@ class CopyVersion(msgspec.Struct, frozen=True, array_like=True, order=True):
 
     generation: int
     index: int
-    is_written: bool = True  # False if that owner has certainly applied no write at `generation`.
+    is_written: bool = True  # Only release 0.5 reads it, to settle rival recoveries by itself.
 
 
 class Restoration(msgspec.Struct, frozen=True, array_like=True):
@@ -40,6 +40,16 @@ class Restoration(msgspec.Struct, frozen=True, array_like=True):
         return (other.lineage.command_position or other.position) <= self.position
 
 
+class Dispute(msgspec.Struct, frozen=True, array_like=True, order=True):
+    """A member's statement that its group was still serving `interval` when a fence gave it up."""
+
+    group_id: GroupId
+    interval: Interval
+
+
+DisputeId = tuple[int, GroupId]  # The generation of the fence, and the group that disputes it.
+
+
 class Fence(msgspec.Struct, frozen=True, array_like=True):
     generation: int  # Of the new owners of `intervals`. Identifies the recovery.
     # The keys that no live group owned, or that one was moving with a dead group.
@@ -53,7 +63,21 @@ class Fence(msgspec.Struct, frozen=True, array_like=True):
     known_generations: tuple[int, ...] | None = None
     restorations: tuple[Restoration, ...] = ()
     owner_names: tuple[str, ...] = ()  # The peers that were to take keys over.
-    is_settlement: bool = False  # It has chosen between the copies of rival recoveries.
+    is_settlement: bool = False  # It has chosen between the sides of a dispute or of rivals.
+    # The median wall time of the survey. Release 0.5 neither sets nor passes on the rest.
+    survey_time: float | None = None
+    replaced_ids: tuple[GroupId, ...] = ()  # Serving groups that its grant gives up on purpose.
+    resolved_disputes: tuple[DisputeId, ...] = ()  # All that its survey knew.
+    disputes: tuple[Dispute, ...] = ()  # Against this fence, sorted. The only field that grows.
+
+    def merge(self, other: "Fence") -> "Fence":
+        """Combine two copies of one fence, of which an older release may have shortened either."""
+        longest = max(
+            (self, other),
+            key=lambda fence: (fence.known_generations is not None, fence.survey_time is not None),
+        )
+        disputes = tuple(sorted({*self.disputes, *other.disputes}))
+        return msgspec.structs.replace(longest, disputes=disputes)
 
     def covers(self, group_id: GroupId, generation: int, interval: Interval | None) -> bool:
         """The overlap test covers groups that no surveyed peer had heard of."""
@@ -87,11 +111,8 @@ def find_origin(fences: Sequence[Fence], generation: int) -> Fence | None:
     return next((fence for fence in fences if fence.generation <= generation), None)
 
 
-def find_sides(fences: Sequence[Fence]) -> list[list[Fence]]:
-    """Return the histories of rival recoveries, without the fences that all of them share.
-
-    Recoveries are rivals if they ran without knowledge of each other, and no later one knew both.
-    """
+def build_histories(fences: Sequence[Fence]) -> dict[int, set[int]]:
+    """Map each fence's generation to itself and to those of all fences that its recovery knew."""
     histories: dict[int, set[int]] = {}
     for fence in reversed(fences):
         known = fence.known_generations
@@ -101,8 +122,37 @@ def find_sides(fences: Sequence[Fence]) -> list[list[Fence]]:
         histories[fence.generation] = {fence.generation}.union(
             *(histories.get(generation, ()) for generation in known)
         )
-    sides = [each for each in histories.values() if not any(each < h for h in histories.values())]
+    return histories
+
+
+def find_sides(fences: Sequence[Fence]) -> list[list[Fence]]:
+    """Return the histories of rival recoveries, without the fences that all of them share.
+
+    Recoveries are rivals if they ran without knowledge of each other, and no later one knew both.
+    """
+    histories = build_histories(fences).values()
+    sides = [history for history in histories if not any(history < other for other in histories)]
     if len(sides) < 2:
         return []
     shared = set.intersection(*sides)
     return [[fence for fence in fences if fence.generation in side - shared] for side in sides]
+
+
+def list_dispute_ids(fences: Sequence[Fence]) -> tuple[DisputeId, ...]:
+    dispute_ids = {(f.generation, dispute.group_id) for f in fences for dispute in f.disputes}
+    return tuple(sorted(dispute_ids))
+
+
+def find_open_disputes(fences: Sequence[Fence]) -> list[tuple[Fence, Dispute]]:
+    """Return each dispute that no recovery has resolved, with the fence that it is against.
+
+    A replaced group disputes a fence only if a peer of release 0.5 has dropped `replaced_ids`.
+    """
+    resolved_ids = {dispute_id for fence in fences for dispute_id in fence.resolved_disputes}
+    return [
+        (fence, dispute)
+        for fence in fences
+        for dispute in fence.disputes
+        if dispute.group_id not in fence.replaced_ids
+        and (fence.generation, dispute.group_id) not in resolved_ids
+    ]

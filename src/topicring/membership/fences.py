@@ -42,6 +42,7 @@ EXCHANGE_FENCES: Method[list[Fence], list[Fence]] = Method(60, list[Fence], list
 class FenceSet:
     def __init__(self, endpoint: Endpoint, gossip: Gossip, on_change: Callable[[], None]) -> None:
         self.fences: list[Fence] = []  # By descending generation.
+        self.promised_generations: set[int] = set()  # Of those that surveyed this process.
         self._active_fences: list[Fence] = []  # Those that no active fence overrides.
         self._rival_fences: list[Fence] = []  # Those that no recovery has settled yet.
         self._flushed_fences = self.fences
@@ -114,19 +115,6 @@ class FenceSet:
                 return False
         return True
 
-    async def wait_for_conflict(self) -> None:
-        await self._changed.wait_until(
-            lambda: (
-                self.has_rivals
-                or len(self._active_fences) < len(self.fences)
-                or any(fence.is_settlement for fence in self.fences)
-            )
-        )
-
-    async def wait_for_change(self, timeout: float) -> None:
-        fences = self.fences
-        await self._changed.wait_for(lambda: self.fences is not fences, timeout)
-
     async def flush_fences(self) -> None:
         """Return once all fences are on disk. Raises `UnavailableError`."""
         if (fences := self.fences) is not self._flushed_fences:
@@ -146,9 +134,7 @@ class FenceSet:
     def add_fences(self, fences: Iterable[Fence]) -> None:
         merged = {fence.generation: fence for fence in self.fences}
         for fence in fences:
-            # A peer of release 0.4 passes a fence on without its last fields.
-            if fence.known_generations is not None or fence.generation not in merged:
-                merged[fence.generation] = fence
+            merged[fence.generation] = merged.get(fence.generation, fence).merge(fence)
         if list(merged.values()) == self.fences:
             return
         self.fences = sorted(merged.values(), key=lambda fence: -fence.generation)

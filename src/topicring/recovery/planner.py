@@ -61,7 +61,7 @@ def plan_recovery(
 ) -> Plan:
     """A live group keeps every key that it owns. Each other key goes to its best copy."""
     live = {group.id: group for group in survey.groups if group.is_live}
-    leaders = {id_: SurveyedCopy(g.best, g.state, is_complete=True) for id_, g in live.items()}
+    leaders = {id_: SurveyedCopy(g.best, g.state) for id_, g in live.items()}
     owners = {
         leader.name: _create_assignment(survey, leader, leader.state.interval)
         for leader in leaders.values()
@@ -147,11 +147,10 @@ def _merge_choices(choices: list[Choice]) -> list[Choice]:
     for choice in choices[1:]:
         last = merged[-1]
         is_adjacent = last.interval.end == choice.interval.start
-        if is_adjacent and last.copy is choice.copy and last.rivals == choice.rivals:
+        if is_adjacent and last.copy is choice.copy and last.has_same_rivals(choice):
             merged[-1] = last._replace(
                 interval=last.interval.join(choice.interval),
                 is_contested=last.is_contested or choice.is_contested,
-                is_verified=last.is_verified and choice.is_verified,
             )
         else:
             merged.append(choice)

@@ -13,7 +13,7 @@ import msgspec
 
 from topicring.curve.interval import KEY_SPACE
 from topicring.gossip.gossip import Gossip
-from topicring.membership.fence import CopyVersion, Fence, Restoration
+from topicring.membership.fence import CopyVersion, Fence, Restoration, list_dispute_ids
 from topicring.membership.fence_check import MAX_UNCHECKED_PAUSE
 from topicring.membership.fences import FenceSet
 from topicring.model.errors import (
@@ -34,7 +34,7 @@ from topicring.recovery.messages import (
     TakeoverRequest,
 )
 from topicring.recovery.planner import Assignment, Plan, plan_recovery
-from topicring.recovery.ranking import Choice
+from topicring.recovery.ranking import Choice, Copy
 from topicring.recovery.survey import (
     PROBE_TIMEOUT,
     SURVEY_TIMEOUT,
@@ -84,10 +84,6 @@ class RecoveryProcedure:
             names |= {peer.name for peer in peers} - {peer.name for peer in listed}
         return names
 
-    async def recover_if(self, is_allowed: Callable[[Survey, Plan], bool]) -> None:
-        """Execute the current plan without an operator's confirmation."""
-        await self._execute_plan(is_allowed, (), may_lose_peers=False)
-
     async def recover_ranges(self, plan_id: str, kept_names: Sequence[str] = ()) -> None:
         """Execute the previewed plan `plan_id`, unless the exchange has changed since."""
 
@@ -126,7 +122,7 @@ class RecoveryProcedure:
         has_new_copy = await self._publish_fence(fence, survey, may_lose_peers)
         if self._fences.has_rivals:
             # Both runs have published. The one that holds the promises starts again.
-            is_highest = self._fences.fences[0] == fence
+            is_highest = self._fences.fences[0].generation == generation
             return is_highest and await self._execute_plan(is_allowed, kept_names, may_lose_peers)
         if has_new_copy or not all(await gather_results(*map(self._verify_copy, survey.copies))):
             return False
@@ -326,23 +322,26 @@ def _check_disks(uninspected_peers: list[PeerInfo]) -> None:
 
 
 def _check_rivals(undecided_choices: list[Choice]) -> None:
-    def describe_copy(holder: SurveyedCopy) -> str:
+    def describe_copy(choice: Choice, copy: Copy) -> str:
+        holder = copy.holder
         description = f"{holder.name} ({holder.state.row_count:,} descriptors in its copy"
         if (write_time := holder.state.last_write_time) is not None:
             time = datetime.fromtimestamp(write_time, UTC)
             description += f", latest write {time:%Y-%m-%d %H:%M:%S} UTC"
+        if copy in choice.emptied_rivals:
+            description += "; its side restarted this range empty"
         return description + ")"
 
     lines = [
-        f"\n  {choice.interval}: {' or '.join(describe_copy(c.holder) for c in choice.rivals)}"
+        f"\n  {choice.interval}: {' or '.join(describe_copy(choice, c) for c in choice.rivals)}"
         for choice in undecided_choices
     ]
     if lines:
         raise UnavailableError(
-            "nothing was done: rival recoveries or forks have left several copies of these ranges, "
+            "nothing was done: a dispute, rival recoveries or forks have left these copies, "
             "and each may have writes that the others lack. Choose one for each range with "
-            "`topicring recover --keep PEER`; the writes that only the others have are lost."
-            + "".join(lines)
+            "`topicring recover --keep PEER`, or with --keep PEER:START for only the range "
+            "[START, ...); the writes that only the others have are lost." + "".join(lines)
         )
 
 
@@ -390,6 +389,8 @@ def _build_fence(survey: Survey, plan: Plan, generation: int) -> Fence:
         (*map(_build_restoration, plan.choices), *plan.kept_edges),
         tuple(assignment.peer.name for assignment in plan.assignments),
         any(choice.is_contested for choice in plan.choices),
+        survey_time=statistics.median_low(reply.wall_time for reply in survey.replies.values()),
+        resolved_disputes=list_dispute_ids(survey.fences),
     )
 
 

@@ -1,19 +1,30 @@
 """Chooses the copy from which each unowned key is restored. Pure.
 
-Generations order the owners of a key only within one history. Between rival recoveries they are
-random, so there the writes decide.
+Generations order the owners of a key only within one history. Between the sides of a dispute, of
+rival recoveries or of rival forks, only an operator may choose.
 """
 
 import itertools
-from collections.abc import Collection, Iterator, Sequence
+from collections.abc import Collection, Iterable, Iterator, Sequence
 from typing import NamedTuple
 
 from topicring.curve.interval import Interval
-from topicring.membership.fence import CopyVersion, Fence, Restoration, find_origin, find_sides
+from topicring.membership.fence import (
+    CopyVersion,
+    Fence,
+    Restoration,
+    build_histories,
+    find_open_disputes,
+    find_origin,
+    find_sides,
+    list_dispute_ids,
+)
+from topicring.model.errors import InvalidRequestError
+from topicring.model.ring import GroupId
 from topicring.raft.core import rules
 from topicring.raft.core.state import Position
 from topicring.recovery.messages import MemberReport
-from topicring.recovery.survey import Survey, SurveyedCopy, SurveyedGroup, is_stale_fork
+from topicring.recovery.survey import Survey, SurveyedCopy, is_stale_fork
 from topicring.replica.handoff.steps import SourcePhase, TargetPhase
 
 
@@ -31,9 +42,12 @@ class Copy(NamedTuple):
 class Choice(NamedTuple):
     interval: Interval
     copy: Copy | None
-    is_contested: bool  # Rival recoveries have assigned these keys.
-    is_verified: bool  # No unreachable peer can have an acknowledged write that `copy` lacks.
-    rivals: tuple[Copy, ...] = ()  # Each has writes that the others lack.
+    is_contested: bool = False  # A dispute or rival recoveries have stopped these keys.
+    rivals: tuple[Copy, ...] = ()  # An operator has to choose one of them.
+    emptied_rivals: tuple[Copy, ...] = ()  # Those whose side has restarted these keys empty.
+
+    def has_same_rivals(self, other: "Choice") -> bool:
+        return (self.rivals, self.emptied_rivals) == (other.rivals, other.emptied_rivals)
 
 
 def list_copies(holders: Sequence[SurveyedCopy]) -> Iterator[Copy]:
@@ -48,7 +62,7 @@ def list_copies(holders: Sequence[SurveyedCopy]) -> Iterator[Copy]:
         is_copying = outgoing is not None and outgoing.phase is SourcePhase.COPYING
         _, last_index = holder.member.last_position
         index = outgoing.begin_index - 1 if outgoing and is_copying else last_index
-        version = CopyVersion(state.generation, index, state.is_written)
+        version = CopyVersion(state.generation, index)
         # A longer log of an earlier term has entries that never committed.
         version = versions[holder.group_id] = min(version, versions.get(holder.group_id, version))
         if state.interval:
@@ -64,18 +78,41 @@ def list_copies(holders: Sequence[SurveyedCopy]) -> Iterator[Copy]:
 def choose_copies(
     gaps: Sequence[Interval], copies: Sequence[Copy], survey: Survey, kept_names: Collection[str]
 ) -> Iterator[Choice]:
-    """Divide `gaps` into parts with one best copy each. `kept_names` decide between rivals."""
+    """Divide `gaps` into parts with one best copy each. `kept_names` decide between rivals.
+
+    A name in the form PEER:START decides only the run of parts with equal rivals that begins at
+    START, as `Interval` prints it. There, it takes the place of all plain names.
+    """
     intervals = [*(copy.interval for copy in copies), *list_fence_intervals(survey.fences)]
+    intervals += (dispute.interval for fence in survey.fences for dispute in fence.disputes)
+    names_by_start: dict[str, list[str]] = {}
+    for text in kept_names:
+        name, _, start = text.partition(":")
+        names_by_start.setdefault(start, []).append(name)
+    plain_names = names_by_start.pop("", [])
+    for gap in gaps:
+        previous, names = Choice(gap, None), plain_names
+        for part in split_interval(gap, intervals):
+            contest = _Contest(part, copies, survey)
+            choice = _choose_copy(contest, survey, ())
+            if choice.rivals and not choice.has_same_rivals(previous):
+                names = names_by_start.pop(part.start.hex().rstrip("0") or "0", plain_names)
+            previous = choice
+            yield _choose_copy(contest, survey, names) if choice.rivals else choice
+    for start, names in names_by_start.items():
+        raise InvalidRequestError(
+            f"--keep {names[0]}:{start}: no range with several copies starts at {start}; "
+            "`topicring recover` without --keep lists those ranges"
+        )
+
+
+def _choose_copy(contest: "_Contest", survey: Survey, kept_names: Collection[str]) -> Choice:
     replies = (reply for name, reply in survey.replies.items() if name in kept_names)
     reports = (each for reply in replies for each in reply.list_reports())
     # A peer's present copy of a group replaces its quarantined one.
     kept_logs = list({(each.peer.name, each.identity.group_id): each for each in reports}.values())
-    for gap in gaps:
-        for part in split_interval(gap, intervals):
-            candidates = [copy for copy in copies if copy.interval.covers(part)]
-            choice = _choose_copy(part, candidates, survey, kept_names)
-            choice = _choose_fork(choice, candidates, kept_logs)
-            yield _choose_diverged_copy(choice, candidates, kept_names)
+    choice = _choose_fork(contest.choose_copy(kept_names), contest.copies, kept_logs)
+    return _choose_diverged_copy(choice, contest.copies, kept_names)
 
 
 def list_fence_intervals(fences: Sequence[Fence]) -> Iterator[Interval]:
@@ -111,7 +148,7 @@ def _choose_fork(choice: Choice, copies: list[Copy], kept_logs: list[MemberRepor
         if any(rules.find_fork_index(each, side.holder.member.lineage) is None for each in lineages)
     ]
     best = kept[0] if len(kept) == 1 else None
-    return choice._replace(copy=best, is_verified=False, rivals=tuple(sides))
+    return choice._replace(copy=best, rivals=tuple(sides))
 
 
 def _choose_diverged_copy(
@@ -139,11 +176,11 @@ def _choose_diverged_copy(
         return choice
     for best in sides:
         if all(_has_all_writes(best.holder, side.holder) for side in sides):
-            return choice if best is choice.copy else choice._replace(copy=best, is_verified=False)
+            return choice if best is choice.copy else choice._replace(copy=best)
     kept = [side for side in sides if side.holder.name in kept_names]
     is_decided = len({side.holder.name for side in kept}) == 1
     kept_copy = kept[0] if is_decided else None
-    return choice._replace(copy=kept_copy, is_verified=False, rivals=tuple(sides))
+    return choice._replace(copy=kept_copy, rivals=tuple(sides))
 
 
 def _has_lost_writes(own: SurveyedCopy, other: SurveyedCopy) -> bool:
@@ -179,181 +216,109 @@ def _has_all_writes(own: SurveyedCopy, other: SurveyedCopy) -> bool:
     )
 
 
-def _choose_copy(
-    part: Interval, copies: list[Copy], survey: Survey, kept_names: Collection[str]
-) -> Choice:
-    if not copies:
-        return Choice(part, None, is_contested=False, is_verified=False)
-    newest = max(copies, key=lambda copy: copy.version)
-    # A settlement that left no copy of these keys has not ordered their rival copies.
-    effective = [
-        fence
-        for fence in survey.fences
-        if not (fence.is_settlement and fence.overlaps(part))
-        or fence.generation <= newest.version.generation
-    ]
-    contest, published = _Contest(part, copies, effective), _Contest(part, copies, survey.fences)
-    is_verified = contest.is_verified(survey.replies) and published.is_verified(survey.replies)
-    if not contest.sides:
-        return Choice(part, newest, False, is_verified and newest.holder.is_complete)
-    changed = contest.list_changed_copies()
-    if len({contest.resolve_version(copy).generation for copy in changed}) <= 1:
-        best = max(changed or copies, key=lambda c: (contest.resolve_version(c), c.version))
-        missed = contest.list_missed_copies(best)
-        for candidate in [best] if changed else [best, *missed]:
-            if not contest.list_missed_copies(candidate):
-                return Choice(part, candidate, True, is_verified)
-        changed = [best]
-    for copy in [each for other in changed for each in contest.list_missed_copies(other)]:
-        if copy not in changed:
-            changed.append(copy)
-    # A group that descends from such a settlement is on no side.
-    groups = [
-        group
-        for group in survey.groups
-        if find_origin(survey.fences, group.state.generation) in (None, *effective)
-    ]
-    kept = _find_kept_copies(changed, contest, survey, groups, kept_names)
-    return Choice(part, kept[0] if len(kept) == 1 else None, True, False, tuple(changed))
-
-
-def _find_kept_copies(
-    rivals: list[Copy],
-    contest: "_Contest",
-    survey: Survey,
-    groups: list[SurveyedGroup],
-    kept_names: Collection[str],
-) -> list[Copy]:
-    """The closest match decides, so an operator can keep different sides of different ranges."""
-    holder_names = [copy.holder.name for copy in rivals]
-    # A peer that is listed once stands for that copy, whatever its present group is.
-    listed = {
-        copy.holder.name: copy
-        for copy in rivals
-        if copy.holder.name in kept_names and holder_names.count(copy.holder.name) == 1
-    }
-    kept_ids = {
-        member.identity.group_id
-        for name, reply in survey.replies.items()
-        if name in kept_names
-        and (member := reply.member)
-        and (name not in listed or listed[name].holder.group_id == member.identity.group_id)
-    }
-    kept_groups = [group for group in groups if group.id in kept_ids]
-    # One name's present group does not outrank the quarantined copy that another is listed for.
-    named = [c for c in rivals if c.holder.group_id in kept_ids or c in listed.values()]
-    return named or [c for c in rivals if any(contest.is_same_side(c, g) for g in kept_groups)]
+class _Side(NamedTuple):
+    rejected_generations: set[int]  # Of the fences that this side has not followed.
+    copy: Copy | None  # The newest one that descends from none of them.
 
 
 class _Contest:
-    """The sides of the rival recoveries of `part`, and their copies of it."""
+    """The sides that claim `part`. There is just one, unless it is disputed or has rival fences."""
 
-    def __init__(self, part: Interval, copies: list[Copy], fences: list[Fence]) -> None:
-        sides = find_sides(fences)
-        self._part = part
-        self._copies = copies
-        self._fences = fences
-        self._rivals = {fence.generation: fence for side in sides for fence in side}
-        self.sides = sides if any(map(self._find_last_fence, sides)) else []
+    def __init__(self, part: Interval, copies: Sequence[Copy], survey: Survey) -> None:
+        self.part = part
+        self.copies = [copy for copy in copies if copy.interval.covers(part)]
+        self._survey = survey
+        self._histories = build_histories(survey.fences)
+        newest_generation = max((copy.version.generation for copy in self.copies), default=0)
+        # A settlement that left no copy of these keys has not chosen between their sides.
+        self._fences = [
+            fence
+            for fence in survey.fences
+            if not (fence.is_settlement and fence.overlaps(part))
+            or fence.generation <= newest_generation
+        ]
+        self._sides = [self._build_side(rejected) for rejected in self._list_rejected_generations()]
+        self._rivals: list[Copy] = []
+        if any(side.copy is not self._sides[0].copy for side in self._sides):
+            self._rivals = _list_distinct_copies(side.copy for side in self._sides)
 
-    def resolve_version(self, copy: Copy) -> CopyVersion:
-        """Without a write since its takeover, a copy is as recent as the one it was made from."""
-        version = copy.version
-        while not version.is_written and (fence := self._rivals.get(version.generation)):
-            sources = [each for each in fence.restorations if each.interval.covers(self._part)]
-            if not sources:
-                break
-            version = sources[0].version
-        return version
+    def choose_copy(self, kept_names: Collection[str]) -> Choice:
+        """Choose the one rival that `kept_names` hold, or else the one of their side."""
+        if not self._rivals:
+            return Choice(self.part, self._sides[0].copy, is_contested=len(self._sides) > 1)
+        kept = _list_distinct_copies(map(self._find_named_copy, kept_names))
+        kept = kept or _list_distinct_copies(
+            side.copy for side in self._sides for name in kept_names if self._is_on(side, name)
+        )
+        copy, emptied = kept[0] if len(kept) == 1 else None, filter(self._is_emptied, self._rivals)
+        return Choice(self.part, copy, True, tuple(self._rivals), tuple(emptied))
 
-    def list_changed_copies(self) -> list[Copy]:
-        """Return the sides' newest copies that may have writes from after the sides parted."""
-        changed = []
-        for side in self.sides:
-            if (copy := self._find_newest_copy(side)) and copy not in changed:
-                is_original_owner = self._find_last_fence(side) is None
-                if is_original_owner or self._find_rival_origin(self.resolve_version(copy)):
-                    changed.append(copy)
-        return changed
+    def _is_emptied(self, copy: Copy) -> bool:
+        """Whether `copy` descends from an empty restart of the keys that another side rejects."""
+        generations = {
+            fence.generation
+            for fence in self._fences
+            if any(fence.generation in side.rejected_generations for side in self._sides)
+            and fence.overlaps(self.part)
+            and fence.find_restoration(self.part).version.generation == 0
+        }
+        return self._descends_from(copy.version.generation, generations)
 
-    def list_missed_copies(self, best: Copy) -> list[Copy]:
-        """Return the other sides' newest copies that were restored with writes that `best` lacks.
+    def _find_named_copy(self, name: str) -> Copy | None:
+        """Return the only rival on the peer `name`, or else that of its present group."""
+        listed = [copy for copy in self._rivals if copy.holder.name == name]
+        if len(listed) == 1:
+            return listed[0]
+        group_id = self._find_group_id(name)
+        return next((copy for copy in self._rivals if copy.holder.group_id == group_id), None)
 
-        Their group may have taken those writes after the sides parted, and before its recovery.
-        """
-        origin = self._find_rival_origin(best.version)
-        sides = [side for side in self.sides if self._find_newest_copy(side) is best]
-        own_side = [fence for side in sides or self.sides if origin in side for fence in side]
-        own_side = [fence for fence in own_side if fence.generation <= best.version.generation]
-        missed = []
-        for side in self.sides:
-            if (copy := self._find_newest_copy(side)) is None or copy is best:
-                continue
-            ancestries = self._trace_ancestry(own_side), self._trace_ancestry(side)
-            for own, other in ((own_side, side), ancestries):
-                source = self._find_source(other, own)
-                own_source = self._find_source(own, other) or best.describe_source(self._part)
-                if source and not own_source.includes(source):
-                    missed.append(copy)
-                    break
-        return missed
+    def _list_rejected_generations(self) -> list[set[int]]:
+        """Return one set for each side of rival recoveries, and one for each disputing group."""
+        sides = find_sides(self._fences)
+        rivals = [fence for side in sides for fence in side]
+        rejected: list[set[int]] = [set()]
+        if any(fence.overlaps(self.part) for fence in rivals):
+            rejected = [{f.generation for f in rivals if f not in side} for side in sides]
+        dispute_ids = list_dispute_ids(self._fences)
+        return rejected + [
+            {generation for generation, group_id in dispute_ids if group_id == dispute.group_id}
+            for _, dispute in find_open_disputes(self._fences)
+            if dispute.interval.covers(self.part)
+        ]
 
-    def is_same_side(self, copy: Copy, group: SurveyedGroup) -> bool:
-        """Whether `group` was serving on a side whose newest copy is `copy`."""
-        generation, interval = group.state.generation, group.state.interval
-        origin = self._find_rival_origin(CopyVersion(generation, 0))
-        return interval is not None and any(
-            self._find_newest_copy(side) is copy
-            and origin in (None, *side)
-            and not any(fence.covers(group.id, generation, interval) for fence in side)
-            for side in self.sides
+    def _build_side(self, rejected: set[int]) -> _Side:
+        copies = (c for c in self.copies if not self._descends_from(c.version.generation, rejected))
+        return _Side(rejected, max(copies, key=lambda copy: copy.version, default=None))
+
+    def _descends_from(self, generation: int, fence_generations: set[int]) -> bool:
+        origin = find_origin(self._survey.fences, generation)
+        return bool(origin and self._histories[origin.generation] & fence_generations)
+
+    def _find_group_id(self, name: str) -> GroupId | None:
+        """Return the group of the peer's replica, or else of its last quarantined copy."""
+        reply = self._survey.replies.get(name)
+        reports = reply.list_reports() if reply else []
+        return reports[-1].identity.group_id if reports else None
+
+    def _is_on(self, side: _Side, name: str) -> bool:
+        """Whether the group of the peer `name` would still serve, if only `side` existed."""
+        group_id, survey = self._find_group_id(name), self._survey
+        states = [group.state for group in survey.groups if group.id == group_id]
+        states += (copy.state for copy in survey.copies if copy.group_id == group_id)
+        if group_id is None or not states or states[0].interval is None:
+            return False
+        generation, interval = states[0].generation, states[0].interval
+        return (
+            # A group that descends from an unfinished settlement is on no side.
+            find_origin(survey.fences, generation) in (None, *self._fences)
+            and not self._descends_from(generation, side.rejected_generations)
+            and not any(
+                fence.covers(group_id, generation, interval)
+                for fence in self._fences
+                if not self._descends_from(fence.generation, side.rejected_generations)
+            )
         )
 
-    def is_verified(self, surveyed_names: Collection[str]) -> bool:
-        """Whether the survey has reached each side's owner, or shows that it never took over."""
-        for side in self.sides:
-            copy, fence = self._find_newest_copy(side), self._find_last_fence(side)
-            if copy and not (fence and copy.version.generation < fence.generation):
-                if not copy.holder.is_complete:
-                    return False
-            elif not (fence and fence.owner_names and set(fence.owner_names) <= {*surveyed_names}):
-                return False
-        return True
 
-    def _trace_ancestry(self, side: list[Fence]) -> list[Fence]:
-        """Return `side` and the shared fences, without those whose copies a settlement discarded.
-
-        After a settlement, the data of two sides can part elsewhere than their known fences do.
-        """
-        ancestry = []
-        excluded = self._rivals.keys() - {fence.generation for fence in side}
-        for fence in self._fences:
-            if fence.generation in excluded:
-                continue
-            ancestry.append(fence)
-            if fence.is_settlement and (source := self._find_source([fence], [])):
-                origin = find_origin(self._fences, source.version.generation)
-                if origin is None:
-                    excluded.update(fence.known_generations or ())
-                elif origin.known_generations is not None:  # Release 0.4 lists none.
-                    kept = {origin.generation, *origin.known_generations}
-                    excluded.update(set(fence.known_generations or ()) - kept)
-        return ancestry
-
-    def _find_source(self, side: list[Fence], other_side: list[Fence]) -> Restoration | None:
-        """Return the copy from which `side` first restored the keys without `other_side`."""
-        fences = (each for each in side if each not in other_side and each.overlaps(self._part))
-        if (first := min(fences, key=lambda fence: fence.generation, default=None)) is None:
-            return None
-        return first.find_restoration(self._part)
-
-    def _find_last_fence(self, side: list[Fence]) -> Fence | None:
-        return next((f for f in side if f.overlaps(self._part)), None)
-
-    def _find_newest_copy(self, side: list[Fence]) -> Copy | None:
-        copies = [c for c in self._copies if self._find_rival_origin(c.version) in (None, *side)]
-        return max(copies, key=lambda copy: copy.version, default=None)
-
-    def _find_rival_origin(self, version: CopyVersion) -> Fence | None:
-        origin = find_origin(self._fences, version.generation)
-        return self._rivals.get(origin.generation) if origin else None
+def _list_distinct_copies(copies: Iterable[Copy | None]) -> list[Copy]:
+    return list({id(copy): copy for copy in copies if copy}.values())

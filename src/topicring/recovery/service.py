@@ -57,6 +57,7 @@ class RecoveryService:
             if request.generation < self._promised_generation:
                 raise self._build_conflict_error()
             self._promised_generation = request.generation
+            self._fences.promised_generations.add(request.generation)
             self._copies.cancel_exports()
             self._copies.clear_reports()
         membership, local = self._membership, self._context.endpoint.local

@@ -55,7 +55,6 @@ class SurveyedCopy:
     member: MemberReport
     state: StateSummary
     is_quarantined: bool = False
-    is_complete: bool = False  # It has every entry that its group has committed.
     has_lost_writes: bool = False  # The best log of its group lacks some of its committed writes.
 
     @property
@@ -172,8 +171,7 @@ async def survey_peers(
             groups.append(group)
             ranked = [each for each in ranked if each not in members]
         inspected = await _inspect_copies(endpoint, ranked, members)
-        # A live group has entries that its quarantined copies lack.
-        copies += (dataclasses.replace(c, is_complete=False) if group else c for c in inspected)
+        copies += inspected
         if members and group is None:
             best = replace(inspected[0].member, confirmed_state=None)
             groups.append(SurveyedGroup(best, inspected[0].state))
@@ -231,10 +229,7 @@ async def _inspect_copies(
 
     async def inspect_copy(report: MemberReport) -> SurveyedCopy:
         state = await endpoint.call(report.peer, INSPECT_COPY, report.identity, COPY_TIMEOUT)
-        names = {member.peer.name for member in members if member.last_position > (0, 0)}
-        absent_ids = {m.id for m in report.configuration.get_slots() if m.peer.name not in names}
-        is_complete = report is ranked[0] and not rules.has_quorum(report.configuration, absent_ids)
-        return SurveyedCopy(report, state, report not in members, is_complete)
+        return SurveyedCopy(report, state, report not in members)
 
     distinct: dict[object, MemberReport] = {}
     for report in ranked:

@@ -22,7 +22,6 @@ from topicring.raft.storage.disk import Disk
 from topicring.recovery.procedure import RecoveryProcedure
 from topicring.recovery.quarantine import QuarantineCleaner
 from topicring.recovery.service import RecoveryService
-from topicring.recovery.settlement import settle_conflicts
 from topicring.replica.context import Counters, ReplicaContext
 from topicring.replica.handoff.service import HandoffService
 from topicring.replica.service import ReplicaService
@@ -102,9 +101,6 @@ class Peer:
         self._tasks.spawn(self._link_maintainer.run())
         self._tasks.spawn(self._cleaner.run())
         self._tasks.spawn(report_read_problems(self.get_status))
-        self._tasks.spawn(
-            settle_conflicts(self.runtime, self.gossip.range_map, self.membership, self.recovery)
-        )
 
     async def stop(self) -> None:
         """Stop for a restart: the peer keeps its membership and its data."""
@@ -252,9 +248,7 @@ class Peer:
                 "choose one with `topicring recover --keep PEER`"
             )
         if self.membership.fenced_replica and self.membership.fences.has_rivals:
-            return (
-                "fenced by a recovery that has a rival: if this persists, run `topicring recover`"
-            )
+            return "fenced by a recovery that has a rival: run `topicring recover --keep PEER`"
         if self.membership.fenced_replica:
             return "fenced by a recovery: if this persists, run `topicring recover` again"
         if replica is None:

@@ -74,7 +74,7 @@ async def test_lost_member_that_returns_during_the_fence_stops_the_plan(ring):
 
 async def test_lower_of_two_published_recoveries_gives_up(ring):
     def add_rival_fence(*_):
-        ring.fences.has_rivals, ring.fences.fences = True, [mock.sentinel.higher_fence]
+        ring.fences.has_rivals, ring.fences.fences = True, [Fence(10**9, (), (), (), ())]
 
     ring.fences.exchange_fences.side_effect = add_rival_fence
     assert not await ring.execute_plan()

@@ -5,7 +5,6 @@ from types import SimpleNamespace
 
 import pytest
 
-from tests.open_bugs import mark_open_bug
 from tests.unit.recovery.support import (
     HIGH,
     LOW,
@@ -18,11 +17,10 @@ from tests.unit.recovery.support import (
 )
 from topicring.curve.interval import KEY_SPACE
 from topicring.membership.fence import CopyVersion, Fence, Restoration
-from topicring.model.errors import UnavailableError
+from topicring.model.errors import InvalidRequestError, UnavailableError
 from topicring.raft.core.state import Lineage, Recovery
-from topicring.recovery.planner import Plan, _merge_choices, plan_recovery
+from topicring.recovery.planner import _merge_choices, plan_recovery
 from topicring.recovery.ranking import Choice, choose_copies, list_copies
-from topicring.recovery.settlement import can_settle_rivals
 from topicring.recovery.survey import Survey, SurveyedCopy, SurveyedGroup
 from topicring.replica.handoff.steps import Incoming, Outgoing, SourcePhase, TargetPhase
 
@@ -40,9 +38,8 @@ def build_fence(generation, known=(), live_ids=(), **options):
     return Fence(generation, (KEY_SPACE,), (1,), live_ids, (), 0, known, **options)
 
 
-def build_complete_copy(name, group_id, generation):
-    report = build_report(name, group_id)
-    return SurveyedCopy(report, build_state(generation=generation), is_complete=True)
+def build_owner_copy(name, group_id, generation):
+    return build_copy(build_report(name, group_id), generation=generation)
 
 
 def build_live_group(name, group_id, interval):
@@ -81,28 +78,22 @@ def test_copies_of_different_groups_compare_by_version_and_not_by_log_position()
     assert new.includes(old) and not old.includes(new)
 
 
-@pytest.mark.parametrize(("owner_name", "expected"), [("a", True), ("d", False)])
-def test_rival_side_without_a_copy_is_verified_only_if_its_owner_replied(owner_name, expected):
-    fences = [build_fence(200, owner_names=(owner_name,)), build_fence(100)]
-    copies = [build_complete_copy("a", 2, 100), build_complete_copy("b", 1, 1)]
-    assert choose_copy(copies, fences).is_verified == expected
+@pytest.mark.parametrize("other_copies", [[], [build_owner_copy("b", 1, 1)]])
+def test_rival_side_without_its_newest_copy_still_needs_a_choice(other_copies):
+    fences, own = [build_fence(200), build_fence(100)], build_owner_copy("a", 2, 100)
+    choice = choose_copy([own, *other_copies], fences)
+    assert choice.copy is None and choice.rivals
+    assert choose_copy([own, *other_copies], fences, ["a"]).copy.holder is own
 
 
-def test_rival_side_of_unknown_owners_is_not_verified():
-    fences = [build_fence(200), build_fence(100)]
-    assert not choose_copy([build_complete_copy("a", 2, 100)], fences).is_verified
-
-
-@pytest.mark.parametrize("fences", [[], [build_fence(200, owner_names=("a",)), build_fence(100)]])
-def test_incomplete_copy_is_not_verified(fences):
-    copy = build_complete_copy("a", 2, 100)
-    assert choose_copy([copy], fences).is_verified
-    assert not choose_copy([dataclasses.replace(copy, is_complete=False)], fences).is_verified
+def test_rivals_that_made_no_takeover_need_no_choice():
+    choice = choose_copy([build_owner_copy("a", 1, 1)], [build_fence(200), build_fence(100)])
+    assert choice.copy.holder.name == "a" and choice.is_contested and not choice.rivals
 
 
 def test_settlement_that_left_no_copy_does_not_choose_between_written_rivals():
     fences = [build_fence(300, (200, 100), is_settlement=True), build_fence(200), build_fence(100)]
-    copies = [build_complete_copy("a", 2, 100), build_complete_copy("b", 3, 200)]
+    copies = [build_owner_copy("a", 2, 100), build_owner_copy("b", 3, 200)]
     choice = choose_copy(copies, fences)
     assert choice.copy is None and len(choice.rivals) == 2
 
@@ -110,21 +101,21 @@ def test_settlement_that_left_no_copy_does_not_choose_between_written_rivals():
 @pytest.mark.parametrize(("live_generation", "expected_name"), [(100, "a"), (200, "b")])
 def test_kept_peer_of_another_range_selects_its_own_side(live_generation, expected_name):
     fences = [build_fence(x, live_ids=(4,) if x == live_generation else ()) for x in (200, 100)]
-    copies = [build_complete_copy("a", 2, 100), build_complete_copy("b", 3, 200)]
+    copies = [build_owner_copy("a", 2, 100), build_owner_copy("b", 3, 200)]
     choice = choose_copy(copies, fences, ["c"], [build_live_group("c", 4, LOW)])
     assert choice.copy.holder.name == expected_name
 
 
-@pytest.mark.parametrize("is_first_safe", [False, True])
-def test_merged_choice_is_only_as_safe_as_each_part(is_first_safe):
-    first = Choice(LOW, None, not is_first_safe, is_first_safe)
-    [merged] = _merge_choices([first, Choice(MIDDLE, None, is_first_safe, not is_first_safe)])
-    assert merged.is_contested and not merged.is_verified
+@pytest.mark.parametrize("is_first_contested", [False, True])
+def test_merged_choice_is_contested_if_any_part_is(is_first_contested):
+    first = Choice(LOW, None, is_first_contested)
+    [merged] = _merge_choices([first, Choice(MIDDLE, None, not is_first_contested)])
+    assert merged.is_contested
 
 
 def test_undecided_rivals_are_not_merged_into_keys_without_a_copy():
-    rivals = tuple(list_copies([build_complete_copy("a", 2, 100)]))
-    choices = [Choice(LOW, None, False, False), Choice(MIDDLE, None, True, False, rivals)]
+    rivals = tuple(list_copies([build_owner_copy("a", 2, 100)]))
+    choices = [Choice(LOW, None), Choice(MIDDLE, None, True, rivals)]
     assert _merge_choices(choices) == choices
 
 
@@ -156,27 +147,10 @@ def test_second_copy_on_one_peer_is_imported():
     assert [each.identity for each in assignment.imports] == [quarantined.member.identity]
 
 
-@pytest.mark.parametrize("is_verified", [False, True])
-@pytest.mark.parametrize("is_holder_fenced", [False, True])
-def test_settlement_restores_only_verified_copies_of_fenced_groups(is_verified, is_holder_fenced):
-    executor = build_report("b", 2, is_fenced=True)
-    holder = build_copy(build_report("a", is_fenced=is_holder_fenced))
-    without_copy = build_report("c", 2, (0, 0), is_fenced=True)
-    survey = Survey(build_replies(executor, holder.member, without_copy), [], [], [])
-    plan = Plan([], [], [Choice(KEY_SPACE, *list_copies([holder]), True, is_verified)])
-    assert can_settle_rivals(executor.identity, survey, plan) == (is_verified and is_holder_fenced)
-
-
 def test_owner_that_one_side_never_fenced_may_have_writes():
     fences = [Fence(200, (LOW,), (5,), (1,), (), 0, ()), build_fence(100)]
-    choice = choose_copy([build_complete_copy("a", 2, 100), build_complete_copy("b", 1, 1)], fences)
+    choice = choose_copy([build_owner_copy("a", 2, 100), build_owner_copy("b", 1, 1)], fences)
     assert choice.copy is None and len(choice.rivals) == 2
-
-
-def test_settlement_that_left_no_copy_does_not_verify_an_unreachable_side():
-    settlement = build_fence(300, (200, 100), is_settlement=True)
-    fences = [settlement, build_fence(200, owner_names=("d",)), build_fence(100)]
-    assert not choose_copy([build_complete_copy("a", 2, 100)], fences).is_verified
 
 
 def test_logs_of_different_groups_are_not_forks():
@@ -184,21 +158,6 @@ def test_logs_of_different_groups_are_not_forks():
     new = build_copy(build_report("b", 2), generation=2)
     choice = choose_copy([old, new])
     assert not choice.rivals and choice.copy.holder is new
-
-
-def test_unwritten_rival_keeps_writes_that_only_its_source_of_these_keys_had():
-    def describe_source(interval, index):
-        [copy] = list_copies([build_copy(build_report("c", position=(1, index)))])
-        return copy.describe_source(interval)
-
-    fences = [
-        build_fence(200, restorations=(describe_source(LOW, 5), describe_source(HIGH, 20))),
-        build_fence(100, restorations=(describe_source(LOW, 5), describe_source(HIGH, 10))),
-    ]
-    unwritten = build_complete_copy("b", 3, 200)
-    unwritten.state.is_written = False
-    choice = choose_copy([build_complete_copy("a", 2, 100), unwritten], fences)
-    assert choice.copy is None and len(choice.rivals) == 2
 
 
 def test_longer_fork_does_not_include_the_writes_of_a_shorter_one():
@@ -257,7 +216,7 @@ def test_longer_log_does_not_win_over_lost_writes(
 def test_settlement_of_other_keys_is_still_a_rival():
     settlement = Fence(200, (LOW,), (), (1,), (), 0, (), is_settlement=True)
     choice = choose_copy(
-        [build_complete_copy("a", 1, 1), build_complete_copy("b", 2, 100)],
+        [build_owner_copy("a", 1, 1), build_owner_copy("b", 2, 100)],
         [settlement, build_fence(100)],
     )
     assert choice.copy is None
@@ -267,7 +226,7 @@ def test_settlement_of_other_keys_is_still_a_rival():
 @pytest.mark.parametrize(("kept_name", "expected_name"), [("b", "b"), ("c", None)])
 def test_group_from_a_settlement_is_on_neither_side(kept_name, expected_name):
     fences = [build_fence(300, (100, 200), is_settlement=True), build_fence(200), build_fence(100)]
-    holders = [build_complete_copy("a", 2, 200), build_complete_copy("b", 3, 100)]
+    holders = [build_owner_copy("a", 2, 200), build_owner_copy("b", 3, 100)]
     state = build_state(LOW, generation=300)
     group = SurveyedGroup(build_report(kept_name, 4, confirmed_state=state), state)
     choice = choose_copy(holders, fences, [kept_name], [group])
@@ -275,7 +234,7 @@ def test_group_from_a_settlement_is_on_neither_side(kept_name, expected_name):
 
 
 def test_listed_peer_selects_its_listed_copy_and_not_its_present_group():
-    holders = [build_complete_copy("a", 2, 200), build_complete_copy("b", 3, 100)]
+    holders = [build_owner_copy("a", 2, 200), build_owner_copy("b", 3, 100)]
     group = SurveyedGroup(build_report("b", 2), holders[0].state)
     choice = choose_copy(holders, [build_fence(200), build_fence(100)], ["b"], [group])
     assert choice.copy.holder is holders[1]
@@ -283,7 +242,7 @@ def test_listed_peer_selects_its_listed_copy_and_not_its_present_group():
 
 @pytest.mark.parametrize("member_name", ["a", "c"])
 def test_present_group_of_one_kept_peer_does_not_outrank_the_copy_of_another(member_name):
-    holders = [build_complete_copy("a", 2, 200), build_complete_copy("b", 3, 100)]
+    holders = [build_owner_copy("a", 2, 200), build_owner_copy("b", 3, 100)]
     # The listed copy of b is in quarantine, since b belongs to another group now.
     groups = [
         SurveyedGroup(build_report(member_name, 2), holders[0].state),
@@ -293,7 +252,6 @@ def test_present_group_of_one_kept_peer_does_not_outrank_the_copy_of_another(mem
     assert choice.copy is None and len(choice.rivals) == 2
 
 
-@mark_open_bug("8.202: --keep names no range")
 def test_peer_that_is_listed_for_two_ranges_can_be_kept_for_one():
     intervals = {"a": KEY_SPACE, "b": LOW, "c": HIGH}
     holders = [
@@ -302,6 +260,9 @@ def test_peer_that_is_listed_for_two_ranges_can_be_kept_for_one():
     ]
     replies = build_replies(*(each.member for each in holders))
     survey = Survey(replies, [], [], [build_fence(200), build_fence(100)])
-    low, _, high = choose_copies([KEY_SPACE], list(list_copies(holders)), survey, ["a", "c"])
-    assert low.copy.holder.name == "a"
-    assert high.copy and high.copy.holder.name == "c", "open bug"
+    copies = list(list_copies(holders))
+    low, _, high = choose_copies([KEY_SPACE], copies, survey, ["a", "c:" + "80" * 47 + "8"])
+    assert (low.copy.holder.name, high.copy.holder.name) == ("a", "c")
+    assert next(choose_copies([HIGH], copies, survey, ["a", "c"])).copy is None
+    with pytest.raises(InvalidRequestError, match="no range with several copies starts at 9"):
+        list(choose_copies([KEY_SPACE], copies, survey, ["a", "c:9"]))

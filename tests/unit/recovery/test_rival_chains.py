@@ -1,4 +1,4 @@
-"""Chains of rival recoveries and settlements, against a model that tracks each copy's writes."""
+"""Chains of rival recoveries and choices, against a model that tracks each copy's writes."""
 
 import itertools
 import random
@@ -7,15 +7,14 @@ from typing import NamedTuple
 import pytest
 from msgspec.structs import replace
 
-from tests.unit.recovery.support import HIGH, LOW, build_report, build_state
+from tests.unit.recovery.support import HIGH, LOW, build_copy, build_report
 from tests.unit.recovery.test_ranking import (
-    build_complete_copy,
     build_fence,
     build_live_group,
+    build_owner_copy,
     choose_copy,
 )
 from topicring.recovery.procedure import _build_restoration
-from topicring.recovery.survey import SurveyedCopy
 
 
 class ModelCopy(NamedTuple):
@@ -30,10 +29,8 @@ class ModelCopy(NamedTuple):
         return self.restored_writes | {(self.generation, x) for x in range(self.write_count)}
 
     def build_holder(self):
-        state = build_state(generation=self.generation)
-        state.is_written = self.write_count > 0
         report = build_report("a", self.generation, (1, 10 + self.write_count))
-        return SurveyedCopy(report, state, is_complete=True)
+        return build_copy(report, generation=self.generation)
 
 
 def recover_copies(copies, generation, choose_rival=None):
@@ -73,14 +70,13 @@ def generate_trees(recovery_count):
 
 
 @pytest.mark.parametrize("has_quarantined_copies", [False, True])
-def test_operator_is_needed_exactly_if_no_side_has_all_writes(has_quarantined_copies):
+def test_operator_is_needed_exactly_if_there_are_several_sides(has_quarantined_copies):
     for groups, sources in generate_trees(3):
         leaves = list_sides(groups)
         for counts in itertools.product(range(2), repeat=len(leaves)):
             sides = [x._replace(write_count=n) for x, n in zip(leaves, counts, strict=True)]
             copies = sorted(sides + sources if has_quarantined_copies else sides, reverse=True)
-            has_superset = any(all(x.writes <= side.writes for x in sides) for side in sides)
-            assert (recover_copies(copies, 1000) is not None) == has_superset
+            assert (recover_copies(copies, 1000) is None) == (len(sides) > 1)
 
 
 def test_chain_of_settlements_discards_no_write_without_an_operator():
@@ -110,16 +106,7 @@ def test_earlier_recovery_of_other_keys_does_not_hide_restored_writes():
 
 def test_rival_recoveries_of_other_keys_are_no_contest():
     fences = [build_partial_fence(generation, LOW) for generation in (200, 100)]
-    assert not choose_copy([build_complete_copy("a", 1, 1)], fences).is_contested
-
-
-def test_earlier_copy_of_a_side_does_not_verify_its_unreachable_last_owner():
-    fences = [build_fence(300, (100,), owner_names=("d",))]
-    fences += (recover_copies([ModelCopy()], generation).fences[0] for generation in (200, 100))
-    copies = [build_complete_copy("a", 2, 100), build_complete_copy("b", 3, 200)]
-    copies[0].state.is_written = False
-    assert choose_copy(copies, fences[1:]).is_verified
-    assert not choose_copy(copies, fences).is_verified
+    assert not choose_copy([build_owner_copy("a", 1, 1)], fences).is_contested
 
 
 @pytest.mark.parametrize(("generation", "expected_name"), [(100, "a"), (200, "b")])
@@ -127,7 +114,7 @@ def test_kept_group_that_no_fence_covers_selects_the_side_of_its_generation(
     generation, expected_name
 ):
     fences = [build_partial_fence(each, HIGH) for each in (200, 100)]
-    copies = [build_complete_copy("a", 2, 100), build_complete_copy("b", 3, 200)]
+    copies = [build_owner_copy("a", 2, 100), build_owner_copy("b", 3, 200)]
     group = build_live_group("c", 4, LOW)
     group.state.generation = generation
     assert choose_copy(copies, fences, ["c"], [group]).copy.holder.name == expected_name

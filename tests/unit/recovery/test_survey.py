@@ -37,13 +37,6 @@ async def test_suspended_majority_with_only_uninformed_peers_can_be_recovered(ch
     assert [group.is_live for group in survey.groups] == [False, False]
 
 
-@pytest.mark.parametrize(("position", "expected"), [((1, 9), True), ((0, 0), False)])
-async def test_best_copy_is_complete_only_if_a_majority_has_shown_its_logs(position, expected):
-    reports = build_report("a", is_fenced=True), build_report("b", 1, position, is_fenced=True)
-    survey = await run_survey(*reports)
-    assert [copy.is_complete for copy in survey.copies] == [expected, False]
-
-
 async def test_leader_of_a_stale_fork_does_not_make_its_group_live():
     lineage = Lineage((Recovery(5, 77, 1),), 6, 6, (1, 4))
     stale = build_report("a", position=(2, 6), lineage=lineage, confirmed_state=build_state())
