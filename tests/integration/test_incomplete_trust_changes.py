@@ -1,10 +1,23 @@
 """A retirement or revocation that is not in force everywhere is not reported as a success."""
 
-from tests.integration.test_cluster_commands import is_token_refused
-from tests.integration.test_second_ring import restart_empty
+import shutil
+
+from tests.integration.test_cluster_commands import (
+    fetch_status,
+    is_ready,
+    is_token_refused,
+    wait_until,
+)
+from tests.integration.test_second_ring import (
+    kill_peers,
+    replace_ring,
+    restart_empty,
+    start_peers,
+)
 from tests.integration.test_trust_changes import run_command
 from tests.unit.trust.test_institutions import create_institution
-from topicring import LocalCluster
+from topicring import Client, LocalCluster
+from topicring.cli import trust_session
 from topicring.trust.authority import Authority
 
 
@@ -35,6 +48,9 @@ def test_forced_finish_through_an_unjoined_peer_fails_and_its_repeat_delivers():
             cluster.kill_peer(peer.name)
         restart_empty(cluster, [unjoined])
         finish = "replace-root", "--finish", "--force"
+        assert "--unconfirmed" in run_command(directory, unjoined, *finish, expected_exit_code=1)
+        assert Authority.load(directory).stored.previous_ca_key
+        finish += ("--unconfirmed",)
         assert "not in force" in run_command(directory, unjoined, *finish, expected_exit_code=1)
 
         cluster.kill_peer(unjoined.name)
@@ -42,3 +58,51 @@ def test_forced_finish_through_an_unjoined_peer_fails_and_its_repeat_delivers():
         output = run_command(directory, members[0], *finish, expected_exit_code=1)
         assert f"peer {members[0].name} refuses all earlier keys" in output
         assert is_token_refused(members[0], token)
+
+
+def test_commands_need_a_leader_or_the_override(monkeypatch):
+    with LocalCluster(peers=3) as cluster:
+        directory, (survivor, *others) = cluster.exchange_dir, cluster.peers
+        token = Authority.load(directory).issue_token("lab")
+        kill_peers(cluster, others)
+        wait_until(lambda: not is_ready(survivor))
+        with monkeypatch.context() as patch:
+            patch.setattr(trust_session, "_CONFIRMATION_TIMEOUT", 0.5)
+            for command in (["revoke", "--token", token], ["renew", "--all"], ["replace-root"]):
+                output = run_command(directory, survivor, *command, expected_exit_code=1)
+                assert "no leader confirms" in output and "pass --unconfirmed" in output
+        assert Authority.load(directory).roots.newest_root.number == 0
+
+        assert "may not reach" in run_command(directory, survivor, "revoke", "--unconfirmed")
+        assert is_token_refused(survivor, token)
+        for command in (["renew", "--all"], ["replace-root"]):  # The others cannot be renewed.
+            command.append("--unconfirmed")
+            assert "Renewed 1 of 3" in run_command(
+                directory, survivor, *command, expected_exit_code=1
+            )
+        start_peers(cluster, others)
+        run_command(directory, survivor, "revoke")  # It waits for the election.
+
+
+def test_peer_without_a_group_is_confirmed_by_a_leader_that_it_reaches(monkeypatch):
+    with LocalCluster(peers=4, dimensions=2) as cluster:
+        directory, (*members, groupless) = cluster.exchange_dir, cluster.peers
+        cluster.kill_peer(groupless.name)
+        replace_ring(cluster, members)
+        with Client(members[0].url, cluster.token) as client:
+            sources = [f"s{index}" for index in range(10_000)]
+            client.register_many([[0, 0]] * 10_000, sources, [{"text": "x" * 900}] * 10_000)
+            wait_until(lambda: client.get_ring().ranges[0].descriptor_count == 10_000)
+        groupless.command.append("--max-disk=16M")
+        shutil.rmtree(groupless.data_dir)
+        groupless.find_watermark_path().unlink()
+        cluster.start_peer(groupless.name)
+        wait_until(lambda: "no range fits" in str(fetch_status(groupless)))
+        token = Authority.load(directory).issue_token("lab")
+        run_command(directory, groupless, "revoke", "--token", token)
+        wait_until(lambda: all(is_token_refused(peer, token) for peer in members))
+        assert fetch_status(groupless).group_id is None
+
+        kill_peers(cluster, members)
+        monkeypatch.setattr(trust_session, "_CONFIRMATION_TIMEOUT", 0.5)
+        assert "--unconfirmed" in run_command(directory, groupless, "revoke", expected_exit_code=1)

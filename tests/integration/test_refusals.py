@@ -43,7 +43,7 @@ def test_revocations_accumulate_and_a_revoked_peer_cannot_recover():
         (cluster.exchange_dir / "revocations.jwt").unlink()  # As after restoring a backup.
         with pause_peers(majority):
             cluster.start_peer(isolated.name)
-            run_command(*revoke, isolated.address, "--token", tokens[1])
+            run_command(*revoke, isolated.address, "--token", tokens[1], "--unconfirmed")
             cluster.kill_peer(isolated.name)  # The list must be on its disk already.
         cluster.start_peer(isolated.name)
         wait_until(lambda: all(is_token_refused(p, t) for p in cluster.peers for t in tokens))

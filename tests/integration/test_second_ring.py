@@ -21,6 +21,7 @@ from tests.integration.test_cluster_commands import (
 from tests.integration.test_trust_changes import run_command
 from tests.open_bugs import mark_open_bug
 from topicring import Client, LocalCluster
+from topicring.cli import trust_session
 from topicring.cli.main import main
 from topicring.cluster.state import ClusterDirectory
 from topicring.gossip.gossip import JOINING_ROUND_INTERVAL
@@ -102,16 +103,12 @@ def test_stopped_peer_of_the_ring_prevents_another_unless_it_is_declared_lost():
 
 
 @pytest.mark.parametrize(
-    ("is_copy", "has_reached_new_ring"),
-    [
-        (False, False),
-        (True, True),
-        pytest.param(
-            True, False, marks=mark_open_bug("neither has a record", match="peer-003 enforces it")
-        ),
-    ],
+    ("is_copy", "has_reached_new_ring"), [(False, False), (True, True), (True, False)]
 )
-def test_commands_refuse_a_peer_of_the_replaced_ring(tmp_path, is_copy, has_reached_new_ring):
+def test_commands_refuse_a_peer_of_the_replaced_ring(
+    tmp_path, monkeypatch, is_copy, has_reached_new_ring
+):
+    monkeypatch.setattr(trust_session, "_CONFIRMATION_TIMEOUT", 2.0)
     with LocalCluster(peers=4) as cluster:
         directory, (*founders, returned) = cluster.exchange_dir, cluster.peers
         copy = shutil.copytree(directory, tmp_path / "copy")
@@ -263,7 +260,8 @@ def test_failed_command_is_repeated_only_with_all_its_founders(monkeypatch):
         restart_empty(cluster, founders)
         with monkeypatch.context() as patch:
             patch.setattr(founding, "create_group", fail_creation)
-            run_bootstrap(directory, founders, "--replace-ring", expected_exit_code=1)
+            output = run_bootstrap(directory, founders, "--replace-ring", expected_exit_code=1)
+        assert "restart them on empty directories" in output
         cluster.kill_peer(founders[3].name)
         restart_empty(cluster, founders[:3])  # Ends their reservations.
         assert founders[3].address in run_bootstrap(directory, founders[:3], expected_exit_code=1)

@@ -19,7 +19,7 @@ from topicring.cli.operator_options import (
 )
 from topicring.cli.peer_connection import open_endpoint
 from topicring.cli.trust_session import connect_session
-from topicring.model.errors import InvalidRequestError
+from topicring.model.errors import InvalidRequestError, TopicringError
 from topicring.model.ring import COPY_COUNT, RingId
 from topicring.runtime.environment import SystemRuntime
 from topicring.transport.endpoint import Endpoint
@@ -31,6 +31,11 @@ from topicring.trust.ring_file import RingFile, read_ring_file, write_ring_file
 _CONNECT_TIMEOUT = 10.0
 _RETRY_DELAY = 0.5
 _MAX_ANNOUNCED_RING_IDS = 64  # They are part of every hello.
+_UNFINISHED_ADVICE = (
+    "Peers that have received the request continue, so the ring may still form. If `topicring "
+    "status` shows no leader on any of them, restart them on empty directories, and run the "
+    "command again."
+)
 
 
 @click.command("bootstrap")
@@ -39,10 +44,7 @@ _MAX_ANNOUNCED_RING_IDS = 64  # They are part of every hello.
 @click.option("--timeout", type=SECONDS, default=120.0, help="In seconds.")
 @add_first_ring_option
 @add_replace_ring_option
-@report_interruption(
-    "Peers that have received the request continue, so the ring may still form. "
-    "If `topicring status` shows no ring, run the command again."
-)
+@report_interruption(_UNFINISHED_ADVICE)
 def bootstrap_ring(
     addresses: tuple[str, ...],
     exchange_directory: Path,
@@ -65,7 +67,14 @@ def bootstrap_ring(
         )
     authority = Authority.load(exchange_directory)
     authority.check_administrator("found the ring")
-    ring_id = asyncio.run(_found_ring(authority, addresses, timeout, first_ring, replace_ring))
+    earlier_ring = read_ring_file(authority)
+    try:
+        ring_id = asyncio.run(_found_ring(authority, addresses, timeout, first_ring, replace_ring))
+    except TopicringError:
+        ring = read_ring_file(authority)
+        if ring and ring != earlier_ring and not ring.is_confirmed:
+            click.echo(_UNFINISHED_ADVICE, err=True)
+        raise
     click.echo(f"Founded ring {ring_id:016x} on {len(addresses)} peers.")
 
 

@@ -75,6 +75,12 @@ add_replace_ring_option = click.option(
     is_flag=True,
     help="Declare that no stopped or unreachable peer has data of the exchange's earlier ring.",
 )
+add_unconfirmed_option = click.option(
+    "--unconfirmed",
+    "allows_unconfirmed",
+    is_flag=True,
+    help="Use the peer at --via even if no leader confirms that it belongs to the ring in use.",
+)
 
 
 def add_manifest_options(command: F) -> F:

@@ -7,7 +7,11 @@ from pathlib import Path
 import click
 
 from topicring.cli.interruption import report_interruption
-from topicring.cli.operator_options import ADDRESS, add_exchange_directory_option
+from topicring.cli.operator_options import (
+    ADDRESS,
+    add_exchange_directory_option,
+    add_unconfirmed_option,
+)
 from topicring.cli.trust_session import RenewalReport, open_session
 from topicring.model.errors import InvalidRequestError, UnavailableError
 from topicring.trust import replacement
@@ -30,9 +34,10 @@ _add_via_option = click.option(
 @add_exchange_directory_option
 @_add_via_option
 @click.option("--all", "is_forced", is_flag=True, help="Also renew certificates that are not due.")
+@add_unconfirmed_option
 @report_interruption(_INTERRUPTION_MESSAGE)
 def renew_certificates(
-    exchange_directory: Path, addresses: tuple[str, ...], is_forced: bool
+    exchange_directory: Path, addresses: tuple[str, ...], is_forced: bool, allows_unconfirmed: bool
 ) -> None:
     """Renew the certificates of the running peers that this directory issued.
 
@@ -46,7 +51,7 @@ def renew_certificates(
     authority = Authority.load(exchange_directory)
     if not authority.institution:
         replacement.allow_intermediates(authority)
-    _check_report(asyncio.run(_renew_peers(authority, addresses, is_forced)))
+    _check_report(asyncio.run(_renew_peers(authority, addresses, is_forced, allows_unconfirmed)))
 
 
 @click.command("replace-root")
@@ -54,9 +59,14 @@ def renew_certificates(
 @_add_via_option
 @click.option("--finish", is_flag=True, help="Retire the old keys.")
 @click.option("--force", is_flag=True, help="Go on even if it may lock out peers or tokens.")
+@add_unconfirmed_option
 @report_interruption(_INTERRUPTION_MESSAGE)
 def replace_root(
-    exchange_directory: Path, addresses: tuple[str, ...], finish: bool, force: bool
+    exchange_directory: Path,
+    addresses: tuple[str, ...],
+    finish: bool,
+    force: bool,
+    allows_unconfirmed: bool,
 ) -> None:
     """Replace the administrator's keys while the exchange runs.
 
@@ -72,10 +82,10 @@ def replace_root(
     authority = Authority.load(exchange_directory)
     authority.check_administrator("replace the root")
     if finish:
-        asyncio.run(_finish_replacement(authority, addresses, force))
+        asyncio.run(_finish_replacement(authority, addresses, force, allows_unconfirmed))
         click.echo("The old keys are retired. Back up the exchange directory again.")
         return
-    report = asyncio.run(_start_replacement(authority, addresses, force))
+    report = asyncio.run(_start_replacement(authority, addresses, force, allows_unconfirmed))
     click.echo("Peers trust the old and the new keys. Back up the exchange directory again.")
     if publishers := replacement.list_outdated_publishers(authority):
         click.echo(f"Before --finish, issue new tokens to: {', '.join(publishers)}")
@@ -83,16 +93,16 @@ def replace_root(
 
 
 async def _renew_peers(
-    authority: Authority, addresses: Sequence[str], is_forced: bool
+    authority: Authority, addresses: Sequence[str], is_forced: bool, allows_unconfirmed: bool
 ) -> RenewalReport:
-    async with open_session(authority, addresses) as session:
+    async with open_session(authority, addresses, allows_unconfirmed) as session:
         return await session.renew_peers(is_forced)
 
 
 async def _start_replacement(
-    authority: Authority, addresses: Sequence[str], force: bool
+    authority: Authority, addresses: Sequence[str], force: bool, allows_unconfirmed: bool
 ) -> RenewalReport:
-    async with open_session(authority, addresses) as session:
+    async with open_session(authority, addresses, allows_unconfirmed) as session:
         if not force and replacement.needs_reissued_root(authority):
             replacement.allow_intermediates(authority)
             _check_dependents(await session.renew_peers(is_forced=True), [])
@@ -101,10 +111,12 @@ async def _start_replacement(
         return await session.renew_peers(is_forced=False)
 
 
-async def _finish_replacement(authority: Authority, addresses: Sequence[str], force: bool) -> None:
+async def _finish_replacement(
+    authority: Authority, addresses: Sequence[str], force: bool, allows_unconfirmed: bool
+) -> None:
     was_in_progress = authority.stored.previous_ca_key is not None
     root_number = authority.roots.newest_root.number
-    async with open_session(authority, addresses) as session:
+    async with open_session(authority, addresses, allows_unconfirmed) as session:
         if authority.stored.previous_ca_key:  # Otherwise another copy may have finished it.
             report = await session.renew_peers(is_forced=False)
             _print_report(report)

@@ -10,7 +10,11 @@ import click
 from msgspec.structs import replace
 
 from topicring.cli.interruption import report_interruption
-from topicring.cli.operator_options import ADDRESS, add_exchange_directory_option
+from topicring.cli.operator_options import (
+    ADDRESS,
+    add_exchange_directory_option,
+    add_unconfirmed_option,
+)
 from topicring.cli.trust_session import TrustSession, open_session
 from topicring.model.descriptor import validate_publisher
 from topicring.model.errors import InvalidRequestError, TopicringError, UnavailableError
@@ -39,6 +43,7 @@ from topicring.trust.revocation import RevocationList, unite_lists
     help="Accept a name or id with no issue record, and peers that ranges may depend on.",
 )
 @click.option("--via", "address", type=ADDRESS, help="Any peer's advertised address.")
+@add_unconfirmed_option
 @report_interruption(
     "The revocation may be saved, and may already be spreading. "
     "Run the command again to put it in force."
@@ -52,6 +57,7 @@ def revoke_access(
     institutions: tuple[str, ...],
     force: bool,
     address: str | None,
+    allows_unconfirmed: bool,
 ) -> None:
     """Revoke tokens, peers or institutions.
 
@@ -98,7 +104,9 @@ def revoke_access(
     while True:
         checked = authority.read_revocations()
         if address and (institutions or peer_names):
-            added = asyncio.run(_inspect_ring(authority, address, added, force, command_id))
+            added = asyncio.run(
+                _inspect_ring(authority, address, added, force, allows_unconfirmed, command_id)
+            )
         with authority.lock_directory():
             saved = replace(authority.read_revocations(), token_ids=frozenset())
             if checked.includes(saved):  # Otherwise another command has revoked peers meanwhile.
@@ -113,13 +121,18 @@ def revoke_access(
         outcome = "Not in force yet: run `topicring revoke --via ADDRESS` to send it to a peer."
     else:
         try:
-            peer_name = asyncio.run(_deliver_revocations(authority, address))
+            peer_name = asyncio.run(_deliver_revocations(authority, address, allows_unconfirmed))
         except TopicringError as error:
             raise UnavailableError(
                 f"the revocation list is saved but not delivered: {error}. "
                 "Run the command again, with another --via if needed."
             ) from error
         outcome = f"Peer {peer_name} enforces it, and spreads it to the others."
+        if allows_unconfirmed:
+            outcome = (
+                f"Peer {peer_name} enforces it, but may not reach the others. Once the ring has a "
+                "leader, run `topicring revoke --via ADDRESS` without --unconfirmed."
+            )
     revocations = authority.read_revocations()
     token_count = sum(":" not in token_id for token_id in revocations.token_ids)
     click.echo(
@@ -146,11 +159,16 @@ def _add_spellings(institutions: Iterable[str], known_names: Iterable[str]) -> f
 
 
 async def _inspect_ring(
-    authority: Authority, address: str, added: RevocationList, force: bool, command_id: int
+    authority: Authority,
+    address: str,
+    added: RevocationList,
+    force: bool,
+    allows_unconfirmed: bool,
+    command_id: int,
 ) -> RevocationList:
     """Return `added` with the spellings that members use. Unless `force`, raise if it is unsafe."""
     with contextlib.suppress(*([UnavailableError] if force else [])):
-        async with open_session(authority, [address]) as session:
+        async with open_session(authority, [address], force or allows_unconfirmed) as session:
             names = {
                 member.peer.institution
                 for record in session.records
@@ -234,9 +252,9 @@ async def _check_ranges(
         )
 
 
-async def _deliver_revocations(authority: Authority, address: str) -> str:
+async def _deliver_revocations(authority: Authority, address: str, allows_unconfirmed: bool) -> str:
     """Exchange lists with the peer at `address`, and return its name."""
-    async with open_session(authority, [address]) as session:
+    async with open_session(authority, [address], allows_unconfirmed) as session:
         await session.exchange_revocations()
         if session.ring_id is None:
             raise UnavailableError(f"{session.find_map_problem()}, so it alone enforces the list")

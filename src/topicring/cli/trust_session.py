@@ -8,6 +8,7 @@ from dataclasses import dataclass, field
 
 import msgspec
 
+from topicring.cli.leader_confirmation import is_leader_confirmed
 from topicring.cli.peer_connection import open_endpoint
 from topicring.curve.interval import KEY_SPACE
 from topicring.curve.interval_set import IntervalSet
@@ -40,9 +41,15 @@ _CALL_TIMEOUT = 10.0
 _MIN_RETRY_TIMEOUT = 1.0
 _SESSION_TIMEOUT = 7200.0  # Each call has a timeout of its own.
 _PROBE_DELAYS = (0.0, 0.5, 1.5)  # A voter is briefly not current after a change of leader.
+_CONFIRMATION_TIMEOUT = 10.0  # Longer than an election.
+_CONFIRMATION_INTERVAL = 0.25
 _CONCURRENT_PEER_COUNT = 32
 _RECORDED_ADDRESS_COUNT = 32
 _CERTIFICATES_PER_CALL = 256  # The peer verifies them on its event loop.
+_CONFIRMATION_ADVICE = (
+    "use another --via. If the ring in use has no leader, as when its certificates or keys need "
+    "this command, pass --unconfirmed"
+)
 
 
 @dataclass
@@ -63,6 +70,7 @@ class TrustSession:
         self.peer = peer  # The one at --via.
         self.ring_id: RingId | None = None
         self.records: list[RangeRecord] = []  # Its map of the ring.
+        self._is_confirmed = False
         self._authority = authority
         self._endpoint = endpoint
         self._renewer = Renewer(authority)
@@ -111,10 +119,27 @@ class TrustSession:
         request = FetchRequest([], [KEY_SPACE])
         self.records = await self._endpoint.call(self.peer, FETCH, request, _CALL_TIMEOUT)
 
+    async def confirm_leader(self) -> None:
+        """Raise unless a leader confirms, within the time of an election, that the ring is live."""
+        name, deadline = self.peer.name, time.monotonic() + _CONFIRMATION_TIMEOUT
+        if self.ring_id is None:
+            raise UnavailableError(f"peer {name} has not joined the ring; {_CONFIRMATION_ADVICE}")
+        while not await is_leader_confirmed(self._endpoint, self.peer, self.records):
+            if time.monotonic() >= deadline:
+                raise UnavailableError(
+                    f"no leader confirms peer {name}, so it may be cut off, or belong to a ring "
+                    f"that has been replaced; {_CONFIRMATION_ADVICE}"
+                )
+            await asyncio.sleep(_CONFIRMATION_INTERVAL)
+            await self.fetch_records()
+        self._is_confirmed = True
+
     def record_ring(self) -> None:
         """Keep `bootstrap` from founding another, also in a directory that did not found it."""
         if self.ring_id is None or self._authority.institution:
             return
+        if not self._is_confirmed and read_ring_file(self._authority):
+            return  # This ring may be older than the recorded one.
         others = sorted({each.peer.address for record in self.records for each in record.members})
         addresses = tuple(dict.fromkeys([self.peer.address, *others[:_RECORDED_ADDRESS_COUNT]]))
         ring = RingFile(
@@ -274,14 +299,19 @@ async def _visit_peers(
 
 @asynccontextmanager
 async def open_session(
-    authority: Authority, addresses: Iterable[str]
+    authority: Authority, addresses: Iterable[str], allows_unconfirmed: bool
 ) -> AsyncIterator[TrustSession]:
-    """Use the first of `addresses` whose peer knows the whole ring, or else any that answers."""
+    """Use the first of `addresses` whose peer knows the whole ring, or else any that answers.
+
+    Unless `allows_unconfirmed`, only a peer that a leader confirms counts.
+    """
     async with open_endpoint(authority.issue_command_credentials(), _SESSION_TIMEOUT) as endpoint:
         failures, sessions = [], []
         for address in addresses:
             try:
                 session = await connect_session(authority, endpoint, address)
+                if not allows_unconfirmed:
+                    await session.confirm_leader()
             except (UnavailableError, CallError) as error:
                 failures.append(str(error))
                 continue
