@@ -1,5 +1,6 @@
 """A retirement or revocation that is not in force everywhere is not reported as a success."""
 
+import random
 import shutil
 
 from tests.integration.test_cluster_commands import (
@@ -85,14 +86,15 @@ def test_commands_need_a_leader_or_the_override(monkeypatch):
 
 
 def test_peer_without_a_group_is_confirmed_by_a_leader_that_it_reaches(monkeypatch):
-    with LocalCluster(peers=4, dimensions=2) as cluster:
+    with LocalCluster(peers=4) as cluster:
         directory, (*members, groupless) = cluster.exchange_dir, cluster.peers
         cluster.kill_peer(groupless.name)
         replace_ring(cluster, members)
         with Client(members[0].url, cluster.token) as client:
-            sources = [f"s{index}" for index in range(10_000)]
-            client.register_many([[0, 0]] * 10_000, sources, [{"text": "x" * 900}] * 10_000)
-            wait_until(lambda: client.get_ring().ranges[0].descriptor_count == 10_000)
+            row_count, rng = 20_000, random.Random(0)
+            metadata = [{"text": rng.randbytes(450).hex()} for _ in range(row_count)]
+            client.register_many([[0] * 16] * row_count, map(str, range(row_count)), metadata)
+            wait_until(lambda: client.get_ring().ranges[0].descriptor_count == row_count)
         groupless.command.append("--max-disk=16M")
         shutil.rmtree(groupless.data_dir)
         groupless.find_watermark_path().unlink()
