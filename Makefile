@@ -4,7 +4,7 @@ INSTALLED := .venv/.installed
 # An integration test starts up to 20 peers, so each pytest worker gets 4 cores.
 JOBS ?= $(shell $(PYTHON) -c 'import os; print(max(2, len(os.sched_getaffinity(0)) // 4))')
 
-.PHONY: install demo test lint lock
+.PHONY: install releases demo test lint lock
 
 # Compiles the kernels once, so that the demo, the pytest workers and their peers load the cache.
 install: $(INSTALLED)
@@ -17,6 +17,10 @@ $(INSTALLED): pyproject.toml requirements.lock
 	$(BIN)/pip install --quiet --requirement requirements.lock
 	$(BIN)/pip install --quiet --no-deps --editable .
 	touch $@
+
+# The upgrade tests run earlier releases, and skip without them.
+releases: $(INSTALLED)
+	$(BIN)/python -m tests.support.releases
 
 demo: $(INSTALLED)
 	$(BIN)/topicring demo

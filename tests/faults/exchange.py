@@ -135,8 +135,11 @@ class Exchange:
     async def fetch_statuses(self):
         return await asyncio.gather(*map(self.fetch_status, self.running_names))
 
+    async def fetch_ring(self, name):
+        return await fetch_json(self.session, self.get_url(name) + "/v1/ring")
+
     async def fetch_ranges(self, name):
-        ring = await fetch_json(self.session, self.get_url(name) + "/v1/ring")
+        ring = await self.fetch_ring(name)
         return ring["ranges"] if ring else []
 
     async def is_unready(self, name):

@@ -30,9 +30,7 @@ async def restart_peer(exchange, name, program):
 
 async def wait_for_versions(exchange, expected):
     async def has_versions():
-        ring = await fetch_json(
-            exchange.session, exchange.get_url(exchange.running_names[0]) + "/v1/ring"
-        )
+        ring = await exchange.fetch_ring(exchange.running_names[0])
         return ring["protocol_versions"] == expected and ring
 
     return await wait_until(has_versions, f"the ring reports the versions {expected}")

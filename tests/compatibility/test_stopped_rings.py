@@ -1,0 +1,94 @@
+"""A ring that an earlier release has run and stopped starts whole, without an operator."""
+
+import contextlib
+import json
+import subprocess
+import sys
+import time
+from pathlib import Path
+
+import numpy as np
+import pytest
+
+from tests.faults.exchange import CONDITION_TIMEOUT, get_loopback_host
+from tests.support.releases import PREVIOUS_RELEASE, RELEASE_COMMITS, get_release_python
+from topicring import Client, TopicringError
+
+ROW_COUNT = 3000
+VECTORS = np.random.default_rng(0).random((ROW_COUNT + 1, 16), np.float32)
+
+
+def run_command(python, *arguments):
+    command = [python, "-P", "-m", "topicring", *map(str, arguments)]
+    return subprocess.run(command, check=True, stdout=subprocess.PIPE, text=True).stdout
+
+
+def write_catalog(path, indices):
+    rows = (
+        {"source": f"https://data.test/{i}", "vector": VECTORS[i].tolist(), "title": f"Snø {i}"}
+        for i in indices
+    )
+    path.write_text("".join(json.dumps(row) + "\n" for row in rows))
+    return path
+
+
+def build_client_options(state):
+    return "--url", state["peers"][0]["url"], "--token", state["token"]
+
+
+def create_stopped_ring(python, directory, peer_count):
+    """Return the cluster's state, and the rows that its own release exported last."""
+    options = "--data-dir", directory / "cluster"
+    host = get_loopback_host()
+    run_command(python, "cluster", "up", "--peers", peer_count, "--listen-host", host, *options)
+    try:
+        state = json.loads((directory / "cluster" / "cluster.json").read_text())
+        catalog = write_catalog(directory / "catalog.jsonl", range(ROW_COUNT))
+        run_command(python, "import", catalog, *build_client_options(state))
+        return state, export_rows(python, state, directory / "before.jsonl")
+    finally:
+        run_command(python, "cluster", "down", *options)
+
+
+def export_rows(python, state, path):
+    run_command(python, "export", "--output", path, "--url", state["peers"][0]["url"])
+    rows = map(json.loads, path.read_text().splitlines())
+    fields = "source", "vector", "metadata"
+    return {row["id"]: [row[name] for name in fields] for row in rows if "id" in row}
+
+
+@contextlib.contextmanager
+def start_peers(state):
+    """Run each peer's own command line on this code, as a service manager would."""
+    with contextlib.ExitStack() as resources:
+        for peer in state["peers"]:
+            log_file = resources.enter_context(Path(peer["log_file"]).open("ab"))
+            command = [sys.executable, *peer["command"][1:]]
+            process = resources.enter_context(subprocess.Popen(command, stderr=log_file))
+            resources.callback(process.terminate)
+        deadline = time.monotonic() + CONDITION_TIMEOUT
+        while not all(is_ready(peer["url"]) for peer in state["peers"]):
+            assert time.monotonic() < deadline, "a peer did not become ready"
+            time.sleep(0.5)
+        yield
+
+
+def is_ready(url):
+    with contextlib.suppress(TopicringError), Client(url, timeout=1.0) as client:
+        return client.get_status().ready
+
+
+@pytest.mark.parametrize("peer_count", [3, 10])
+@pytest.mark.parametrize("release", RELEASE_COMMITS)
+def test_stopped_ring_starts_with_every_descriptor(tmp_path, release, peer_count):
+    python = get_release_python(release)
+    state, expected = create_stopped_ring(python, tmp_path, peer_count)
+    assert len(expected) == ROW_COUNT
+    with start_peers(state):
+        assert export_rows(sys.executable, state, tmp_path / "after.jsonl") == expected
+        # The commands of the previous release work with the upgraded peers.
+        client_python = python if release == PREVIOUS_RELEASE else sys.executable
+        catalog = write_catalog(tmp_path / "added.jsonl", [ROW_COUNT])
+        run_command(client_python, "import", catalog, *build_client_options(state))
+        rows = export_rows(client_python, state, tmp_path / "last.jsonl")
+        assert len(rows) == ROW_COUNT + 1 and rows.items() > expected.items()

@@ -1,0 +1,1 @@
+"""Harnesses and builders that several test modules share."""
