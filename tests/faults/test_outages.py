@@ -106,7 +106,7 @@ async def test_leader_whose_wall_clock_is_behind_takes_writes(start_exchange, tm
     await exchange.verify_promises()
 
 
-async def test_writes_resume_after_a_recovery_whose_clock_was_a_day_ahead(start_exchange, tmp_path):
+async def test_a_recovery_waits_until_a_clock_a_day_ahead_is_corrected(start_exchange, tmp_path):
     exchange = await start_exchange(3, has_load=False)
     survivor, *lost_names = exchange.running_names
     await exchange.kill_peers(survivor, *lost_names)
@@ -114,12 +114,15 @@ async def test_writes_resume_after_a_recovery_whose_clock_was_a_day_ahead(start_
     set_clock_offset(offset_path, 86_400)
     exchange.spawn_peer(survivor, program=build_program(offset_path))
 
-    async def try_recovery():
-        with contextlib.suppress(RuntimeError):  # Until the survivor has started.
-            options = "--data-dir", exchange.get_data_directory(survivor), "--yes"
-            return await run_command("recover", *options, program=build_program(offset_path))
+    command = "recover", "--data-dir", exchange.get_data_directory(survivor), "--yes"
 
-    await wait_until(try_recovery, "the recovery succeeds")
+    async def is_clock_refused():
+        with pytest.raises(RuntimeError) as refusal:  # For another reason until it has started.
+            await run_command(*command)
+        return "ahead of the administrator's clock" in str(refusal.value)
+
+    await wait_until(is_clock_refused, "the recovery is refused")
     set_clock_offset(offset_path, 0)
+    await run_command(*command)
     await exchange.start_peers(*lost_names)
     await exchange.verify_promises()

@@ -4,7 +4,7 @@ import asyncio
 
 import pytest
 
-from tests.simulation.recovery_harness import preview_recovery
+from tests.simulation.recovery_operator import execute_plan, preview_recovery
 from topicring.model.errors import UnavailableError
 
 # Longer than the sides of a healed partition need to find each other.
@@ -23,8 +23,7 @@ async def check_dispute(nodes):
 
 async def keep_side(node, *kept):
     """Run `recover` on `node`, with `--keep` for each of the nodes or texts in `kept`."""
-    run, recovery = node.process.run, node.peer.recovery
     names = [getattr(choice, "name", choice) for choice in kept]
-    report = await run(recovery.preview_recovery(names))
+    report = await preview_recovery(node, names)
     assert report.takeovers
-    await run(recovery.recover_ranges(report.plan_id, names))
+    await execute_plan(node, report)

@@ -8,6 +8,7 @@ from unittest import mock
 from tests.simulation.exchange import Exchange
 from tests.simulation.logs import capture_logs
 from tests.simulation.network import SimulatedNetwork
+from tests.simulation.recovery_operator import execute_plan, preview_recovery
 from tests.simulation.scenario import generate_scenario
 from tests.simulation.scheduler import Scheduler
 from tests.simulation.workload import Workload
@@ -113,9 +114,10 @@ class RecoveryHarness:
             self.exchange.nodes[node.name] = node
             node.start()
 
-    async def recover_ranges(self, node):
+    async def recover_ranges(self, node, kept_names=(), given_up_names=()):
+        """Plan and run a recovery, with an administrator who grants anything."""
         await asyncio.sleep(LEADER_LOSS_DELAY)
-        report = await preview_recovery(node)
+        report = await preview_recovery(node, kept_names, given_up_names)
         await execute_plan(node, report)
         return report.takeovers
 
@@ -155,11 +157,3 @@ def get_keys(node, interval=KEY_SPACE):
 
 def sort_leader_last(nodes):
     return sorted(nodes, key=lambda node: get_replica(node).log.is_leader)
-
-
-def preview_recovery(node):
-    return node.process.run(node.peer.recovery.preview_recovery())
-
-
-def execute_plan(node, report):
-    return node.process.run(node.peer.recovery.recover_ranges(report.plan_id))

@@ -4,7 +4,9 @@ import asyncio
 import logging
 
 from tests.simulation.history import ViolationError
+from tests.simulation.host import WALL_TIME_ORIGIN
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
+from topicring.model.recovery import RecoveryGrant
 
 logger = logging.getLogger(__name__)
 
@@ -53,13 +55,31 @@ async def recover_ranges(exchange, node, kept_names=()):
     for _ in range(_MAX_ATTEMPTS):
         await asyncio.sleep(_RETRY_DELAY)
         try:
-            report = await node.process.run(node.peer.recovery.preview_recovery(kept_names))
+            report = await preview_recovery(node, kept_names)
             if any(takeover.empty_ranges for takeover in report.takeovers):
                 raise UnavailableError(f"no copy was found: {report}")
-            await node.process.run(node.peer.recovery.recover_ranges(report.plan_id, kept_names))
+            if report.takeovers:
+                await execute_plan(node, report)
         except (UnavailableError, OutcomeUnknownError) as error:
             logger.info("recover on %s: %s", node.name, problem := error)
         else:
             exchange.counters["recoveries"] += bool(report.takeovers)
             return report.takeovers
     raise ViolationError(f"recover failed {_MAX_ATTEMPTS} times: {problem}")
+
+
+def preview_recovery(node, kept_names=(), given_up_names=()):
+    return node.process.run(node.peer.recovery.preview_recovery(kept_names, given_up_names))
+
+
+def create_grant(node, report):
+    """Grant `report` now, as an administrator with a correct clock who passes `--minority`."""
+    return RecoveryGrant(report.build_request(), WALL_TIME_ORIGIN + node.host.scheduler.now)
+
+
+def execute_grant(node, grant):
+    return node.process.run(node.peer.recovery.recover_ranges(grant))
+
+
+def execute_plan(node, report):
+    return execute_grant(node, create_grant(node, report))

@@ -4,10 +4,9 @@ import asyncio
 
 import pytest
 
-from tests.open_bugs import mark_open_bug
 from tests.simulation.recovery_harness import get_keys, sort_leader_last
 from tests.simulation.test_recovery import harness  # noqa: F401
-from topicring.model.errors import RequestExpiredError
+from topicring.model.errors import ClockSkewError, RequestExpiredError
 from topicring.model.request_id import generate_request_id, get_issue_time
 from topicring.replica.messages import RowOutcome
 
@@ -67,43 +66,33 @@ def test_a_lost_write_from_a_fast_clock_cannot_undo_a_later_one(harness):
         assert not isinstance(result, Exception)
 
 
-@pytest.mark.parametrize(("step", "is_step_undone"), [(-40.0, False), (-86_400.0, True)])
-def test_a_step_back_of_the_voters_clocks_admits_no_lost_write(harness, step, is_step_undone):
+@pytest.mark.parametrize("step", [-40.0, -86_400.0])
+def test_a_step_back_of_the_voters_clocks_admits_no_lost_write(harness, step):
     @harness.run_test
     async def run_steps():
         nodes, rows, lost_id = await lose_deletion(harness)
-        await set_clock_errors(nodes, step)
         await register_rows(nodes[0], rows)
-        if is_step_undone:
-            await set_clock_errors(nodes, 0.0)
+        await set_clock_errors(nodes, step)
+        result = await delete_key(nodes[0], rows.get_key(0), lost_id)
+        assert isinstance(result, (RequestExpiredError, ClockSkewError))
+        await set_clock_errors(nodes, 0.0)
         result = await delete_key(nodes[0], rows.get_key(0), lost_id)
         assert isinstance(result, RequestExpiredError)
+        assert rows.get_key(0) in get_keys(nodes[0])
 
 
-@mark_open_bug("to clocks that show its issue time again, the retry is a new write")
 def test_a_step_back_to_the_time_of_a_lost_write_does_not_admit_it(harness):
     @harness.run_test
     async def run_steps():
         nodes, rows, lost_id = await lose_deletion(harness, outage_duration=300.0)
+        await register_rows(nodes[0], rows)
         step = get_issue_time(lost_id) - 40.0 - nodes[0].host.get_wall_time()
         await set_clock_errors(nodes, step)
-        await register_rows(nodes[0], rows)
         result = await delete_key(nodes[0], rows.get_key(0), lost_id)
-        assert isinstance(result, RequestExpiredError), "open bug"
-
-
-def test_a_descriptor_can_change_twice_after_a_recovery_with_a_fast_clock(harness):
-    @harness.run_test
-    async def run_steps():
-        [nodes] = await harness.start_groups(1)
-        survivor, *lost = sort_leader_last(nodes)
-        rows = survivor.replica.state.table.get_rows(get_keys(survivor)[0])
-        harness.destroy_nodes(lost)
-        await set_clock_errors([survivor], 3600.0)
-        await harness.recover_ranges(survivor)
-        await set_clock_errors([survivor], 0.0)
-        harness.add_nodes(2)
-        await harness.exchange.wait_until_converged()
-        await register_rows(survivor, rows)
-        result = await delete_key(survivor, rows.get_key(0), create_request_id(survivor))
+        assert isinstance(result, RequestExpiredError)
+        assert "ahead of the voters' clocks" in str(result)
+        await set_clock_errors(nodes, 0.0)
+        await asyncio.sleep(60)
+        assert rows.get_key(0) in get_keys(nodes[0])
+        result = await delete_key(nodes[0], rows.get_key(0), create_request_id(nodes[0]))
         assert result == RowOutcome.APPLIED

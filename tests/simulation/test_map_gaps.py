@@ -1,6 +1,7 @@
 import asyncio
 
 from tests.simulation.recovery_harness import RecoveryHarness
+from tests.simulation.recovery_operator import execute_plan, preview_recovery
 from tests.simulation.script import define_script_test
 from tests.simulation.test_election_evidence import resume_nodes
 from tests.simulation.test_returning_majority import return_majority_during_recovery
@@ -68,7 +69,7 @@ def test_range_with_rival_forks_counts_as_leaderless(monkeypatch):
         founders, others = await create_rival_forks(harness)
         resume_nodes(others)
         await check_outage_is_reported(founders + others)
-        run, recovery, names = others[0].process.run, others[0].peer.recovery, [others[0].name]
-        report = await run(recovery.preview_recovery(names))
-        await run(recovery.recover_ranges(report.plan_id, names))
+        names = [others[0].name]
+        report = await preview_recovery(others[0], names)
+        await execute_plan(others[0], report)
         await harness.wait_until_settled()

@@ -6,6 +6,7 @@ import pytest
 
 from tests.open_bugs import mark_open_bug
 from tests.simulation.recovery_harness import RecoveryHarness, get_keys, sort_leader_last
+from tests.simulation.recovery_operator import execute_plan, preview_recovery
 from tests.simulation.test_election_evidence import resume_nodes
 from topicring.membership.quarantine_store import CopyOrigin
 from topicring.model.errors import UnavailableError
@@ -84,12 +85,11 @@ async def leave_one_copy_of_each_history(harness, resumed, paused):
 
 async def recover_after_refusal(node, holders):
     """Require a refusal, and then keep the one of `holders` that it lists."""
-    run, recovery = node.process.run, node.peer.recovery
     with pytest.raises(UnavailableError, match="--keep") as refusal:
-        await run(recovery.preview_recovery())
+        await preview_recovery(node)
     [name] = [holder.name for holder in holders if f"{holder.name} (" in str(refusal.value)]
-    report = await run(recovery.preview_recovery([name]))
-    await run(recovery.recover_ranges(report.plan_id, [name]))
+    report = await preview_recovery(node, [name])
+    await execute_plan(node, report)
 
 
 def test_recovery_prefers_a_diverged_copy_to_a_later_term_without_writes(harness):

@@ -3,12 +3,13 @@
 import asyncio
 
 import pytest
+from msgspec.structs import replace
 
-from tests.open_bugs import mark_open_bug
 from tests.simulation.disk import SimulatedDisk
 from tests.simulation.network import SimulatedNetwork
 from tests.simulation.recovery_harness import (
     LEADER_LOSS_DELAY,
+    execute_plan,
     get_keys,
     preview_recovery,
     sort_leader_last,
@@ -18,6 +19,7 @@ from tests.simulation.test_retained_copies import lose_other_group
 from topicring.model.errors import TopicringError, UnavailableError
 from topicring.raft.driver.snapshots import SnapshotManager
 from topicring.raft.storage.disk import DiskFailedError
+from topicring.transport.endpoint import Endpoint
 
 # ruff: noqa: F811
 
@@ -236,15 +238,27 @@ def test_a_paused_peer_still_counts_as_unreachable(harness):
         assert get_keys(survivor) == expected_keys
 
 
-@mark_open_bug("no peer knows its new address", match="DID NOT RAISE")
-def test_recovery_is_refused_while_a_peer_starts_at_a_new_address(harness, monkeypatch):
+@pytest.mark.parametrize("has_moved", [False, True], ids=["silent", "at a new address"])
+def test_silence_alone_does_not_give_up_a_starting_peer(harness, monkeypatch, has_moved):
+    """No peer can tell it from a lost one, so only the administrator can give up its copy."""
+
     @harness.run_test
     async def run_steps():
-        (starting, *lost), neighbours = await harness.start_groups(2)
+        (starting, *lost), (operator, *_) = await harness.start_groups(2)
         starting.kill()
         harness.destroy_nodes(lost)
-        starting.port += 1000
+        if has_moved:
+            starting.port += 1000
+        else:
+            monkeypatch.setattr(Endpoint, "announce_startup", lambda _: asyncio.sleep(0))
         delay_replica_loads(monkeypatch, 60)
         starting.start()
-        with pytest.raises(UnavailableError, match=starting.name):
-            await harness.recover_ranges(neighbours[0])
+        await asyncio.sleep(LEADER_LOSS_DELAY)
+        report = await preview_recovery(operator)
+        assert starting.name in report.stopped_peers
+        lost_names = [node.name for node in lost]
+        with pytest.raises(UnavailableError, match=f"does not give up {starting.name}"):
+            await execute_plan(operator, replace(report, stopped_peers=lost_names))
+        await harness.wait_until(lambda: starting.peer)
+        [takeover] = await harness.recover_ranges(starting)
+        assert takeover.peer == starting.name and not takeover.empty_ranges

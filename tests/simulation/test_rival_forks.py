@@ -5,6 +5,7 @@ import asyncio
 import pytest
 
 from tests.simulation.recovery_harness import RecoveryHarness, get_keys
+from tests.simulation.recovery_operator import execute_plan, preview_recovery
 from tests.simulation.script import Controller
 from tests.simulation.test_disk_faults import cut_power, start_nodes
 from tests.simulation.test_election_evidence import damage_disks, resume_nodes
@@ -114,11 +115,10 @@ def test_rival_forks_stop_until_an_operator_chooses(harness, is_second_kept):
             start_nodes(nodes)
 
         await asyncio.sleep(5)
-        run, recovery = nodes[1].process.run, nodes[1].peer.recovery
         with pytest.raises(UnavailableError, match="--keep"):
-            await run(recovery.preview_recovery())
-        report = await run(recovery.preview_recovery([kept.name]))
-        await run(recovery.recover_ranges(report.plan_id, [kept.name]))
+            await preview_recovery(nodes[1])
+        report = await preview_recovery(nodes[1], [kept.name])
+        await execute_plan(nodes[1], report)
         await harness.wait_until_settled()
         assert all(get_keys(node) == expected_keys for node in nodes)
 

@@ -6,7 +6,7 @@ import pytest
 
 from tests.simulation.recovery_harness import RecoveryHarness, sort_leader_last
 from tests.simulation.script import define_script_test, run_script
-from topicring.model.errors import ClockSkewError, RequestExpiredError
+from topicring.model.errors import ClockSkewError, InvalidRequestError, RequestExpiredError
 from topicring.model.request_id import generate_request_id
 
 DAY = 86_400
@@ -67,7 +67,7 @@ def test_shared_wrong_wall_clock_gives_no_stale_read(error, skewed_side):
     run_script(skew_shared_clock, [5, 5])
 
 
-def test_writes_resume_once_the_fast_clock_of_a_recovery_is_corrected(monkeypatch):
+def test_a_recovery_waits_until_its_fast_clocks_are_corrected(monkeypatch):
     harness = RecoveryHarness(0, monkeypatch)
 
     @harness.run_test
@@ -78,11 +78,13 @@ def test_writes_resume_once_the_fast_clock_of_a_recovery_is_corrected(monkeypatc
         harness.destroy_nodes(lost_nodes)
         for node in survivors:
             node.host.wall_clock_error = DAY
+        with pytest.raises(InvalidRequestError, match="ahead of the administrator's clock"):
+            await harness.recover_ranges(survivors[0])
+        for node in survivors:
+            node.host.synchronize_wall_clock()
         await harness.recover_ranges(survivors[0])
         harness.add_nodes(3)
         await harness.wait_until_settled()
-        for node in survivors:
-            node.host.synchronize_wall_clock()
         await harness.register_rows(10)
         node = survivors[0]
         [result] = await node.process.run(earlier_request.send(node.peer.coordinator, 5.0))

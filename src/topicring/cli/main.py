@@ -39,6 +39,7 @@ _COMMANDS = {
     "bootstrap": "bootstrap:bootstrap_ring",
     "renew": "renew:renew_certificates",
     "replace-root": "renew:replace_root",
+    "grant-recovery": "grant_recovery:grant_recovery",
     "revoke": "revoke:revoke_access",
     "bench": "bench:run_bench",
 }

@@ -2,18 +2,21 @@
 
 import asyncio
 import contextlib
-import hashlib
 import logging
 import random
 import statistics
-from collections.abc import Callable, Sequence
+from collections.abc import Container, Sequence
 from datetime import UTC, datetime
-
-import msgspec
 
 from topicring.curve.interval import KEY_SPACE
 from topicring.gossip.gossip import Gossip
-from topicring.membership.fence import CopyVersion, Fence, Restoration, list_dispute_ids
+from topicring.membership.fence import (
+    CopyVersion,
+    Fence,
+    Restoration,
+    find_open_disputes,
+    list_dispute_ids,
+)
 from topicring.membership.fence_check import MAX_UNCHECKED_PAUSE
 from topicring.membership.fences import FenceSet
 from topicring.model.errors import (
@@ -22,10 +25,11 @@ from topicring.model.errors import (
     TopicringError,
     UnavailableError,
 )
-from topicring.model.recovery import ImportReport, RecoveryReport, TakeoverReport
+from topicring.model.recovery import RecoveryGrant, RecoveryReport
 from topicring.model.request_id import ISSUE_TIME_BYTES
 from topicring.model.ring import COPY_COUNT, PeerInfo
 from topicring.raft.core.rules import add_drift
+from topicring.recovery.absent_peers import GivenUpPeers, find_given_up_peers
 from topicring.recovery.copies import COPY_TIMEOUT
 from topicring.recovery.messages import (
     TAKE_OVER,
@@ -35,6 +39,14 @@ from topicring.recovery.messages import (
 )
 from topicring.recovery.planner import Assignment, Plan, plan_recovery
 from topicring.recovery.ranking import Choice, Copy
+from topicring.recovery.reach import reaches_minority
+from topicring.recovery.request import (
+    build_change_error,
+    check_grant,
+    compute_plan_id,
+    describe_rejected_copies,
+    describe_takeovers,
+)
 from topicring.recovery.survey import (
     PROBE_TIMEOUT,
     SURVEY_TIMEOUT,
@@ -47,7 +59,6 @@ from topicring.recovery.survey import (
 from topicring.replica.commands import Takeover
 from topicring.replica.context import ReplicaContext
 from topicring.runtime.tasks import TaskSet, gather_results
-from topicring.transport.endpoint import Endpoint
 from topicring.transport.hello import describe_revocation
 from topicring.transport.method import CallError
 
@@ -68,10 +79,74 @@ class RecoveryProcedure:
         self._gossip = gossip
         self._fences = fences
 
-    async def preview_recovery(self, kept_names: Sequence[str] = ()) -> RecoveryReport:
+    async def preview_recovery(
+        self, kept_names: Sequence[str] = (), given_up_names: Sequence[str] = ()
+    ) -> RecoveryReport:
         """Describe what `recover_ranges` would do, and change nothing."""
         survey, plan = await self._create_plan(None, kept_names)
-        return _build_report(survey, plan, self._find_former_names(survey))
+        return self._build_report(survey, plan, kept_names, given_up_names)
+
+    async def recover_ranges(self, grant: RecoveryGrant) -> RecoveryReport:
+        """Execute and return the plan of the verified `grant`, unless the exchange has changed."""
+        kept_names, given_up_names = grant.request.kept_peers, grant.request.running_peers
+
+        async def create_granted_plan(
+            generation: int | None,
+        ) -> tuple[Survey, Plan, RecoveryReport]:
+            survey, plan = await self._create_plan(generation, kept_names)
+            report = self._build_report(survey, plan, kept_names, given_up_names)
+            check_grant(grant, report, survey)
+            return survey, plan, report
+
+        survey, *_ = await create_granted_plan(None)
+        generation = _find_highest_generation(survey)
+        generation += _draw_generation_increment(self._context.runtime.rng)
+        # As in phase 1 of Paxos: this survey either sees a concurrent takeover or prevents it.
+        survey, plan, report = await create_granted_plan(generation)
+        fence = _build_fence(survey, plan, generation, report.survey_time)
+        logger.warning("recovering %s at generation %d", list(fence.intervals), generation)
+        has_new_copy = await self._publish_fence(fence, survey, report.running_peers)
+        if self._fences.has_rivals or find_open_disputes(self._fences.fences):
+            raise build_change_error("another recovery has run, or a given-up group was serving")
+        if has_new_copy or not all(await gather_results(*map(self._verify_copy, survey.copies))):
+            raise build_change_error("a peer has returned, or a copy has taken a write")
+        await self._send_takeovers(plan.assignments, fence, report.survey_time)
+        return report
+
+    def _build_report(
+        self, survey: Survey, plan: Plan, kept_names: Sequence[str], given_up_names: Sequence[str]
+    ) -> RecoveryReport:
+        """Raises if `plan` must wait for a running peer, or for a choice between rival copies."""
+        endpoint, range_map = self._context.endpoint, self._gossip.range_map
+        given_up = GivenUpPeers([], [])
+        if plan.assignments:
+            fences = list(filter(self._needs_survivors, survey.fences))
+            refusals = endpoint.get_refusals()
+            given_up = find_given_up_peers(
+                survey, plan, range_map, fences, refusals, given_up_names
+            )
+            _check_rivals(plan.undecided_choices)
+        live_ids = {group.id for group in survey.groups if group.is_live}
+        former_names = self._find_former_names(survey)
+        return RecoveryReport(
+            exchange_id=self._context.manifest.exchange_id,
+            ring_id=f"{endpoint.ring_id:016x}",
+            plan_id=compute_plan_id(plan),
+            # The median, because a floor from one fast clock would refuse all writes.
+            survey_time=statistics.median_low(each.wall_time for each in survey.replies.values()),
+            fence_generations=[fence.generation for fence in survey.fences],
+            is_minority=bool(survey.unreachable_peers)
+            and reaches_minority(range_map, live_ids, survey.replies),
+            lost_groups=[f"{group_id:016x}" for group_id in plan.dead_ids],
+            takeovers=describe_takeovers(survey, plan),
+            stopped_peers=given_up.stopped_names,
+            running_peers=given_up.running_names,
+            kept_peers=list(kept_names),
+            rejected_copies=describe_rejected_copies(plan),
+            reachable_peer_count=len(survey.replies),
+            unreachable_peers=sorted({p.name for p in survey.unreachable_peers} - former_names),
+            former_peers=sorted(former_names),
+        )
 
     def _find_former_names(self, survey: Survey) -> set[str]:
         """Return the unreachable peers that are revoked, or that no group lists any more."""
@@ -84,55 +159,13 @@ class RecoveryProcedure:
             names |= {peer.name for peer in peers} - {peer.name for peer in listed}
         return names
 
-    async def recover_ranges(self, plan_id: str, kept_names: Sequence[str] = ()) -> None:
-        """Execute the previewed plan `plan_id`, unless the exchange has changed since."""
-
-        def is_previewed(_: Survey, plan: Plan) -> bool:
-            return _compute_plan_id(plan) == plan_id
-
-        if not await self._execute_plan(is_previewed, kept_names, may_lose_peers=True):
-            raise UnavailableError(
-                "the exchange has changed since the survey, so no range was recovered; "
-                "run `topicring recover` again"
-            )
-
-    async def _execute_plan(
-        self,
-        is_allowed: Callable[[Survey, Plan], bool],
-        kept_names: Sequence[str],
-        may_lose_peers: bool,
+    async def _publish_fence(
+        self, fence: Fence, survey: Survey, running_names: Container[str]
     ) -> bool:
-        survey, plan = await self._create_plan(None, kept_names)
-        if not is_allowed(survey, plan):
-            return False
-        generation = max(
-            *(reply.highest_generation for reply in survey.replies.values()),
-            *(group.state.generation for group in survey.groups),
-            *(copy.state.generation for copy in survey.copies),
-            0,
-        ) + _draw_generation_increment(self._context.runtime.rng)
-        # As in phase 1 of Paxos: this survey either sees a concurrent takeover or prevents it.
-        survey, plan = await self._create_plan(generation, kept_names)
-        if not is_allowed(survey, plan):
-            return False
-        if not plan.assignments:
-            return True
-        fence = _build_fence(survey, plan, generation)
-        logger.warning("recovering %s at generation %d", list(fence.intervals), generation)
-        has_new_copy = await self._publish_fence(fence, survey, may_lose_peers)
-        if self._fences.has_rivals:
-            # Both runs have published. The one that holds the promises starts again.
-            is_highest = self._fences.fences[0].generation == generation
-            return is_highest and await self._execute_plan(is_allowed, kept_names, may_lose_peers)
-        if has_new_copy or not all(await gather_results(*map(self._verify_copy, survey.copies))):
-            return False
-        # The median, because a floor from one fast clock would refuse all writes.
-        wall_time = statistics.median_low(reply.wall_time for reply in survey.replies.values())
-        await self._send_takeovers(plan.assignments, fence, wall_time)
-        return True
+        """Wait until no fenced group can serve. Return whether a lost copy has come back.
 
-    async def _publish_fence(self, fence: Fence, survey: Survey, may_lose_peers: bool) -> bool:
-        """Wait until no fenced group can serve. Return whether a lost copy has come back."""
+        The peers in `running_names` are given up for as long as they cannot show their copies.
+        """
         fences, peers = self._fences, [reply.peer for reply in survey.replies.values()]
         fences.add_fences([fence])
         results = await asyncio.gather(*(fences.exchange_fences(p, SURVEY_TIMEOUT) for p in peers))
@@ -148,9 +181,10 @@ class RecoveryProcedure:
             # A former member of a live group may hold keys that the group gave away.
             member = reply.member
             has_copy = member and (member.is_fenced or member.last_position > (0, 0))
-            if has_copy or reply.tombstones is None:
+            is_unreadable = reply.tombstones is None and peer.name not in running_names
+            if has_copy or is_unreadable:
                 has_new_copy |= peer.name in lost_names
-            if reply.quarantined or reply.tombstones is None:
+            if reply.quarantined or is_unreadable:
                 has_new_copy |= peer.name not in survey.replies
 
         async def call_until_answered(peer: PeerInfo) -> None:
@@ -172,16 +206,16 @@ class RecoveryProcedure:
                     await endpoint.probe_address(peer, PROBE_TIMEOUT)
                     has_new_copy = True
 
-        if may_lose_peers and lost_peers:
+        if lost_peers:
             duration = max(duration, LOST_PEER_TIMEOUT)
             missed = (peer for peer, has_fence in zip(peers, results, strict=True) if not has_fence)
             for peer in (*survey.unreachable_peers, *missed):
                 tasks.spawn(call_until_answered(peer))
         try:
             await asyncio.sleep(duration)
-            if may_lose_peers and lost_peers and not has_new_copy:
+            if lost_peers and not has_new_copy:
                 moved = await find_moved_peers(endpoint, survey, fences)
-                absent = [p for p in survey.unreachable_peers if p not in survey.stalled_peers]
+                absent = [p for p in survey.unreachable_peers if p.name not in running_names]
                 probes = (endpoint.probe_startup(p.address, p.name, PROBE_TIMEOUT) for p in absent)
                 if any(await gather_results(*probes)):
                     return True
@@ -231,16 +265,7 @@ class RecoveryProcedure:
         if fences.fences != survey.fences:
             # Some peers have answered without knowing whether their group is fenced.
             return await self._create_plan(generation, kept_names)
-        plan = plan_recovery(survey, range_map.routes, endpoint.local, kept_names)
-        if plan.assignments:
-            _check_refusals(survey.find_unaccounted_peers(range_map.get_records()), endpoint)
-            _check_startups(survey.starting_peers)
-            # A member of a live group may have the last copy of keys that the group gave away.
-            has_copies = all(x.copy and not x.copy.holder.is_quarantined for x in plan.choices)
-            exempt_records = range_map.get_records() if has_copies else []
-            _check_disks(survey.find_uninspected_peers(exempt_records))
-            _check_rivals(plan.undecided_choices)
-        return survey, plan
+        return survey, plan_recovery(survey, range_map.routes, endpoint.local, kept_names)
 
     def _needs_survivors(self, fence: Fence) -> bool:
         """Until a new owner has 3 voters, an unlisted survivor may have the last copy."""
@@ -302,25 +327,6 @@ class RecoveryProcedure:
             )
 
 
-def _check_startups(starting_peers: Sequence[PeerInfo]) -> None:
-    """Even a member of a live group may have the last copy of keys that the group gave away."""
-    if names := ", ".join(sorted(peer.name for peer in starting_peers)):
-        raise UnavailableError(
-            f"nothing was done: these peers are still starting: {names}. Retry once they have "
-            "loaded their copies; if their logs show a full disk, free some space. Only if their "
-            "data is to be given up, stop or revoke them"
-        )
-
-
-def _check_disks(uninspected_peers: list[PeerInfo]) -> None:
-    if names := ", ".join(sorted(peer.name for peer in uninspected_peers)):
-        raise UnavailableError(
-            f"nothing was done: these peers run, but cannot read their copies now: {names}. If "
-            "`topicring status` shows a failed or slow disk there, free or repair it; a peer "
-            "retries its disk every 20 s. Only if their data is to be given up, stop or revoke them"
-        )
-
-
 def _check_rivals(undecided_choices: list[Choice]) -> None:
     def describe_copy(choice: Choice, copy: Copy) -> str:
         holder = copy.holder
@@ -345,27 +351,20 @@ def _check_rivals(undecided_choices: list[Choice]) -> None:
         )
 
 
-def _check_refusals(unreachable_peers: list[PeerInfo], endpoint: Endpoint) -> None:
-    """A peer that refuses a link is running, and may have a newer copy or belong to a majority."""
-    refusals = endpoint.get_refusals()
-    reasons = {p.name: refusals[p.address] for p in unreachable_peers if p.address in refusals}
-    if reasons:
-        raise UnavailableError(
-            f"nothing was done: these peers are running, not lost: {', '.join(sorted(reasons))}. "
-            f"Their links are refused ({'; '.join(sorted(set(reasons.values()))[:3])}). Correct "
-            "that; only if their data is to be given up, stop or revoke them"
-        )
+def _find_highest_generation(survey: Survey) -> int:
+    return max(
+        *(reply.highest_generation for reply in survey.replies.values()),
+        *(group.state.generation for group in survey.groups),
+        *(copy.state.generation for copy in survey.copies),
+        0,
+    )
 
 
 def _draw_generation_increment(rng: random.Random) -> int:
     return rng.randrange(GENERATION_INCREMENT, 2 * GENERATION_INCREMENT)
 
 
-def _compute_plan_id(plan: Plan) -> str:
-    return hashlib.blake2b(msgspec.msgpack.encode(plan.assignments), digest_size=8).hexdigest()
-
-
-def _build_fence(survey: Survey, plan: Plan, generation: int) -> Fence:
+def _build_fence(survey: Survey, plan: Plan, generation: int, survey_time: float) -> Fence:
     intervals = [part for each in plan.assignments for part in each.list_new_intervals()]
     intervals += (edge.interval for edge in plan.kept_edges)
     live_ids = [group.id for group in survey.groups if group.is_live]
@@ -389,7 +388,7 @@ def _build_fence(survey: Survey, plan: Plan, generation: int) -> Fence:
         (*map(_build_restoration, plan.choices), *plan.kept_edges),
         tuple(assignment.peer.name for assignment in plan.assignments),
         any(choice.is_contested for choice in plan.choices),
-        survey_time=statistics.median_low(reply.wall_time for reply in survey.replies.values()),
+        survey_time=survey_time,
         resolved_disputes=list_dispute_ids(survey.fences),
     )
 
@@ -398,30 +397,3 @@ def _build_restoration(choice: Choice) -> Restoration:
     if (copy := choice.copy) is None or choice.rivals:
         return Restoration(choice.interval, copy.version if copy else CopyVersion(0, 0))
     return copy.describe_source(choice.interval)
-
-
-def _build_report(survey: Survey, plan: Plan, former_names: set[str]) -> RecoveryReport:
-    live = {group.best.identity: group.state for group in survey.groups if group.is_live}
-    states = live | {copy.member.identity: copy.state for copy in survey.copies}
-    takeovers = []
-    for assignment in plan.assignments:
-        state = states.get(assignment.copy_identity) if assignment.copy_identity else None
-        takeovers.append(
-            TakeoverReport(
-                peer=assignment.peer.name,
-                is_new_group=assignment.identity not in live,
-                range=str(assignment.interval),
-                restored_ranges=list(map(str, assignment.restored)),
-                empty_ranges=list(map(str, assignment.emptied)),
-                descriptor_count=state.row_count if state else 0,
-                last_write_time=state.last_write_time if state else None,
-                imports=[
-                    ImportReport(str(each.interval), each.peer.name) for each in assignment.imports
-                ],
-            )
-        )
-    unreachable_names = sorted({peer.name for peer in survey.unreachable_peers} - former_names)
-    plan_id, reachable_count = _compute_plan_id(plan), len(survey.replies)
-    return RecoveryReport(
-        plan_id, reachable_count, unreachable_names, takeovers, sorted(former_names)
-    )

@@ -79,19 +79,9 @@ class Survey:
 
     def find_unaccounted_peers(self, records: Iterable[RangeRecord]) -> list[PeerInfo]:
         """Return the unreachable peers, except members of live groups, whose copies are known."""
-        return self._exclude_live_members(self.unreachable_peers, records)
-
-    def find_uninspected_peers(self, records: Iterable[RangeRecord]) -> list[PeerInfo]:
-        """Return the peers outside the live groups that run, but have not read their disks."""
-        peers = [reply.peer for reply in self.replies.values() if reply.tombstones is None]
-        return self._exclude_live_members([*peers, *self.stalled_peers], records)
-
-    def _exclude_live_members(
-        self, peers: list[PeerInfo], records: Iterable[RangeRecord]
-    ) -> list[PeerInfo]:
         live_ids = {group.id for group in self.groups if group.is_live}
         names = {m.peer.name for each in records if each.group_id in live_ids for m in each.members}
-        return [peer for peer in peers if peer.name not in names]
+        return [peer for peer in self.unreachable_peers if peer.name not in names]
 
 
 async def fetch_survey_reply(

@@ -24,7 +24,7 @@ class Takeover(msgspec.Struct, array_like=True, tag=30, forbid_unknown_fields=Tr
 
 
 class FloorCorrection(msgspec.Struct, array_like=True, tag=38, forbid_unknown_fields=True):
-    """Lowers a `Takeover.request_floor` that came from a fast clock."""
+    """Lowers a `Takeover.request_floor`. Only leaders up to release 0.5 have logged it."""
 
     request_floor: bytes
 

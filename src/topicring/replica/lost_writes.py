@@ -1,8 +1,8 @@
 """Keeps a retry of a write that a recovery lost from undoing a later write.
 
 The request floor refuses the ids from before the recovery. But a lost write from a fast clock has
-a later id, and a correction of the floor admits earlier ones. Such an id cannot be told from a new
-one, so the leader lets it write only descriptors that have not been written otherwise since.
+a later id, and a `FloorCorrection` in an old log admits earlier ones. Such an id cannot be told
+from a new one, so it may write only descriptors that have not been written otherwise since.
 """
 
 from collections.abc import Iterable

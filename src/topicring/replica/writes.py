@@ -22,13 +22,12 @@ from topicring.model.errors import (
 )
 from topicring.model.keys import KEY_STRING, are_keys_ascending, decode_keys
 from topicring.model.request_id import (
-    ISSUE_TIME_BYTES,
     REQUEST_ID_BYTES,
     get_issue_time,
     get_issue_time_ms,
 )
 from topicring.model.ring import Member
-from topicring.replica.commands import Command, FloorCorrection, TimedWrite, Write, decode_write
+from topicring.replica.commands import Command, TimedWrite, Write, decode_write
 from topicring.replica.conditions import Mask, find_overtaken_rows
 from topicring.replica.context import ReplicaContext
 from topicring.replica.eviction import compute_eviction_time_ms, propose_eviction
@@ -118,14 +117,9 @@ async def commit_write(
                 offset = runtime.rng.randrange(write.row_count) * KEY_BYTES
                 replica.written_key_sample.append(write.keys[offset : offset + KEY_BYTES])
             return WriteReply(result, wall_time + runtime.get_time() - (deadline - timeout))
-        if result is WriteRejection.EXPIRED and not await _correct_floor(
-            context, replica, deadline
-        ):
-            raise RequestExpiredError(
-                f"Idempotency-Key {request_id.hex()} is older than the range's "
-                "deduplication records; check the clock that issued it, and use a new key"
-            )
-        # Otherwise the floor was corrected, or an entry just ahead of it changed a check.
+        if result is WriteRejection.EXPIRED:
+            raise _build_expiry_error(replica, request_id)
+        # Otherwise an entry just ahead of it changed a check.
     return None
 
 
@@ -274,16 +268,19 @@ async def _wait_for_election(replica: Replica, timeout: float) -> None:
             )
 
 
-async def _correct_floor(context: ReplicaContext, replica: Replica, deadline: float) -> bool:
-    """Lower a request floor that lies in the future: the recovery that set it had a fast clock."""
-    voter_time = replica.log.get_voter_time()
-    if get_issue_time(replica.state.history.floor) <= voter_time + 2 * MAX_CLOCK_OFFSET:
-        return False
-    # The recovery waited one lease duration after the last write that it may have lost.
-    floor_ms = max(int(1000 * (voter_time - context.timing.lease_duration)), 0)
-    correction = FloorCorrection(floor_ms.to_bytes(ISSUE_TIME_BYTES))
-    await replica.propose(correction, deadline - context.runtime.get_time())
-    return True
+def _build_expiry_error(replica: Replica, request_id: bytes) -> RequestExpiredError:
+    """The request floor is never lowered, since that would admit the retry of a lost write."""
+    floor_lead = get_issue_time(replica.state.history.floor) - replica.log.get_voter_time()
+    remedy = (
+        f"the last recovery is {floor_lead:.0f} s ahead of the voters' clocks; correct those, or "
+        "wait that long"
+        if floor_lead > 0
+        else "check the clock that issued it"
+    )
+    return RequestExpiredError(
+        f"Idempotency-Key {request_id.hex()} is older than the range's deduplication records; "
+        f"{remedy}, and use a new key"
+    )
 
 
 def _check_admission(replica: Replica, request_id: bytes) -> None:

@@ -38,6 +38,7 @@ CommandHandler = Callable[[dict[str, Any]], Awaitable[Any]]
 _NAME_FILE = "control-socket"
 _UCRED = struct.Struct("iII")  # pid, uid, gid
 _REQUEST_TIMEOUT = 10.0
+_MAX_REQUEST_BYTES = 8 << 20  # A grant of a recovery has up to 4 MiB.
 _CANCELLATION_TIMEOUT = 3.0
 
 
@@ -85,7 +86,9 @@ class ControlServer:
                 raise DiskFailedError(f"cannot write {path}: {error}") from error
         listener = socket.socket(socket.AF_UNIX)
         listener.bind(_read_address(self._data_directory))
-        self._server = await asyncio.start_unix_server(self._accept_connection, sock=listener)
+        self._server = await asyncio.start_unix_server(
+            self._accept_connection, sock=listener, limit=_MAX_REQUEST_BYTES
+        )
 
     async def close(self) -> None:
         if self._server is not None:

@@ -33,6 +33,7 @@ from topicring.server.ownership import claim_data_directory
 from topicring.server.peer import Peer
 from topicring.server.pid_file import wait_for_exit
 from topicring.server.preparation import prepare_process
+from topicring.server.recovery_commands import create_recovery_handlers
 from topicring.server.renewals import RenewalService
 from topicring.server.revocations import RevocationEnforcer
 from topicring.server.settings import ProcessSettings
@@ -45,6 +46,7 @@ from topicring.transport.endpoint import Endpoint
 from topicring.transport.frames import PROTOCOL_VERSION
 from topicring.transport.tls import TlsNetwork
 from topicring.trust.credentials import Credentials
+from topicring.trust.tokens import TokenVerifier
 
 logger = logging.getLogger(__name__)
 
@@ -199,7 +201,7 @@ class _PeerProcess:
         cleanup.push_async_callback(tasks.close)
         tasks.spawn(renewals.publish_changes())
 
-        control_server = self._create_control_server(peer, disk)
+        control_server = self._create_control_server(peer, disk, verifier)
         await control_server.start()
         cleanup.push_async_callback(control_server.close)
 
@@ -268,7 +270,9 @@ class _PeerProcess:
         peer.traffic = network.traffic
         return peer
 
-    def _create_control_server(self, peer: Peer, disk: SqliteDisk) -> ControlServer:
+    def _create_control_server(
+        self, peer: Peer, disk: SqliteDisk, verifier: TokenVerifier
+    ) -> ControlServer:
         async def leave_exchange(arguments: dict[str, Any]) -> int | None:
             logger.info("leaving the exchange")
             await peer.leave()
@@ -287,12 +291,7 @@ class _PeerProcess:
             "leave": leave_exchange,
             "get-removal-obstacle": get_removal_obstacle,
             "doctor": lambda _: peer.doctor.run_checks(),
-            "preview-recovery": lambda arguments: peer.recovery.preview_recovery(
-                arguments.get("keep", "").split()
-            ),
-            "recover": lambda arguments: peer.recovery.recover_ranges(
-                arguments.get("plan_id", ""), arguments.get("keep", "").split()
-            ),
+            **create_recovery_handlers(peer.recovery, verifier),
         }
         return ControlServer(self._settings.data_directory, handlers, {"leave", "doctor"})
 

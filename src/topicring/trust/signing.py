@@ -18,7 +18,7 @@ from topicring.model import error_texts
 from topicring.model.errors import UnauthenticatedError
 
 Document = TypeVar("Document", bound=msgspec.Struct)
-DocumentKind = Literal["token", "revocation-list", "root-update"]
+DocumentKind = Literal["token", "revocation-list", "root-update", "recovery-grant"]
 
 _ALGORITHM = "ES256"
 DECODE_ERRORS = (

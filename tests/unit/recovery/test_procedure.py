@@ -7,8 +7,10 @@ import pytest
 from msgspec.structs import replace
 
 from tests.unit.recovery.support import HIGH, LOW, PEERS, build_copy, build_replies, build_report
+from topicring.gossip.range_map import RangeMap
 from topicring.membership.fence import Fence
 from topicring.model.errors import OutcomeUnknownError, UnavailableError
+from topicring.model.recovery import RecoveryGrant
 from topicring.recovery import procedure
 from topicring.recovery.messages import SURVEY_PEER, Import
 from topicring.recovery.planner import Assignment
@@ -26,6 +28,8 @@ class FakeRing:
         self.takeover_names, self.failing_names = [], set()
         context, gossip = mock.MagicMock(), mock.MagicMock(refresh_routes=mock.AsyncMock())
         context.endpoint.configure_mock(local=PEERS["a"], is_revoked=False, call=self._call_peer)
+        context.endpoint.configure_mock(ring_id=1, get_refusals=dict)
+        gossip.range_map = RangeMap()
         context.endpoint.find_replacement_problem.return_value = None
         context.endpoint.is_connected = lambda peer: peer.name in self.later_replies
         context.endpoint.probe_startup = mock.AsyncMock(return_value=False)
@@ -36,8 +40,13 @@ class FakeRing:
         monkeypatch.setattr(procedure, "survey_peers", mock.AsyncMock(return_value=self.survey))
         monkeypatch.setattr(procedure, "LOST_PEER_TIMEOUT", 0.001)
 
-    async def execute_plan(self, is_allowed=lambda *_: True):
-        await self.procedure._execute_plan(is_allowed, (), may_lose_peers=True)
+    async def execute_plan(self):
+        """Return the peers that got a takeover, or none if the plan was found to have changed."""
+        report = await self.procedure.preview_recovery()
+        try:
+            await self.procedure.recover_ranges(RecoveryGrant(report.build_request(), 0.0))
+        except UnavailableError as error:
+            assert "has changed since the survey" in str(error)
         return self.takeover_names
 
     async def _call_peer(self, peer, method, *_):
@@ -59,7 +68,10 @@ async def test_unchanged_plan_is_executed(ring):
 
 
 async def test_plan_that_changes_in_the_second_survey_is_not_executed(ring):
-    assert not await ring.execute_plan(mock.Mock(side_effect=[True, False]))
+    changed = dataclasses.replace(ring.survey, unreachable_peers=[PEERS["b"], PEERS["c"]])
+    procedure.survey_peers.side_effect = [ring.survey, ring.survey, changed]
+    assert not await ring.execute_plan()
+    ring.fences.add_fences.assert_called_with({})
 
 
 async def test_copy_that_took_a_write_before_the_fence_stops_the_plan(ring):
@@ -72,7 +84,7 @@ async def test_lost_member_that_returns_during_the_fence_stops_the_plan(ring):
     assert not await ring.execute_plan()
 
 
-async def test_lower_of_two_published_recoveries_gives_up(ring):
+async def test_recovery_gives_up_if_a_rival_has_published(ring):
     def add_rival_fence(*_):
         ring.fences.has_rivals, ring.fences.fences = True, [Fence(10**9, (), (), (), ())]
 
@@ -126,5 +138,5 @@ async def test_fence_names_every_peer_that_may_hold_a_fenced_copy(ring):
 async def test_surveyed_peer_that_missed_the_fence_is_called_again(ring):
     ring.fences.exchange_fences.return_value = False
     with mock.patch.object(procedure, "fetch_survey_reply") as survey_peer:
-        await ring.procedure._publish_fence(mock.sentinel.fence, ring.survey, may_lose_peers=True)
+        await ring.procedure._publish_fence(mock.sentinel.fence, ring.survey, ())
     survey_peer.assert_any_call(mock.ANY, PEERS["a"], ring.fences, mock.ANY)
