@@ -5,6 +5,8 @@ from hypothesis import settings
 
 # As in the commands. On a busy machine, more threads make a fit take 15 times the CPU.
 os.environ.setdefault("OPENBLAS_NUM_THREADS", "1")
+# Bound kernels then refuse other arrays than they were compiled for, also in child processes.
+os.environ.setdefault("TOPICRING_CHECK_KERNELS", "1")
 
 settings.register_profile("seeded", derandomize=True, deadline=None, database=None)
 settings.load_profile("seeded")

@@ -3,12 +3,14 @@
 import functools
 import hashlib
 import logging
+import os
 import pickle
 from collections.abc import Callable
 from pathlib import Path
 from typing import Any, TypeVar, cast
 
 import numba
+import numpy as np
 from numba.core import caching
 
 F = TypeVar("F", bound=Callable[..., Any])
@@ -16,6 +18,9 @@ F = TypeVar("F", bound=Callable[..., Any])
 # Every kernel, and every constant that a kernel reads, is in one of these.
 _KERNEL_PACKAGES = ("curve", "model", "index")
 _DIGEST_BYTES = hashlib.sha256().digest_size
+# Set it to check the arguments of bound kernels, as the tests do. It is off by default because a
+# check costs more than the dispatch that binding saves. See journal/safety-net.md.
+CHECK_VARIABLE = "TOPICRING_CHECK_KERNELS"
 
 
 def compile_kernel(**options: Any) -> Callable[[F], F]:
@@ -42,10 +47,37 @@ def compile_kernel(**options: Any) -> Callable[[F], F]:
 def bind_kernel(kernel: F, *example_arguments: object) -> F:
     """Return the machine code of `kernel` for the types of `example_arguments`.
 
-    The result skips numba's type dispatch, which with cold caches costs as much as a search. It
-    checks no array's type, so every call must pass the types of the examples.
+    The result skips numba's type dispatch, which with cold caches costs as much as a search. Unless
+    CHECK_VARIABLE is set, it checks no type, so every call must pass the types of the examples.
     """
-    return cast(F, cast(Any, kernel).compile(tuple(map(numba.typeof, example_arguments))))
+    bound = cast(Any, kernel).compile(tuple(map(numba.typeof, example_arguments)))
+    if not os.environ.get(CHECK_VARIABLE):
+        return cast(F, bound)
+    expected_types = list(map(_describe_type, example_arguments))
+
+    def call_checked(*arguments: object) -> Any:
+        for index, (argument, expected) in enumerate(zip(arguments, expected_types, strict=True)):
+            if not (actual := _describe_type(argument)) >= expected:
+                raise TypeError(
+                    f"argument {index} of the kernel {kernel.__name__} must have the properties "
+                    f"{expected - actual}, got {actual}"
+                )
+        return bound(*arguments)
+
+    return cast(F, call_checked)
+
+
+def _describe_type(value: object) -> set[object]:
+    """Return the properties of `value` on which machine code for its type may rely."""
+    if isinstance(value, np.ndarray):
+        flags = {name for name in ("C_CONTIGUOUS", "ALIGNED", "WRITEABLE") if value.flags[name]}
+        return {value.dtype, f"ndim={value.ndim}", *flags}
+    if isinstance(value, tuple):
+        items = enumerate(map(_describe_type, value))
+        return {f"length={len(value)}", *((i, item) for i, parts in items for item in parts)}
+    if isinstance(value, int | np.integer | np.bool_):
+        return {"integer", "number"}  # The caller's wrapper converts a number to the bound type.
+    return {"number"} if isinstance(value, float | np.floating) else {type(value)}
 
 
 def bind_on_first_call(kernel: F) -> F:

@@ -2,6 +2,8 @@ import shutil
 import subprocess
 import sys
 
+import numba
+import numpy as np
 import pytest
 
 from topicring.curve import jit
@@ -68,3 +70,34 @@ def test_failed_write_after_an_upgrade_runs_no_old_code(package):
     assert result.stdout == "8 0\n"
     assert "cannot write the kernel cache" in result.stderr
     assert run_kernel(package, 8).stdout == "8 0\n"
+
+
+@numba.njit
+def double_values(values, extra):
+    values *= 2
+    return values.sum() + extra[0].sum()
+
+
+def create_values(dtype=np.float32, is_writable=True):
+    values = np.ones(4, dtype)
+    values.flags.writeable = is_writable
+    return values
+
+
+@pytest.mark.parametrize(
+    ("values", "extra", "expected"),
+    [
+        (create_values(np.float64), create_values(), "float32"),
+        (create_values(is_writable=False), create_values(), "WRITEABLE"),
+        (create_values()[::2], create_values(), "C_CONTIGUOUS"),
+        (create_values().reshape(2, 2), create_values(), "ndim=1"),
+        (np.frombuffer(bytearray(17), np.float32, offset=1), create_values(), "ALIGNED"),
+        (bytes(16), create_values(), "float32"),
+        (create_values(), create_values(np.int32), "float32"),
+    ],
+)
+def test_bound_kernel_refuses_another_array_type(values, extra, expected):
+    kernel = jit.bind_kernel(double_values, create_values(), (create_values(is_writable=False),))
+    assert kernel(create_values(), (create_values(),)) == 12
+    with pytest.raises(TypeError, match=f"double_values must have the properties .*{expected}"):
+        kernel(values, (extra,))
