@@ -4,9 +4,12 @@ The trailer holds the identity, the hard state and the snapshot reference. Each 
 and writes a new one, so the usual append is one statement that changes one page, and a log that
 has lost its last rows has no trailer. Rows that the snapshot includes are garbage, which is deleted
 in small steps.
+
+Only one connection may use the WAL: up to SQLite 3.51.2, two can race on its reset.
 """
 
 import sqlite3
+from collections import deque
 from collections.abc import Iterator, Sequence
 from pathlib import Path
 
@@ -44,6 +47,7 @@ _FIND_GARBAGE = """
         )
     ) WHERE later_bytes < 1048576
 """
+_VERSION_SLICE, _WAL_VERSIONS = slice(18, 20), b"\2\2"  # For writing and reading, in the header.
 _ROWS_PER_STATEMENT = 256
 # SQLite writes each byte twice, and rows compress to half. A smaller entry would save no page.
 _MIN_COMPRESSED_BYTES = 4096
@@ -63,10 +67,17 @@ class LogFile:
 
     trailer: Trailer
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, *, is_immutable: bool = False) -> None:
+        """An immutable one reads the database file alone: it takes no lock, and ignores the WAL."""
         self._database = sqlite3.connect(
-            path, isolation_level=None, check_same_thread=False, cached_statements=8
+            f"{path.absolute().as_uri()}?immutable={is_immutable:d}",
+            isolation_level=None,
+            check_same_thread=False,
+            cached_statements=8,
+            uri=True,
         )
+        self.is_checkpoint_deferred = False  # Appends then leave the database file unchanged.
+        self._path = path
         self._wal_path = path.with_name(f"{path.name}-wal")
         self._terms: list[int] = []  # Of the snapshot's last entry, then of each entry in the log.
         # `trailer.snapshot` lists all members, and encoding them would slow each append.
@@ -84,14 +95,26 @@ class LogFile:
     def iterate_entries(self) -> Iterator[Entry]:
         """Verify the whole log, set `trailer` and yield the entries. Read it to the end."""
         self._database.executescript(_SETTINGS)
-        (check_result,) = self._database.execute("PRAGMA quick_check(1)").fetchone()
-        if check_result != "ok":
-            raise CorruptDataError(f"the log fails SQLite's integrity check: {check_result}")
-        # The check does not cover the file header's versions, which select these two properties.
+        # The integrity check does not cover the header's versions, which select these properties.
         (journal_mode,) = self._database.execute("PRAGMA journal_mode").fetchone()
         if journal_mode != "wal":
             raise CorruptDataError(f"the log has journal_mode {journal_mode}, expected wal")
         self._database.executescript("BEGIN; DELETE FROM log WHERE position < 0; ROLLBACK;")
+        return self._read_entries()
+
+    def verify_database_file(self, trailer: Trailer, last_index: int) -> None:
+        """Make the checks of `iterate_entries` on an immutable log that must end as given."""
+        with self._path.open("rb") as file:
+            if (versions := file.read(_VERSION_SLICE.stop)[_VERSION_SLICE]) != _WAL_VERSIONS:
+                raise CorruptDataError(f"the log's header has the versions {list(versions)}")
+        deque(self._read_entries(), 0)
+        if (self.trailer, self.last_index) != (trailer, last_index):
+            raise CorruptDataError(f"the log {self._path} has lost its last writes")
+
+    def _read_entries(self) -> Iterator[Entry]:
+        (check_result,) = self._database.execute("PRAGMA quick_check(1)").fetchone()
+        if check_result != "ok":
+            raise CorruptDataError(f"the log fails SQLite's integrity check: {check_result}")
         rows = self._database.execute("SELECT position, record FROM log ORDER BY 1 DESC")
         trailer_position, record = rows.fetchone() or (0, None)
         payload = decode_record(f"trailer {trailer_position}", record)
@@ -128,7 +151,8 @@ class LogFile:
             terms.append(entry.term)
         self.trailer = Trailer(trailer.identity, hard_state, trailer.snapshot, terms[-1])
         self._commit_rows(deletions, values)
-        if (wal_status := find_status(self._wal_path)) and wal_status.st_size > _MAX_WAL_BYTES:
+        wal_status = None if self.is_checkpoint_deferred else find_status(self._wal_path)
+        if wal_status and wal_status.st_size > _MAX_WAL_BYTES:
             self.checkpoint_wal()  # The next commit truncates the WAL to `journal_size_limit`.
 
     def set_snapshot(self, snapshot: SnapshotFile, *, keep_later_entries: bool) -> None:

@@ -41,7 +41,6 @@ _QUARANTINE_PREFIX = "quarantine"
 COPY_PREFIXES = _REPLICA_PREFIX, _QUARANTINE_PREFIX  # Of the directories `<prefix>-<number>`.
 LOG_NAME = "log.sqlite"
 _WAL_NAME = f"{LOG_NAME}-wal"
-_READ_BYTES = 1 << 20
 
 # These say nothing about the stored bytes, so they must not cause a quarantine.
 _ENVIRONMENT_ERROR_CODES = (
@@ -154,39 +153,56 @@ class ReplicaStore:
             started_at = time.monotonic()
 
     def verify_files(self) -> None:
-        """Make the checks of `load`, in constant memory. Appends wait only for those of the log."""
+        """Make the checks of `load`, in constant memory. Appends wait only for a WAL checkpoint."""
         directory, trailer = self._directory, self._get_trailer()
 
-        def read_from_device() -> None:
-            for name in (trailer.snapshot.name, LOG_NAME):
-                with (directory / name).open("rb") as file:
-                    os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
-                    while name == LOG_NAME and file.read(_READ_BYTES):
-                        pass  # Refills the page cache before the lock is taken.
-            deque(
-                read_snapshot_payloads(directory, trailer.identity.member_id, trailer.snapshot), 0
-            )
+        def read_snapshot_file() -> None:
+            _drop_cached_pages(directory / trailer.snapshot.name)
+            member_id = trailer.identity.member_id
+            deque(read_snapshot_payloads(directory, member_id, trailer.snapshot), 0)
 
         try:
-            retry_without_descriptors(read_from_device)
+            retry_without_descriptors(read_snapshot_file)
+            self._verify_log()
         except OSError as error:
             if error.errno != errno.EIO:
                 raise
             raise CorruptDataError(f"a file in {directory} is unreadable: {error}") from error
-        with self._log_lock:
-            old = self._get_log()
-            self.close()  # The connection's cache would hide damaged pages.
 
-            def check_log(_: Path, log: LogFile) -> None:
-                deque(log.iterate_entries(), 0)
-                if (log.trailer, log.last_index) != (old.trailer, old.last_index):
-                    raise CorruptDataError(f"the log in {directory} has lost its last writes")
+    def _verify_log(self) -> None:
+        """Move the WAL into the database file, and check that file while appends fill the WAL."""
+        path = self._directory / LOG_NAME
 
+        def freeze_database_file(log: LogFile) -> tuple[Trailer, int] | None:
             try:
-                self._open_replica(directory, check_log)
-            except CorruptDataError as error:
-                self._corruption = error
+                log.checkpoint_wal()
+            except sqlite3.Error as error:
+                if not _is_out_of_space(error):
+                    raise
+                return None  # The WAL is intact, so the peer keeps serving on a full disk.
+            log.is_checkpoint_deferred = True
+            return log.trailer, log.last_index
+
+        def read_database_file(trailer: Trailer, last_index: int) -> None:
+            _drop_cached_pages(path)
+            with closing(LogFile(path, is_immutable=True)) as log:
+                log.verify_database_file(trailer, last_index)
+
+        if (log_end := self._write_log(freeze_database_file)) is None:
+            return
+        try:
+            retry_without_descriptors(lambda: read_database_file(*log_end), self._directory)
+        except (CorruptDataError, sqlite3.Error, UnicodeDecodeError) as error:
+            if not (isinstance(error, CorruptDataError) or _is_corruption(error, path)):
                 raise
+            with self._log_lock:
+                self._get_log()  # A failed append may have closed it, which changes the file.
+                self.close()
+                self._corruption = CorruptDataError(f"{path} is damaged: {error}")
+                raise self._corruption from error
+        finally:
+            if open_log := self._log:
+                open_log.is_checkpoint_deferred = False
 
     def check_files(self) -> None:
         if self._log is not None:
@@ -333,6 +349,12 @@ class ReplicaStore:
             return directories[-1] if directories else None
 
         return retry_without_descriptors(delete_directories)
+
+
+def _drop_cached_pages(path: Path) -> None:
+    """Make the next read of the synced file `path` come from the device."""
+    with path.open("rb") as file:
+        os.posix_fadvise(file.fileno(), 0, 0, os.POSIX_FADV_DONTNEED)
 
 
 def _read_log_files(directory: Path) -> None:

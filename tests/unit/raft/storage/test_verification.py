@@ -1,8 +1,12 @@
 """The files of an open replica are verified, and rewritten if they are damaged."""
 
+import asyncio
 import errno
+import sqlite3
+import threading
 from unittest import mock
 
+import psutil
 import pytest
 
 from tests.unit.raft.storage.support import (
@@ -14,6 +18,7 @@ from tests.unit.raft.storage.support import (
     open_disk,
     read_state,
 )
+from topicring.raft.storage import log_file
 from topicring.raft.storage.disk import CorruptDataError, DiskFailedError
 
 
@@ -28,12 +33,23 @@ async def test_intact_replica_stays_open(tmp_path):
     async with open_disk(tmp_path) as disk:
         hard_state, snapshot, entries = await create_replica(disk)
         await disk.verify_replica()
+        descriptor_count = psutil.Process().num_fds()
+        for _ in range(20):
+            await disk.verify_replica()
+        assert psutil.Process().num_fds() <= descriptor_count
         await disk.append(hard_state, build_entries(12, 14))
         assert await read_state(disk) == (hard_state, snapshot, entries + build_entries(12, 14))
 
 
 @pytest.mark.parametrize(
-    ("pattern", "offset"), [("snapshot-*", 20), ("log.sqlite", 0), ("log.sqlite", -300)]
+    ("pattern", "offset"),
+    [
+        ("snapshot-*", 20),
+        ("log.sqlite", 0),
+        ("log.sqlite", 18),
+        ("log.sqlite", 4096),
+        ("log.sqlite", -300),
+    ],
 )
 async def test_damaged_file_is_found(tmp_path, pattern, offset):
     async with open_disk(tmp_path) as disk:
@@ -89,3 +105,38 @@ async def test_failed_rewrite_frees_its_space(tmp_path):
         ):
             await disk.create(IDENTITY, hard_state, snapshot)
         assert [path.name for path in tmp_path.glob("data/replica-*")] == ["replica-1"]
+
+
+async def test_appends_continue_while_the_log_is_verified(tmp_path, monkeypatch):
+    is_started, may_continue = threading.Event(), threading.Event()
+    decode_entry = log_file._decode_entry
+
+    def decode_after_appends(payload):
+        is_started.set()
+        assert may_continue.wait(60), "the verification blocks appends"
+        return decode_entry(payload)
+
+    async with open_disk(tmp_path) as disk:
+        hard_state, snapshot, entries = await create_replica(disk)
+        monkeypatch.setattr(log_file, "_decode_entry", decode_after_appends)
+        verification = asyncio.ensure_future(disk.verify_replica())
+        await asyncio.to_thread(is_started.wait, 60)
+        # They replace verified entries, and exceed the size at which the WAL is checkpointed.
+        later_entries = build_entries(8, 14, term=2, size=1 << 20)
+        for entry in later_entries:
+            await disk.append(hard_state, [entry])
+        may_continue.set()
+        await verification
+        await disk.verify_replica()
+        assert await read_state(disk) == (hard_state, snapshot, entries[:6] + later_entries)
+
+
+async def test_log_stays_open_if_a_full_disk_prevents_its_verification(tmp_path):
+    error = sqlite3.OperationalError("database or disk is full")
+    error.sqlite_errorcode = sqlite3.SQLITE_FULL
+    async with open_disk(tmp_path) as disk:
+        hard_state, *_ = await create_replica(disk)
+        with mock.patch.object(log_file.LogFile, "checkpoint_wal", side_effect=error):
+            await disk.verify_replica()
+        await disk.append(hard_state, build_entries(12, 14))
+        assert len((await disk.load()).entries) == 12
