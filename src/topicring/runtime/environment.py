@@ -56,7 +56,10 @@ class Runtime(Protocol):
         """Run CPU-bound `function` off the event loop. It must not touch mutable peer state."""
 
     async def run_at_low_priority(self, function: Callable[[], T]) -> T:
-        """Like `run_in_worker`, in one thread that yields its core to the host's event loops."""
+        """Like `run_in_worker`, in one thread that yields its core to other event loops.
+
+        Niceness counts only within a scheduling group, so not across containers or services.
+        """
 
 
 class SystemRuntime:

@@ -3,6 +3,7 @@
 import contextlib
 import errno
 import functools
+import itertools
 import os
 import resource
 import sys
@@ -17,8 +18,12 @@ P = ParamSpec("P")
 T = TypeVar("T")
 
 _MEMORY_FILE_SYSTEMS = ("tmpfs", "ramfs")
-# By controller, which is "" in cgroup v2: the file with the limit, and the key of the usage.
-_CGROUP_FILES = {"": ("memory.max", "anon"), "memory": ("memory.limit_in_bytes", "total_rss")}
+# By controller, which is "" in cgroup v2: the files with limits, and the keys of the usage. Above
+# `memory.high` the kernel throttles the process, and mapped files cannot be reclaimed cheaply.
+_CGROUP_FILES = {
+    "": (("memory.max", "memory.high"), ("anon", "file_mapped")),
+    "memory": (("memory.limit_in_bytes",), ("total_rss", "total_mapped_file")),
+}
 
 
 @functools.cache
@@ -89,15 +94,18 @@ def measure_cpu_wait_time() -> float:
 
 
 def _list_cgroup_headroom(membership_path: Path, root: Path) -> Iterator[int]:
-    """Yield limit minus anonymous memory, for this process's cgroup and each of its ancestors."""
+    """Yield each limit minus the mapped memory, for this process's cgroup and its ancestors."""
     for line in os.fsdecode(membership_path.read_bytes()).splitlines():
         _, controllers, name = line.split(":", 2)
         if controllers not in _CGROUP_FILES:
             continue
-        limit_name, usage_name = _CGROUP_FILES[controllers]
+        limit_names, usage_names = _CGROUP_FILES[controllers]
         cgroup = Path(name.lstrip("/"))
-        for directory in (root / controllers / path for path in (cgroup, *cgroup.parents)):
+        for path, limit_name in itertools.product((cgroup, *cgroup.parents), limit_names):
+            directory = root / controllers / path
             with contextlib.suppress(FileNotFoundError):  # A container sees only its own cgroup.
                 if (limit := (directory / limit_name).read_text().strip()).isdecimal():
-                    lines = (directory / "memory.stat").read_text().splitlines()
-                    yield int(limit) - int(dict(map(str.split, lines)).get(usage_name, 0))
+                    usage = dict(
+                        map(str.split, (directory / "memory.stat").read_text().splitlines())
+                    )
+                    yield int(limit) - sum(int(usage.get(key, 0)) for key in usage_names)

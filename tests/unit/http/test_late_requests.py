@@ -4,8 +4,11 @@ import asyncio
 import socket
 import threading
 import time
+from unittest import mock
 
 import pytest
+
+from topicring.server.http.tcp_state import StallClock
 
 
 @pytest.mark.parametrize(
@@ -85,3 +88,14 @@ def test_deadline_of_a_pipelined_write_counts_from_its_arrival(server, monkeypat
         may_finish.set()
         receive_responses(3)
     assert timeouts[1] < 0
+
+
+def test_age_of_a_request_includes_a_suspend_of_the_host(monkeypatch):
+    loop, read_clock = mock.Mock(**{"time.return_value": 100.0}), time.clock_gettime
+    clock = StallClock(loop)
+    assert clock.add_suspend_duration(0.5) == 0.5
+    monkeypatch.setattr(time, "clock_gettime", lambda clock_id: read_clock(clock_id) + 3600)
+    assert clock.add_suspend_duration(0.5) == pytest.approx(3600, abs=60)
+    loop.time.return_value = 102.0
+    assert clock.add_suspend_duration(0.5) == 0.5  # It arrived after the suspend.
+    assert clock.add_suspend_duration(3.0) == pytest.approx(3600, abs=60)

@@ -10,14 +10,16 @@ def test_every_enclosing_cgroup_limits_the_memory(tmp_path):
     for name, content in {
         "membership": "4:memory:/hidden/by/a/container\n3:cpu:/\n0::/slice/service\n",
         "memory/memory.limit_in_bytes": "900\n",
-        "memory/memory.stat": "cache 500\ntotal_rss 100\n",
+        "memory/memory.stat": "cache 500\ntotal_rss 100\ntotal_mapped_file 20\n",
         "slice/memory.max": "700\n",
-        "slice/memory.stat": "anon 200\nfile 400\n",
+        "slice/memory.high": "600\n",
+        "slice/memory.stat": "anon 200\nfile 400\nfile_mapped 50\n",
         "slice/service/memory.max": "max\n",
     }.items():
         (tmp_path / name).parent.mkdir(parents=True, exist_ok=True)
         (tmp_path / name).write_text(content)
-    assert list(host._list_cgroup_headroom(tmp_path / "membership", tmp_path)) == [800, 500]
+    headroom = host._list_cgroup_headroom(tmp_path / "membership", tmp_path)
+    assert list(headroom) == [780, 450, 350]
 
 
 @pytest.mark.parametrize(

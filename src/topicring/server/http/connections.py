@@ -113,7 +113,9 @@ class Connection(asyncio.Protocol):
         """
         age = measure_receive_age(self.transport)
         bound = self._loop.time() - request.input_time
-        return bound if bound > age and self._may_have_later_input(request) else age
+        if bound > age and self._may_have_later_input(request):
+            age = bound
+        return self._manager.stall_clock.add_suspend_duration(age)
 
     def is_waiting_for_client(self) -> bool:
         """Return whether the client, rather than this peer, causes the current wait."""

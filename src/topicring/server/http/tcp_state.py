@@ -6,9 +6,11 @@ loop delivers the request first, and as if it had only just arrived.
 
 import asyncio
 import fcntl
+import math
 import socket
 import struct
 import termios
+import time
 from collections import deque
 
 from topicring.server.http.tls import TlsTransport
@@ -24,10 +26,13 @@ class StallClock:
     TICK_PERIOD = 0.25
     TICK_COUNT = 3  # After a stall, accepting a connection takes several iterations.
     MAX_TOTAL_LAG = 0.05
+    MIN_SUSPEND_DURATION = 0.1
 
     def __init__(self, loop: asyncio.AbstractEventLoop) -> None:
         self._loop = loop
         self._tick_times: deque[float] = deque(maxlen=self.TICK_COUNT)
+        self._total_suspend_duration = _measure_total_suspend_duration()
+        self._last_suspend = -math.inf, 0.0  # When the loop noticed it, and its duration.
         self._record_tick()
 
     def close(self) -> None:
@@ -39,11 +44,32 @@ class StallClock:
         lag = now - first_time - self.TICK_PERIOD * len(self._tick_times)
         return first_time if lag > self.MAX_TOTAL_LAG else now
 
+    def add_suspend_duration(self, age: float) -> float:
+        """Return `age`, plus the duration of a suspend of the host that may lie within it.
+
+        Neither the loop's clock nor the kernel's age of a connection advances during a suspend.
+        """
+        self._detect_suspend()
+        noticed_at, duration = self._last_suspend
+        return age + duration if self._loop.time() - age <= noticed_at + self.MAX_TOTAL_LAG else age
+
+    def _detect_suspend(self) -> None:
+        duration = _measure_total_suspend_duration() - self._total_suspend_duration
+        if duration > self.MIN_SUSPEND_DURATION:
+            self._total_suspend_duration += duration
+            self._last_suspend = self._loop.time(), duration
+
     def _record_tick(self) -> None:
+        self._detect_suspend()
         self._tick_times.append(self._loop.time())
         self._timer: asyncio.TimerHandle = self._loop.call_later(
             self.TICK_PERIOD, self._record_tick
         )
+
+
+def _measure_total_suspend_duration() -> float:
+    # In this order, a preemption between the two readings cannot look like a suspend.
+    return time.clock_gettime(time.CLOCK_BOOTTIME) - time.monotonic()
 
 
 def has_unread_input(transport: asyncio.Transport) -> bool:
