@@ -1,12 +1,14 @@
 """From a catalog's text to comparable vectors, and a search in words. See docs/text-search.md.
 
-Needs `pip install sentence-transformers`. A catalog is a CSV file with `source` and `title`.
+Needs `pip install sentence-transformers`. A catalog is a CSV file with `source`, `title` and any
+other columns.
 """
 
 import csv
 import hashlib
 import importlib
 import inspect
+import io
 
 import click
 import numpy as np
@@ -35,8 +37,21 @@ def load_space():
 
 
 def read_catalog(file):
-    rows = list(csv.DictReader(file))
-    return rows, embed_texts(SentenceTransformer(MODEL), [row["title"] for row in rows])
+    """Return the header and the rows of a binary CSV file, and the embeddings of their titles."""
+    reader = csv.reader(io.TextIOWrapper(file, "utf-8-sig", newline=""), strict=True)
+    try:
+        header, *rows = [row for row in reader if row] or [[]]
+    except (csv.Error, UnicodeError) as error:
+        raise click.ClickException(f"the catalog is not CSV in UTF-8: {error}") from None
+    if "source" not in header or "title" not in header:
+        raise click.ClickException(f"expected the columns source and title, got {header}")
+    for row_number, row in enumerate(rows, 2):
+        if len(row) != len(header):
+            raise click.ClickException(
+                f"row {row_number}: expected {len(header)} cells, got {len(row)}"
+            )
+    titles = [row[header.index("title")] for row in rows]
+    return header, rows, embed_texts(SentenceTransformer(MODEL), titles)
 
 
 @click.group()
@@ -58,10 +73,10 @@ def print_sample():
 
 
 @main.command("fit")
-@click.argument("catalog", type=click.File(encoding="utf-8-sig"))
+@click.argument("catalog", type=click.File("rb"))
 def fit_space(catalog):
     """Write the principal components of CATALOG to space.npz, and print the space's name."""
-    _, embeddings = read_catalog(catalog)
+    _, _, embeddings = read_catalog(catalog)
     mean = embeddings.mean(axis=0)
     components = np.linalg.svd(embeddings - mean, full_matrices=False).Vh[:DIMENSIONS]
     with click.open_file(SPACE_PATH, "xb") as file:  # An exchange depends on an existing one.
@@ -76,14 +91,15 @@ def print_name():
 
 
 @main.command("embed")
-@click.argument("catalog", type=click.File(encoding="utf-8-sig"))
+@click.argument("catalog", type=click.File("rb"))
 def print_descriptors(catalog):
-    """Print CATALOG with a vector for each row, for `topicring import`."""
-    rows, embeddings = read_catalog(catalog)
+    """Print every column of CATALOG and a `vector`, which replaces any earlier one."""
+    header, rows, embeddings = read_catalog(catalog)
+    indices = [index for index, name in enumerate(header) if name != "vector"]
     writer = csv.writer(click.open_file("-", "w", encoding="utf-8"))
-    writer.writerow(["source", "title", "vector"])
+    writer.writerow([*(header[index] for index in indices), "vector"])
     for row, vector in zip(rows, load_space()[1](embeddings), strict=True):
-        writer.writerow([row["source"], row["title"], vector.tolist()])
+        writer.writerow([*(row[index] for index in indices), vector.tolist()])
 
 
 @main.command("search")
