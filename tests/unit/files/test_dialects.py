@@ -263,14 +263,16 @@ def encode_cell(text, dialect, delimiter):
 @settings(derandomize=True, deadline=None, database=None, max_examples=60)
 @given(data=strategies.data())
 def test_any_titles_are_restored_by_their_dialect(dialect, delimiter, data):
-    characters = "\"\\'nt a" + ("" if dialect in ("text", "readr") else ",|\t\n")
+    characters = "\"\\'nt a" + ("" if dialect in ("text", "readr") else ",|\t\r\n")
     texts = strategies.text(characters, max_size=6).map(str.strip)
     titles = data.draw(strategies.lists(texts, min_size=1, max_size=3))
     content = format_titles([encode_cell(title, dialect, delimiter) for title in titles], delimiter)
     expected = [title or None for title in titles]
     assert read_titles(content, dialect=dialect) == expected
     is_csv = delimiter == "," and dialect == "csv"
-    if is_csv or set('"\\').isdisjoint(content):
+    if dialect == "mysql" and "\r" in content:  # Only its dialect reads that as text.
+        describe_refusal(content)
+    elif is_csv or set('"\\').isdisjoint(content):
         assert read_titles(content) == expected
     elif delimiter != ",":
         assert "--dialect" in describe_refusal(content)

@@ -14,6 +14,8 @@ NULL_CELLS = frozenset(("NULL", "\\N", "NaN", "<NA>"))
 # What PostgreSQL's COPY and MySQL write after a backslash.
 _BACKSLASH_ESCAPES = dict(zip("\\bfnrtv0", "\\\b\f\n\r\t\v\0", strict=True))
 _BACKSLASH_PATTERN = re.compile(r"\\(.?)", re.DOTALL)
+# MySQL does not escape a carriage return, which ends a line for Python.
+_ESCAPE_OR_RETURN_PATTERN = re.compile(r"\\(.?)|\r\Z", re.DOTALL)
 
 
 class RowIterator(Protocol):
@@ -104,6 +106,8 @@ def _preserve_escapes(lines: Iterable[str], syntax_characters: str) -> Iterator[
     """
 
     def preserve_escape(match: re.Match[str]) -> str:
+        if match[1] is None:
+            return "\\\r"
         return match[0] if match[1] in syntax_characters else match[0].replace("\\", "\\\\")
 
-    return (_BACKSLASH_PATTERN.sub(preserve_escape, line) for line in lines)
+    return (_ESCAPE_OR_RETURN_PATTERN.sub(preserve_escape, line) for line in lines)
