@@ -7,6 +7,7 @@ from typing import Any, TypeVar
 
 import click
 
+from topicring.cli.file_options import add_dialect_option
 from topicring.model.errors import InvalidRequestError
 from topicring.server.settings import parse_origin
 from topicring.transport.address import parse_address
@@ -100,6 +101,7 @@ def add_manifest_options(command: F) -> F:
             help="Fit the grid to this file of at least 1,000 typical descriptors, in a format of "
             "`import`, so that queries contact fewer peers. Affects speed, never answers.",
         ),
+        add_dialect_option,
         click.option(
             "--expected-peers",
             type=int,

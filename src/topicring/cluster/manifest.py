@@ -27,11 +27,15 @@ if TYPE_CHECKING:
     from topicring.model.vectors import Vectors
 
 # Besides these, the options are the fields of a manifest.
-FIT_OPTION_NAMES = ("sample", "expected_peers")
+FIT_OPTION_NAMES = ("sample", "dialect", "expected_peers")
 
 
 def parse_manifest(options: Mapping[str, Any]) -> Manifest:
     """Return the manifest of `options`, without fitting it."""
+    if options.get("dialect") is not None and not isinstance(
+        options.get("sample"), str | os.PathLike
+    ):
+        raise InvalidRequestError("dialect requires a sample that is a file")
     peer_count = options.get("expected_peers")
     if peer_count is not None:
         if options.get("sample") is None:
@@ -61,7 +65,7 @@ def build_manifest(
     range_count = compute_range_count(manifest, peer_count)
     if range_count > AUTO_RANGE_COUNT:
         range_count -= range_count % 4  # So a half and a quarter of the ranges are aligned too.
-    vectors = _load_sample(manifest, options["sample"])
+    vectors = _load_sample(manifest, options)
     return fit_manifest(manifest, vectors, peer_count, range_count, keep_bounds="bounds" in options)
 
 
@@ -71,7 +75,7 @@ def check_fit_matches(options: Mapping[str, Any], existing: Manifest) -> None:
         return  # Release 0.3 recorded neither.
     from topicring.model.fitting import compute_sample_digest
 
-    digest = compute_sample_digest(_load_sample(existing, options["sample"]))
+    digest = compute_sample_digest(_load_sample(existing, options))
     if not existing.fit or digest != existing.fit.sample_digest:
         raise InvalidRequestError(
             "sample does not give the grid that was fixed at creation; omit it to keep that grid"
@@ -113,10 +117,12 @@ def _check_axis_labels(manifest: Manifest) -> None:
             )
 
 
-def _load_sample(manifest: Manifest, sample: object) -> "Vectors":
+def _load_sample(manifest: Manifest, options: Mapping[str, Any]) -> "Vectors":
     from topicring.client.files.sampling import read_sample
     from topicring.model.fitting import prepare_sample
 
+    sample = options["sample"]
     if isinstance(sample, str | os.PathLike):
-        sample = read_sample(Path(sample), api.describe_exchange(manifest), MAX_SAMPLE_ROWS)
+        exchange = api.describe_exchange(manifest)
+        sample = read_sample(Path(sample), exchange, MAX_SAMPLE_ROWS, options.get("dialect"))
     return prepare_sample(manifest, sample)

@@ -9,7 +9,7 @@ import numpy as np
 
 from topicring.client.files.cells import CellParser
 from topicring.client.files.columns import EXPORT_NAMES, Layout, Record, normalize_name
-from topicring.client.files.decoders import WRITER_DECODERS
+from topicring.client.files.decoders import DECODERS, WRITER_DECODERS
 from topicring.client.files.delimited import DelimitedReader
 from topicring.client.files.formats import (
     CellError,
@@ -166,6 +166,10 @@ class DescriptorReader:
 
 
 def _check_dialect(options: ReadOptions) -> None:
+    if options.dialect not in (None, *DECODERS):
+        raise InvalidFileError(
+            f"dialect must be one of {', '.join(DECODERS)}, got {options.dialect!r}"
+        )
     if options.file_format in ("jsonl", "parquet") and options.dialect in WRITER_DECODERS:
         raise InvalidFileError(
             f"--dialect {options.dialect} decodes only CSV and TSV, but the format is "
