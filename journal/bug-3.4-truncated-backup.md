@@ -23,3 +23,5 @@ every text backup by 0.4.0.
 The test first used the header of the current export, so its file was a whole export of this release. It now has that of 0.4.0.
 
 **Why no refusal.** It would stop the restore that the manual of 0.4.0 describes, and its user could only override it, having no more evidence than the reader.
+
+**Closed in 0.6.** A text export without marks needs `--dialect`, and the result says that its completeness was not verified: see [the fixed dialects](file-dialects.md).

@@ -24,3 +24,5 @@ An expected failure shows both.
 **Why no refusal.** Here the user knows the release, so a refusal could be answered. But for `'#MeToo` it stops every 0.4.0 backup with a title such as `#MeToo`, whose restore is documented.
 For `'#MeToo' tweets` it would stop no correct restore of a 0.4.0 backup, and would be the safer rule. It would again refuse the 0.3.0 backup of this bug's report, to protect a title with an unbalanced
 apostrophe directly after a leading hashtag. The result names each such row instead.
+
+**Closed in 0.6.** `--dialect` names the release, and the hashtag rules are gone: see [the fixed dialects](file-dialects.md).

@@ -7,3 +7,5 @@
 - **Cost and limit.** No cost. fastparquet 2026.11.0 stores wrong numbers for `timedelta64[s]` and `datetime64[s]`, which it cannot read back either. They are published as stored.
 - **Test.** `test_fastparquet_duration_column_with_nat`.
 - **A second model tried** negative, indexed and categorical durations, which were right, and timestamps: [8.138](bug-8.138-parquet-nat-and-variant.md).
+
+**The rest is not a bug since 0.6.** The file is valid and holds those numbers, as docs/file-formats.md says: see [the fixed dialects](file-dialects.md).

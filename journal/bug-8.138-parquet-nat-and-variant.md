@@ -8,3 +8,5 @@
 - **Tests.** `test_fastparquet_timestamp_column_with_nat` and `test_variant_is_refused`.
 - **A second model tried** fastparquet's timestamps in 3 units, with zones, categories and INT96, with and without nulls. The fix held.
 - **Also reported as** 8.152 (the timestamp) and 8.153 (the `VARIANT`). They are the same bug, and their cases pass with this fix.
+
+**Closed in 0.6.** A timestamp at the limit of its type is refused for every writer: see [the fixed dialects](file-dialects.md).

@@ -9,3 +9,5 @@
 - **Test.** `test_escaped_line_break_of_mysql_requires_option`.
 - **A second model** found that the fix refused the title `D:\` in the last column of any row. A complete row on the next line now proves that backslash to be text: `test_final_backslash_before_complete_row_is_text`.
 - **A third model** imported 17 such files on real peers, with other line breaks, delimiters and title rows. None was misread. The cost above remains: 0.4.0 accepted `D:\` in the last row.
+
+**Closed in 0.6.** No row is evidence for another, and `--dialect mysql` or `mysql-csv` decodes the file: see [the fixed dialects](file-dialects.md).

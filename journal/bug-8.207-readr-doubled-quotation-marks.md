@@ -1,4 +1,4 @@
-# 8.207: readr's doubled quotation marks are published doubled (partly open)
+# 8.207: readr's doubled quotation marks are published doubled
 
 - **Found by** a model testing files from other programs. Release 0.4.0 has it too.
 - **Symptom.** `readr::write_tsv` writes the title `5" disks` as `5"" disks`, and `import` publishes that.
@@ -8,3 +8,5 @@
 - **Cost.** That writer's file needs `--no-quoting`.
 - **Open.** If every mark is isolated, as in `a "" b`, it is still published doubled. A refusal would stop correct titles with an empty string, such as `alt=""`.
 - **Tests.** `test_tsv_with_only_doubled_quotation_marks_requires_option`, and `test_isolated_quotation_mark_that_readr_doubled_is_restored_or_refused`, expected to fail.
+
+**Closed in 0.6.** Such a cell is refused until `--dialect` names the writer, and `readr` decodes it: see [the fixed dialects](file-dialects.md).

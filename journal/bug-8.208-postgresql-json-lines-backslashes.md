@@ -1,4 +1,4 @@
-# 8.208: JSON Lines from PostgreSQL's text `COPY` keep doubled backslashes (open)
+# 8.208: JSON Lines from PostgreSQL's text `COPY` keep doubled backslashes
 
 - **Found by** a model testing files from other programs. Release 0.4.0 has it too.
 - **Symptom.** After `COPY (SELECT row_to_json(...))`, a title's line break is published as a backslash and an `n`.
@@ -14,3 +14,5 @@
 
 - **Limit.** A dump with a quotation mark in any string is invalid JSON, and is refused. With PostgreSQL 15, `psql -At` and `COPY ... CSV HEADER` keep every title.
 - **Test.** `test_json_lines_in_text_dump_are_restored_or_refused`, expected to fail.
+
+**Not a bug since 0.6.** The file is valid and holds those values, as docs/file-formats.md says: see [the fixed dialects](file-dialects.md).

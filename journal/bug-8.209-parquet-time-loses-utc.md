@@ -1,4 +1,4 @@
-# 8.209: a Parquet time of day in UTC is published without `Z` (partly open)
+# 8.209: a Parquet time of day in UTC is published without `Z`
 
 - **Found by** a model testing files from other programs. Release 0.4.0 has it too.
 - **Symptom.** DuckDB's `TIMETZ` value `12:00:00+02` is published as `10:00:00`.
@@ -9,3 +9,5 @@
 - **Cost.** Such a column, which 0.4.0 published without its zone, must be cast to `VARCHAR`.
 - **Open.** Another writer's times in UTC still lack `Z`.
 - **Tests.** `test_time_with_zone_from_duckdb_is_refused_only_if_published`, and `test_parquet_time_in_utc_keeps_its_zone`, expected to fail.
+
+**Closed in 0.6.** The flag is refused for every writer: see [the fixed dialects](file-dialects.md).

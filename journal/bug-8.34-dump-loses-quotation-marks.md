@@ -20,3 +20,5 @@ PostgreSQL's `COPY` of three such titles equals, byte for byte, the output of `s
 and stopped that ordinary file. An expected failure in the test file shows the remainder.
 
 **Why no refusal.** Release 0.4.0 reads quoted TSV without an option, so scheduled `sync` runs of such files would stop. The dump must have no null and no backslash, and every like title in quotation marks.
+
+**Closed in 0.6.** Such a cell is refused until `--dialect` names the writer: see [the fixed dialects](file-dialects.md).
