@@ -93,11 +93,6 @@ def copy_filter(conditions: object) -> Any:
     return copy_as_json(conditions)
 
 
-def downgrade_filter(encoded_filter: Any) -> Any:
-    """Give each timestamp bound as text, for a peer of 0.4.0. A caller's own `utc` object stays."""
-    return msgspec.Raw(re.sub(rb'\{"utc": ("[^"\\]*")\}', rb"\1", bytes(encoded_filter)))
-
-
 def format_nanoseconds(
     value: datetime.datetime | datetime.time, nanoseconds: int = 0, utc_suffix: str = "Z"
 ) -> str:
@@ -127,7 +122,7 @@ def _add_stored_forms(condition: Any) -> Any:
         elif isinstance(operand, list | tuple | set | frozenset) or _is_timestamp_array(operand):
             operands[name] = [form for item in operand for form in _list_stored_forms(item)]
             if hasattr(operand, "dropna") and str(operand.dtype).startswith("datetime64"):
-                operands[name] += operand.dropna().astype(str).tolist()  # As `to_csv` and 0.4.0.
+                operands[name] += operand.dropna().astype(str).tolist()  # As `to_csv` writes them.
                 operands[name] = list(dict.fromkeys(operands[name]))  # Each counts in the limit.
         elif _find_narrow_float_type(operand) and operand.ndim == 1:
             forms = [*_read_shortest_decimals(operand), *operand.tolist()]
@@ -147,14 +142,40 @@ def _select_bound(name: str, operand: Any) -> Any:
         )
     if isinstance(operand, decimal.Decimal):
         return operand
-    if forms := _list_utc_forms(operand):
-        # A second's fractions sort between its two forms, so only this text suits every form.
-        if name in ("gte", "lt") and "." not in forms[0]:
-            return min(forms)
-        # The spelling matters only to `downgrade_filter`, which finds this bound by its space.
-        text = _convert_value(operand) if name in ("gt", "lte") else min(forms)
-        return msgspec.Raw(f'{{"utc": "{text}"}}')
+    if isinstance(operand, datetime.time) and operand.tzinfo is not None:
+        raise InvalidRequestError(
+            f"filter operator {name} cannot compare a time of day with a time zone, got {operand}; "
+            "store and compare a timestamp"
+        )
+    if isinstance(operand, Mapping) and list(operand) == ["utc"]:
+        return _build_utc_bound(operand["utc"])
+    if text := _format_timestamp(operand):
+        return {"time": text} if _get_utc_offset(operand) is None else _build_utc_bound(operand)
     return _BOUND_SELECTORS[name](_list_stored_forms(operand))
+
+
+def _build_utc_bound(value: Any) -> dict[str, Any]:
+    """`value` is text or a timestamp. Without a time zone, the latter is in UTC."""
+    if text := _format_timestamp(value):
+        value = text + "Z" if _get_utc_offset(value) is None else text
+    if isinstance(value, str):
+        # A peer of 0.5.0 would compare `Z` and `+00:00` as text. It refuses their synonyms.
+        value = re.sub(r"\+00:00$", "-00:00", re.sub(r"Z$", "z", value))
+    return {"utc": value}
+
+
+def _format_timestamp(value: Any) -> str | None:
+    """Return a timestamp, or the midnight of a date, as text. Return None for any other value."""
+    if not (isinstance(value, datetime.date) or (_get_dtype_kind(value) == "M" and not value.ndim)):
+        return None
+    if (offset := _get_utc_offset(value)) and offset % datetime.timedelta(minutes=1):
+        value = value.astimezone(datetime.UTC)  # RFC 3339 has no seconds in an offset.
+    text: str | None = _convert_value(value)
+    return text + "T00:00:00" if text and "T" not in text else text
+
+
+def _get_utc_offset(value: Any) -> datetime.timedelta | None:
+    return value.utcoffset() if getattr(value, "tzinfo", None) else None
 
 
 def _get_dtype_kind(value: Any) -> str:

@@ -17,7 +17,6 @@ from topicring.client.encoding import (
     Vector,
     convert_vector,
     copy_filter,
-    downgrade_filter,
     encode_body,
 )
 from topicring.client.errors import PartialResultError, PartialResultWarning
@@ -82,25 +81,22 @@ def query_nearest(
     timeout: float | None,
 ) -> Procedure[api.QueryResponse]:
     request.vector, request.like = None if vector is None else convert_vector(vector), like
-    call, answer = Call(session, timeout), None
-    while answer is None:
-        body = encode_body(request)
-        try:
-            answer = yield from call.send_request("POST", "/v1/query", body, api.QueryResponse)
-        except InvalidRequestError as error:
-            if not _downgrade_request(request, str(error)):
-                raise
+    call, body = Call(session, timeout), encode_body(request)
+    try:
+        answer = yield from call.send_request("POST", "/v1/query", body, api.QueryResponse)
+    except InvalidRequestError as error:
+        raise InvalidRequestError(_explain_refusal(call, str(error))) from None
     if answer.partial:  # It may be this peer that is partitioned, rather than the ranges.
         call.avoid_peer()
     return answer
 
 
-def _downgrade_request(request: api.QueryRequest, refusal: str) -> bool:
-    """Return whether `request` was changed for the peer of 0.4.0 that refused it."""
-    previous_filter = request.filter
-    if error_texts.UNKNOWN_UTC_BOUND in refusal:
-        request.filter = downgrade_filter(previous_filter)
-    return request.filter != previous_filter
+def _explain_refusal(call: Call, message: str) -> str:
+    """Return `message`, or what it means if a peer of 0.5.0 has refused a valid time bound."""
+    if not error_texts.UNKNOWN_TIME_BOUND_PATTERN.search(message):
+        return message
+    call.avoid_peer()
+    return "filter has a time bound, which needs release 0.6; upgrade the peer at this client's URL"
 
 
 def query_many(
@@ -159,9 +155,8 @@ def _send_batch(
                 )
                 continue
             detail = item.error or api.ErrorDetail(TopicringError.code, "the answer is empty")
-            if _downgrade_request(requests[row], detail.message):
-                continue
-            failure = build_error(detail.code, f"row {row}: {detail.message}")
+            message = _explain_refusal(call, detail.message)
+            failure = build_error(detail.code, f"row {row}: {message}")
             if not is_retryable(failure):
                 raise failure
         if failure or any(item.partial for item in response.answers):

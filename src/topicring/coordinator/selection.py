@@ -21,10 +21,17 @@ from topicring.coordinator.search import QueryAnswer
 from topicring.curve.interval import KEY_SPACE, Interval
 from topicring.curve.interval_set import IntervalSet
 from topicring.index.table import HITS_DECODER
-from topicring.model.errors import OverloadedError, TooLargeError, TopicringError, UnavailableError
+from topicring.model.errors import (
+    InvalidRequestError,
+    OverloadedError,
+    TooLargeError,
+    TopicringError,
+    UnavailableError,
+)
 from topicring.model.filters import Filter
 from topicring.model.query import Query
-from topicring.model.ring import RangeRecord
+from topicring.model.ring import PeerInfo, RangeRecord, get_live_members
+from topicring.model.versions import PROTOCOL_VERSION_6
 from topicring.replica.messages import SELECT_OR_SKIP, ClientSelectRequest, RawHit, SelectReply
 from topicring.runtime.tasks import Signal, TaskSet
 
@@ -44,6 +51,7 @@ class _Search:
     def __init__(self, query: Query, filter_number: int) -> None:
         self.query = query
         self.filter_number = filter_number
+        self.has_time_bound = any(clause.times for clause in query.filter)
         self.coverage = Coverage(query.vector)
         self.hits: list[RawHit] = []
         self.radius = query.radius
@@ -224,12 +232,26 @@ class BatchSearch:
                 search.error = OverloadedError(
                     "this client has its share of queries in flight that need most ranges"
                 )
+            elif search.has_time_bound and (peer := self._find_outdated_peer(batch)):
+                search.error = InvalidRequestError(
+                    f"filter has a time bound, which needs release 0.6 on every member of the "
+                    f"searched ranges; upgrade {peer.name}"
+                )
             elif search.error is None:
                 unfinished.append(search)
                 plan.add_search(search, batch)
             await self._charge_cost(_PLANNING_COST + _INTERVAL_COST * len(search.pending))
         self._unfinished = unfinished
         return plan
+
+    def _find_outdated_peer(self, intervals: list[Interval]) -> PeerInfo | None:
+        """Return a live member of their ranges that refuses time bounds.
+
+        Its refusal would count as a failure of its range, and so delay other queries.
+        """
+        routes = (self._context.range_map.find_route(interval.start) for interval in intervals)
+        peers = (each.peer for route in routes if route for each in get_live_members(route.record))
+        return next((peer for peer in peers if peer.version < PROTOCOL_VERSION_6), None)
 
     async def _wait_for_round(self, plan: _RoundPlan, remaining: float) -> None:
         """A round that stalls continues beside the later ones, and each of its replies counts."""

@@ -3,6 +3,8 @@
 The *splitters* between the buckets are the value keys of a sample of the rows. No other value is
 stored, so the index and its build take a few bytes a row, however long the values are. A lookup
 therefore returns a superset of the matches, and the search tests the payload of each hit.
+
+An index on times has time keys instead, and the empty key for each value that is no time.
 """
 
 import itertools
@@ -15,6 +17,7 @@ from topicring.curve.jit import bind_on_first_call, compile_kernel
 from topicring.index.columns import Bytes, Columns, Rows
 from topicring.index.records import copy_bytes, copy_payload
 from topicring.index.segment import Segment
+from topicring.index.times import convert_to_time_key
 from topicring.index.values import (
     BUFFER_BYTES,
     NO_ELEMENT,
@@ -24,7 +27,7 @@ from topicring.index.values import (
     join_strings,
     read_element,
 )
-from topicring.model.filters import Field
+from topicring.model.filters import IndexKey
 
 MAX_SAMPLE_COUNT = 4096  # Sorting them holds the GIL for about 1 ms.
 MIN_ROWS_PER_SAMPLE = 32
@@ -42,22 +45,33 @@ class FieldIndex(NamedTuple):
     rows: NDArray[np.uint32]  # A row with a list may occur more than once.
 
 
-def build_index(segment: Segment, field: Field) -> FieldIndex:
+def build_index(segment: Segment, index_key: IndexKey) -> FieldIndex:
     """Any thread may call this. It covers deleted rows too, so it never changes."""
-    field_strings = join_strings(field)
+    field = *join_strings(index_key.field), index_key.is_time
     sample_count = min(len(segment.states) // MIN_ROWS_PER_SAMPLE, MAX_SAMPLE_COUNT)
     keys = np.empty((sample_count, MAX_SPLITTER_BYTES), np.uint8)
-    lengths = _sample_keys(segment.columns, *field_strings, keys).tolist()
+    lengths = _sample_keys(segment.columns, *field, keys).tolist()
     samples = sorted(key[:length].tobytes() for key, length in zip(keys, lengths, strict=True))
     splitters: list[bytes] = []
     for key, equal_keys in itertools.groupby(samples):  # A frequent value gets a bucket of its own.
         splitters += [key, key + b"\0"][: len(list(equal_keys))]
     strings = join_strings(splitters)
-    return FieldIndex(*strings, *_fill_buckets(segment.columns, *field_strings, *strings))
+    return FieldIndex(*strings, *_fill_buckets(segment.columns, *field, *strings))
+
+
+@compile_kernel(forceinline=True)
+def _read_key(
+    text: Bytes, start: int, stop: int, is_list: bool, is_time: bool, key: Bytes
+) -> tuple[int, int]:
+    """Like `read_element`. An index on times covers every spelling, so it serves all bounds."""
+    length, offset = read_element(text, start, stop, is_list, key)
+    if is_time:
+        length = convert_to_time_key(key, length, bool(np.False_))  # No literal: it compiles again.
+    return length, offset
 
 
 @compile_kernel(nogil=True)
-def _sample_keys(columns: Columns, data: Bytes, offsets: Rows, keys: Bytes) -> Rows:
+def _sample_keys(columns: Columns, data: Bytes, offsets: Rows, is_time: bool, keys: Bytes) -> Rows:
     """Write a prefix of one value key of evenly spaced rows, and return the lengths."""
     text, key = np.empty(BUFFER_BYTES, np.uint8), np.empty(BUFFER_BYTES, np.uint8)
     lengths, zero = np.zeros(len(keys), np.int64), offsets[0]  # A literal compiles callees again.
@@ -66,7 +80,7 @@ def _sample_keys(columns: Columns, data: Bytes, offsets: Rows, keys: Bytes) -> R
         offset, is_list = find_field(text, stop, data, offsets, zero)
         element_count = 0
         while offset != NO_ELEMENT:
-            length, offset = read_element(text, offset, stop, is_list, key)
+            length, offset = _read_key(text, offset, stop, is_list, is_time, key)
             element_count += 1
             if (index // element_count) % element_count == 0:  # Reservoir sampling.
                 length = min(length, MAX_SPLITTER_BYTES)
@@ -76,7 +90,12 @@ def _sample_keys(columns: Columns, data: Bytes, offsets: Rows, keys: Bytes) -> R
 
 @compile_kernel(nogil=True)
 def _fill_buckets(
-    columns: Columns, data: Bytes, offsets: Rows, splitters: Bytes, splitter_offsets: Rows
+    columns: Columns,
+    data: Bytes,
+    offsets: Rows,
+    is_time: bool,
+    splitters: Bytes,
+    splitter_offsets: Rows,
 ) -> tuple[NDArray[np.uint32], NDArray[np.uint32]]:
     """Return the `starts` and `rows` of an index, by a counting sort."""
     text, key = np.empty(BUFFER_BYTES, np.uint8), np.empty(BUFFER_BYTES, np.uint8)
@@ -88,7 +107,7 @@ def _fill_buckets(
         stop = copy_payload(columns, row, text, zero)
         offset, is_list = find_field(text, stop, data, offsets, zero)
         while offset != NO_ELEMENT:
-            length, offset = read_element(text, offset, stop, is_list, key)
+            length, offset = _read_key(text, offset, stop, is_list, is_time, key)
             bucket = bisect_strings(
                 key, zero, length, splitters, splitter_offsets, zero, splitter_count
             )

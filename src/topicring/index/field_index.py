@@ -20,7 +20,7 @@ from topicring.index.values import (
 )
 from topicring.model.batch import DescriptorBatch
 from topicring.model.descriptor import encode_payload, encode_source_field
-from topicring.model.filters import Field, Filter, compile_filter
+from topicring.model.filters import Clause, Filter, IndexKey, compile_filter
 
 # Of all indexes of a segment. The least recently used go first. Those of one filter always stay
 # together, or each of its searches would build them again.
@@ -55,10 +55,10 @@ def select_rows(
     """Return whether each row may match. This builds missing indexes. Any thread may call it."""
     data, offsets, table = build_program(clauses)
     mask = np.ones(len(segment.states), np.bool_)
-    for clause, (first, last, _) in zip(clauses, table.tolist(), strict=True):
+    for clause, (first, last, *_) in zip(clauses, table.tolist(), strict=True):
         check_cancelled()
-        index = _ensure_index(segment, clause.field, [each.field for each in clauses])
-        strings = data, offsets[first + 2 : last + 1], clause.is_negated
+        index = _ensure_index(segment, clause.index_key, [each.index_key for each in clauses])
+        strings = data, _select_boundaries(clause, offsets, first, last), clause.is_negated
         marks = np.zeros(len(mask), np.bool_)
         marks[list_rows(*index, *strings, len(index.rows))] = True
         mask &= ~marks if clause.is_negated else marks
@@ -68,8 +68,8 @@ def select_rows(
 def find_candidates(segment: Segment, clauses: Filter, max_count: int) -> Rows | None:
     """Return at most `max_count` rows that include every match, if an index shows them quickly."""
     data, offsets, table = build_program(clauses)
-    for clause, (first, last, _) in zip(clauses, table.tolist(), strict=True):
-        index: FieldIndex | None = segment.field_indexes.get(clause.field)
+    for clause, (first, last, *_) in zip(clauses, table.tolist(), strict=True):
+        index: FieldIndex | None = segment.field_indexes.get(clause.index_key)
         if index is None or clause.is_negated:
             if len(clause.boundaries) <= 2 * MAX_HASHED_SOURCES and (
                 sources := clause.list_sources()
@@ -78,12 +78,17 @@ def find_candidates(segment: Segment, clauses: Filter, max_count: int) -> Rows |
                 if rows is not None and len(rows) <= max_count:
                     return rows
         else:
-            strings = data, offsets[first + 2 : last + 1], False
+            strings = data, _select_boundaries(clause, offsets, first, last), False
             rows = list_rows(*index, *strings, max_count)
             if rows is not None:
-                _retain_index(segment, clause.field, index, segment.field_indexes)
+                _retain_index(segment, clause.index_key, index, segment.field_indexes)
                 return np.unique(rows)  # Several elements of one list may match.
     return None
+
+
+def _select_boundaries(clause: Clause, offsets: Rows, first: int, last: int) -> Rows:
+    """Return the offsets of the `Program`'s strings that delimit `clause` in its index."""
+    return offsets[first + 2 : last + 1] if clause.times is None else offsets[last : last + 3]
 
 
 def _find_source_rows(segment: Segment, sources: list[str], max_count: int) -> Rows | None:
@@ -129,19 +134,21 @@ def warm_up_field_index() -> None:
     _find_source_rows(segment, [""], 1)
 
 
-def _ensure_index(segment: Segment, field: Field, kept_fields: Collection[Field]) -> FieldIndex:
+def _ensure_index(
+    segment: Segment, field: IndexKey, kept_fields: Collection[IndexKey]
+) -> FieldIndex:
     index: FieldIndex = segment.field_indexes.get(field) or build_index(segment, field)
     _retain_index(segment, field, index, kept_fields)
     return index
 
 
 def _retain_index(
-    segment: Segment, field: Field, index: FieldIndex, kept_fields: Collection[Field]
+    segment: Segment, field: IndexKey, index: FieldIndex, kept_fields: Collection[IndexKey]
 ) -> None:
     """Replace the dictionary rather than change it, so that no other thread needs a lock."""
     if next(iter(segment.field_indexes), None) == field:
         return
-    retained: dict[Field, Any] = {}
+    retained: dict[IndexKey, Any] = {}
     free_bytes = MAX_BYTES_PER_ROW * len(segment.states)
     for name, each in {field: index, **segment.field_indexes}.items():
         byte_count = sum(array.nbytes for array in each)

@@ -23,7 +23,7 @@ from topicring.index.memory import allocate_memory
 from topicring.index.rows import read_rows, write_rows
 from topicring.index.tree import encode_nodes, order_rows
 from topicring.model.batch import DescriptorBatch
-from topicring.model.filters import Field
+from topicring.model.filters import IndexKey
 from topicring.model.keys import Keys
 from topicring.model.vectors import Vectors
 
@@ -78,10 +78,10 @@ class Segment:
         offsets = compute_column_offsets(row_count, dimensions, payload_bytes)
         memory = allocate_memory(offsets.item(-1), offsets.item(-2), is_temporary=True)
         self.dimensions = dimensions
-        self.field_indexes: dict[Field, Any] = {}  # See `index.field_index`.
+        self.field_indexes: dict[IndexKey, Any] = {}  # See `index.field_index`.
         # The work of the searches that lacked an index, and the fields that the last one lacked.
         self.unindexed_work = 0
-        self.missing_fields: tuple[Field, ...] = ()
+        self.missing_fields: tuple[IndexKey, ...] = ()
         self.payload_bytes = payload_bytes  # Uncompressed, deleted rows included.
         self.states: Bytes = np.zeros(row_count, np.uint8)
         self._live_count = np.array([row_count], np.int64)

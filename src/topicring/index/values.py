@@ -14,6 +14,7 @@ from numpy.typing import NDArray
 
 from topicring.curve.jit import compile_kernel
 from topicring.index.columns import Bytes, Rows
+from topicring.index.times import convert_to_time_key
 from topicring.model.descriptor import MAX_PAYLOAD_BYTES
 from topicring.model.filters import (
     EXPONENT_BIAS,
@@ -39,21 +40,28 @@ _UNESCAPED = np.frombuffer(bytes.maketrans(b"bfnrt", b"\b\f\n\r\t"), np.uint8)
 
 
 class Program(NamedTuple):
-    """A filter as arrays. A clause's strings are its field's two parts, then its boundaries."""
+    """A filter as arrays.
+
+    A clause's strings are its field's two parts, its boundaries, and those of its `times`, if any.
+    """
 
     data: Bytes
     offsets: Rows  # Of each string in `data`, and of the end.
-    clauses: NDArray[np.int64]  # Each row: the first string, the string after the last, is_negated.
+    # Each row: the first string, the one after the boundaries, is_negated, has_times, is_rfc_3339.
+    clauses: NDArray[np.int64]
 
 
 @functools.lru_cache(maxsize=8)
 def build_program(clauses: Filter) -> Program:
     strings: list[bytes] = []
-    table = np.empty((len(clauses), 3), np.int64)
+    table = np.zeros((len(clauses), 5), np.int64)
     for index, clause in enumerate(clauses):
         first = len(strings)
         strings += *clause.field, *clause.boundaries
-        table[index] = first, len(strings), clause.is_negated
+        table[index, :3] = first, len(strings), clause.is_negated
+        if clause.times is not None:
+            table[index, 3:] = True, clause.times.is_rfc_3339
+            strings += clause.times.start, clause.times.end
     return Program(*join_strings(strings), table)
 
 
@@ -211,6 +219,10 @@ def matches_filter(
             length, offset = read_element(text, offset, stop, is_list, key)
             boundary = bisect_strings(key, offsets[0], length, data, offsets, first + 2, last)
             is_found = (boundary - first) & 1 == 1
+            if is_found and clauses[clause, 3]:
+                length = convert_to_time_key(key, length, clauses[clause, 4] == 1)
+                boundary = bisect_strings(key, offsets[0], length, data, offsets, last, last + 2)
+                is_found = boundary == last + 1
         if is_found == (clauses[clause, 2] == 1):
             return False
     return True

@@ -14,7 +14,7 @@ from topicring.index.field_index import estimate_build_work, find_candidates, se
 from topicring.index.segment import Segment, list_columns
 from topicring.index.values import build_program
 from topicring.model.api import MAX_K
-from topicring.model.filters import Field, Filter
+from topicring.model.filters import Filter, IndexKey
 from topicring.model.query import Query
 
 # Reading every payload of a smaller segment takes about as long as a search.
@@ -58,7 +58,7 @@ class TableView:
         self._selector = _create_selector(columns, is_cosine, is_frozen)
         self._filter: Filter | None = None
         self._mask_due_work = sys.maxsize  # The value of `work` from which masks pay.
-        self._missing_fields: list[tuple[Segment, tuple[Field, ...]]] = []
+        self._missing_fields: list[tuple[Segment, tuple[IndexKey, ...]]] = []
         self._listed_segments: set[int] = set()  # Their few candidates need no mask.
 
     def try_search(self, query: Query, interval: Interval, max_work: int) -> Selection | None:
@@ -119,7 +119,7 @@ class TableView:
         _set_filter(self._selector, *build_program(clauses))
         self._filter, self._listed_segments, self._missing_fields = clauses, set(), []
         self._mask_due_work = self.work + MAX_UNMASKED_WORK if clauses else sys.maxsize
-        fields = dict.fromkeys(clause.field for clause in clauses)
+        fields = dict.fromkeys(clause.index_key for clause in clauses)
         for index, segment in enumerate(self._segments if clauses else ()):
             if len(segment.states) < MIN_INDEXED_ROWS:
                 continue

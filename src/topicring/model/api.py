@@ -35,13 +35,25 @@ MAX_TIMEOUT = 300.0
 
 Conditions = dict[str, Any]
 _VALUE_SCHEMA = {"type": ["string", "number", "boolean"]}
-_UTC_SCHEMA = {
-    "type": "object",
-    "properties": {"utc": {"type": "string"}},
-    "required": ["utc"],
-    "additionalProperties": False,
+_BOUND_KINDS = {
+    "utc": "An RFC 3339 time. It is compared, as an instant, with stored RFC 3339 times.",
+    "time": "An ISO 8601 date or time, compared with stored ones. The default offset is UTC.",
+    "text": "Any text. It is compared by code point, even if it looks like a date or a number.",
 }
-_BOUND_SCHEMA = {"anyOf": [{"type": ["string", "number"]}, _UTC_SCHEMA]}
+_BOUND_SCHEMA = {
+    "anyOf": [
+        {"type": ["string", "number"]},
+        *(
+            {
+                "type": "object",
+                "properties": {kind: {"type": "string", "description": description}},
+                "required": [kind],
+                "additionalProperties": False,
+            }
+            for kind, description in _BOUND_KINDS.items()
+        ),
+    ]
+}
 _OPERATORS_SCHEMA = {
     "type": "object",
     "properties": {

@@ -18,7 +18,8 @@ EARLIER_ATTEMPT = "an earlier attempt was recorded"
 
 WRONG_ISSUER = "not issued by exchange "  # The exchange's id and a space follow.
 UNKNOWN_PARAMETER = "unknown query parameter "  # Its name follows, in single quotes.
-UNKNOWN_UTC_BOUND = "must be a string or a number, got {'utc': "  # Only from release 0.4.0.
+# Only from release 0.5.0.
+UNKNOWN_TIME_BOUND_PATTERN = re.compile(r"must be a UTC time with|or a number, got \{'time': ")
 
 INVALID_PUBLISHER = "publisher must "
 # Matches a refusal for the content of a row. The decoder names a row by its JSON path.

@@ -3,18 +3,18 @@
 A value key is a byte string that sorts like its value: a type tag, then the UTF-8 of a string, or
 the decimal exponent and digits of a number. So 2 equals 2.0, no integer is rounded, and each
 operator is a set of key intervals. `index.values` derives the same keys from stored payloads.
+A bound that is a time gives an interval of the time keys of `model.times` instead.
 """
 
-import bisect
-import itertools
-import re
 import reprlib
 from decimal import Decimal
-from typing import Any
+from typing import Any, NamedTuple
 
 import msgspec
 
 from topicring.model.errors import InvalidRequestError, TooLargeError
+from topicring.model.misspellings import find_expected_format
+from topicring.model.times import ALL_TIME_KEYS, parse_time
 
 MAX_CONDITION_COUNT = 16
 MAX_LISTED_VALUE_COUNT = 1_000  # In all `in` and `not_in` lists of one filter.
@@ -27,10 +27,26 @@ _OPERATORS = ("in", "not_in", "gt", "gte", "lt", "lte", "prefix")
 _NUMBER_KEYS = bytes([NEGATIVE_TAG]), bytes([STRING_TAG])
 _STRING_KEYS = bytes([STRING_TAG]), bytes([STRING_TAG + 1])
 _ALL_KEYS = bytes([FALSE_TAG]), bytes([STRING_TAG + 1])
-_UTC_PATTERN = re.compile(r"(.{0,16}\d\d:\d\d:\d\d)(?:\.(\d{1,9}))?(?:Z|\+00:00)", re.ASCII)
+_TIME_FORMATS = {
+    "utc": 'an RFC 3339 time with an offset, such as {"utc": "2024-03-01T12:00:00Z"}',
+    "time": 'an ISO 8601 date or time, such as {"time": "2024-03-01"}',
+}
 
 # A member of the payload, and a member of that or b"". Each is JSON text up to the colon.
 Field = tuple[bytes, bytes]
+
+
+class IndexKey(NamedTuple):
+    """Identifies an index: that on the value keys of `field`, or that on its time keys."""
+
+    field: Field
+    is_time: bool
+
+
+class TimeInterval(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    start: bytes
+    end: bytes  # Exclusive.
+    is_rfc_3339: bool  # No other spelling of a time matches.
 
 
 class Clause(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True, gc=False):
@@ -38,7 +54,21 @@ class Clause(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields
 
     field: Field
     boundaries: tuple[bytes, ...]  # Ascending: the start and the exclusive end of each interval.
-    is_negated: bool
+    # True negates the clause. With a TimeInterval, the element must also be a time within it.
+    # Protocol version 5 refuses only the latter, whereas it would refuse a fourth field always.
+    modifier: bool | TimeInterval
+
+    @property
+    def is_negated(self) -> bool:
+        return self.modifier is True
+
+    @property
+    def times(self) -> TimeInterval | None:
+        return None if isinstance(self.modifier, bool) else self.modifier
+
+    @property
+    def index_key(self) -> IndexKey:
+        return IndexKey(self.field, self.times is not None)
 
     def list_sources(self) -> list[str] | None:
         """Return the sources of which a match must have one, if the clause lists them."""
@@ -94,57 +124,52 @@ def _compile_condition(name: str, condition: Any) -> list[Clause]:
             f"got {reprlib.repr(list(condition))}"
         )
     clauses, (start, end), listed_keys = [], _ALL_KEYS, None
-    utc_bounds = []
+    times = None
     for operator, operand in condition.items():
+        operand_path = f"{path}.{operator}"
         if operator == "not_in":
-            keys = _encode_list(operand, f"{path}.not_in")
-            clauses.append(Clause(field, _list_boundaries(keys), True))
+            clauses.append(
+                Clause(field, _list_boundaries(_encode_list(operand, operand_path)), True)
+            )
         elif operator == "in":
-            listed_keys = _encode_list(operand, f"{path}.in")
-        elif operator != "prefix" and isinstance(operand, dict) and "utc" in operand:
-            utc_bounds.append(_find_utc_intervals(operator, operand, f"{path}.{operator}"))
+            listed_keys = _encode_list(operand, operand_path)
+        elif operator != "prefix" and isinstance(operand, dict) and "text" not in operand:
+            times = _add_time_bound(times, operator, operand, operand_path)
         else:
-            low, high = _find_interval(operator, operand, f"{path}.{operator}")
+            low, high = _find_interval(operator, operand, operand_path)
             start, end = max(start, low), min(end, high)
     if listed_keys is not None:
         keys = [key for key in listed_keys if start <= key < end]
-        clauses.append(Clause(field, _list_boundaries(keys), False))
+        clauses.append(Clause(field, _list_boundaries(keys), times or False))
     elif len(condition) > len(clauses):
-        clauses.append(Clause(field, (start, end) if start < end else (), False))
-    for bound in utc_bounds:
-        clauses[-1] = Clause(field, _intersect_intervals(clauses[-1].boundaries, bound), False)
+        clauses.append(Clause(field, (start, end) if start < end else (), times or False))
     return clauses
 
 
-def _intersect_intervals(left: tuple[bytes, ...], right: tuple[bytes, ...]) -> tuple[bytes, ...]:
-    """Each argument and the result are the boundaries of a `Clause`."""
-    boundaries: list[bytes] = []
-    for key in sorted({*left, *right}):
-        if bisect.bisect(left, key) & bisect.bisect(right, key) & 1 != len(boundaries) & 1:
-            boundaries.append(key)
-    return tuple(boundaries)
-
-
-def _find_utc_intervals(operator: str, operand: dict[str, Any], path: str) -> tuple[bytes, ...]:
-    """Compare in time order, although a `Z` sorts after the digits of a later fraction.
-
-    A time sorts correctly against the bound's 9 decimals, unless its own are a prefix of them.
-    """
-    text = operand["utc"]
-    if not (match := len(operand) == 1 and isinstance(text, str) and _UTC_PATTERN.fullmatch(text)):
+def _add_time_bound(
+    times: TimeInterval | None, operator: str, operand: dict[str, Any], path: str
+) -> TimeInterval:
+    """Return the part of `times` that satisfies the bound. None stands for all times."""
+    if len(operand) != 1 or not operand.keys() <= _TIME_FORMATS.keys():
         raise InvalidRequestError(
-            f"{path} must be a UTC time with at most 9 decimals, such as "
-            f'{{"utc": "2024-03-01T12:00:00Z"}}, got {_format_value(operand)}'
+            f"{path} must have one of the keys utc, time and text, got {_format_value(operand)}"
         )
-    second, digits = match[1], (match[2] or "").ljust(9, "0")
-    threshold = _encode_key(f"{second}.{digits}", path)
-    boundaries = {threshold, _STRING_KEYS[operator in ("gt", "gte")]}
-    for length, suffix in itertools.product(range(10), ("+00:00", "Z")):
-        key = _encode_key(f"{second}.{digits[:length]}".rstrip(".") + suffix, path)
-        is_lower = operator in ("gt", "lte") or bool(digits[length:].strip("0"))
-        if is_lower != (key < threshold):  # Move this one key to the other side.
-            boundaries ^= {key, key + b"\0"}
-    return tuple(sorted(boundaries))
+    [(kind, text)] = operand.items()
+    if not (keys := isinstance(text, str) and parse_time(text, is_rfc_3339=kind == "utc")):
+        raise InvalidRequestError(f"{path} must be {_TIME_FORMATS[kind]}, got {text!r:.80}")
+    times = times or TimeInterval(*ALL_TIME_KEYS, False)
+    start, end = _apply_bound(operator, keys, ALL_TIME_KEYS)
+    start, end = max(start, times.start), min(end, times.end)
+    return TimeInterval(start, max(start, end), times.is_rfc_3339 or kind == "utc")
+
+
+def _apply_bound(
+    operator: str, equal_keys: tuple[bytes, bytes], all_keys: tuple[bytes, bytes]
+) -> tuple[bytes, bytes]:
+    """Return the interval of `all_keys` that is in the relation `operator` to `equal_keys`."""
+    (start, end), (first, last) = equal_keys, all_keys
+    intervals = {"gt": (end, last), "gte": (start, last), "lt": (first, start), "lte": (first, end)}
+    return intervals[operator]
 
 
 def _parse_field(name: str) -> Field:
@@ -158,19 +183,25 @@ def _parse_field(name: str) -> Field:
 
 
 def _find_interval(operator: str, operand: Any, path: str) -> tuple[bytes, bytes]:
-    is_string = isinstance(operand, str)
-    if not is_string and (operator == "prefix" or type(operand) not in (int, float)):
-        expected = "a string" if operator == "prefix" else "a string or a number"
-        raise InvalidRequestError(f"{path} must be {expected}, got {_format_value(operand)}")
+    if operator == "prefix":
+        if not isinstance(operand, str):
+            raise InvalidRequestError(f"{path} must be a string, got {_format_value(operand)}")
+        key = _encode_key(operand, path)
+        return key, key + b"\xff"  # UTF-8 has no such byte.
+    if isinstance(operand, dict) and len(operand) == 1 and isinstance(operand["text"], str):
+        operand = operand["text"]
+    elif type(operand) not in (str, int, float):
+        raise InvalidRequestError(
+            f"{path} must be a string or a number, got {_format_value(operand)}"
+        )
+    elif isinstance(operand, str) and (expected_format := find_expected_format(operand)):
+        raise InvalidRequestError(
+            f"{path} is {operand!r}, which would be compared as text; write {expected_format}, "
+            f"or {msgspec.json.encode({'text': operand}).decode()} for the order of text"
+        )
     key = _encode_key(operand, path)
-    start, end = _STRING_KEYS if is_string else _NUMBER_KEYS
-    return {
-        "gt": (key + b"\0", end),
-        "gte": (key, end),
-        "lt": (start, key),
-        "lte": (start, key + b"\0"),
-        "prefix": (key, key + b"\xff"),  # UTF-8 has no such byte.
-    }[operator]
+    all_keys = _STRING_KEYS if isinstance(operand, str) else _NUMBER_KEYS
+    return _apply_bound(operator, (key, key + b"\0"), all_keys)
 
 
 def _encode_list(operand: Any, path: str) -> list[bytes]:

@@ -3,6 +3,7 @@
 Decode it with `parse_float=Decimal`. A float stands for its shortest digits, as JSON encodes it.
 """
 
+import datetime
 import operator
 import re
 from collections.abc import Callable, Mapping
@@ -16,6 +17,15 @@ _COMPARISONS: dict[str, Callable[[Any, Any], bool]] = {
     "lte": operator.le,
     "prefix": str.startswith,
 }
+_RFC_3339 = r"\d{4}-\d\d-\d\d[Tt ]\d\d:\d\d:\d\d(\.\d+)?([Zz]|[+-]\d\d:\d\d)"
+_ISO_8601_PREFIX = (
+    r"(\d{4})(?:\Z|-(\d\d)(?!\d)(?:-(\d\d)(?!\d)(?:[Tt ](\d\d)(?!\d)"
+    r"(?::(\d\d)(?!\d)(?::(\d\d)(?!\d)(\.\d+)?)?)?"
+    r"(?: ?([+-])(\d\d)(?::?(\d\d)(?::(\d\d))?)?)?)?)?)"
+)
+
+# The year, month, day, hour, minute and second in UTC, and the fraction.
+_Time = tuple[int | Decimal, ...]
 
 
 def matches_filter(conditions: Mapping[str, Any], descriptor: Mapping[str, Any]) -> bool:
@@ -39,16 +49,37 @@ def matches_filter(conditions: Mapping[str, Any], descriptor: Mapping[str, Any])
 def _apply_operator(name: str, element: Any, operand: Any) -> bool:
     if name == "in":
         return any(_compare_values(operator.eq, element, each) for each in operand)
-    if isinstance(operand, dict):
-        element, operand = _normalize_utc_time(element), _normalize_utc_time(operand["utc"])
-    return _compare_values(_COMPARISONS[name], element, operand)
+    if not isinstance(operand, dict):
+        return _compare_values(_COMPARISONS[name], element, operand)
+    [(kind, text)] = operand.items()
+    if not isinstance(element, str) or kind == "text":
+        return _compare_values(_COMPARISONS[name], element, text)
+    if kind == "utc" and not re.fullmatch(_RFC_3339, element, re.ASCII):
+        return False
+    time, bound = _read_time(element), _read_time(text)
+    part_count = {len("YYYY"): 1, len("YYYY-MM"): 2, len("YYYY-MM-DD"): 3}.get(len(text))
+    return bool(time) and _COMPARISONS[name](time[:part_count], bound[:part_count])
 
 
-def _normalize_utc_time(value: Any) -> Any:
-    """With 9 decimals and no suffix, UTC times sort as text."""
-    pattern = r"(.*\d\d:\d\d:\d\d)(?:\.(\d{1,9}))?(?:Z|\+00:00)"
-    match = isinstance(value, str) and re.fullmatch(pattern, value)
-    return f"{match[1]}.{match[2] or '':0<9}" if match else value
+def _read_time(text: str) -> _Time:
+    """Return the time with which `text` starts, or an empty tuple."""
+    if not (match := re.match(_ISO_8601_PREFIX, text, re.ASCII)):
+        return ()
+    year, month, day = (int(part or 1) for part in match.group(1, 2, 3))
+    hour, minute, second, *offset = (int(part or 0) for part in match.group(4, 5, 6, 9, 10, 11))
+    shift = 2000 - year // 400 * 400  # The calendar repeats, and `datetime` lacks the outer years.
+    is_leap = second == 60
+    try:
+        time = datetime.datetime(year + shift, month, day, hour, minute, second - is_leap)
+        duration = (
+            datetime.datetime(1, 1, 1, offset[0], offset[1], offset[2]) - datetime.datetime.min
+        )
+    except ValueError:
+        return ()
+    time += duration if match[8] == "-" else -duration
+    if is_leap and time.time() != datetime.time(23, 59, 59):
+        return ()
+    return time.year - shift, *time.timetuple()[1:5], time.second + is_leap, Decimal(match[7] or 0)
 
 
 def _compare_values(compare: Callable[[Any, Any], bool], *values: Any) -> bool:

@@ -11,7 +11,7 @@ import pandas as pd
 import pyarrow as pa
 import pytest
 
-from topicring.client.encoding import copy_as_json, copy_filter, downgrade_filter
+from topicring.client.encoding import copy_as_json, copy_filter
 from topicring.client.files.arrow_values import convert_column
 from topicring.model.errors import InvalidRequestError
 from topicring.model.filters import compile_filter
@@ -109,13 +109,6 @@ def test_whole_second_bound_orders_z_forms(name):
 )
 def test_bound_orders_z_form_in_its_own_second(name, bound, value):
     assert is_match({name: bound}, encode_value(value)) == COMPARISONS[name](value, bound)
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="bug 8.142: 0.4.0 compares text")
-def test_bound_for_a_peer_of_release_0_4_orders_z_form():
-    conditions = json.loads(bytes(downgrade_filter(copy_filter({"metadata.x": {"gt": MIDNIGHT}}))))
-    stored = encode_value(MIDNIGHT.replace(microsecond=1))
-    assert matches_filter(conditions, {"metadata": {"x": stored}})
 
 
 @pytest.mark.parametrize("bound", [MIDNIGHT, pd.Timestamp(MIDNIGHT)], ids=["datetime", "pandas"])

@@ -1,8 +1,9 @@
-"""A UTC bound selects stored times in time order, in each of their spellings."""
+"""The clients send timestamps as bounds that compare instants."""
 
-import itertools
+import datetime
 import json
-import math
+import re
+import zoneinfo
 from unittest import mock
 
 import numpy as np
@@ -10,100 +11,92 @@ import pandas as pd
 import pytest
 
 from tests.unit.client.test_clients import client, client_type
-from tests.unit.client.test_stored_forms import COMPARISONS, MIDNIGHT
 from topicring.client.encoding import copy_filter
-from topicring.curve.interval import KEY_SPACE
-from topicring.index.table import HITS_DECODER, DescriptorTable
-from topicring.model.batch import build_batch
 from topicring.model.errors import InvalidRequestError
 from topicring.model.filters import compile_filter
-from topicring.model.keys import sort_unique_keys
-from topicring.model.manifest import Manifest
-from topicring.model.query import Query
 from topicring.oracle.filters import matches_filter
 from topicring.server.http import queries
 
 __all__ = ["client", "client_type"]
 
-FRACTIONS = ["", ".0", ".000000", ".000000001", ".2", ".25", ".250", ".250000", ".250000001", ".9"]
-TIMES = {
-    text: pd.Timestamp(text)
-    for text in map(
-        "".join, itertools.product(["2024-03-01T00:00:0"], "012", FRACTIONS, ["Z", "+00:00"])
-    )
-}
+MIDNIGHT = datetime.datetime(2026, 3, 1, tzinfo=datetime.UTC)
+NAIVE_MIDNIGHTS = [
+    MIDNIGHT.replace(tzinfo=None),
+    MIDNIGHT.date(),
+    pd.Timestamp("2026-03-01"),
+    *(np.datetime64("2026-03-01", unit) for unit in ("M", "D", "s", "ns")),
+]
+EARLIER, EQUAL = "2026-03-01T00:30:00+02:00", "2026-02-28 19:00:00-05:00"
+LATER = "2026-03-01 00:00:00.000000001+00:00"
 
 
-@pytest.fixture(scope="module")
-def table():
-    """Each source is the JSON of its row's field."""
-    manifest = Manifest(exchange_id="test", dimensions=2)
-    values = [*TIMES, *map(list, zip(TIMES, reversed(TIMES), strict=True)), 1, None]
-    sources, metadata = list(map(json.dumps, values)), [{"x": value} for value in values]
-    batch = build_batch(manifest, "a", np.ones((len(values), 2)), sources, metadata)
-    table = DescriptorTable(manifest)
-    table.upsert(batch.take(sort_unique_keys(batch.keys)[0]))
-    return table
+def encode_filter(condition):
+    conditions = json.loads(bytes(copy_filter({"metadata.x": condition})))
+    compile_filter(conditions)
+    return conditions
 
 
-def search_rows(table, clauses):
-    selection = table.freeze_view().search(
-        Query(bytes(8), 1000, math.inf, filter=clauses), KEY_SPACE
-    )
-    return [json.loads(payload) for *_, payload in HITS_DECODER.decode(selection.encoded_hits)]
-
-
-@pytest.mark.parametrize("names", [*zip(COMPARISONS), ("gt", "lte"), ("gte", "lt")])
-def test_bounds_select_in_time_order(table, names):
-    rows = search_rows(table, ())
-    for index in range(len(TIMES)):
-        texts = dict(zip(names, [*TIMES, *TIMES][index::3], strict=False))
-        matches = {
-            text
-            for text, time in TIMES.items()
-            if all(COMPARISONS[name](time, TIMES[bound]) for name, bound in texts.items())
-        }
-        expected = [row for row in rows if matches.intersection(np.ravel(row["metadata"]["x"]))]
-        bounds = {name: TIMES[text] for name, text in texts.items()}
-        for conditions in (
-            {"metadata.x": {name: {"utc": text} for name, text in texts.items()}},
-            json.loads(bytes(copy_filter({"metadata.x": bounds}))),
-        ):
-            assert search_rows(table, compile_filter(conditions)) == expected
-            assert [row for row in rows if matches_filter(conditions, row)] == expected
-
-
-def test_bound_combines_with_other_operators(table):
-    texts, rows = list(TIMES), search_rows(table, ())
-    for others in ({"in": texts[::3]}, {"not_in": texts[::3]}, {"lt": texts[40]}, {"lt": 2}):
-        conditions = {"metadata.x": {"gt": {"utc": texts[30]}, **others}}
-        expected = [row for row in rows if matches_filter(conditions, row)]
-        assert search_rows(table, compile_filter(conditions)) == expected
+def check_bound(bound, earlier, equal, later, others):
+    values = [*earlier, *equal, *later, *others]
+    expected = {"gt": later, "gte": equal + later, "lt": earlier, "lte": earlier + equal}
+    for operator, matches in expected.items():
+        conditions = encode_filter({operator: bound})
+        assert [x for x in values if matches_filter(conditions, {"metadata": {"x": x}})] == matches
 
 
 @pytest.mark.parametrize(
     "bound",
     [
-        *({"utc": text} for text in (1, None, "2024-03-01", "12:00:00+01:00", "12:00:00")),
-        {"utc": "12:00:00.0123456789Z"},
-        {"utc": "12:00:00Z", "other": 1},
+        MIDNIGHT,
+        MIDNIGHT.astimezone(zoneinfo.ZoneInfo("Asia/Kathmandu")),
+        MIDNIGHT.astimezone(datetime.timezone(datetime.timedelta(seconds=561))),
+        pd.Timestamp(MIDNIGHT),
+        pd.Timestamp(MIDNIGHT).tz_convert("America/New_York"),
+        *({"utc": each} for each in (MIDNIGHT, *NAIVE_MIDNIGHTS, "2026-03-01T00:00:00Z", EQUAL)),
     ],
+    ids=repr,
 )
-def test_malformed_bound_is_refused(bound):
-    with pytest.raises(InvalidRequestError, match="must be a UTC time"):
-        compile_filter({"metadata.x": {"gt": bound}})
-
-
-def test_peer_of_release_0_4_gets_text_bounds(client, monkeypatch):
-    refusal = InvalidRequestError(
-        "filter['metadata.x'].gt must be a string or a number, got {'utc': '2024-03-01T00:00:00Z'}"
+def test_bound_with_a_time_zone_compares_rfc_3339_times(bound):
+    check_bound(
+        bound, [EARLIER], [EQUAL], [LATER], ["unknown", "2026-03-02", "2026-03-01 12:00:00"]
     )
-    compiler = mock.Mock(side_effect=[refusal, (), refusal, refusal, (), refusal])
-    monkeypatch.setattr(queries, "compile_filter", compiler)
-    conditions = {"metadata.x": {"gt": MIDNIGHT}, "source": '{"utc": "a"}'}
-    client.query([1, 2, 3], filter=conditions)
-    assert len(client.query_many([[1, 2, 3]] * 2, filter=conditions)) == 2
-    expected = mock.call({**conditions, "metadata.x": {"gt": "2024-03-01T00:00:00Z"}})
-    assert compiler.mock_calls[1] == compiler.mock_calls[4] == expected
-    with pytest.raises(InvalidRequestError, match="a string or a number"):
-        client.query([1, 2, 3], filter={"metadata.x": {"gt": {"utc": "2024-03-01T00:00:00Z"}}})
+
+
+@pytest.mark.parametrize("bound", NAIVE_MIDNIGHTS, ids=repr)
+def test_bound_without_a_time_zone_is_in_utc_like_such_stored_times(bound):
+    equal = [EQUAL, "2026-03-01", "2026-03-01T00:00:00"]
+    check_bound(bound, [EARLIER, "2026-02-28"], equal, [LATER, "2026-03-01 12:00:00"], ["unknown"])
+
+
+def test_nanoseconds_of_a_bound_count():
+    for bound in (
+        pd.Timestamp(LATER).tz_convert("Asia/Tokyo"),
+        pd.Timestamp(LATER).to_datetime64(),
+    ):
+        check_bound(bound, [EQUAL], [LATER], [], [])
+
+
+@pytest.mark.parametrize("bound", [pd.NaT, np.datetime64("NaT"), MIDNIGHT.timetz()], ids=repr)
+def test_bound_that_is_no_instant_is_refused(bound):
+    with pytest.raises(InvalidRequestError, match=r"got null|time of day"):
+        encode_filter({"gte": bound})
+
+
+def compile_as_in_release_0_5(conditions):
+    """It compared the bounds that it accepted as text."""
+    bound = conditions["metadata.x"]["gte"]
+    if "utc" not in bound:
+        raise InvalidRequestError(f"gte must be a string or a number, got {bound!r}")
+    if not re.search(r"(Z|\+00:00)$", bound["utc"]):
+        raise InvalidRequestError("gte must be a UTC time with at most 9 decimals")
+    return ()
+
+
+def test_peer_of_release_0_5_refuses_every_time_bound(client):
+    with mock.patch.object(queries, "compile_filter", compile_as_in_release_0_5):
+        for bound in (MIDNIGHT, pd.Timestamp(MIDNIGHT), {"utc": LATER}, MIDNIGHT.date()):
+            conditions = {"metadata.x": {"gte": bound}}
+            with pytest.raises(InvalidRequestError, match=r"needs release 0\.6"):
+                client.query([1, 2, 3], filter=conditions)
+            with pytest.raises(InvalidRequestError, match=r"needs release 0\.6"):
+                client.query_many([[1, 2, 3]], filter=conditions)

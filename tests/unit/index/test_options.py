@@ -212,7 +212,7 @@ def test_the_indexes_of_a_segment_are_bounded():
         query = Query(bytes(8), 1000, filter=compile_filter({f"metadata.f{number}": 6}))
         assert len(decode_hits(table.freeze_view().search(query, KEY_SPACE))) == 142
     [segment] = table._segments
-    assert (b'"metadata":', b'"f29":') in segment.field_indexes
+    assert compile_filter({"metadata.f29": 6})[0].index_key in segment.field_indexes
     arrays = [array for index in segment.field_indexes.values() for array in index]
     assert sum(array.nbytes for array in arrays) <= 1000 * field_index.MAX_BYTES_PER_ROW
 

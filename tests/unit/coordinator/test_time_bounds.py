@@ -1,0 +1,38 @@
+"""A time bound is refused while a range that it needs has a live member of release 0.5.0."""
+
+import pytest
+from msgspec.structs import replace
+
+from tests.unit.coordinator.fakes import FakeExchange, run_in_virtual_time
+from topicring.model.errors import InvalidRequestError
+from topicring.model.filters import compile_filter
+from topicring.model.query import Query
+from topicring.model.ring import RangeLoad
+from topicring.replica.messages import SelectReply
+
+TEXT_QUERY = Query(bytes(16), 1, filter=compile_filter({"metadata.at": {"gt": "2024"}}))
+TIME_QUERY = Query(bytes(16), 1, filter=compile_filter({"metadata.at": {"gt": {"time": "2024"}}}))
+
+
+@pytest.mark.parametrize(("version", "is_live"), [(5, True), (5, False), (6, True)])
+@run_in_virtual_time
+async def test_only_the_time_bound_of_a_batch_is_refused(version, is_live):
+    exchange = FakeExchange(range_count=1)
+    members = [
+        replace(member, peer=replace(member.peer, version=version if member.id == 5 else 6))
+        for member in exchange.true_map.get_record(0).members
+    ]
+    load = RangeLoad(unreachable_ids=() if is_live else (5,))
+    exchange.update_group(0, members=tuple(members), load=load)
+    exchange.gossip.merge_records(exchange.true_map.get_records())
+    exchange.endpoint._handle_call = lambda peer, method, request: SelectReply(
+        request.interval, [b"\x90"] * len(request.queries)
+    )
+    text_answer, time_answer = await exchange.coordinator.query_many([TEXT_QUERY, TIME_QUERY], 2.0)
+    assert text_answer.missing == []
+    if version == 5 and is_live:
+        assert isinstance(time_answer, InvalidRequestError)
+        assert "upgrade g0-4" in str(time_answer)
+        assert [len(call.request.queries) for call in exchange.endpoint.calls] == [1]
+    else:
+        assert time_answer.missing == []
