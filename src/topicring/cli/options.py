@@ -8,6 +8,7 @@ from collections.abc import Callable, Iterator
 from typing import Any
 
 import click
+import msgspec
 
 from topicring.cli.interruption import convert_stop_signals
 from topicring.client.claims import UnverifiedClaims, decode_claims
@@ -18,6 +19,7 @@ from topicring.model.errors import (
     TopicringError,
     UnauthenticatedError,
 )
+from topicring.model.json_text import decode_object
 
 DEFAULT_URL = "http://127.0.0.1:7400"
 
@@ -160,6 +162,19 @@ def _parse_coordinate(text: str) -> float:
         return float(text)
     except ValueError:
         raise click.UsageError(f"vector must hold numbers, got {text!r}") from None
+
+
+def is_json_object(text: str) -> bool:
+    return text.lstrip().startswith("{")
+
+
+def parse_json_object(
+    text: str, option: str, float_hook: Callable[[str], float] = float
+) -> dict[str, Any]:
+    try:
+        return decode_object(text, float_hook)
+    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
+        raise click.BadParameter(f"{error}, in {text[:200]!r}", param_hint=option) from None
 
 
 def read_publisher(token: str | None) -> str:

@@ -1,28 +1,28 @@
 """`topicring query`."""
 
 import csv
+import functools
 import io
 import json
 import re
-from collections.abc import Callable
 from typing import Any
 
 import click
-import msgspec
 
-from topicring.cli.options import VECTOR_HELP, add_client_options, parse_vector
+from topicring.cli.filters import check_literal_values, parse_filters
+from topicring.cli.options import (
+    VECTOR_HELP,
+    add_client_options,
+    is_json_object,
+    parse_json_object,
+    parse_vector,
+)
 from topicring.cli.terminal import escape_text, format_range, print_json, print_line, print_table
 from topicring.client.errors import PartialResultError
 from topicring.client.files.spreadsheet import escape_cell
 from topicring.client.queries import Distinct
 from topicring.client.sync_client import Client
 from topicring.model.api import DEFAULT_K, MAX_K, Hit, QueryResponse
-from topicring.model.json_text import (
-    AmbiguousNumberError,
-    decode_json,
-    decode_object,
-    parse_exact_number,
-)
 
 PARTIAL_EXIT_CODE = 3
 MAX_TITLE_LENGTH = 48
@@ -71,6 +71,7 @@ def run_query(
       topicring query --vector "$(cat vector.json)" --json
       topicring query --like ID --distinct source --csv > similar.csv
       topicring query v0=0.9 --filter publisher=noaa --filter '{"metadata.year": {"gte": 2015}}'
+      topicring query v0=0.9 --filter '{"metadata.at": {"gt": {"utc": "2024-03-01T12:00:00Z"}}}'
     """
     for argument in vector_arguments:
         if re.match(r"-[^\d.]", argument):
@@ -80,7 +81,7 @@ def run_query(
         raise click.UsageError("give exactly one of VECTOR, --vector and --like")
     if as_csv and as_json:
         raise click.UsageError("give at most one of --csv and --json")
-    conditions, position = _parse_filters(filters), None if after is None else _parse_after(after)
+    conditions, position = parse_filters(filters), None if after is None else _parse_after(after)
     text = vector_argument or vector
     values = parse_vector(text, client) if text else None
     try:
@@ -96,6 +97,8 @@ def run_query(
         )
     except PartialResultError as error:
         answer = error.answer
+    if not (answer.results or answer.partial):
+        check_literal_values(filters, functools.partial(_may_match, client, values, like))
     if as_json:
         print_json(answer)
     elif as_csv:
@@ -113,63 +116,26 @@ def run_query(
         raise click.exceptions.Exit(PARTIAL_EXIT_CODE)
 
 
-def _parse_filters(texts: tuple[str, ...]) -> dict[str, Any]:
-    conditions: dict[str, Any] = {}
-    for text in texts:
-        parsed = (
-            _parse_object(text, "--filter", parse_exact_number)
-            if _is_object(text)
-            else _parse_equality(text)
-        )
-        if repeated := sorted(conditions.keys() & parsed.keys()):
-            raise click.BadParameter(
-                f'{repeated[0]} has two conditions; give one, such as {{"in": [...]}}',
-                param_hint="--filter",
-            )
-        conditions |= parsed
-    return conditions
-
-
-def _parse_equality(text: str) -> dict[str, Any]:
-    """A shell has no types, so `metadata.year=2015` matches the number and the string."""
-    key, separator, value = text.partition("=")
-    if not separator or key.endswith(("<", ">", "!")):
-        raise click.BadParameter(
-            f'must be KEY=VALUE, or JSON such as {{"metadata.year": {{"gte": 2015}}}}, '
-            f"got {text!r}",
-            param_hint="--filter",
-        )
+def _may_match(
+    client: Client, vector: list[float] | None, like: str | None, conditions: dict[str, Any]
+) -> bool:
+    """Return False if it is certain that no descriptor satisfies `conditions`."""
     try:
-        scalar = decode_json(value, parse_exact_number)
-    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
-        if isinstance(error.__cause__, AmbiguousNumberError):
-            raise click.BadParameter(str(error), param_hint="--filter") from None
-        scalar = None  # No stored number equals it.
-    return {key: {"in": [value, scalar]} if isinstance(scalar, int | float) else value}
+        answer = client.query(vector, 1, like=like, filter=conditions, allow_partial=False)
+    except PartialResultError:
+        return True
+    return bool(answer.results)
 
 
 def _parse_after(text: str) -> dict[str, Any]:
-    if _is_object(text):
-        return _parse_object(text, "--after")
+    if is_json_object(text):
+        return parse_json_object(text, "--after")
     try:
         distance, descriptor_id = text.split(",")
         return {"distance": float(distance), "id": descriptor_id.strip()}
     except ValueError:
         message = f"must be DISTANCE,ID, got {text!r}"
         raise click.BadParameter(message, param_hint="--after") from None
-
-
-def _is_object(text: str) -> bool:
-    return text.lstrip().startswith("{")
-
-
-def _parse_object(
-    text: str, option: str, float_hook: Callable[[str], float] = float
-) -> dict[str, Any]:
-    try:
-        return decode_object(text, float_hook)
-    except (msgspec.DecodeError, UnicodeError, RecursionError) as error:
-        raise click.BadParameter(f"{error}, in {text[:200]!r}", param_hint=option) from None
 
 
 def _format_csv(hits: list[Hit]) -> str:
